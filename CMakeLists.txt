@@ -1,0 +1,8 @@
+cmake_minimum_required(VERSION 3.25)
+project(spillway VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+include(cmake/settings.cmake)
+
+# Each folder depends only on those above it.
+add_subdirectory(src/base)
+add_subdirectory(src/os)

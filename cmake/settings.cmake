@@ -1,0 +1,33 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+# One build type: optimised, with line tables, and with assertions on.
+add_compile_options(-O2 -g1 -Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror)
+
+set(SPILLWAY_SANITIZE "" CACHE STRING "Passed to -fsanitize=, such as address,undefined or thread")
+if(SPILLWAY_SANITIZE)
+  add_compile_options(-fsanitize=${SPILLWAY_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SPILLWAY_SANITIZE})
+endif()
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+
+# spillway_library(NAME DEPENDENCY...): every .cc file under this folder becomes spillway_NAME.
+function(spillway_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  add_library(spillway_${name} STATIC ${sources})
+  target_include_directories(spillway_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(spillway_${name} PUBLIC ${ARGN})
+endfunction()

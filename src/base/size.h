@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace spillway {
+
+constexpr uint64_t kKiB = 1024;
+constexpr uint64_t kMiB = 1024 * kKiB;
+constexpr uint64_t kGiB = 1024 * kMiB;
+
+constexpr uint64_t kPageSize = 4 * kKiB;
+constexpr uint64_t kHugePageSize = 2 * kMiB;
+
+constexpr uint64_t round_down(uint64_t value, uint64_t unit) {
+  return value - value % unit;
+}
+
+constexpr uint64_t round_up(uint64_t value, uint64_t unit) {
+  return round_down(value + unit - 1, unit);
+}
+
+// Parses "4096" or "16M". The suffixes K, M, G and T are powers of 1024.
+Result<uint64_t> parse_size(std::string_view text);
+
+// For people: "1.5 GiB".
+std::string format_size(uint64_t bytes);
+
+}  // namespace spillway

@@ -1,0 +1,1 @@
+spillway_library(os spillway_base Threads::Threads)

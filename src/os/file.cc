@@ -1,0 +1,56 @@
+#include "os/file.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+namespace spillway {
+
+Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
+  Fd file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file) {
+    return errno_failure("open {}", path.string());
+  }
+  return file;
+}
+
+Result<std::string> read_file(const Path& path) {
+  TRY_ASSIGN(const Fd file, open_file(path, O_RDONLY));
+  auto contents = read_from_start(file);
+  if (!contents) {
+    return contents.error().within(path.string());
+  }
+  return contents;
+}
+
+Result<std::string> read_from_start(const Fd& file) {
+  std::string contents;
+  std::array<char, 16384> buffer;
+  while (true) {
+    const ssize_t got =
+        ::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(contents.size()));
+    if (got == 0) {
+      return contents;
+    }
+    if (got > 0) {
+      contents.append(buffer.data(), got);
+    } else if (errno != EINTR) {
+      return errno_failure("read");
+    }
+  }
+}
+
+Status write_file(const Path& path, std::string_view contents, mode_t mode) {
+  TRY_ASSIGN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  while (!contents.empty()) {
+    const ssize_t written = ::write(file.get(), contents.data(), contents.size());
+    if (written >= 0) {
+      contents.remove_prefix(written);
+    } else if (errno != EINTR) {
+      return errno_failure("write {}", path.string());
+    }
+  }
+  return {};
+}
+
+}  // namespace spillway

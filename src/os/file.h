@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+using Path = std::filesystem::path;
+
+// open(2), always with O_CLOEXEC.
+Result<Fd> open_file(const Path& path, int flags, mode_t mode = 0644);
+
+// The whole file, also where its size is unknown, as under /proc and /sys.
+Result<std::string> read_file(const Path& path);
+
+// The same for a file that is already open, from its start.
+Result<std::string> read_from_start(const Fd& file);
+
+// Creates or replaces the file's contents. Not atomic, not synced.
+Status write_file(const Path& path, std::string_view contents, mode_t mode = 0644);
+
+}  // namespace spillway

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/clock.h"
+
+namespace spillway {
+
+// A page's name within one volume. Callers choose the numbers, and should keep them dense: the
+// page table costs memory for the neighbourhoods of numbers in use.
+enum class PageNumber : uint32_t {};
+
+// Bit i stands for the i-th page of a batch.
+using PageMask = uint64_t;
+constexpr size_t kMaxBatchPages = 64;
+
+// Told once when a batch has ended. Owned by the caller, who keeps it alive until then. Called on
+// the store's thread, never from inside the call that submitted the batch; it may submit more.
+class Completion {
+ public:
+  // `lost` marks the pages of a page-in that have no good copy left; their bytes in the buffer are
+  // meaningless. A page-out waits for room rather than fail, so there it is always zero.
+  virtual void complete(PageMask lost) = 0;
+
+ protected:
+  ~Completion() = default;
+};
+
+// Whether anybody is waiting for a page-in. Both ends poll for a demand; read-ahead may sleep.
+enum class Urgency : uint8_t { kDemand, kReadAhead };
+
+// Where a page lay when asked, and what its seal must say. Plain data, safe to pass to any thread.
+// The place is only a hint: if the page has moved since, the seal fails and nothing else happens.
+struct Ticket {
+  alignas(8) std::array<std::byte, 64> opaque;
+};
+
+// Fetches pages on a thread other than the store's, over connections of its own and without locks.
+// It is a short cut with no duties: whatever it fails to fetch, the caller asks of the store.
+// One thread at a time may use it. It must not outlive its store.
+class PageReader {
+ public:
+  virtual ~PageReader() = default;
+
+  // Fetches up to kMaxBatchPages pages into `data`, one after another, and blocks until they are
+  // there or `patience` has run out. Returns the pages that it did NOT get.
+  virtual PageMask fetch(std::span<const Ticket> tickets, std::byte* data, Urgency urgency,
+                         Duration patience) = 0;
+};
+
+// What the front ends see of a volume: numbered 4 KiB pages, moved in batches of at most
+// kMaxBatchPages distinct pages. Nothing here blocks, and nothing allocates for each page.
+//
+// Calls must not overlap with one another or with the turns of the store's event loop. Requests
+// leave when that loop next turns, so that many share a system call.
+//
+// The caller must not submit or discard a page while a page-out of that page is in flight, nor
+// page out or discard one that is being paged in.
+class PageStore {
+ public:
+  virtual ~PageStore() = default;
+
+  // Stores `data`, pages.size() pages one after another. Both arguments have been copied when the
+  // call returns. `done` is the acknowledgement: every copy is held. Pages of one batch are put
+  // side by side where possible, so they are cheapest to fetch together.
+  // Returns false, and does nothing, while the bounded queue is full: retry after a completion.
+  [[nodiscard]] virtual bool page_out(std::span<const PageNumber> pages, const std::byte* data,
+                                      Completion& done) = 0;
+
+  // Fetches each page's latest acknowledged contents into `data`, which must stay valid until
+  // `done`. A page that holds nothing counts as lost. Waiting page-outs never block a page-in.
+  // Returns false, and does nothing, while the bounded queue is full: retry after a completion.
+  [[nodiscard]] virtual bool page_in(std::span<const PageNumber> pages, std::byte* data,
+                                     Urgency urgency, Completion& done) = 0;
+
+  // Forgets a page's contents, if it has any.
+  virtual void discard(PageNumber page) = 0;
+
+  // Whether the page has acknowledged contents (which may since have been lost).
+  virtual bool holds(PageNumber page) const = 0;
+
+  // Fills in a ticket for a PageReader. False if the page has no copy on a responsive donor.
+  virtual bool locate(PageNumber page, Ticket& ticket) const = 0;
+  virtual std::unique_ptr<PageReader> new_reader() = 0;
+};
+
+}  // namespace spillway
