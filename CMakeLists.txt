@@ -6,3 +6,7 @@ include(cmake/settings.cmake)
 # Each folder depends only on those above it.
 add_subdirectory(src/base)
 add_subdirectory(src/os)
+add_subdirectory(src/cluster)
+add_subdirectory(src/cli)
+
+add_subdirectory(tests/unit)

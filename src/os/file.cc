@@ -53,4 +53,13 @@ Status write_file(const Path& path, std::string_view contents, mode_t mode) {
   return {};
 }
 
+Status make_directories(const Path& path) {
+  std::error_code problem;
+  std::filesystem::create_directories(path, problem);
+  if (problem) {
+    return error_from_errno(problem.value(), fmt::format("create {}", path.string()));
+  }
+  return {};
+}
+
 }  // namespace spillway

@@ -1,0 +1,33 @@
+# The ways in. CMake does the building; each target first installs the packages that it lacks.
+
+PYTHON := /usr/bin/python3
+INSTALL := scripts/install-packages
+export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
+
+.PHONY: all test demo bench format clean
+
+all:
+	@$(INSTALL) build
+	@test -f build/build.ninja || cmake -S . -B build -G Ninja
+	@ninja -C build spillway
+
+test:
+	@$(INSTALL) build workloads test
+	cmake -S . -B build -G Ninja
+	ninja -C build
+	build/unit_tests --gtest_brief=1
+	$(PYTHON) -m pytest
+
+demo: all
+	@$(INSTALL) workloads
+	@$(PYTHON) -m bench.demo
+
+bench: all
+	@$(INSTALL) workloads bench
+	@$(PYTHON) -m bench.jobs
+
+format:
+	git ls-files -co --exclude-standard '*.cc' '*.h' '*.c' | xargs clang-format -i
+
+clean:
+	rm -rf build build-*

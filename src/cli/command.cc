@@ -1,0 +1,129 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <charconv>
+#include <cstdlib>
+
+#include "base/size.h"
+
+namespace spillway {
+namespace {
+
+constexpr int kFailureStatus = 1;
+constexpr int kUsageStatus = 2;
+constexpr const char* kDefaultAgentSocket = "/run/spillway/agent.sock";
+
+// CLI11 checks for what is missing before what is unknown, but a misspelling is the better clue.
+std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
+  const std::vector<std::string> unknown = app->remaining(/*recurse=*/true);
+  return fmt::format("spillway: {}\nRun with --help for the usage.\n",
+                     unknown.empty() ? std::string(error.what())
+                                     : fmt::format("'{}' was not expected", unknown.front()));
+}
+
+}  // namespace
+
+int Command::main(int argc, char** argv, const std::function<void(Command)>& define) {
+  CLI::App app("Lets programs outgrow their memory limit, into other hosts' memory.", "spillway");
+  app.set_version_flag("--version", "spillway " SPILLWAY_VERSION);
+  app.failure_message(describe_misuse);
+  // CLI11 never sees the words after "--": it would split one such as "[a,b]".
+  char** const end = argv + argc;
+  char** const dashes = std::find(argv, end, std::string_view("--"));
+  Line line{.rest = {dashes == end ? end : dashes + 1, end}};
+  define(Command(app, line));
+  try {
+    app.parse(static_cast<int>(dashes - argv), argv);
+    if (!line.rest.empty()) {
+      throw CLI::ExtrasError(line.rest);
+    }
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageStatus;
+  }
+  const Result<int> status = line.chosen();
+  if (!status) {
+    fmt::print(stderr, "spillway: {}\n", status.error().message);
+    return kFailureStatus;
+  }
+  return *status;
+}
+
+Command Command::subcommand(const std::string& name, const std::string& summary) {
+  app_->require_subcommand(1);
+  return {*app_->add_subcommand(name, summary), *line_};
+}
+
+void Command::on_run(Action action) {
+  app_->callback([line = line_, action = std::move(action)] { line->chosen = action; });
+}
+
+void Command::flag(const std::string& name, bool& target, const std::string& help) {
+  app_->add_flag(name, target, help);
+}
+
+void Command::path(const std::string& name, Path& target, const std::string& help,
+                   Presence presence) {
+  const auto parse = [&target](std::string_view text) -> Status {
+    if (text.empty()) {
+      return failure("the path is empty");
+    }
+    target = text;
+    return {};
+  };
+  option(name, "PATH", parse, help, presence);
+}
+
+void Command::size(const std::string& name, uint64_t& target, const std::string& help,
+                   Presence presence) {
+  const auto parse = [&target](std::string_view text) -> Status {
+    TRY_ASSIGN(target, parse_size(text));
+    return {};
+  };
+  option(name, "SIZE", parse, help, presence);
+}
+
+void Command::number(const std::string& name, uint32_t& target, const std::string& help,
+                     Presence presence) {
+  const auto parse = [&target](std::string_view text) -> Status {
+    const auto [rest, problem] = std::from_chars(text.begin(), text.end(), target);
+    if (problem != std::errc() || rest != text.end()) {
+      return failure("'{}' is not a whole number from 0 to {}", text, UINT32_MAX);
+    }
+    return {};
+  };
+  option(name, "N", parse, help, presence);
+}
+
+void Command::option(const std::string& name, const std::string& kind, Parser parser,
+                     const std::string& help, Presence presence) {
+  const auto parse = [name, parser = std::move(parser)](const std::string& text) {
+    if (const Status parsed = parser(text); !parsed) {
+      throw CLI::ValidationError(name, parsed.error().message);
+    }
+  };
+  app_->add_option_function<std::string>(name, parse, help)
+      ->type_name(kind)
+      ->required(presence == Presence::kRequired);
+}
+
+void Command::rest(const std::string& name, std::vector<std::string>& target,
+                   const std::string& help) {
+  app_->footer(fmt::format("After the options: -- {}...\n  {}", name, help));
+  app_->parse_complete_callback([name, &target, rest = &line_->rest] {
+    if (rest->empty()) {
+      throw CLI::RequiredError(fmt::format("-- {}", name));
+    }
+    target = std::exchange(*rest, {});
+  });
+}
+
+void Command::agent_socket(Path& target) {
+  const char* from_environment = std::getenv("SPILLWAY_AGENT");
+  const bool is_set = from_environment != nullptr && *from_environment != '\0';
+  target = is_set ? from_environment : kDefaultAgentSocket;
+  path("--agent", target,
+       fmt::format("The agent's socket (default: $SPILLWAY_AGENT, else {})", kDefaultAgentSocket));
+}
+
+}  // namespace spillway

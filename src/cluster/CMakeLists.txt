@@ -1,0 +1,1 @@
+spillway_library(cluster spillway_os OpenSSL::Crypto)

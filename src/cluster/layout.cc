@@ -1,0 +1,118 @@
+#include "cluster/layout.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include <array>
+#include <random>
+
+namespace spillway {
+namespace {
+
+constexpr uint32_t kMaxHosts = 4096;
+constexpr size_t kSecretBytes = 32;
+
+// Each host gets its own address in 127.0.0.0/8, from a random block, and all share two ports
+// below the ephemeral range. So clusters don't collide, and nothing takes a stopped agent's port.
+class Addresses {
+ public:
+  Addresses() {
+    std::random_device random;
+    first_ = std::uniform_int_distribution<uint32_t>(1 << 16, (255 << 16) - kMaxHosts)(random);
+    port_ = std::uniform_int_distribution<uint32_t>(20000, 32000)(random);
+  }
+
+  std::string listen(uint32_t host) const { return format(host, port_); }
+  std::string metrics(uint32_t host) const { return format(host, port_ + 1); }
+
+ private:
+  std::string format(uint32_t host, uint32_t port) const {
+    const uint32_t address = first_ + host;
+    return fmt::format("127.{}.{}.{}:{}", address >> 16, address >> 8 & 0xff, address & 0xff, port);
+  }
+
+  uint32_t first_;
+  uint32_t port_;
+};
+
+Status check_plan(const ClusterPlan& plan) {
+  if (plan.hosts == 0 || plan.hosts > kMaxHosts) {
+    return failure("--hosts must be from 1 to {}, not {}", kMaxHosts, plan.hosts);
+  }
+  if (plan.racks == 0) {
+    return failure("--racks must be at least 1");
+  }
+  return {};
+}
+
+Status write_secret(const Path& path) {
+  std::array<unsigned char, kSecretBytes> secret;
+  if (RAND_bytes(secret.data(), secret.size()) != 1) {
+    return failure("the system has no randomness for a secret");
+  }
+  return write_file(path, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
+}
+
+std::string rack_of(const ClusterPlan& plan, uint32_t host) {
+  return fmt::format("rack{}", host % plan.racks);
+}
+
+// The lines that every host has in common.
+std::string shared_settings(const ClusterPlan& plan, const Addresses& addresses) {
+  std::string text = fmt::format("lend = {}\ndelay_us = {}\n", plan.lend_bytes, plan.delay_us);
+  if (plan.slab_bytes != 0) {
+    text += fmt::format("slab = {}\n", plan.slab_bytes);
+  }
+  text += plan.settings + "\npeers = [\n";
+  for (uint32_t host = 0; host < plan.hosts; ++host) {
+    text += fmt::format("  {{ address = \"{}\", rack = \"{}\" }},\n", addresses.listen(host),
+                        rack_of(plan, host));
+  }
+  return text + "]\n";
+}
+
+std::string own_settings(const ClusterPlan& plan, const Addresses& addresses, uint32_t host) {
+  return fmt::format(R"(host = "host{}"
+rack = "{}"
+listen = "{}"
+metrics = "{}"
+socket = "agent.sock"
+pid_file = "agent.pid"
+secret_file = "../secret"
+disk_directory = "disk"
+)",
+                     host, rack_of(plan, host), addresses.listen(host), addresses.metrics(host));
+}
+
+HostFiles files_of(const Path& directory, size_t host) {
+  return {std::filesystem::absolute(directory) / fmt::format("host{}", host)};
+}
+
+}  // namespace
+
+Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan) {
+  TRY(check_plan(plan));
+  const Addresses addresses;
+  const std::string shared = shared_settings(plan, addresses);
+  std::vector<HostFiles> hosts;
+  for (uint32_t host = 0; host < plan.hosts; ++host) {
+    const HostFiles& files = hosts.emplace_back(files_of(plan.directory, host));
+    TRY(make_directories(files.directory));
+    TRY(write_file(files.config(), own_settings(plan, addresses, host) + shared));
+  }
+  TRY(write_secret(plan.directory / "secret"));
+  return hosts;
+}
+
+Result<std::vector<HostFiles>> find_hosts(const Path& directory) {
+  std::vector<HostFiles> hosts;
+  while (::access(files_of(directory, hosts.size()).config().c_str(), F_OK) == 0) {
+    hosts.push_back(files_of(directory, hosts.size()));
+  }
+  if (hosts.empty()) {
+    return errno_failure("no cluster in {}: host0/agent.toml", directory.string());
+  }
+  return hosts;
+}
+
+}  // namespace spillway

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "os/file.h"
+
+namespace spillway {
+
+// A cluster modelled on one machine, each host a process.
+struct ClusterPlan {
+  Path directory;
+  uint32_t hosts = 0;
+  uint32_t racks = 0;
+  uint64_t lend_bytes = 0;
+  uint64_t slab_bytes = 0;  // Zero leaves the agent's default.
+  uint32_t delay_us = 10;
+  std::string settings;  // More lines of TOML for every agent.
+};
+
+// The files of one modelled host.
+struct HostFiles {
+  Path directory;
+
+  Path config() const { return directory / "agent.toml"; }
+  Path socket() const { return directory / "agent.sock"; }
+  Path pid() const { return directory / "agent.pid"; }
+  Path log() const { return directory / "agent.log"; }
+};
+
+// Makes a fresh secret, chooses addresses and writes every host's configuration.
+Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan);
+
+// The hosts that were ever configured in this directory.
+Result<std::vector<HostFiles>> find_hosts(const Path& directory);
+
+}  // namespace spillway

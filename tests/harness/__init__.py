@@ -1,0 +1,9 @@
+"""Drives Spillway from outside, as a user would. Shared by the tests, benchmarks and demo."""
+
+from .cluster import Cluster, Host
+from .program import BUILD, GIB, KIB, MIB, PAGE, ROOT, SPILLWAY, spillway, wait_until
+
+__all__ = [
+    "BUILD", "Cluster", "GIB", "Host", "KIB", "MIB", "PAGE", "ROOT", "SPILLWAY", "spillway",
+    "wait_until",
+]

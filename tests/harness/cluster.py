@@ -1,0 +1,139 @@
+"""A local cluster whose hosts can be questioned and harmed."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import urllib.request
+from pathlib import Path
+
+from . import process
+from .program import SPILLWAY, spillway, wait_until
+
+
+class Host:
+    """One modelled host: its agent's process and files."""
+
+    def __init__(self, directory, rack):
+        self.name = directory.name
+        self.rack = rack
+        self.directory = directory
+        self.config = directory / "agent.toml"
+        self.socket = directory / "agent.sock"
+        self.log = directory / "agent.log"
+        self.pid = int((directory / "agent.pid").read_text())
+        self._child = None
+
+    def __repr__(self):
+        return self.name
+
+    @property
+    def serving(self):
+        """Neither dead nor paused."""
+        return process.state(self.pid) not in (None, "T")
+
+    def command(self, name, *arguments, **options):
+        return spillway(name, "--agent", self.socket, *arguments, **options)
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout)
+
+    def lent_bytes(self):
+        return self.status()["lent_bytes"]
+
+    def metrics(self):
+        """The text that Prometheus would scrape."""
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{self.status()['metrics']}/metrics", timeout=10) as reply:
+            return reply.read().decode()
+
+    def lend(self, size):
+        self.command("lend", size)
+
+    def reclaim(self, size="1024T"):
+        self.command("reclaim", size)
+
+    def kill(self):
+        if process.state(self.pid):
+            os.kill(self.pid, signal.SIGKILL)
+        wait_until(lambda: not process.state(self.pid), f"{self} is dead", interval=0.002)
+        self.reap()
+
+    def pause(self):
+        os.kill(self.pid, signal.SIGSTOP)
+        wait_until(lambda: not self.serving, f"{self} is paused", interval=0.002)
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+
+    def restart(self):
+        """Kills the agent if it runs, starts it again, and returns when it serves."""
+        self.kill()
+        with self.log.open("a") as log:
+            self._child = subprocess.Popen(
+                [SPILLWAY, "agent", "--config", self.config], stdin=subprocess.DEVNULL,
+                stdout=log, stderr=log, start_new_session=True)
+        self.pid = self._child.pid
+        wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
+
+    def reap(self):
+        if self._child:
+            self._child.wait()
+
+
+class Cluster:
+    """`spillway cluster up` in a fresh directory, as a context manager. Index it for a Host.
+
+    Further keyword arguments become settings in every agent.toml.
+    """
+
+    def __init__(self, hosts=4, racks=None, lend="256M", slab=None, delay_us=None, **settings):
+        self.hosts = []
+        self.directory = None
+        self._count = hosts
+        self._racks = racks or hosts
+        lines = "\n".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
+        options = {"--hosts": hosts, "--racks": self._racks, "--lend": lend, "--slab": slab,
+                   "--delay-us": delay_us, "--set": lines or None}
+        self._options = [word for pair in options.items() if pair[1] is not None for word in pair]
+
+    def up(self):
+        # /var/tmp is a real disk, and the path is short enough for a Unix socket.
+        self.directory = Path(tempfile.mkdtemp(prefix="spillway-", dir="/var/tmp"))
+        try:
+            spillway("cluster", "up", "--dir", self.directory, *self._options)
+        except BaseException:
+            self.down()
+            raise
+        self.hosts = [Host(self.directory / f"host{i}", i % self._racks)
+                      for i in range(self._count)]
+        return self
+
+    def down(self):
+        spillway("cluster", "down", "--dir", self.directory, check=bool(self.hosts))
+        for host in self.hosts:
+            host.reap()
+        shutil.rmtree(self.directory)
+
+    def __enter__(self):
+        return self.up()
+
+    def __exit__(self, *_):
+        self.down()
+
+    def __getitem__(self, index):
+        return self.hosts[index]
+
+    def serving(self):
+        return [host for host in self.hosts if host.serving]
+
+    def lent_bytes(self):
+        return sum(host.lent_bytes() for host in self.serving())
+
+    def fullest_donor(self):
+        return max(self.serving(), key=Host.lent_bytes)
+
+    def logs(self):
+        return "".join(f"--- {host}\n{host.log.read_text()}" for host in self.hosts)

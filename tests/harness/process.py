@@ -1,0 +1,38 @@
+"""What the operating system says about a process, so that no test takes Spillway's word."""
+
+import os
+from pathlib import Path
+
+from .program import KIB
+
+
+def _stat(pid):
+    """The fields of /proc/PID/stat that follow the command's name."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def state(pid):
+    """The scheduler's letter for the process, such as T for stopped; None if it has ended."""
+    try:
+        fields = _stat(pid)
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    letter, threads = fields[0], int(fields[17])
+    return None if letter in "ZX" and threads <= 1 else letter
+
+
+def cpu_seconds(pid):
+    """Time on a core so far, of the threads that still live."""
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+
+
+def resident_bytes(pid):
+    """Resident memory that no file backs."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return KIB * sum(int(line.split()[1]) for line in lines
+                     if line.startswith(("RssAnon:", "RssShmem:")))
+
+
+def descriptors(pid):
+    return len(os.listdir(f"/proc/{pid}/fd"))
