@@ -10,3 +10,4 @@ add_subdirectory(src/cluster)
 add_subdirectory(src/cli)
 
 add_subdirectory(tests/unit)
+add_subdirectory(tests/pager/programs)

@@ -1,0 +1,27 @@
+# Self-checking programs that the pager's tests run under a limit. They know nothing of Spillway.
+if(SPILLWAY_SANITIZE)
+  return() # A sanitizer's shadow memory would become the subject of every test.
+endif()
+
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/programs)
+
+add_library(program_kit STATIC kit/expect.cc kit/pages.cc kit/system.cc)
+target_include_directories(program_kit PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(program_kit PUBLIC fmt::fmt-header-only Threads::Threads)
+
+# test_program(NAME SOURCE...): builds NAME and, linked statically, NAME_static.
+function(test_program name)
+  add_library(${name}_objects OBJECT ${ARGN})
+  target_link_libraries(${name}_objects PUBLIC program_kit)
+  foreach(program ${name} ${name}_static)
+    add_executable(${program})
+    target_link_libraries(${program} PRIVATE ${name}_objects)
+  endforeach()
+  target_link_options(${name}_static PRIVATE -static)
+endfunction()
+
+file(GLOB hazard_sources CONFIGURE_DEPENDS hazards/*.cc)
+file(GLOB model_sources CONFIGURE_DEPENDS model/*.cc)
+test_program(hazards ${hazard_sources})
+test_program(model ${model_sources})
+test_program(puppet puppet.cc)

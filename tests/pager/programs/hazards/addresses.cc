@@ -1,0 +1,134 @@
+// Calls that change what an address means, made while its page is out or on its way out.
+
+#include <unistd.h>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+// After a call that drops the contents: nothing old may come back, and paging must still work.
+void expect_fresh(Pages& pages) {
+  pages.now_zeros();
+  pages.check_all();
+  spill(pages);
+  pages.check_all();
+}
+
+void* reserve(size_t bytes) {
+  return SYS(mmap(nullptr, bytes, PROT_NONE, kPrivate, -1, 0));
+}
+
+HAZARD(map_over_cold_pages) {
+  Pages pages = spilled();
+  SYS(mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED, -1, 0));
+  expect_fresh(pages);
+}
+
+HAZARD(unmap_and_map_again) {
+  Pages pages = spilled();
+  SYS(munmap(pages.at(0), pages.bytes()));
+  SYS(mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0));
+  expect_fresh(pages);
+}
+
+HAZARD(madvise_dontneed) {
+  Pages pages = spilled();
+  for (size_t i = 0; i < pages.count(); i += 7) {
+    SYS(madvise(pages.at(i), kPage, MADV_DONTNEED));
+    pages.now_holds(i, kZeros);
+  }
+  pages.check_all();
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
+  expect_fresh(pages);
+}
+
+// A freed page may keep its contents or not, but a write to it cancels the freeing.
+HAZARD(madvise_free) {
+  Pages pages = spilled();
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_FREE));
+  for (size_t i = 0; i < pages.count(); ++i) {
+    const auto wrong = mismatch(pages.at(i), pages.tag(i), /*or_zeros=*/true);
+    EXPECT(!wrong, "{}", *wrong);
+    pages.write(i);
+  }
+  expect_overflow_out(pages.pages_out());
+  pages.check_all();
+}
+
+// The way of realloc().
+HAZARD(mremap_grow_and_shrink) {
+  Pages pages = spilled();
+  const size_t size = pages.count();
+  for (const size_t count : {size * 4 / 3, size / 2, size}) {
+    pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), count * kPage, MREMAP_MAYMOVE)), count);
+    pages.check_all();
+  }
+  spill(pages);
+  pages.check_all();
+}
+
+HAZARD(mremap_onto_cold_pages) {
+  Pages pages = spilled();
+  const Pages victim = spilled();
+  const int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
+  pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), flags, victim.at(0))),
+               pages.count());
+  pages.check_all();
+}
+
+HAZARD(mremap_dontunmap) {
+  Pages left_behind = spilled();
+  Pages moved = left_behind;
+  const int flags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+  moved.now_at(
+      SYS(mremap(moved.at(0), moved.bytes(), moved.bytes(), flags, reserve(moved.bytes()))),
+      moved.count());
+  expect_fresh(left_behind);
+  moved.check_all();
+}
+
+HAZARD(brk_shrinks_and_grows) {
+  Pages heap(nullptr, oversize_pages());  // Allocates now: malloc() must not move the break later.
+  const auto old_break = reinterpret_cast<uintptr_t>(sbrk(0));
+  SYS(sbrk(static_cast<intptr_t>(-old_break % kPage)));
+  heap.now_at(SYS(sbrk(static_cast<intptr_t>(heap.bytes()))), heap.count());
+  spill(heap);
+  heap.check_all();
+  SYS(brk(heap.at(0)));
+  SYS(brk(heap.at(heap.count())));
+  expect_fresh(heap);
+}
+
+// Threads replace small mappings as fast as they can, so that evictions in flight meet new
+// mappings at old addresses.
+HAZARD(replace_during_eviction) {
+  constexpr size_t kThreads = 4;
+  constexpr size_t kRun = 16;
+  constexpr size_t kRounds = 3;
+  Pages pages = spilled();
+  const auto replace = [&](size_t first, size_t round) {
+    if ((first / kRun / kThreads + round) % 2 == 0) {
+      SYS(mmap(pages.at(first), kRun * kPage, kReadWrite, kPrivate | MAP_FIXED, -1, 0));
+    } else {
+      SYS(madvise(pages.at(first), kRun * kPage, MADV_DONTNEED));
+    }
+    for (size_t i = first; i < first + kRun; ++i) {
+      pages.now_holds(i, kZeros);
+      pages.check(i);
+      pages.write(i);
+    }
+  };
+  in_threads(kThreads, [&](size_t thread) {
+    for (size_t round = 0; round < kRounds; ++round) {
+      for (size_t first = thread * kRun; first < pages.count(); first += kThreads * kRun) {
+        pages.check(first + round);
+        replace(first, round);
+      }
+    }
+  });
+  pages.check_all();
+}
+
+}  // namespace
+}  // namespace programs

@@ -1,0 +1,69 @@
+// Usage: hazards NAME LIMIT_MIB, under a memory limit of that size. With no arguments, lists names.
+
+#include <unistd.h>
+
+#include <map>
+#include <string>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+const char* limit_mib = nullptr;
+
+std::map<std::string, void (*)()>& hazards() {
+  static std::map<std::string, void (*)()> all;
+  return all;
+}
+
+}  // namespace
+
+bool register_hazard(const char* name, void (*body)()) {
+  return hazards().emplace(name, body).second;
+}
+
+size_t limit_pages() {
+  return std::stoul(limit_mib) * kPagesPerMiB;
+}
+
+size_t oversize_pages() {
+  return limit_pages() * 3 / 2;
+}
+
+void expect_overflow_out(size_t pages_out, std::source_location where) {
+  // Half of the overflow, since pages move while mincore() counts them.
+  expect_were_out(pages_out, (oversize_pages() - limit_pages()) / 2, where);
+}
+
+void spill(Pages& pages, std::source_location where) {
+  pages.write_all();
+  expect_overflow_out(pages.pages_out(), where);
+}
+
+Pages spilled(std::source_location where) {
+  Pages pages = Pages::map(oversize_pages());
+  spill(pages, where);
+  return pages;
+}
+
+void exec_hazard(const char* name) {
+  execl("/proc/self/exe", "hazards", name, limit_mib, nullptr);
+  fail(fmt::format("exec: {}", std::strerror(errno)));
+}
+
+}  // namespace programs
+
+int main(int argc, char** argv) {
+  using programs::hazards;
+  if (argc == 1) {
+    for (const auto& [name, body] : hazards()) {
+      fmt::print("{}\n", name);
+    }
+    return 0;
+  }
+  EXPECT(argc == 3 && hazards().contains(argv[1]), "usage: hazards [NAME LIMIT_MIB]");
+  programs::limit_mib = argv[2];
+  hazards().at(argv[1])();
+  return 0;
+}

@@ -1,0 +1,165 @@
+// Threads, their stacks, futexes and signals.
+
+#include <alloca.h>
+#include <signal.h>
+#include <sys/epoll.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <barrier>
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+constexpr size_t kThreads = 8;
+
+// Runs `body` on pages of the calling thread's stack.
+void on_stack(size_t count, const std::function<void(Pages&)>& body) {
+  const auto space = reinterpret_cast<uintptr_t>(alloca((count + 1) * kPage));
+  Pages pages(reinterpret_cast<void*>(space + -space % kPage), count);
+  for (size_t i = count; i-- > 0;) {
+    pages.write(i);
+  }
+  body(pages);
+}
+
+HAZARD(thread_stacks) {
+  constexpr size_t kPagesEach = 4 * kPagesPerMiB;
+  const size_t count = oversize_pages() / kPagesEach;
+  std::barrier together(static_cast<ptrdiff_t>(count));
+  std::atomic<size_t> out = 0;
+  in_threads(count, [&](size_t) {
+    on_stack(kPagesEach, [&](const Pages& pages) {
+      together.arrive_and_wait();
+      out += pages.pages_out();
+      together.arrive_and_wait();
+      pages.check_all();
+    });
+  });
+  expect_overflow_out(out);
+}
+
+HAZARD(main_stack_grows) {
+  const Pages pages = spilled();
+  on_stack(4 * kPagesPerMiB, [&](const Pages& stack) {
+    pages.check_all();
+    spilled();
+    stack.check_all();
+  });
+}
+
+// Every thread faults on the same pages, and no increment may be lost to an eviction.
+HAZARD(contended_pages) {
+  constexpr size_t kRounds = 2;
+  const Pages pages = spilled();
+  const auto counter = [&](size_t i) {
+    return std::atomic_ref(*reinterpret_cast<uint64_t*>(pages.at(i)));
+  };
+  in_threads(kThreads, [&](size_t thread) {
+    for (size_t step = 0; step < kRounds * pages.count(); ++step) {
+      const size_t i = step % pages.count();
+      ++counter(thread % 2 == 0 ? i : pages.count() - 1 - i);
+    }
+  });
+  for (size_t i = 0; i < pages.count(); ++i) {
+    counter(i) -= kThreads * kRounds;
+    pages.check(i);
+  }
+}
+
+HAZARD(futex_on_cold_pages) {
+  constexpr size_t kSleepers = 64;
+  Pages pages = spilled();
+  const size_t stride = pages.count() / kSleepers;
+  std::vector<std::jthread> sleepers;
+  for (size_t i = 0; i < kSleepers * stride; i += stride) {
+    const auto value = static_cast<uint32_t>(pages.tag(i));
+    const timespec no_time{};
+    EXPECT(futex_wait(pages.at(i), value, &no_time) == ETIMEDOUT, "futex {} read wrongly", i);
+    sleepers.emplace_back([word = pages.at(i), value] {
+      while (*reinterpret_cast<volatile uint32_t*>(word) == value) {
+        const int error = futex_wait(word, value, nullptr);
+        EXPECT(error == 0 || error == EAGAIN, "futex wait: {}", std::strerror(error));
+      }
+    });
+  }
+  spilled().check_all();
+  size_t out = 0;
+  for (size_t i = 0; i < kSleepers * stride; i += stride) {
+    out += pages.is_out(i) ? 1 : 0;
+    pages.write(i);
+    futex_wake_all(pages.at(i));
+  }
+  expect_were_out(out, 1);
+}
+
+std::atomic<size_t> signals_handled = 0;
+
+void count_signal(int number, int flags) {
+  struct sigaction action {};
+  action.sa_handler = [](int) { ++signals_handled; };
+  action.sa_flags = flags;
+  SYS(sigaction(number, &action, nullptr));
+}
+
+HAZARD(signals_interrupt_faults) {
+  count_signal(SIGALRM, SA_RESTART);
+  const timeval period{.tv_usec = 500};
+  const itimerval timer{.it_interval = period, .it_value = period};
+  SYS(setitimer(ITIMER_REAL, &timer, nullptr));
+  const Pages pages = spilled();
+  pages.check_all();
+  pages.check_all();
+  EXPECT(signals_handled > 0, "the timer never fired");
+}
+
+HAZARD(signal_frames_on_cold_pages) {
+  constexpr size_t kStackPages = 16;
+  const Pages stacks = spilled();
+  count_signal(SIGUSR1, SA_ONSTACK);
+  for (size_t first = 0; first < stacks.count(); first += kStackPages) {
+    const stack_t stack{.ss_sp = stacks.at(first), .ss_size = kStackPages * kPage};
+    SYS(sigaltstack(&stack, nullptr));
+    raise(SIGUSR1);
+    stacks.check(first);
+  }
+  EXPECT(signals_handled == stacks.count() / kStackPages, "signals were lost");
+}
+
+// A helper must not take the program's signals, run its handlers, or die of them.
+HAZARD(signals_reach_only_the_program) {
+  static constexpr size_t kSignals = 100;
+  join_child(in_child([] {
+    SYS(setpgid(0, 0));
+    count_signal(SIGUSR1, 0);
+    const Pages pages = spilled();
+    signal(SIGTERM, SIG_IGN);
+    SYS(kill(0, SIGTERM));
+    for (size_t i = 0; i < kSignals; ++i) {
+      SYS(kill(i % 2 == 0 ? 0 : getpid(), SIGUSR1));
+    }
+    pages.check_all();
+    EXPECT(signals_handled == kSignals, "{} signals ran {} handlers", kSignals,
+           signals_handled.load());
+  }));
+}
+
+// Stopping or freezing a thread makes some waits fail with EINTR although no signal was sent.
+HAZARD(waits_are_not_interrupted) {
+  const Pipe done;
+  const int poller = SYS(epoll_create1(0));
+  epoll_event event{.events = EPOLLIN};
+  SYS(epoll_ctl(poller, EPOLL_CTL_ADD, done.reading_end(), &event));
+  const std::jthread worker([&] {
+    spilled().check_all();
+    done.post();
+  });
+  SYS(epoll_wait(poller, &event, 1, -1));
+}
+
+}  // namespace
+}  // namespace programs

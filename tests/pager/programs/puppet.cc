@@ -1,0 +1,98 @@
+// Does with its memory what each line of stdin says, and answers each with a line on stdout, so
+// that a test can strike at a moment it knows. Exits with status 0 at the end of its input.
+//
+//   grow MIB    maps and writes that much private memory
+//   share MIB   the same, shared
+//   write       rewrites every page
+//   check       reads every page back
+//   out         answers with the bytes that are not in memory
+//   churn       answers, then forks, reads and writes until it is killed
+//
+// A SIGBUS is answered with "SIGBUS address" and then ends the program.
+
+#include <signal.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <iostream>
+#include <random>
+
+#include "kit/expect.h"
+#include "kit/pages.h"
+#include "kit/system.h"
+
+namespace programs {
+namespace {
+
+void report_bus_errors() {
+  struct sigaction action {};
+  action.sa_sigaction = [](int, siginfo_t* info, void*) {
+    dprintf(STDOUT_FILENO, "SIGBUS %p\n", info->si_addr);
+  };
+  action.sa_flags = static_cast<int>(SA_SIGINFO | SA_RESETHAND);
+  SYS(sigaction(SIGBUS, &action, nullptr));
+}
+
+void visit_at_random(Pages& pages, size_t visits) {
+  std::minstd_rand random(fresh_tag());
+  for (size_t visit = 0; visit < visits; ++visit) {
+    const size_t index = random() % pages.count();
+    pages.check(index);
+    if (visit % 2 == 0) {
+      pages.write(index);
+    }
+  }
+}
+
+// At any instant there is likely to be a child that was forked a moment ago.
+[[noreturn]] void churn(Pages& pages) {
+  constexpr size_t kVisits = 50;
+  const auto visit = [&] { visit_at_random(pages, kVisits); };
+  for (;;) {
+    const pid_t child = in_child([&] {
+      const pid_t grandchild = in_child(visit);
+      visit();
+      waitpid(grandchild, nullptr, 0);
+    });
+    visit();
+    waitpid(child, nullptr, 0);
+  }
+}
+
+std::string obey(const std::string& command, std::vector<Pages>& memory) {
+  if (command == "grow" || command == "share") {
+    size_t mib = 0;
+    std::cin >> mib;
+    const int flags = command == "grow" ? kPrivate : MAP_SHARED | MAP_ANONYMOUS;
+    memory.emplace_back(Pages::map(mib * kPagesPerMiB, flags)).write_all();
+    return "ok";
+  }
+  size_t out = 0;
+  for (Pages& pages : memory) {
+    if (command == "write") {
+      pages.write_all();
+    } else if (command == "check") {
+      pages.check_all();
+    } else if (command == "out") {
+      out += pages.pages_out() * kPage;
+    } else {
+      EXPECT(command == "churn", "unknown command {}", command);
+      std::cout << "ok" << std::endl;
+      churn(pages);
+    }
+  }
+  return command == "out" ? std::to_string(out) : "ok";
+}
+
+}  // namespace
+}  // namespace programs
+
+int main() {
+  programs::report_bus_errors();
+  std::vector<programs::Pages> memory;
+  for (std::string command; std::cin >> command;) {
+    std::cout << programs::obey(command, memory) << std::endl;
+  }
+  return 0;
+}
