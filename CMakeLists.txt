@@ -5,7 +5,11 @@ include(cmake/settings.cmake)
 
 # Each folder depends only on those above it.
 add_subdirectory(src/base)
+add_subdirectory(src/env)
 add_subdirectory(src/os)
+add_subdirectory(src/protocol)
+add_subdirectory(src/donor)
+add_subdirectory(src/volume)
 add_subdirectory(src/cluster)
 add_subdirectory(src/cli)
 

@@ -1,1 +1,1 @@
-spillway_library(os spillway_base Threads::Threads)
+spillway_library(os spillway_env Threads::Threads)

@@ -1,0 +1,1 @@
+spillway_library(donor spillway_protocol)

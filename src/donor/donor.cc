@@ -1,0 +1,1 @@
+#include "donor/donor.h"

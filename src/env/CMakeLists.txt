@@ -1,0 +1,1 @@
+spillway_library(env spillway_base)

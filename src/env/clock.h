@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/clock.h"
+
+namespace spillway {
+
+// Calls its action once for each time it is set, never from inside set(). Destroying it cancels
+// it, which its own action may do.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+
+  // Replaces any earlier setting. A time in the past means as soon as possible.
+  virtual void set(Instant when) = 0;
+  virtual void cancel() = 0;
+  // When it will fire; Instant::max() if it is not set, which includes while its action runs.
+  virtual Instant when() const = 0;
+
+  bool is_set() const { return when() != Instant::max(); }
+  void set_no_later_than(Instant latest) {
+    if (latest < when()) {
+      set(latest);
+    }
+  }
+  void set_soon() { set_no_later_than(Instant{}); }
+};
+
+// One process's monotonic time. It runs on while the process is paused.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  virtual Instant now() const = 0;
+  virtual std::unique_ptr<Timer> new_timer(std::function<void()> action) = 0;
+
+  // A hint: a program is waiting on this traffic and more may follow, so polling could pay.
+  virtual void stay_alert() {}
+};
+
+}  // namespace spillway

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace spillway {
+
+// A run of bytes within a slab. On a real disk both numbers are multiples of kPageSize.
+struct Extent {
+  uint32_t offset;
+  uint32_t size;
+};
+
+inline uint64_t total_size(std::span<const Extent> extents) {
+  uint64_t total = 0;
+  for (const Extent& extent : extents) {
+    total += extent.size;
+  }
+  return total;
+}
+
+// A slab's worth of disk, which lasts no longer than the process. Its operations take effect in
+// the order they were asked for and report later, never from inside the call. Destroying it, which
+// a callback may do, frees the space and silences the callbacks that are still due.
+class DiskSlab {
+ public:
+  using Written = std::function<void(Status)>;
+  using Read = std::function<void(Result<Buffer>)>;
+
+  virtual ~DiskSlab() = default;
+
+  // The buffer holds the extents' bytes one after another. What was never written reads as zeros.
+  virtual void read(std::span<const Extent> extents, Read done) = 0;
+  virtual void write(std::span<const Extent> extents, Buffer data, Written done) = 0;
+
+  // Writes the start of the slab straight from a MemorySlab, which must not change, and may be
+  // destroyed only after `done` or after this object.
+  virtual void save(Bytes memory, Written done) = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Fails, saying why, if the disk or its quota is full.
+  virtual Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) = 0;
+};
+
+}  // namespace spillway

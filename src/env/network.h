@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "base/result.h"
+#include "env/address.h"
+
+namespace spillway {
+
+enum class StreamState : uint8_t {
+  kOpen,     // Or still connecting.
+  kRefused,  // The host answered that nothing listens there.
+  kBroken,   // Closed, reset or unreachable, which says nothing of the peer's health.
+};
+
+struct Transfer {
+  size_t bytes = 0;  // Zero on an open stream: it would have blocked.
+  StreamState state = StreamState::kOpen;
+};
+
+// One end of a reliable, ordered stream of bytes. Nothing blocks. Destroying it closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // `ready` is called, again and again, while the stream can do what is wanted of it or has ended.
+  // It is never called from inside another call, and it may destroy the stream.
+  virtual void on_ready(std::function<void()> ready) = 0;
+  // A new stream wants to receive and not to send.
+  virtual void want(bool to_receive, bool to_send) = 0;
+
+  virtual Transfer send(std::span<const iovec> parts) = 0;
+  virtual Transfer receive(std::span<const iovec> parts) = 0;
+
+  virtual Address peer() const = 0;
+};
+
+// Accepts connections until destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // With the port that was chosen, if 0 was asked for.
+  virtual Address address() const = 0;
+};
+
+class Network {
+ public:
+  using Acceptor = std::function<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Network() = default;
+
+  // Returns at once. A failure to connect shows later, as the result of receive().
+  virtual std::unique_ptr<Stream> connect(const Address& address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Acceptor accept) = 0;
+};
+
+}  // namespace spillway

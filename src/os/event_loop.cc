@@ -1,0 +1,197 @@
+#include "os/event_loop.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+
+namespace spillway {
+namespace {
+
+// The kernel's default timer slack: a shorter sleep would take this long anyway.
+constexpr Duration kShortestSleep = 50us;
+constexpr Duration kLongestSleep = 1h;
+constexpr int kEventsPerTurn = 256;
+
+}  // namespace
+
+class EventLoop::LoopTimer final : public Timer {
+ public:
+  LoopTimer(EventLoop& loop, std::function<void()> action)
+      : loop_(loop), action_(std::make_shared<std::function<void()>>(std::move(action))) {}
+  ~LoopTimer() override { cancel(); }
+
+  void set(Instant when) override {
+    cancel();
+    if (when == Instant::max()) {
+      return;
+    }
+    when_ = when;
+    if (spare_node_) {
+      spare_node_.key() = when;
+      position_ = loop_.timers_.insert(std::move(spare_node_));
+    } else {
+      position_ = loop_.timers_.emplace(when, this);
+    }
+    if (when < loop_.asleep_until_.load()) {
+      loop_.asleep_until_ = Instant::min();
+      loop_.wake();
+    }
+  }
+
+  void cancel() override {
+    if (when_ != Instant::max()) {
+      spare_node_ = loop_.timers_.extract(position_);
+      when_ = Instant::max();
+    }
+  }
+
+  Instant when() const override { return when_; }
+
+  void fire() {
+    cancel();
+    const auto action = action_;  // It may destroy this timer.
+    (*action)();
+  }
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<std::function<void()>> action_;
+  Instant when_ = Instant::max();
+  TimerQueue::iterator position_;
+  TimerQueue::node_type spare_node_;  // Kept so that setting the timer again allocates nothing.
+};
+
+EventLoop::Watch::~Watch() {
+  ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, fd_, nullptr);
+  loop_.watches_.erase(id_);
+}
+
+void EventLoop::Watch::set_events(uint32_t events) {
+  if (std::exchange(events_, events) != events) {
+    epoll_event event{.events = events, .data = {.u64 = id_}};
+    CHECK(::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, fd_, &event) == 0);
+  }
+}
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create() {
+  Fd epoll(::epoll_create1(EPOLL_CLOEXEC));
+  Fd wakeup(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!epoll || !wakeup) {
+    return errno_failure("create an event loop");
+  }
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(epoll), std::move(wakeup)));
+}
+
+Result<std::unique_ptr<EventLoop::Watch>> EventLoop::watch(int fd, uint32_t events, Ready ready) {
+  const uint64_t id = next_watch_id_++;
+  epoll_event event{.events = events, .data = {.u64 = id}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event) != 0) {
+    return errno_failure("watch a descriptor");
+  }
+  watches_.emplace(id, std::make_shared<Ready>(std::move(ready)));
+  return std::unique_ptr<Watch>(new Watch(*this, fd, id, events));
+}
+
+std::unique_ptr<Timer> EventLoop::new_timer(std::function<void()> action) {
+  return std::make_unique<LoopTimer>(*this, std::move(action));
+}
+
+void EventLoop::turn(Duration max_wait) {
+  if (max_wait > 0s) {
+    wait(prepare_to_wait(max_wait));
+  }
+  const Instant start = now();
+  // Descriptors come first: after a pause, replies that are waiting must beat their timeouts.
+  bool worked = run_watches();
+  worked |= run_posted();
+  worked |= run_timers();
+  if (!worked && governor_.should_poll(start)) {
+    governor_.note_empty_poll(start, now());
+  }
+}
+
+Duration EventLoop::prepare_to_wait(Duration max_wait) {
+  const Instant start = now();
+  Instant until = start + std::min(max_wait, kLongestSleep);
+  if (!timers_.empty()) {
+    until = std::min(until, timers_.begin()->first);
+  }
+  if (until < start + kShortestSleep || has_posted_ || governor_.should_poll(start)) {
+    return 0s;
+  }
+  asleep_until_ = until;
+  return until - start;
+}
+
+void EventLoop::wait(Duration limit) {
+  if (limit <= 0s) {
+    return;
+  }
+  std::array<pollfd, 2> sources = {{{epoll_.get(), POLLIN}, {wakeup_.get(), POLLIN}}};
+  const timespec timeout{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  ::ppoll(sources.data(), sources.size(), &timeout, nullptr);
+  asleep_until_ = Instant::min();
+  if (sources[1].revents != 0) {
+    eventfd_t ignored = 0;
+    ::eventfd_read(wakeup_.get(), &ignored);
+  }
+}
+
+void EventLoop::wake() {
+  ::eventfd_write(wakeup_.get(), 1);
+}
+
+void EventLoop::post(std::function<void()> task) {
+  const std::lock_guard lock(posted_mutex_);
+  posted_.push_back(std::move(task));
+  if (!has_posted_.exchange(true)) {
+    wake();
+  }
+}
+
+bool EventLoop::run_timers() {
+  if (timers_.empty()) {
+    return false;
+  }
+  // Bounded, so that a timer which keeps setting itself cannot starve the descriptors.
+  const size_t most = 2 * timers_.size() + kEventsPerTurn;
+  const Instant start = now();
+  size_t fired = 0;
+  for (; fired < most && !timers_.empty() && timers_.begin()->first <= start; ++fired) {
+    timers_.begin()->second->fire();
+  }
+  return fired > 0;
+}
+
+bool EventLoop::run_watches() {
+  std::array<epoll_event, kEventsPerTurn> events;
+  const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  for (int i = 0; i < count; ++i) {
+    const uint64_t id = events[i].data.u64;
+    if (const auto found = watches_.find(id); found != watches_.end()) {
+      const auto ready = found->second;  // It may destroy its watch.
+      (*ready)(events[i].events);
+    }
+  }
+  return count > 0;
+}
+
+bool EventLoop::run_posted() {
+  if (!has_posted_) {
+    return false;
+  }
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::lock_guard lock(posted_mutex_);
+    tasks.swap(posted_);
+    has_posted_ = false;
+  }
+  for (const auto& task : tasks) {
+    task();
+  }
+  return true;
+}
+
+}  // namespace spillway

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "env/environment.h"
+#include "os/event_loop.h"
+#include "os/file.h"
+
+namespace spillway {
+
+// How a cluster on one machine imitates a network. All zero in production.
+struct LinkOptions {
+  Duration delay{};  // Added to every round trip.
+
+  // Caps in bytes a second, each way; zero for none. The processes that name the same file share
+  // each host's link, and each rack's link to the other racks.
+  uint64_t host_rate = 0;
+  uint64_t rack_rate = 0;
+  Path shared_file;
+};
+
+struct SystemOptions {
+  // Where a donor parks slabs and a volume keeps what no donor has room for, in one nameless file
+  // that is made on first use and vanishes with the process.
+  Path disk_directory;
+  uint64_t disk_limit = 0;  // Zero for no disk at all.
+
+  Site site;  // Matters only to link caps.
+  LinkOptions links;
+};
+
+// The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one
+// event loop. It starts threads only when disk or memory are first used, with all signals blocked.
+class SystemEnvironment {
+ public:
+  static Result<std::unique_ptr<SystemEnvironment>> create(const SystemOptions& options);
+
+  EventLoop& loop() { return *loop_; }
+  Environment environment() {
+    return {*loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};
+  }
+
+ private:
+  SystemEnvironment() = default;
+
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Memory> memory_;
+  std::unique_ptr<Random> random_;
+  std::unique_ptr<LinkModel> link_model_;
+};
+
+}  // namespace spillway

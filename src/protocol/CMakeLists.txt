@@ -1,0 +1,1 @@
+spillway_library(protocol spillway_env OpenSSL::Crypto)

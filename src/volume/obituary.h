@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "volume/volume.h"
+
+namespace spillway {
+
+// Tells donors that a volume is certainly dead, so that they delete its slabs at once instead of
+// parking them. Send one only when the volume's process is known to have exited.
+class Obituary {
+ public:
+  // Keeps trying each donor until it confirms or proves to be gone. Calls `done`, later, when all
+  // have or after `patience`; `done` may destroy the obituary. Destroying it gives up.
+  static std::unique_ptr<Obituary> send(const Environment& env, const ClusterSecrets& secrets,
+                                        const VolumeCredential& credential,
+                                        const std::vector<Address>& donors, Duration patience,
+                                        std::function<void()> done);
+  virtual ~Obituary() = default;
+};
+
+}  // namespace spillway
