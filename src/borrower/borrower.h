@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "os/event_loop.h"
+#include "os/file.h"
+#include "volume/volume.h"
+
+namespace spillway {
+
+struct BorrowerOptions {
+  Path agent_socket;
+  std::string name;                      // For logs and `spillway status`.
+  std::optional<Protection> protection;  // By default, what the agent is configured with.
+  uint64_t borrow_limit = INT64_MAX;     // The agent's own limit applies too.
+};
+
+// A volume together with its tie to the host's agent, which supplies the secret, the peers and the
+// settings, shows the volume in its status, and frees the slabs should this process die. Pages
+// never pass through the agent: while it is away the volume works on, and it enrols again by
+// itself.
+//
+// Calls must not overlap with one another or with the turns of the loop, which must outlive it.
+// It starts no thread until the volume first uses the disk.
+class Borrower {
+ public:
+  // Blocks for one exchange with the agent. If there is none, the error gives the remedy.
+  static Result<std::unique_ptr<Borrower>> start(EventLoop& loop, BorrowerOptions options);
+
+  // Without close(), the slabs are freed when the process exits or their leases run out.
+  virtual ~Borrower() = default;
+
+  virtual PageStore& store() = 0;
+  virtual VolumeStats stats() const = 0;
+
+  // Abandons what is in flight and frees every slab, turning the loop until the donors have
+  // confirmed it or a moment has passed. Call it last, and not from inside a turn.
+  virtual void close() = 0;
+};
+
+}  // namespace spillway
