@@ -19,12 +19,12 @@ test:
 	$(PYTHON) -m pytest
 
 demo: all
-	@$(INSTALL) workloads
+	@$(INSTALL) demo
 	@$(PYTHON) -m bench.demo
 
 bench: all
 	@$(INSTALL) workloads bench
-	@$(PYTHON) -m bench.jobs
+	@$(PYTHON) -m bench.jobs --plot build/jobs.png $(OPTIONS)
 
 format:
 	git ls-files -co --exclude-standard '*.cc' '*.h' '*.c' | xargs clang-format -i

@@ -1,0 +1,93 @@
+"""The rivals: kernel swap to various places. Swap is machine-wide, so each is on for one run only."""
+
+import contextlib
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harness import SPILLWAY, wait_until
+
+ZSWAP_SWITCH = Path("/sys/module/zswap/parameters/enabled")
+NBDKIT_PORT = "10899"
+HIGHEST_PRIORITY = 32767
+
+
+def _run(*command):
+    words = [str(word) for word in command]
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def _folder(stack):
+    return Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="swap-", dir="/var/tmp")))
+
+
+def _serve(stack, *command):
+    server = subprocess.Popen([str(word) for word in command], start_new_session=True)
+    stack.callback(server.wait)
+    stack.callback(server.terminate)
+
+
+def _set_zswap(stack, enabled):
+    if enabled or ZSWAP_SWITCH.exists():
+        stack.callback(ZSWAP_SWITCH.write_text, ZSWAP_SWITCH.read_text())
+        ZSWAP_SWITCH.write_text("Y" if enabled else "N")
+
+
+def _file(stack, size, _start_cluster):
+    path = _folder(stack) / "swap"
+    path.touch(mode=0o600)
+    _run("fallocate", "--length", size, path)
+    return path
+
+
+def _zram(stack, size, _start_cluster):
+    if not Path("/sys/class/zram-control").exists():
+        _run("modprobe", "zram")
+    for device in Path("/sys/block").glob("zram*"):
+        if int((device / "disksize").read_text()) == 0:
+            (device / "disksize").write_text(str(size))
+            stack.callback((device / "reset").write_text, "1")
+            return Path("/dev", device.name)
+    raise RuntimeError("every zram device is in use: leave zram out of --rivals")
+
+
+def _loop_over_nbd(stack, *server):
+    """A block device for an NBD export, on kernels that have no NBD driver."""
+    folder = _folder(stack)
+    _serve(stack, "nbdfuse", folder / "disk", *server)
+    wait_until((folder / "disk").exists, "nbdfuse serves")
+    stack.callback(_run, "umount", "--lazy", folder)
+    device = _run("losetup", "--find", "--show", "--direct-io=on", folder / "disk")
+    stack.callback(_run, "losetup", "--detach", device)
+    return device
+
+
+def _nbdkit(stack, size, _start_cluster):
+    ready = _folder(stack) / "pid"
+    _serve(stack, "nbdkit", "--foreground", "--ipaddr", "127.0.0.1", "--port", NBDKIT_PORT,
+           "--pidfile", ready, "memory", size)
+    wait_until(ready.exists, "nbdkit serves")
+    return _loop_over_nbd(stack, "--tcp", "127.0.0.1", NBDKIT_PORT)
+
+
+def _device(stack, size, start_cluster):
+    cluster = stack.enter_context(start_cluster())
+    socket = _folder(stack) / "nbd"
+    _serve(stack, SPILLWAY, "device", "--agent", cluster[0].socket, "--size", size, "--nbd", socket)
+    wait_until(socket.exists, "the device serves")
+    return _loop_over_nbd(stack, "--unix", socket)
+
+
+# The last two swap to a user-space server, which can hang a machine: use one that you can lose.
+RIVALS = {"disk": _file, "zram": _zram, "zswap": _file, "nbdkit": _nbdkit, "device": _device}
+
+
+@contextlib.contextmanager
+def swapping_to(rival, size, start_cluster):
+    with contextlib.ExitStack() as stack:
+        _set_zswap(stack, rival == "zswap")
+        area = RIVALS[rival](stack, size, start_cluster)
+        _run("mkswap", area)
+        _run("swapon", "--priority", HIGHEST_PRIORITY, area)
+        stack.callback(_run, "swapoff", area)
+        yield

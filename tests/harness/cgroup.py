@@ -1,0 +1,79 @@
+"""Memory cgroups, v1 or v2."""
+
+import contextlib
+import os
+import signal
+import tempfile
+from pathlib import Path
+
+from .program import wait_until
+
+MOUNT = Path("/sys/fs/cgroup")
+V2 = (MOUNT / "cgroup.controllers").exists()
+
+
+class Cgroup:
+    def __init__(self, path):
+        self.path = path
+
+    @classmethod
+    def of(cls, pid):
+        for line in Path(f"/proc/{pid}/cgroup").read_text().splitlines():
+            _, controllers, path = line.split(":", 2)
+            if controllers == ("" if V2 else "memory"):
+                return cls(MOUNT / controllers / path.lstrip("/"))
+        raise RuntimeError("this machine has no memory controller")
+
+    @classmethod
+    @contextlib.contextmanager
+    def create(cls, limit=None):
+        """A new cgroup beneath the caller's. Leaving kills what it holds, and removes it."""
+        parent = cls.of("self").path
+        if V2:
+            try:
+                (parent / "cgroup.subtree_control").write_text("+memory")
+            except OSError as error:
+                raise RuntimeError(f"cannot nest a memory cgroup in {parent}: with cgroup v2, "
+                                   "run this from the root cgroup") from error
+        cgroup = cls(Path(tempfile.mkdtemp(prefix="harness-", dir=parent)))
+        try:
+            if limit:
+                cgroup.limit_file.write_text(str(limit))
+            yield cgroup
+        finally:
+            wait_until(cgroup._try_remove, f"{cgroup.path} is removed")
+
+    @property
+    def limit_file(self):
+        return self.path / ("memory.max" if V2 else "memory.limit_in_bytes")
+
+    def wrap(self, command):
+        """The command, made to start inside this cgroup."""
+        return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.path / "cgroup.procs", *command]
+
+    def pids(self):
+        return [int(pid) for file in self.path.rglob("cgroup.procs")
+                for pid in file.read_text().split()]
+
+    def peak_bytes(self):
+        """The most that was ever charged, page cache and kernel memory included."""
+        return int((self.path / ("memory.peak" if V2 else "memory.max_usage_in_bytes")).read_text())
+
+    def anonymous_and_shared_bytes(self):
+        stat = self._counters("memory.stat")
+        return stat["anon"] + stat["shmem"] if V2 else stat["total_rss"] + stat["total_shmem"]
+
+    def oom_kills(self):
+        return self._counters("memory.events" if V2 else "memory.oom_control")["oom_kill"]
+
+    def _counters(self, name):
+        lines = (self.path / name).read_text().splitlines()
+        return {key: int(value) for key, value in map(str.split, lines)}
+
+    def _try_remove(self):
+        for pid in self.pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        with contextlib.suppress(OSError):
+            self.path.rmdir()
+        return not self.path.exists()

@@ -1,0 +1,66 @@
+"""A command under `spillway run`."""
+
+import json
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+from .program import SPILLWAY, wait_until
+
+
+@dataclass
+class Outcome:
+    status: int
+    output: str
+    log: str
+    report: dict
+
+
+class Container:
+    """Starts at once, with pipes for stdin and stdout. As a context manager, it is killed on exit."""
+
+    def __init__(self, host, limit, command, protection=None):
+        self.host = host
+        self._folder = tempfile.TemporaryDirectory(prefix="spillway-run-")
+        self._report = Path(self._folder.name, "report.json")
+        self._log = Path(self._folder.name, "stderr")
+        options = ["--agent", host.socket, "--memory", limit, "--report", self._report]
+        if protection:
+            options += ["--protection", protection]
+        with self._log.open("w") as log:
+            self.pager = subprocess.Popen(
+                [str(word) for word in (SPILLWAY, "run", *options, "--", *command)], text=True,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, start_new_session=True)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with self.pager, self._folder:
+            self.pager.kill()
+
+    @property
+    def running(self):
+        return self.pager.poll() is None
+
+    def log(self):
+        """What the pager and the command have written to stderr so far."""
+        return self._log.read_text(errors="replace")
+
+    def borrowed(self, kind="remote_bytes"):
+        """This container's figure in its host's status; zero while it is not listed."""
+        borrowers = self.host.status()["borrowers"]
+        return sum(borrower[kind] for borrower in borrowers if borrower["pid"] == self.pager.pid)
+
+    def wait_until_borrowed(self, size, seconds=60):
+        """False if the command ended before it had that many bytes on donors."""
+        wait_until(lambda: not self.running or self.borrowed() >= size,
+                   f"{size} bytes are on donors", seconds)
+        return self.running
+
+    def finish(self, seconds=120):
+        """Closes stdin and waits for the end. Raises subprocess.TimeoutExpired if it is late."""
+        output, _ = self.pager.communicate(timeout=seconds)
+        report = self._report.read_text() if self._report.exists() else ""
+        return Outcome(self.pager.returncode, output, self.log(), json.loads(report or "{}"))
