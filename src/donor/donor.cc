@@ -1,1 +1,208 @@
 #include "donor/donor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "donor/ledger.h"
+#include "donor/reclaimer.h"
+#include "donor/session.h"
+
+namespace spillway {
+namespace {
+
+// Leases age by one tick each time the timer fires, however late. So a donor that was itself
+// paused does not wake to find that all its borrowers have been silent.
+constexpr Duration kTick = 1s;
+constexpr Duration kHandshakeTime = 10s;
+constexpr Duration kParkingStep = 5ms;
+
+class Lender final : public Donor, private Session::Host {
+ public:
+  Lender(const Environment& env, DonorOptions options)
+      : clock_(env.clock),
+        ledger_(env, std::move(options)),
+        reclaimer_(ledger_),
+        tick_timer_(clock_.new_timer([this] { tick(); })),
+        parking_timer_(clock_.new_timer([this] { park_expired(); })) {}
+
+  Status listen() {
+    const auto acceptor = [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); };
+    TRY_ASSIGN(listener_, ledger_.env().network.listen(ledger_.options().listen, acceptor));
+    return {};
+  }
+
+  Address address() const override { return listener_->address(); }
+
+  void set_offer(uint64_t bytes) override {
+    ledger_.options().offer = bytes;
+    if (bytes > 0) {
+      reclaimer_.stop_draining();
+    }
+  }
+
+  void set_secrets(ClusterSecrets secrets) override {
+    ledger_.options().secrets = std::move(secrets);
+  }
+
+  void reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) override {
+    reclaimer_.reclaim(bytes, std::move(done));
+  }
+
+  void drain() override { reclaimer_.drain(); }
+
+  DonorStats stats() const override {
+    DonorStats stats = ledger_.stats();
+    stats.offer_bytes = ledger_.options().offer;
+    stats.connections = sessions_.size();
+    stats.volumes = std::ranges::count_if(
+        ledger_.tenants(), [](const auto& entry) { return !entry.second.slabs.empty(); });
+    return stats;
+  }
+
+  std::vector<TenantStats> tenants() const override {
+    std::vector<TenantStats> list;
+    for (const auto& [token, tenant] : ledger_.tenants()) {
+      TenantStats stats{.name = tenant.name, .connected = tenant.owner != nullptr};
+      for (const auto& [id, slab] : tenant.slabs) {
+        (slab.memory ? stats.lent_bytes : stats.parked_bytes) += ledger_.options().slab_size;
+      }
+      if (!tenant.slabs.empty()) {
+        list.push_back(std::move(stats));
+      }
+    }
+    return list;
+  }
+
+ private:
+  void accept(std::unique_ptr<Stream> stream) {
+    // The oldest makes way, so that idle strangers cannot lock borrowers out.
+    if (!strangers_.empty() && strangers_.size() >= ledger_.options().max_strangers) {
+      close(strangers_.begin()->first);
+    }
+    const uint64_t id = next_session_id_++;
+    Session::Host& host = *this;
+    sessions_.emplace(id, std::make_unique<Session>(ledger_, host, id, std::move(stream)));
+    strangers_.emplace(id, 0s);
+    tick_timer_->set_no_later_than(clock_.now() + kTick);
+  }
+
+  void close(uint64_t session) {
+    strangers_.erase(session);
+    sessions_.erase(session);
+  }
+
+  void on_admitted(Session& session, Owner* superseded) override {
+    strangers_.erase(session.id());
+    if (superseded != nullptr) {
+      close(static_cast<Session*>(superseded)->id());
+    }
+    Tenant& tenant = *session.tenant();
+    if (tenant.owner == &session && std::exchange(tenant.expired, false)) {
+      spdlog::info("{} is back", tenant.name);
+      for (auto& [id, slab] : tenant.slabs) {
+        if (slab.standing != Standing::kRecalled) {
+          ledger_.stop_parking(slab);
+        }
+      }
+    }
+  }
+
+  void on_ended(Session& session, const std::optional<Error>& violation) override {
+    if (violation) {
+      ++ledger_.stats().rejected_connections;
+      if (!std::exchange(rejection_logged_, true)) {
+        spdlog::warn("hung up on {}: {}", session.peer().to_string(), violation->message);
+      }
+    }
+    close(session.id());
+  }
+
+  void tick() {
+    rejection_logged_ = false;
+    for (auto next = strangers_.begin(); next != strangers_.end();) {
+      auto& [session, age] = *next++;
+      if ((age += kTick) > kHandshakeTime) {
+        close(session);
+      }
+    }
+    for (auto& [token, tenant] : ledger_.tenants()) {
+      age_lease(tenant);
+    }
+    std::erase_if(ledger_.tenants(), [](const auto& entry) {
+      return entry.second.slabs.empty() && entry.second.sessions == 0;
+    });
+    if (!sessions_.empty() || !ledger_.tenants().empty()) {
+      tick_timer_->set(clock_.now() + kTick);
+    }
+  }
+
+  void age_lease(Tenant& tenant) {
+    const DonorOptions& options = ledger_.options();
+    tenant.silence += kTick;
+    if (tenant.silence <= options.lease) {
+      return;
+    }
+    if (tenant.sessions > 0) {
+      std::erase_if(sessions_,
+                    [&](const auto& entry) { return entry.second->tenant() == &tenant; });
+    }
+    if (tenant.slabs.empty()) {
+      return;
+    }
+    const std::string held = format_size(tenant.slabs.size() * options.slab_size);
+    if (tenant.silence > options.lease + options.park_grace) {
+      spdlog::warn("{} never came back: deleting its {}", tenant.name, held);
+      ledger_.release_all(tenant);
+      return;
+    }
+    if (!std::exchange(tenant.expired, true)) {
+      spdlog::warn("the lease of {} has run out: parking its {}", tenant.name, held);
+      ++ledger_.stats().leases_expired;
+    }
+    parking_timer_->set_soon();
+  }
+
+  // If the disk fails, the slabs stay in memory and the next tick tries again: their volume may
+  // only be paused, and then all its donors would be destroying its pages at once.
+  void park_expired() {
+    for (auto& [token, tenant] : ledger_.tenants()) {
+      if (!tenant.expired) {
+        continue;
+      }
+      for (auto& [id, slab] : tenant.slabs) {
+        if (slab.is_writable() && ledger_.can_park()) {
+          ledger_.park(slab);
+        }
+      }
+    }
+    if (ledger_.parking_bytes() > 0) {
+      parking_timer_->set(clock_.now() + kParkingStep);
+    }
+  }
+
+  Clock& clock_;
+  Ledger ledger_;
+  Reclaimer reclaimer_;
+  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  std::map<uint64_t, Duration> strangers_;  // The ages of the sessions not yet admitted.
+  uint64_t next_session_id_ = 0;
+  bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> parking_timer_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Donor>> Donor::start(const Environment& env, DonorOptions options) {
+  if (options.secrets.empty()) {
+    return failure("a donor needs a cluster secret");
+  }
+  if (options.slab_size == 0 || options.slab_size > kMaxSlabSize) {
+    return failure("a slab cannot be empty, or larger than {}", format_size(kMaxSlabSize));
+  }
+  auto donor = std::make_unique<Lender>(env, std::move(options));
+  TRY(donor->listen());
+  return donor;
+}
+
+}  // namespace spillway

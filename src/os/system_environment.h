@@ -45,8 +45,8 @@ class SystemEnvironment {
 
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<Network> network_;
-  std::unique_ptr<Disk> disk_;
   std::unique_ptr<Memory> memory_;
+  std::unique_ptr<Disk> disk_;  // Destroyed first: its workers may be reading slab memory.
   std::unique_ptr<Random> random_;
   std::unique_ptr<LinkModel> link_model_;
 };

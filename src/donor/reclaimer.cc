@@ -1,0 +1,195 @@
+#include "donor/reclaimer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+constexpr Duration kStep = 2ms;
+// How long a volume has to answer a recall before the donor looks elsewhere.
+constexpr Duration kAnswerTime = 100ms;
+// After this, the rest of the time is the disk's.
+constexpr Duration kAskingTime = 250ms;
+
+bool is_unanswered(const Slab& slab) {
+  return slab.standing == Standing::kRecalled && !slab.kept;
+}
+
+// Nobody will miss a slab that was never written, and few the copy that is never read.
+bool is_colder(const Slab* a, const Slab* b) {
+  return std::pair(a->written_end > 0, a->reads) < std::pair(b->written_end > 0, b->reads);
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(Ledger& ledger)
+    : ledger_(ledger), clock_(ledger.env().clock), timer_(clock_.new_timer([this] { step(); })) {}
+
+void Reclaimer::reclaim(uint64_t bytes, Done done) {
+  uint64_t lent = ledger_.stats().lent_bytes;
+  if (!requests_.empty()) {
+    lent = std::min(lent, requests_.back().target);
+  }
+  const uint64_t freed = round_up(std::min(bytes, lent), ledger_.options().slab_size);
+  requests_.push_back({.start = clock_.now(),
+                       .target = lent - freed,
+                       .report = {.freed_bytes = freed},
+                       .parked_before = ledger_.bytes_ever_parked(),
+                       .done = std::move(done)});
+  ledger_.options().offer = std::min(ledger_.options().offer, lent - freed);
+  ledger_.set_leasing(false);
+  timer_->set_soon();
+}
+
+void Reclaimer::drain() {
+  draining_ = true;
+  ledger_.options().offer = 0;
+  if (requests_.empty()) {
+    restore_standings();
+  }
+}
+
+void Reclaimer::stop_draining() {
+  if (std::exchange(draining_, false) && requests_.empty()) {
+    restore_standings();
+  }
+}
+
+void Reclaimer::step() {
+  const Instant now = clock_.now();
+  while (!requests_.empty()) {
+    Request& oldest = requests_.front();
+    if (now >= oldest.start + ledger_.options().reclaim_deadline) {
+      drop_excess(oldest);
+    }
+    if (ledger_.stats().lent_bytes > oldest.target) {
+      advance(now);
+      timer_->set(now + kStep);
+      return;
+    }
+    finish(std::move(oldest));
+    requests_.pop_front();
+  }
+  restore_standings();
+  ledger_.set_leasing(true);
+}
+
+Reclaimer::Survey Reclaimer::survey(Instant now) {
+  const auto is_overdue = [now](const auto& entry) {
+    return is_unanswered(entry.second) && now >= entry.second.recalled_at + kAnswerTime;
+  };
+  Survey found;
+  for (auto& [token, tenant] : ledger_.tenants()) {
+    const bool silent = tenant.owner == nullptr || std::ranges::any_of(tenant.slabs, is_overdue);
+    for (auto& [id, slab] : tenant.slabs) {
+      if (!slab.is_writable()) {
+        continue;
+      }
+      if (slab.kept) {
+        found.kept.push_back(&slab);
+      } else if (silent) {
+        found.silent.push_back(&slab);
+      } else if (is_unanswered(slab)) {
+        found.awaited_bytes += ledger_.options().slab_size;
+      } else {
+        found.askable.push_back(&slab);
+      }
+    }
+  }
+  return found;
+}
+
+void Reclaimer::advance(Instant now) {
+  Survey found = survey(now);
+  const uint64_t size = ledger_.options().slab_size;
+  const uint64_t excess = ledger_.stats().lent_bytes - requests_.back().target;
+  const uint64_t in_hand = found.awaited_bytes + ledger_.parking_bytes();
+  size_t needed = (excess - std::min(excess, in_hand)) / size;
+
+  const bool time_to_ask = now < requests_.back().start + kAskingTime || ledger_.disk_is_failing();
+  const size_t for_disk =
+      time_to_ask ? 0 : std::min(needed, found.kept.size() + found.silent.size());
+  if (const size_t to_ask = std::min(needed - for_disk, found.askable.size()); to_ask > 0) {
+    std::ranges::stable_sort(found.askable, is_colder);
+    for (Slab* slab : std::span(found.askable).first(to_ask)) {
+      recall(*slab, now);
+    }
+    needed -= to_ask;
+  }
+
+  // In random order: when both holders of a stripe reclaim, whichever parks it spares the other.
+  for (std::vector<Slab*>* slabs : {&found.kept, &found.silent}) {
+    for (; needed > 0 && !slabs->empty() && ledger_.can_park(); --needed) {
+      std::swap(slabs->back(), (*slabs)[ledger_.env().random.below(slabs->size())]);
+      recall(*slabs->back(), now);
+      ledger_.park(*slabs->back());
+      slabs->pop_back();
+    }
+  }
+}
+
+void Reclaimer::recall(Slab& slab, Instant now) {
+  if (slab.standing != Standing::kRecalled) {
+    slab.recalled_at = now;
+    ledger_.set_standing(slab, Standing::kRecalled);
+  }
+}
+
+void Reclaimer::drop_excess(Request& request) {
+  std::vector<Slab*> slabs;
+  ledger_.for_each_slab([&](Slab& slab) {
+    if (slab.memory) {
+      slabs.push_back(&slab);
+    }
+  });
+  std::ranges::stable_sort(slabs, std::less(), [](const Slab* slab) {
+    return std::tuple(slab->written_end > 0, slab->kept, slab->is_parking());
+  });
+  for (size_t i = 0; ledger_.stats().lent_bytes > request.target; ++i) {
+    if (slabs[i]->kept) {
+      spdlog::error("a reclaim dropped the last copy of pages of {}", slabs[i]->tenant.name);
+    }
+    request.report.dropped_bytes += ledger_.options().slab_size;
+    ledger_.drop(*slabs[i]);
+  }
+}
+
+void Reclaimer::finish(Request request) {
+  ReclaimReport& report = request.report;
+  report.parked_bytes = std::min(ledger_.bytes_ever_parked() - request.parked_before,
+                                 report.freed_bytes - report.dropped_bytes);
+  DonorStats& stats = ledger_.stats();
+  ++stats.reclaims;
+  stats.reclaimed_bytes += report.freed_bytes;
+  stats.dropped_bytes += report.dropped_bytes;
+  if (report.dropped_bytes > 0) {
+    spdlog::error(
+        "a reclaim dropped {} without its borrowers' consent, and pages may be lost: give this "
+        "host a larger or faster disk to park on",
+        format_size(report.dropped_bytes));
+  }
+  ledger_.env().memory.after_returns(
+      [this, alive = std::weak_ptr(alive_), finished = std::move(request)]() mutable {
+        if (!alive.expired()) {
+          finished.report.took = clock_.now() - finished.start;
+          finished.done(finished.report);
+        }
+      });
+}
+
+// Takes back the recalls that turned out not to be needed.
+void Reclaimer::restore_standings() {
+  ledger_.for_each_slab([this](Slab& slab) {
+    if (slab.memory) {
+      if (!slab.tenant.expired) {
+        ledger_.stop_parking(slab);
+      }
+      slab.kept = false;
+      ledger_.set_standing(slab, draining_ ? Standing::kLeaving : Standing::kLent);
+    }
+  });
+}
+
+}  // namespace spillway

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "donor/ledger.h"
+
+namespace spillway {
+
+// Gets lent memory back by a deadline, whatever the borrowers do, and destroys as little as it can:
+//
+//   1. It recalls slabs. A volume releases those it can lose and answers "keep" for the rest.
+//   2. In place of those that are kept, or not answered for, it recalls others.
+//   3. It parks what is still needed, known last copies first. Meanwhile the volumes move their
+//      pages out of recalled slabs and release them.
+//   4. At the deadline it drops what is left, known last copies last.
+class Reclaimer {
+ public:
+  using Done = std::function<void(const ReclaimReport&)>;
+
+  explicit Reclaimer(Ledger& ledger);
+
+  void reclaim(uint64_t bytes, Done done);
+  void drain();
+  void stop_draining();
+
+ private:
+  struct Request {
+    Instant start;
+    uint64_t target;  // Done when no more than this is lent.
+    ReclaimReport report;
+    uint64_t parked_before;
+    Done done;
+  };
+
+  // The writable slabs, by what can be done about them.
+  struct Survey {
+    std::vector<Slab*> askable;
+    std::vector<Slab*> kept;
+    std::vector<Slab*> silent;
+    uint64_t awaited_bytes = 0;
+  };
+
+  void step();
+  Survey survey(Instant now);
+  void advance(Instant now);
+  void recall(Slab& slab, Instant now);
+  void drop_excess(Request& request);
+  void finish(Request request);
+  void restore_standings();
+
+  Ledger& ledger_;
+  Clock& clock_;
+  std::deque<Request> requests_;  // Oldest first, so their targets fall.
+  bool draining_ = false;
+  std::unique_ptr<Timer> timer_;
+  std::shared_ptr<void> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace spillway

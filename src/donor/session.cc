@@ -1,0 +1,250 @@
+#include "donor/session.h"
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+// A borrower that does not take its replies, or floods the disk, is made to wait.
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
+constexpr size_t kMaxDiskReads = 8;
+constexpr Duration kOrphanCheck = 10ms;
+
+}  // namespace
+
+Session::Session(Ledger& ledger, Host& host, uint64_t id, std::unique_ptr<Stream> stream)
+    : ledger_(ledger),
+      host_(host),
+      id_(id),
+      challenge_(new_challenge(ledger.env().random)),
+      disk_timer_(ledger.env().clock.new_timer([this] { fail_orphaned_reads(); })),
+      channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize}) {
+  channel_.greet(bytes_of(challenge_));
+}
+
+Session::~Session() {
+  if (is_owner()) {
+    tenant_->owner = nullptr;
+  }
+  if (tenant_ != nullptr) {
+    --tenant_->sessions;
+  }
+}
+
+void Session::notify(SlabReport report) {
+  channel_.send({.kind = Kind::kNotice}, bytes_of(report));
+  channel_.flush();
+}
+
+bool Session::is_busy() const {
+  return channel_.unsent_bytes() > kMaxUnsentBytes || disk_reads_.size() >= kMaxDiskReads;
+}
+
+Status Session::on_greeting(Bytes greeting) {
+  TRY_ASSIGN(const Admission admission,
+             check_hello(challenge_, decode<Hello>(greeting).value(), ledger_.options().secrets));
+  const Claim& claim = admission.claim;
+  Tenant& tenant = ledger_.tenants()[claim.token];
+  Owner* superseded = nullptr;
+  if (claim.role == Role::kOwner) {
+    if (claim.epoch < tenant.epoch) {
+      return failure("its volume has since made a newer connection");
+    }
+    superseded = std::exchange(tenant.owner, this);
+    tenant.epoch = claim.epoch;
+    tenant.silence = {};
+  }
+  if (tenant.name.empty()) {
+    tenant.name = claim.name.printable();
+  }
+  tenant_ = &tenant;
+  ++tenant.sessions;
+  channel_.secure(admission.keys);
+  welcome();
+  host_.on_admitted(*this, superseded);
+  return {};
+}
+
+void Session::welcome() {
+  const Site& site = ledger_.options().site;
+  const Welcome welcome{Name::from(site.host), Name::from(site.rack)};
+  std::vector<std::byte> body(bytes_of(welcome).begin(), bytes_of(welcome).end());
+  if (is_owner()) {
+    for (const auto& [id, slab] : tenant_->slabs) {
+      const SlabReport report{id, slab.standing};
+      body.insert(body.end(), bytes_of(report).begin(), bytes_of(report).end());
+    }
+  }
+  channel_.send({.kind = Kind::kWelcome}, body);
+}
+
+Status Session::on_payload(const Header& header, Bytes body) {
+  if (!is_owner() || header.kind != Kind::kWrite) {
+    return failure("it sent a payload that it has no right to send");
+  }
+  TRY(take_extents(body));
+  if (total_size(extents_) != header.payload_size) {
+    return failure("it sent a write whose extents do not add up to its payload");
+  }
+  write_slab_ = header.slab;
+  write_outcome_ = Outcome::kOk;
+  return {};
+}
+
+std::span<const iovec> Session::payload_space() {
+  Slab* const slab = tenant_->find(write_slab_);
+  if (slab == nullptr || !slab->is_writable()) {
+    write_outcome_ = slab == nullptr ? Outcome::kNoSuchSlab : Outcome::kReadOnly;
+    return {};
+  }
+  for (const Extent& extent : extents_) {
+    slab->written_end = std::max(slab->written_end, extent.offset + extent.size);
+  }
+  return extents_within(*slab);
+}
+
+Status Session::on_frame(const Header& header, Bytes body) {
+  if (is_owner()) {
+    tenant_->silence = {};
+  }
+  if (header.kind == Kind::kRead) {
+    return read(header, body);
+  }
+  if (!is_owner()) {
+    return failure("a reader sent a request that only an owner may");
+  }
+  return serve_owner(header, body);
+}
+
+Status Session::serve_owner(const Header& request, Bytes body) {
+  Slab* const slab = tenant_->find(request.slab);
+  Outcome outcome = slab != nullptr ? Outcome::kOk : Outcome::kNoSuchSlab;
+  switch (request.kind) {
+    case Kind::kPing:
+      reply(request, Outcome::kOk, bytes_of(ledger_.load_for(*tenant_)));
+      return {};
+    case Kind::kLease:
+      return lease(request, body);
+    case Kind::kWrite:
+      if (request.payload_size == 0) {
+        return failure("it sent an empty write");
+      }
+      outcome = write_outcome_;
+      ledger_.stats().written_bytes += request.payload_size;
+      break;
+    case Kind::kRelease:
+      if (slab != nullptr) {
+        ledger_.release(*slab);
+      }
+      break;
+    case Kind::kKeep:
+      if (slab != nullptr) {
+        slab->kept = slab->standing == Standing::kRecalled;
+      }
+      break;
+    case Kind::kFarewell:
+      ledger_.release_all(*tenant_);
+      outcome = Outcome::kOk;
+      break;
+    default:
+      return failure("it sent a request of unknown kind {}", static_cast<int>(request.kind));
+  }
+  reply(request, outcome);
+  return {};
+}
+
+Status Session::lease(const Header& request, Bytes body) {
+  const auto terms = decode<LeaseTerms>(body);
+  if (!terms || tenant_->find(request.slab) != nullptr) {
+    return failure("it sent a malformed lease, or one for a slab that it already has");
+  }
+  const Outcome outcome = ledger_.lease(*tenant_, request.slab, *terms);
+  ++(outcome == Outcome::kOk ? ledger_.stats().leases_granted : ledger_.stats().leases_refused);
+  reply(request, outcome, bytes_of(ledger_.load_for(*tenant_)));
+  return {};
+}
+
+Status Session::read(const Header& request, Bytes body) {
+  TRY(take_extents(body));
+  if ((request.flags & kFlagDemand) != 0) {
+    ledger_.env().clock.stay_alert();
+  }
+  Slab* const slab = tenant_->find(request.slab);
+  if (slab == nullptr) {
+    reply(request, Outcome::kNoSuchSlab);
+    return {};
+  }
+  ++slab->reads;
+  ledger_.stats().read_bytes += total_size(extents_);
+  if (slab->memory) {
+    reply(request, Outcome::kOk, {}, extents_within(*slab));
+  } else {
+    read_parked(request, *slab);
+  }
+  return {};
+}
+
+void Session::read_parked(const Header& request, Slab& slab) {
+  disk_reads_.push_back(request);
+  slab.disk->read(extents_, [this, request, alive = std::weak_ptr(alive_)](Result<Buffer> data) {
+    if (!alive.expired()) {
+      finish_parked_read(request, data);
+    }
+  });
+  disk_timer_->set_no_later_than(ledger_.env().clock.now() + kOrphanCheck);
+}
+
+void Session::finish_parked_read(const Header& request, const Result<Buffer>& data) {
+  std::erase_if(disk_reads_, [&](const Header& read) { return read.request == request.request; });
+  if (data) {
+    const iovec payload = to_iovec(data->bytes());
+    reply(request, Outcome::kOk, {}, {&payload, 1});
+  } else {
+    reply(request, Outcome::kDiskError);
+  }
+  channel_.pump();
+}
+
+// The disk never reports on a slab that was destroyed, but every request is owed a reply.
+void Session::fail_orphaned_reads() {
+  std::erase_if(disk_reads_, [this](const Header& request) {
+    const bool orphaned = tenant_->find(request.slab) == nullptr;
+    if (orphaned) {
+      reply(request, Outcome::kNoSuchSlab);
+    }
+    return orphaned;
+  });
+  if (!disk_reads_.empty()) {
+    disk_timer_->set(ledger_.env().clock.now() + kOrphanCheck);
+  }
+  channel_.pump();
+}
+
+Status Session::take_extents(Bytes body) {
+  const auto is_outside = [this](const Extent& extent) {
+    return extent.size == 0 || uint64_t{extent.offset} + extent.size > ledger_.options().slab_size;
+  };
+  if (!decode_list(body, extents_) || extents_.empty() ||
+      std::ranges::any_of(extents_, is_outside) || total_size(extents_) > kMaxPayloadSize) {
+    return failure("it sent extents that are malformed, too large or outside the slab");
+  }
+  return {};
+}
+
+std::span<const iovec> Session::extents_within(Slab& slab) {
+  const MutableBytes memory = slab.memory->bytes();
+  parts_.clear();
+  for (const Extent& extent : extents_) {
+    parts_.push_back(to_iovec(memory.subspan(extent.offset, extent.size)));
+  }
+  return parts_;
+}
+
+void Session::reply(const Header& request, Outcome outcome, Bytes body,
+                    std::span<const iovec> payload) {
+  channel_.send(
+      {.kind = Kind::kReply, .outcome = outcome, .request = request.request, .slab = request.slab},
+      body, payload);
+}
+
+}  // namespace spillway

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "donor/ledger.h"
+#include "protocol/channel.h"
+
+namespace spillway {
+
+// A donor's end of one connection: it admits the borrower, and serves its requests in order.
+class Session final : public Owner, private Channel::Receiver {
+ public:
+  class Host {
+   public:
+    // The session is now its tenant's; an owner's predecessor must be destroyed.
+    virtual void on_admitted(Session& session, Owner* superseded) = 0;
+    // Must destroy the session.
+    virtual void on_ended(Session& session, const std::optional<Error>& violation) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  Session(Ledger& ledger, Host& host, uint64_t id, std::unique_ptr<Stream> stream);
+  ~Session();
+
+  uint64_t id() const { return id_; }
+  Address peer() const { return channel_.peer(); }
+  // None until the borrower has proved itself.
+  Tenant* tenant() const { return tenant_; }
+
+  void notify(SlabReport report) override;
+
+ private:
+  Status on_greeting(Bytes greeting) override;
+  Status on_payload(const Header& header, Bytes body) override;
+  std::span<const iovec> payload_space() override;
+  Status on_frame(const Header& header, Bytes body) override;
+  void on_end(const Channel::Ending& ending) override { host_.on_ended(*this, ending.violation); }
+  bool is_busy() const override;
+
+  bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
+  void welcome();
+  Status serve_owner(const Header& request, Bytes body);
+  Status lease(const Header& request, Bytes body);
+  Status read(const Header& request, Bytes body);
+  void read_parked(const Header& request, Slab& slab);
+  void finish_parked_read(const Header& request, const Result<Buffer>& data);
+  void fail_orphaned_reads();
+  Status take_extents(Bytes body);
+  std::span<const iovec> extents_within(Slab& slab);
+  void reply(const Header& request, Outcome outcome, Bytes body = {},
+             std::span<const iovec> payload = {});
+
+  Ledger& ledger_;
+  Host& host_;
+  uint64_t id_;
+  Challenge challenge_;
+  Tenant* tenant_ = nullptr;
+
+  std::vector<Extent> extents_;  // Of the request at hand.
+  std::vector<iovec> parts_;
+  SlabId write_slab_{};
+  Outcome write_outcome_ = Outcome::kOk;
+
+  std::vector<Header> disk_reads_;  // The requests that wait for the disk.
+  std::unique_ptr<Timer> disk_timer_;
+  std::shared_ptr<void> alive_ = std::make_shared<bool>();
+  Channel channel_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,191 @@
+#include "os/direct_disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+
+namespace spillway {
+namespace {
+
+// How much of a save is written between looks at whether it is still wanted.
+constexpr size_t kSaveStep = 4 * kMiB;
+// Growing the file waits for the writes in flight, so it should be rare.
+constexpr uint64_t kFirstFileSize = 64 * kGiB;
+
+Status write_at(const Fd& file, uint64_t position, Bytes data) {
+  while (!data.empty()) {
+    const ssize_t count =
+        ::pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(position));
+    if (count <= 0) {
+      return errno_failure("write to disk");
+    }
+    position += count;
+    data = data.subspan(count);
+  }
+  return {};
+}
+
+Status read_at(const Fd& file, uint64_t position, MutableBytes data) {
+  while (!data.empty()) {
+    const ssize_t count =
+        ::pread(file.get(), data.data(), data.size(), static_cast<off_t>(position));
+    if (count <= 0) {
+      return count == 0 ? failure("the disk file was cut short") : errno_failure("read from disk");
+    }
+    position += count;
+    data = data.subspan(count);
+  }
+  return {};
+}
+
+}  // namespace
+
+class DirectDisk::Slab final : public DiskSlab {
+ public:
+  Slab(DirectDisk& disk, Worker& worker, uint64_t position, uint64_t size)
+      : disk_(disk), worker_(worker), position_(position), size_(size) {}
+
+  ~Slab() override {
+    *wanted_ = false;
+    disk_.allocated_ -= size_;
+    worker_.add_task(
+        [&disk = disk_, position = position_, size = size_] { disk.give_back(position, size); });
+  }
+
+  void read(std::span<const Extent> extents, Read done) override {
+    auto data = std::make_shared<Buffer>(total_size(extents));
+    submit(each_extent(extents, data, read_at), [data, done = std::move(done)](Status status) {
+      done(status ? Result<Buffer>(std::move(*data)) : status.error());
+    });
+  }
+
+  void write(std::span<const Extent> extents, Buffer data, Written done) override {
+    submit(each_extent(extents, std::make_shared<Buffer>(std::move(data)), write_at),
+           std::move(done));
+  }
+
+  void save(Bytes memory, Written done) override {
+    const auto work = [&file = disk_.file_, position = position_, memory, wanted = wanted_] {
+      Status status;
+      for (size_t at = 0; at < memory.size() && status && *wanted; at += kSaveStep) {
+        const Bytes step = memory.subspan(at, std::min(kSaveStep, memory.size() - at));
+        status = write_at(file, position + at, step);
+      }
+      return status;
+    };
+    submit(work, std::move(done));
+  }
+
+ private:
+  using Work = std::function<Status()>;
+
+  template <typename Operation>
+  Work each_extent(std::span<const Extent> extents, std::shared_ptr<Buffer> data,
+                   Operation operation) {
+    return [&file = disk_.file_, position = position_, data = std::move(data), operation,
+            list = std::vector(extents.begin(), extents.end())]() -> Status {
+      MutableBytes rest = data->bytes();
+      for (const Extent& extent : list) {
+        TRY(operation(file, position + extent.offset, rest.first(extent.size)));
+        rest = rest.subspan(extent.size);
+      }
+      return {};
+    };
+  }
+
+  void submit(Work work, Written done) {
+    worker_.add_task([&loop = disk_.loop_, wanted = wanted_, work = std::move(work),
+                      done = std::move(done)]() mutable {
+      if (*wanted) {
+        loop.post([wanted, status = work(), done = std::move(done)] {
+          if (*wanted) {
+            done(status);
+          }
+        });
+      }
+    });
+  }
+
+  DirectDisk& disk_;
+  Worker& worker_;
+  uint64_t position_;
+  uint64_t size_;
+  std::shared_ptr<std::atomic<bool>> wanted_ = std::make_shared<std::atomic<bool>>(true);
+};
+
+Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size) {
+  if (limit_ == 0) {
+    return failure("no disk is configured");
+  }
+  if (allocated_ + size > limit_) {
+    return failure("the limit of {} in {} is reached", format_size(limit_), directory_.string());
+  }
+  TRY(open());
+  TRY(check_room(size));
+  const uint64_t position = take_position(size);
+  // The file system runs direct writes side by side only within the file's size.
+  if (end_ > file_size_) {
+    const uint64_t larger = std::max(2 * end_, std::min(limit_, kFirstFileSize));
+    if (::ftruncate(file_.get(), static_cast<off_t>(larger)) != 0) {
+      end_ = position;
+      return errno_failure("grow the file in {}", directory_.string());
+    }
+    file_size_ = larger;
+  }
+  allocated_ += size;
+  return std::make_unique<Slab>(*this, workers_[next_worker_++ % workers_.size()], position, size);
+}
+
+Status DirectDisk::open() {
+  if (file_) {
+    return {};
+  }
+  TRY(make_directories(directory_));
+  std::string name = directory_ / "slabs-XXXXXX";
+  file_.reset(::mkostemp(name.data(), O_CLOEXEC));
+  if (!file_) {
+    return errno_failure("create a file in {}", directory_.string());
+  }
+  ::unlink(name.c_str());
+  if (::fcntl(file_.get(), F_SETFL, O_DIRECT) != 0) {
+    spdlog::warn("{} has no direct I/O, so what is written there also takes up memory",
+                 directory_.string());
+  }
+  return {};
+}
+
+// Only a guess, since the file is sparse and others use the disk too: a write may still fail.
+Status DirectDisk::check_room(uint64_t size) const {
+  struct statvfs usage {};
+  if (::fstatvfs(file_.get(), &usage) == 0 && usage.f_blocks > 0 &&
+      usage.f_bavail * usage.f_frsize < size) {
+    return failure("the disk of {} is full", directory_.string());
+  }
+  return {};
+}
+
+uint64_t DirectDisk::take_position(uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t>& free = free_[size];
+  if (free.empty()) {
+    return std::exchange(end_, end_ + size);
+  }
+  const uint64_t position = free.back();
+  free.pop_back();
+  return position;
+}
+
+void DirectDisk::give_back(uint64_t position, uint64_t size) {
+  // A place that cannot be cleared is never given to another tenant.
+  if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(position), static_cast<off_t>(size)) == 0) {
+    const std::lock_guard lock(mutex_);
+    free_[size].push_back(position);
+  }
+}
+
+}  // namespace spillway

@@ -1,0 +1,26 @@
+#include "os/system_environment.h"
+
+#include "os/direct_disk.h"
+#include "os/huge_page_memory.h"
+#include "os/shaped_links.h"
+#include "os/system_random.h"
+#include "os/tcp.h"
+
+namespace spillway {
+
+Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(const SystemOptions& options) {
+  std::unique_ptr<SystemEnvironment> system(new SystemEnvironment);
+  TRY_ASSIGN(system->loop_, EventLoop::create());
+  EventLoop& loop = *system->loop_;
+  system->network_ = std::make_unique<TcpNetwork>(loop);
+  system->memory_ = std::make_unique<HugePageMemory>(loop);
+  system->disk_ = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
+  system->random_ = std::make_unique<SystemRandom>();
+  const LinkOptions& links = options.links;
+  if (links.delay > 0s || links.host_rate > 0 || links.rack_rate > 0) {
+    TRY_ASSIGN(system->link_model_, ShapedLinks::create(links, options.site));
+  }
+  return system;
+}
+
+}  // namespace spillway

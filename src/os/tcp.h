@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "env/network.h"
+#include "os/event_loop.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+// A non-blocking TCP connection that sends without delay.
+class TcpStream final : public Stream {
+ public:
+  // Without a loop, nobody is told when the stream is ready: the caller polls, or calls wait().
+  static std::unique_ptr<TcpStream> connect(const Address& address, EventLoop* loop);
+  TcpStream(Fd socket, const Address& peer, EventLoop* loop);
+
+  void on_ready(std::function<void()> ready) override;
+  void want(bool to_receive, bool to_send) override;
+  Transfer send(std::span<const iovec> parts) override;
+  Transfer receive(std::span<const iovec> parts) override;
+  Address peer() const override { return peer_; }
+
+  // Sleeps until the stream can do what is wanted of it, for at most `limit`.
+  void wait(Duration limit) const;
+
+ private:
+  Transfer outcome(ssize_t result);
+
+  Fd socket_;
+  Address peer_;
+  EventLoop* loop_;
+  uint32_t events_ = EPOLLIN;
+  StreamState state_ = StreamState::kOpen;
+  std::unique_ptr<EventLoop::Watch> watch_;
+  std::unique_ptr<Timer> failure_;  // Reports the end of a stream that could not be watched.
+};
+
+class TcpNetwork final : public Network {
+ public:
+  explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}
+
+  std::unique_ptr<Stream> connect(const Address& address) override;
+  Result<std::unique_ptr<Listener>> listen(const Address& address, Acceptor accept) override;
+
+ private:
+  EventLoop& loop_;
+};
+
+}  // namespace spillway

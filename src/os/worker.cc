@@ -1,0 +1,52 @@
+#include "os/worker.h"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace spillway {
+
+Worker::~Worker() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+}
+
+void Worker::add(std::deque<Task>& queue, Task task) {
+  const std::lock_guard lock(mutex_);
+  queue.push_back(std::move(task));
+  changed_.notify_one();
+  if (!thread_.joinable()) {
+    sigset_t all;
+    sigset_t usual;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &usual);
+    thread_ = std::thread([this] { run(); });
+    pthread_sigmask(SIG_SETMASK, &usual, nullptr);
+  }
+}
+
+void Worker::run() {
+  pthread_setname_np(pthread_self(), name_);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return stopping_ || !tasks_.empty() || !chores_.empty(); });
+    if (stopping_) {
+      return;
+    }
+    std::deque<Task>& queue = tasks_.empty() ? chores_ : tasks_;
+    Task task = std::move(queue.front());
+    queue.pop_front();
+    lock.unlock();
+    task();
+    task = nullptr;
+    lock.lock();
+  }
+}
+
+}  // namespace spillway

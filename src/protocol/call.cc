@@ -1,0 +1,64 @@
+#include "protocol/call.h"
+
+namespace spillway {
+namespace {
+
+bool is_valid(const SlabReport& report) {
+  return report.standing <= Standing::kGone;
+}
+
+}  // namespace
+
+Call::Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& claim, Random& random,
+           Caller& caller)
+    : secret_(std::move(secret)),
+      claim_(claim),
+      random_(random),
+      caller_(caller),
+      channel_(std::move(stream), *this, {sizeof(Challenge), kMaxWelcomeSize}) {}
+
+Status Call::on_greeting(Bytes greeting) {
+  TRY_ASSIGN(const Answer answer,
+             answer_challenge(decode<Challenge>(greeting).value(), secret_, claim_, random_));
+  channel_.greet(bytes_of(answer.hello));
+  channel_.secure(answer.keys);
+  greeted_ = true;
+  return {};
+}
+
+Status Call::on_payload(const Header& header, Bytes /*body*/) {
+  const bool expected = welcome_ && header.kind == Kind::kReply;
+  space_ = to_iovec(expected ? caller_.space_for(header) : MutableBytes());
+  if (space_.iov_len != header.payload_size) {
+    return failure("it sent {} bytes that were not asked for", header.payload_size);
+  }
+  return {};
+}
+
+Status Call::on_frame(const Header& header, Bytes body) {
+  if (!welcome_ && header.kind == Kind::kWelcome) {
+    return take_welcome(body);
+  }
+  if (welcome_ && header.kind == Kind::kReply && header.outcome < Outcome::kUnanswered) {
+    return caller_.on_reply(header, body);
+  }
+  const auto report = decode<SlabReport>(body);
+  if (welcome_ && header.kind == Kind::kNotice && report && is_valid(*report)) {
+    caller_.on_notice(*report);
+    return {};
+  }
+  return failure("it sent an unexpected frame, of kind {}", static_cast<int>(header.kind));
+}
+
+Status Call::take_welcome(Bytes body) {
+  const auto welcome = decode<Welcome>(body.first(std::min(body.size(), sizeof(Welcome))));
+  std::vector<SlabReport> slabs;
+  if (!welcome || !decode_list(body.subspan(sizeof(Welcome)), slabs) ||
+      !std::ranges::all_of(slabs, is_valid)) {
+    return failure("it sent a malformed welcome");
+  }
+  welcome_ = true;
+  return caller_.on_welcome({welcome->host.printable(), welcome->rack.printable()}, slabs);
+}
+
+}  // namespace spillway

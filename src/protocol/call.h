@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "protocol/channel.h"
+
+namespace spillway {
+
+// A borrower's end of one connection to a donor: it does the handshake, and checks that whatever
+// comes back is well formed. What the frames mean is up to the Caller.
+class Call final : private Channel::Receiver {
+ public:
+  // An error from any of these ends the call. Only on_end() may destroy it.
+  class Caller {
+   public:
+    // Requests may be sent from now on.
+    virtual Status on_welcome(Site donor, std::span<const SlabReport> slabs) = 0;
+    // Where a reply's payload belongs. Its size must be the header's, or else the call ends.
+    virtual MutableBytes space_for(const Header& /*reply*/) { return {}; }
+    virtual Status on_reply(const Header& reply, Bytes body) = 0;
+    virtual void on_notice(SlabReport /*report*/) {}
+    virtual void on_end(const Channel::Ending& ending) = 0;
+
+   protected:
+    ~Caller() = default;
+  };
+
+  Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& claim, Random& random,
+       Caller& caller);
+
+  Channel& channel() { return channel_; }
+  bool is_welcome() const { return welcome_; }
+  // The donor greeted us and then hung up, which is how it treats a wrong secret.
+  bool was_turned_away() const { return greeted_ && !welcome_; }
+
+ private:
+  Status on_greeting(Bytes greeting) override;
+  Status on_payload(const Header& header, Bytes body) override;
+  std::span<const iovec> payload_space() override { return {&space_, 1}; }
+  Status on_frame(const Header& header, Bytes body) override;
+  void on_end(const Channel::Ending& ending) override { caller_.on_end(ending); }
+
+  Status take_welcome(Bytes body);
+
+  std::string secret_;
+  Claim claim_;
+  Random& random_;
+  Caller& caller_;
+  bool greeted_ = false;
+  bool welcome_ = false;
+  iovec space_{};
+  Channel channel_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,213 @@
+#include "protocol/channel.h"
+
+#include <numeric>
+
+namespace spillway {
+namespace {
+
+// The reply to a read of one page arrives in one system call.
+constexpr size_t kInboxSize = kPageSize + 512;
+// Copying this much costs less than a system call of its own.
+constexpr size_t kSmallPayload = 2 * kPageSize;
+// One busy peer must not keep the others waiting.
+constexpr int kReceivesPerPump = 4;
+constexpr size_t kLargestIdleOutbox = 512 * kKiB;
+
+size_t size_of(std::span<const iovec> parts) {
+  return std::accumulate(parts.begin(), parts.end(), size_t{0},
+                         [](size_t sum, const iovec& part) { return sum + part.iov_len; });
+}
+
+// Calls `visit` with each piece of `parts` that lies in the `size` bytes from `start`.
+template <typename Visit>
+void for_each_piece(std::span<const iovec> parts, size_t start, size_t size, Visit visit) {
+  for (const iovec& part : parts) {
+    const size_t skipped = std::min(start, part.iov_len);
+    const size_t taken = std::min(size, part.iov_len - skipped);
+    if (taken > 0) {
+      visit(MutableBytes(static_cast<std::byte*>(part.iov_base) + skipped, taken));
+    }
+    start -= skipped;
+    size -= taken;
+  }
+}
+
+}  // namespace
+
+Channel::Channel(std::unique_ptr<Stream> stream, Receiver& receiver, Limits limits)
+    : stream_(std::move(stream)),
+      receiver_(receiver),
+      limits_(limits),
+      inbox_(kInboxSize),
+      body_(limits.greeting_size) {
+  stream_->on_ready([this] { pump(); });
+}
+
+void Channel::greet(Bytes greeting) {
+  enqueue(greeting);
+  flush();
+}
+
+void Channel::secure(const SessionKeys& keys) {
+  signer_.emplace(keys.sending);
+  checker_.emplace(keys.receiving);
+}
+
+void Channel::send(Header header, Bytes body, std::span<const iovec> payload) {
+  header.body_size = body.size();
+  header.payload_size = size_of(payload);
+  enqueue(bytes_of(SignedHeader{header, signer_.value().sign_next(bytes_of(header), body)}));
+  enqueue(body);
+  if (header.payload_size > kSmallPayload) {
+    transmit(payload);
+  } else {
+    for_each_piece(payload, 0, header.payload_size, [this](Bytes piece) { enqueue(piece); });
+  }
+}
+
+void Channel::flush() {
+  if (unsent_bytes() > 0) {
+    transmit({});
+  }
+}
+
+void Channel::enqueue(Bytes bytes) {
+  outbox_.insert(outbox_.end(), bytes.begin(), bytes.end());
+}
+
+// Sends the outbox and then the payload. Whatever the stream does not take stays in the outbox.
+void Channel::transmit(std::span<const iovec> payload) {
+  parts_.assign({to_iovec(Bytes(outbox_).subspan(outbox_sent_))});
+  parts_.insert(parts_.end(), payload.begin(), payload.end());
+  const Transfer sent = stream_->send(parts_);
+  // After a failure nothing is kept. Receiving finds the end, after whatever the peer last said.
+  const size_t taken = sent.state == StreamState::kOpen ? sent.bytes : SIZE_MAX;
+  const size_t from_outbox = std::min(taken, unsent_bytes());
+  outbox_sent_ += from_outbox;
+  if (outbox_sent_ >= unsent_bytes()) {
+    outbox_.erase(outbox_.begin(), outbox_.begin() + static_cast<ptrdiff_t>(outbox_sent_));
+    outbox_sent_ = 0;
+  }
+  for_each_piece(payload, taken - from_outbox, SIZE_MAX, [this](Bytes piece) { enqueue(piece); });
+  if (outbox_.empty() && outbox_.capacity() > kLargestIdleOutbox) {
+    outbox_.shrink_to_fit();
+  }
+  update_wants();
+}
+
+void Channel::pump() {
+  left_over_ = false;
+  flush();
+  Status status = take_inbox();
+  bool more = true;
+  for (int i = 0; i < kReceivesPerPump && more && status && !is_paused(); ++i) {
+    more = receive();
+    status = take_inbox();
+    flush();
+  }
+  flush();
+  left_over_ = !unread_.empty();
+  if (!status) {
+    receiver_.on_end({StreamState::kBroken, status.error()});
+  } else if (state_ != StreamState::kOpen) {
+    receiver_.on_end({state_});
+  } else {
+    update_wants();
+  }
+}
+
+void Channel::update_wants() {
+  const bool paused = is_paused();
+  // Frames that a pause left in the inbox need another pump, and being able to send starts one.
+  stream_->want(!paused, unsent_bytes() > 0 || (left_over_ && !paused));
+}
+
+bool Channel::is_paused() const {
+  return part_ == Part::kHeader && part_done_ == 0 && receiver_.is_busy();
+}
+
+// Returns whether more may be waiting.
+bool Channel::receive() {
+  if (!unread_.empty()) {
+    return true;
+  }
+  parts_.clear();
+  if (part_ == Part::kPayload) {
+    for_each_piece(receiver_.payload_space(), part_done_, SIZE_MAX,
+                   [this](Bytes piece) { parts_.push_back(to_iovec(piece)); });
+  }
+  const size_t direct = size_of(parts_);
+  parts_.push_back(to_iovec(inbox_.bytes()));
+  const Transfer got = stream_->receive(parts_);
+  state_ = got.state;
+  part_done_ += std::min(got.bytes, direct);
+  unread_ = inbox_.bytes().first(got.bytes - std::min(got.bytes, direct));
+  return unread_.size() == inbox_.size() && state_ == StreamState::kOpen;
+}
+
+Status Channel::take_inbox() {
+  while (true) {
+    if (part_done_ == part_size()) {
+      TRY(finish_part());
+    } else if (unread_.empty() || is_paused()) {
+      return {};
+    } else {
+      const size_t size = std::min(unread_.size(), part_size() - part_done_);
+      store(unread_.first(size));
+      unread_ = unread_.subspan(size);
+      part_done_ += size;
+    }
+  }
+}
+
+size_t Channel::part_size() const {
+  if (part_ == Part::kHeader) {
+    return sizeof incoming_;
+  }
+  return part_ == Part::kPayload ? incoming_.header.payload_size : body_.size();
+}
+
+void Channel::store(Bytes bytes) {
+  if (part_ != Part::kPayload) {
+    const MutableBytes whole = part_ == Part::kHeader ? mutable_bytes_of(incoming_) : body_;
+    std::memcpy(&whole[part_done_], bytes.data(), bytes.size());
+    return;
+  }
+  for_each_piece(receiver_.payload_space(), part_done_, bytes.size(), [&](MutableBytes piece) {
+    std::memcpy(piece.data(), bytes.data(), piece.size());
+    bytes = bytes.subspan(piece.size());
+  });
+}
+
+Status Channel::finish_part() {
+  const Header& header = incoming_.header;
+  switch (part_) {
+    case Part::kGreeting:
+      begin(Part::kHeader);
+      return receiver_.on_greeting(body_);
+    case Part::kHeader:
+      if (header.body_size > limits_.max_body_size || header.payload_size > kMaxPayloadSize) {
+        return failure("it sent a frame that is too large");
+      }
+      body_.resize(header.body_size);
+      begin(Part::kBody);
+      return {};
+    case Part::kBody:
+      if (!same_secret(incoming_.signature, checker_.value().sign_next(bytes_of(header), body_))) {
+        return failure("it sent a frame with a wrong signature");
+      }
+      begin(Part::kPayload);
+      return header.payload_size > 0 ? receiver_.on_payload(header, body_) : Status();
+    case Part::kPayload:
+      begin(Part::kHeader);
+      return receiver_.on_frame(header, body_);
+  }
+  return {};
+}
+
+void Channel::begin(Part part) {
+  part_ = part;
+  part_done_ = 0;
+}
+
+}  // namespace spillway

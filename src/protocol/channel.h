@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "env/network.h"
+#include "protocol/handshake.h"
+#include "protocol/messages.h"
+
+namespace spillway {
+
+inline iovec to_iovec(Bytes bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+// Carries one greeting each way over a stream, and then signed frames. Large payloads go between
+// the stream and their owner's memory without a copy.
+class Channel {
+ public:
+  struct Ending {
+    StreamState state;
+    std::optional<Error> violation;  // Set if the peer broke the protocol.
+  };
+
+  // An error from any of these ends the channel. Only on_end() may destroy it.
+  class Receiver {
+   public:
+    // Must call secure() or fail.
+    virtual Status on_greeting(Bytes greeting) = 0;
+    // A frame with a payload has begun; on_frame() follows once the payload is in.
+    virtual Status on_payload(const Header& header, Bytes body) = 0;
+    // Where the whole payload belongs, or nothing to discard it. Asked again after every pause,
+    // since the memory may have gone meanwhile.
+    virtual std::span<const iovec> payload_space() = 0;
+    virtual Status on_frame(const Header& header, Bytes body) = 0;
+    virtual void on_end(const Ending& ending) = 0;
+    // While true, no new frame is taken in. Call pump() when it may have turned false.
+    virtual bool is_busy() const { return false; }
+
+   protected:
+    ~Receiver() = default;
+  };
+
+  struct Limits {
+    size_t greeting_size;
+    size_t max_body_size;
+  };
+
+  Channel(std::unique_ptr<Stream> stream, Receiver& receiver, Limits limits);
+
+  void greet(Bytes greeting);
+  void secure(const SessionKeys& keys);
+
+  // Fills in the header's sizes, and is done with all arguments on return. Small frames wait for
+  // flush(), so that many share a system call; pump() also flushes.
+  void send(Header header, Bytes body = {}, std::span<const iovec> payload = {});
+  void flush();
+  size_t unsent_bytes() const { return outbox_.size() - outbox_sent_; }
+
+  // Moves what can be moved, both ways. The stream's readiness calls this.
+  void pump();
+
+  Address peer() const { return stream_->peer(); }
+
+ private:
+  enum class Part { kGreeting, kHeader, kBody, kPayload };
+  struct SignedHeader {
+    Header header;
+    FrameSigner::Signature signature;
+  };
+
+  void enqueue(Bytes bytes);
+  void transmit(std::span<const iovec> payload);
+
+  void update_wants();
+  bool is_paused() const;
+  bool receive();
+  Status take_inbox();
+  size_t part_size() const;
+  void store(Bytes bytes);
+  Status finish_part();
+  void begin(Part part);
+
+  std::unique_ptr<Stream> stream_;
+  Receiver& receiver_;
+  Limits limits_;
+  StreamState state_ = StreamState::kOpen;
+  std::optional<FrameSigner> signer_;
+  std::optional<FrameSigner> checker_;
+
+  std::vector<std::byte> outbox_;
+  size_t outbox_sent_ = 0;
+  std::vector<iovec> parts_;  // Scratch for one system call.
+
+  Buffer inbox_;
+  Bytes unread_;  // Within inbox_.
+  bool left_over_ = false;
+  Part part_ = Part::kGreeting;
+  size_t part_done_ = 0;
+  SignedHeader incoming_{};
+  std::vector<std::byte> body_;  // Or the greeting.
+};
+
+}  // namespace spillway

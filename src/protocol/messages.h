@@ -1,0 +1,139 @@
+#pragma once
+
+// What borrowers and donors say to each other after the handshake; see docs/wire-format.md.
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "env/disk.h"
+
+namespace spillway {
+
+static_assert(std::endian::native == std::endian::little, "structures are sent as they lie");
+
+// Chosen by the volume, which never uses one twice. It means nothing to any other volume.
+enum class SlabId : uint32_t {};
+
+enum class Kind : uint8_t {
+  // Requests, each of which gets one kReply.
+  kPing = 1,  // Renews the lease. The reply has a Load.
+  kLease,     // Has LeaseTerms. The reply has a Load.
+  kRelease,
+  kKeep,      // Answers a recall: this may be a last copy.
+  kWrite,     // Has Extents, and their bytes as payload.
+  kRead,      // Has Extents. The reply's payload is their bytes.
+  kFarewell,  // Releases every slab.
+
+  // From the donor.
+  kWelcome = 64,  // The first frame. Has a Welcome, then a SlabReport for each slab of the volume.
+  kNotice,        // Has a SlabReport.
+  kReply,
+};
+
+enum class Outcome : uint8_t {
+  kOk,
+  kNoRoom,
+  kOutdated,  // The donor has lent more than LeaseTerms::max_lent.
+  kNoSuchSlab,
+  kReadOnly,
+  kDiskError,
+  kUnanswered,  // Never sent: the connection ended first, so the request may or may not be done.
+};
+
+// What has become of a slab on its donor.
+enum class Standing : uint32_t {
+  kLent,
+  kLeaving,   // Move its pages away, in your own time.
+  kRecalled,  // Release it now if you can lose it. It may go at any moment.
+  kParked,    // On the donor's disk, readable only.
+  kGone,
+};
+
+struct Header {
+  Kind kind{};
+  Outcome outcome = Outcome::kOk;
+  uint16_t flags = 0;
+  uint32_t request = 0;  // A reply repeats its request's.
+  SlabId slab{};
+  uint32_t body_size = 0;     // The body is signed along with the header.
+  uint32_t payload_size = 0;  // The payload is not: it is sealed pages.
+};
+
+constexpr uint16_t kFlagDemand = 1;  // A program is waiting for this read.
+
+constexpr size_t kMaxExtents = 64;
+constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
+constexpr size_t kMaxSlabsPerTenant = 65536;
+
+// Text in a field of fixed size, cut short if need be.
+struct Name {
+  std::array<char, 128> text{};
+
+  static Name from(std::string_view source);
+  // Anything that could upset a terminal or a log becomes '?'.
+  std::string printable() const;
+};
+
+struct Welcome {
+  Name host;
+  Name rack;
+};
+
+struct SlabReport {
+  SlabId slab;
+  Standing standing;
+};
+
+struct Load {
+  uint64_t slab_size;
+  uint64_t offer;
+  uint64_t lent;
+  uint64_t room;  // What the donor would grant this volume now.
+};
+
+struct LeaseTerms {
+  uint64_t slab_size;
+  uint64_t max_lent;
+};
+
+constexpr size_t kMaxRequestBodySize = kMaxExtents * sizeof(Extent);
+constexpr size_t kMaxWelcomeSize = sizeof(Welcome) + kMaxSlabsPerTenant * sizeof(SlabReport);
+
+template <Plain T>
+std::optional<T> decode(Bytes bytes) {
+  if (bytes.size() != sizeof(T)) {
+    return std::nullopt;
+  }
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(T));
+  return value;
+}
+
+// False unless `bytes` is a whole number of T.
+template <Plain T>
+bool decode_list(Bytes bytes, std::vector<T>& list) {
+  if (bytes.size() % sizeof(T) != 0) {
+    return false;
+  }
+  list.resize(bytes.size() / sizeof(T));
+  std::ranges::copy(bytes, std::as_writable_bytes(std::span(list)).begin());
+  return true;
+}
+
+// Adds a run to the list, as part of the last extent if it follows on from it.
+inline void append_extent(std::vector<Extent>& extents, Extent next) {
+  if (!extents.empty() && extents.back().offset + extents.back().size == next.offset) {
+    extents.back().size += next.size;
+  } else {
+    extents.push_back(next);
+  }
+}
+
+}  // namespace spillway
