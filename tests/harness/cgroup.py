@@ -27,7 +27,7 @@ class Cgroup:
     @classmethod
     @contextlib.contextmanager
     def create(cls, limit=None):
-        """A new cgroup beneath the caller's. Leaving kills what it holds, and removes it."""
+        """A new cgroup beneath the caller's. Leaving removes it."""
         parent = cls.of("self").path
         if V2:
             try:
@@ -41,7 +41,7 @@ class Cgroup:
                 cgroup.limit_file.write_text(str(limit))
             yield cgroup
         finally:
-            wait_until(cgroup._try_remove, f"{cgroup.path} is removed")
+            cgroup.remove()
 
     @property
     def limit_file(self):
@@ -65,6 +65,10 @@ class Cgroup:
 
     def oom_kills(self):
         return self._counters("memory.events" if V2 else "memory.oom_control")["oom_kill"]
+
+    def remove(self):
+        """Kills what it holds first."""
+        wait_until(self._try_remove, f"{self.path} is removed")
 
     def _counters(self, name):
         lines = (self.path / name).read_text().splitlines()

@@ -1,6 +1,8 @@
 // Does with its memory what each line of stdin says, and answers each with a line on stdout, so
 // that a test can strike at a moment it knows. Exits with status 0 at the end of its input.
 //
+//   pid         answers with the process id
+//   pin         locks the memory that the program has so far, so that it can outlive its pages
 //   grow MIB    maps and writes that much private memory
 //   share MIB   the same, shared
 //   write       rewrites every page
@@ -61,6 +63,13 @@ void visit_at_random(Pages& pages, size_t visits) {
 }
 
 std::string obey(const std::string& command, std::vector<Pages>& memory) {
+  if (command == "pid") {
+    return std::to_string(getpid());
+  }
+  if (command == "pin") {
+    SYS(mlockall(MCL_CURRENT));
+    return "ok";
+  }
   if (command == "grow" || command == "share") {
     size_t mib = 0;
     std::cin >> mib;

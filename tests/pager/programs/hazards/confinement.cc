@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <grp.h>
-#include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -137,9 +135,7 @@ void filter_userfaultfd(uint32_t verdict) {
       BPF_STMT(BPF_RET | BPF_K, verdict),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   };
-  const sock_fprog filter{.len = std::size(code), .filter = code};
-  SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-  SYS(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
+  install_filter(code);
 }
 
 HAZARD(seccomp_denies_userfaultfd) {

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -52,6 +54,12 @@ int scratch_file(int extra_flags) {
   const char* folder = std::getenv("TMPDIR");
   const int flags = O_TMPFILE | O_RDWR | O_CLOEXEC | extra_flags;
   return SYS(open(folder != nullptr ? folder : "/var/tmp", flags, S_IRUSR | S_IWUSR));
+}
+
+void install_filter(std::span<sock_filter> code) {
+  const sock_fprog filter{.len = static_cast<uint16_t>(code.size()), .filter = code.data()};
+  SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  SYS(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
 }
 
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/types.h>
 
 #include <cstddef>
@@ -7,6 +8,7 @@
 #include <ctime>
 #include <functional>
 #include <source_location>
+#include <span>
 
 namespace programs {
 
@@ -21,6 +23,9 @@ void in_threads(size_t count, const std::function<void(size_t)>& body);
 
 // An empty, nameless file in $TMPDIR or /var/tmp, open for reading and writing.
 int scratch_file(int extra_flags = 0);
+
+// Puts the calling thread, and all that it starts, under a seccomp filter.
+void install_filter(std::span<sock_filter> code);
 
 // Zero once woken, else the errno.
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout);

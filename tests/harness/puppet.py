@@ -1,0 +1,38 @@
+"""The self-checking programs of tests/pager/programs."""
+
+import subprocess
+
+from .cgroup import Cgroup
+from .program import BUILD
+
+PROGRAMS = BUILD / "programs"
+PUPPET = PROGRAMS / "puppet"
+
+
+def hazard_names():
+    return subprocess.check_output([PROGRAMS / "hazards"], text=True).split()
+
+
+class Puppet:
+    """Talks to puppet.cc through the text pipes of a Popen that runs it, directly or not."""
+
+    def __init__(self, pipes):
+        self._pipes = pipes
+        self.pid = int(self.ask("pid"))
+        self.cgroup = Cgroup.of(self.pid)
+
+    def send(self, *commands):
+        print(*commands, file=self._pipes.stdin, flush=True)
+
+    def ask(self, command):
+        """The answer; empty if the puppet has ended."""
+        self.send(command)
+        return self._pipes.stdout.readline().strip()
+
+    def do(self, *commands):
+        for command in commands:
+            answer = self.ask(command)
+            assert answer == "ok", f"the puppet answered {command!r} with {answer!r}"
+
+    def bytes_out(self):
+        return int(self.ask("out"))

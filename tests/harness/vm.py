@@ -1,0 +1,104 @@
+"""Runs shell commands on Debian's 6.12 kernel with cgroup v2, under qemu's software emulation.
+
+The guest has busybox, spillway and the programs of tests/pager/programs on its PATH, and a cluster
+that is already up. For example:
+
+    python3 -m harness.vm 'spillway run --memory 32M -- hazards write_then_read 32'
+"""
+
+import argparse
+import fcntl
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from .program import ROOT, SPILLWAY
+from .puppet import PROGRAMS
+
+KERNEL_PACKAGE = "linux-image-6.12-cloud-amd64"
+KERNEL = ROOT / "build" / "vm" / "vmlinuz"
+INIT = Path(__file__).with_name("vm_init.sh")
+
+
+def fetch_kernel():
+    """Unpacks the kernel from Debian's package, once. Nothing is installed."""
+    KERNEL.parent.mkdir(parents=True, exist_ok=True)
+    with INIT.open() as lock, tempfile.TemporaryDirectory() as folder:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if KERNEL.exists():
+            return
+        depends = subprocess.check_output(["apt-cache", "depends", KERNEL_PACKAGE], text=True)
+        package = re.search(r"linux-image-6\.12\.\S+", depends)[0]
+        subprocess.run(["apt-get", "download", "-qq", package], cwd=folder, check=True)
+        subprocess.run(["dpkg", "--extract", *Path(folder).glob("*.deb"), folder], check=True)
+        shutil.move(*Path(folder).glob("boot/vmlinuz-*"), KERNEL)
+
+
+def _install(program, root):
+    """Copies a program and the libraries that it loads."""
+    shutil.copy(program, root / "bin")
+    listing = subprocess.run(["ldd", program], capture_output=True, text=True).stdout
+    for library in re.findall(r"(/\S+) \(0x", listing):
+        target = root / library.lstrip("/")
+        target.parent.mkdir(parents=True, exist_ok=True)
+        if not target.exists():
+            shutil.copy(library, target)
+
+
+def _make_disk(folder, script, programs):
+    root, disk = folder / "root", folder / "disk"
+    for name in ("bin", "dev", "proc", "sys", "run", "tmp", "var/tmp"):
+        (root / name).mkdir(parents=True)
+    for program in (shutil.which("busybox"), SPILLWAY, *PROGRAMS.iterdir(), *programs):
+        _install(program, root)
+    shutil.copy(INIT, root / "init")
+    (root / "script").write_text(script)
+    subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
+                   check=True, stdout=subprocess.DEVNULL)
+    return disk
+
+
+def run_in_vm(script, programs=(), seconds=240):
+    """Prints the guest's console as it comes, and returns the script's exit status."""
+    fetch_kernel()
+    with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
+        disk = _make_disk(Path(folder), script, programs)
+        qemu = [
+            "timeout", "--foreground", str(seconds), "qemu-system-x86_64",
+            "-accel", "tcg,thread=multi", "-cpu", "Westmere", "-m", "2G",
+            "-smp", str(min(4, os.cpu_count())), "-nodefaults", "-display", "none",
+            "-serial", "stdio", "-no-reboot", "-kernel", KERNEL,
+            "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
+            "-device", "nvme,drive=disk,serial=root",
+            "-append", "console=ttyS0 quiet panic=-1 mitigations=off "
+                       "root=/dev/nvme0n1 rootwait rw init=/init"]
+        status = None
+        with subprocess.Popen(qemu, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
+                              errors="replace") as guest:
+            for line in guest.stdout:
+                print(line, end="", flush=True)
+                if ended := re.match(r"script ended with status (\d+)", line):
+                    status = int(ended[1])
+    if status is None:
+        raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
+    return status
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python3 -m harness.vm", description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("script", help="shell commands")
+    parser.add_argument("--with", dest="programs", action="append", default=[], metavar="PROGRAM",
+                        help="a further program to copy into the guest")
+    parser.add_argument("--seconds", type=int, default=600, help="when to give up")
+    options = parser.parse_args()
+    programs = [shutil.which(program) or program for program in options.programs]
+    return run_in_vm(options.script, programs, options.seconds)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,107 @@
+# shellcheck shell=dash
+# What test_cgroup_v2.py runs in the guest. It defines the checks; the test appends calls to them.
+set -e
+cgroups=/sys/fs/cgroup
+
+fail() {
+  echo "FAILED: $*"
+  exit 1
+}
+
+# eventually WHAT COMMAND...
+eventually() {
+  local what=$1
+  shift
+  for _ in $(seq 300); do
+    if "$@"; then return; fi
+    sleep 0.1
+  done
+  fail "waited in vain until $what"
+}
+
+hazard() {
+  echo "hazard $1"
+  spillway run --memory 32M -- hazards "$1" 32 || fail "$1 gave status $?"
+}
+
+# start_puppet COMMAND...: sets $started, and talks to the puppet on descriptors 3 and 4.
+start_puppet() {
+  rm -f /tmp/to /tmp/from
+  mkfifo /tmp/to /tmp/from
+  "$@" </tmp/to >/tmp/from 2>/tmp/log &
+  started=$!
+  exec 3>/tmp/to 4</tmp/from
+  container=$cgroups$(cut -d: -f3 "/proc/$(ask pid)/cgroup")
+}
+
+ask() {
+  echo "$*" >&3
+  read -r answer <&4 || fail "no answer to $*: $(cat /tmp/log)" >&2
+  echo "$answer"
+}
+
+tell() {
+  [ "$(ask "$@")" = ok ] || fail "the puppet could not $*"
+}
+
+expect_paging_within() {
+  tell grow 48
+  tell check
+  [ "$(ask out)" -ge $((16 << 20)) ] || fail "too few pages are out"
+  [ "$(cat "$container/memory.max")" = "$1" ] || fail "memory.max is not the limit"
+  grep -qx "oom_kill 0" "$container/memory.events" || fail "something was OOM-killed"
+}
+
+killed_pager() {
+  start_puppet spillway run --memory 32M -- puppet
+  expect_paging_within $((32 << 20))
+  tell churn
+  sleep 1
+  kill -9 "$started"
+  eventually "the cgroup is removed" test ! -e "$container"
+  if grep "wrong data" /tmp/log; then fail "a wrong byte was read"; fi
+}
+
+is_borrower() {
+  spillway status --json | grep -Eq "\"pid\": ?$1\b"
+}
+
+# shellcheck disable=SC2016 # The inner shell expands these.
+start_inside() {
+  exec sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$@"
+}
+
+attach_and_let_go() {
+  mkdir $cgroups/running
+  echo 32M >$cgroups/running/memory.max
+  start_puppet start_inside $cgroups/running puppet
+  tell grow 8
+  spillway attach --cgroup $cgroups/running 3>&- 4<&- &
+  local pager=$!
+  eventually "the agent lists the pager" is_borrower $pager
+  expect_paging_within $((32 << 20))
+  echo 256M >$cgroups/running/memory.max
+  kill $pager
+  wait $pager || fail "attach gave status $?"
+  [ "$(ask out)" = 0 ] || fail "pages are still out"
+  [ "$(cat $cgroups/running/memory.high)" = max ] || fail "memory.high was not put back"
+  tell check
+}
+
+# A login session or a service: the caller's cgroup holds other processes, so cgroup v2 lets no
+# child of it have a memory limit as it stands.
+run_from_a_busy_cgroup() {
+  mkdir $cgroups/session
+  echo $$ >$cgroups/session/cgroup.procs
+  start_puppet spillway run --memory 32M -- puppet
+  case $container in
+    "$cgroups"/session/*) ;;
+    *) fail "$container is not nested in the caller's cgroup" ;;
+  esac
+  expect_paging_within $((32 << 20))
+  exec 3>&-
+  wait "$started" || fail "run gave status $?"
+  hazard write_then_read
+  echo $$ >$cgroups/cgroup.procs
+  rmdir $cgroups/session || fail "something was left in the caller's cgroup"
+}

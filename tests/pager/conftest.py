@@ -1,0 +1,47 @@
+import os
+import platform
+import re
+
+import pytest
+
+from harness import MIB
+from harness.container import Container
+from harness.puppet import PUPPET, Puppet
+
+OLDEST_KERNEL = (6, 8)
+
+
+@pytest.fixture(autouse=True)
+def machine_can_page():
+    release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
+    if os.geteuid() != 0 or release < OLDEST_KERNEL:
+        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        give_up("PAGING IS UNTESTED: it needs root and Linux 6.8 or later")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """The container's host and four donors, with slabs small enough for every donor to get some."""
+    return start_cluster(hosts=5, lend="1G", slab="4M")
+
+
+@pytest.fixture
+def contain(cluster, cleanup):
+    """Starts a Container on the cluster's first host. Its log is shown if the test fails."""
+
+    def start(limit, *command, **options):
+        container = cleanup.enter_context(Container(cluster[0], limit, command, **options))
+        cleanup.callback(lambda: print(container.log()[-20000:]))
+        return container
+
+    return start
+
+
+@pytest.fixture
+def spilling(contain):
+    """A container and its puppet, which holds 128 MiB under a limit of 64."""
+    container = contain(64 * MIB, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("pin", "grow 128")
+    assert puppet.bytes_out() >= 64 * MIB
+    return container, puppet

@@ -1,0 +1,112 @@
+"""`spillway attach` takes over a running container, and lets go of it."""
+
+import subprocess
+import time
+
+import pytest
+
+from harness import MIB, SPILLWAY, wait_until
+from harness.cgroup import Cgroup
+from harness.puppet import PUPPET, Puppet
+
+LIMIT = 96 * MIB
+SETTINGS = ("memory.oom_control", "memory.high", "memory.swappiness", "memory.swap.max")
+
+
+@pytest.fixture
+def puppet(cleanup, tmp_path):
+    """Runs in a cgroup that Spillway did not make, at half its limit."""
+    log = cleanup.enter_context((tmp_path / "puppet.log").open("w+"))
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
+    pipes = cleanup.enter_context(subprocess.Popen(
+        cgroup.wrap([PUPPET]), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True))
+    cleanup.callback(pipes.kill)
+    puppet = Puppet(pipes)
+    puppet.do("grow 48")
+    yield puppet
+    assert "wrong data" not in (tmp_path / "puppet.log").read_text()
+
+
+@pytest.fixture
+def attach(cluster, puppet, cleanup, tmp_path):
+    """Starts a pager for the puppet, and returns it once its agent lists it."""
+    log = cleanup.enter_context((tmp_path / "pager.log").open("w"))
+    cleanup.callback(lambda: print((tmp_path / "pager.log").read_text()))
+
+    def start():
+        command = [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", puppet.cgroup.path]
+        pager = cleanup.enter_context(subprocess.Popen(command, stderr=log))
+        cleanup.callback(pager.kill)
+        wait_until(lambda: pager.pid in [each["pid"] for each in cluster[0].status()["borrowers"]],
+                   "the agent lists the pager")
+        return pager
+
+    return start
+
+
+def settings(cgroup):
+    return {name: (cgroup.path / name).read_text() for name in SETTINGS
+            if (cgroup.path / name).exists()}
+
+
+def let_go(pager, puppet):
+    puppet.cgroup.limit_file.write_text(str(8 * LIMIT))
+    pager.terminate()
+    assert pager.wait(timeout=60) == 0
+    assert puppet.bytes_out() == 0
+    puppet.do("check")
+
+
+def test_takes_over_and_lets_go(cluster, puppet, attach):
+    before = settings(puppet.cgroup)
+    pager = attach()
+    puppet.do("grow 96", "check", "write")
+    assert puppet.bytes_out() >= 48 * MIB
+    assert puppet.cgroup.peak_bytes() <= LIMIT
+
+    let_go(pager, puppet)
+    puppet.do("write", "grow 16", "check")
+    assert settings(puppet.cgroup) == before
+    wait_until(lambda: puppet.cgroup.pids() == [puppet.pid], "no helper is left")
+    wait_until(lambda: cluster.lent_bytes() == 0, "the slabs are free")
+
+
+def test_takes_over_a_second_time(puppet, attach):
+    for limit in (LIMIT, 2 * LIMIT):
+        puppet.cgroup.limit_file.write_text(str(limit))
+        pager = attach()
+        puppet.do("grow 96", "check")
+        assert puppet.bytes_out() >= 48 * MIB
+        let_go(pager, puppet)
+
+
+def test_says_why_it_cannot_let_go(puppet, attach, tmp_path):
+    pager = attach()
+    puppet.do("grow 96")
+    log = tmp_path / "pager.log"
+    said_before = len(log.read_text())
+    pager.terminate()
+    wait_until(lambda: "limit" in log.read_text()[said_before:], "the pager explains")
+    puppet.do("check", "write")
+    let_go(pager, puppet)
+
+
+def test_killing_the_pager_stops_the_container(puppet, attach):
+    pager = attach()
+    puppet.do("grow 96", "churn")
+    time.sleep(0.1)
+    pager.kill()
+    wait_until(lambda: not puppet.cgroup.pids(), "the container has stopped", seconds=10)
+
+
+def test_a_cgroup_without_a_limit_is_refused(cluster):
+    with Cgroup.create() as cgroup:
+        result = cluster[0].command("attach", "--cgroup", cgroup.path, check=False, timeout=10)
+    assert result.returncode != 0
+    assert "limit" in result.stderr
+
+
+def test_a_missing_cgroup_is_named(cluster):
+    result = cluster[0].command("attach", "--cgroup", "/no/such", check=False)
+    assert result.returncode != 0
+    assert "/no/such" in result.stderr

@@ -1,0 +1,32 @@
+"""The pager on Debian's 6.12 kernel with cgroup v2, in a virtual machine.
+
+Emulation is slow, so only the hazards that lean most on the kernel and the cgroup run there; with
+SPILLWAY_TEST_EXHAUSTIVE=1, they all do.
+"""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.puppet import hazard_names
+from harness.vm import run_in_vm
+
+CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
+HAZARDS = ["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink", "flood_by_read"]
+
+
+@pytest.fixture
+def machine_can_page():
+    """The guest can, whatever this machine is."""
+
+
+def test_run_attach_and_kill():
+    assert run_in_vm(CHECKS + "killed_pager; attach_and_let_go; run_from_a_busy_cgroup") == 0
+
+
+@pytest.mark.parametrize(
+    "hazards", [[name] for name in hazard_names()] if "SPILLWAY_TEST_EXHAUSTIVE" in os.environ
+    else [HAZARDS], ids="+".join)
+def test_hazards(hazards):
+    assert run_in_vm(CHECKS + "".join(f"hazard {name}\n" for name in hazards)) == 0

@@ -1,0 +1,45 @@
+"""A program can't tell that it is paged. The programs do the checking: see programs/."""
+
+import os
+import random
+
+import pytest
+
+from harness import MIB
+from harness.puppet import PROGRAMS, hazard_names
+
+LIMIT_MIB = 48
+STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
+                  "thread_stacks", "exec_forgets_pages"]
+
+
+def expect_pass(container):
+    outcome = container.finish()
+    assert outcome.status == 0
+    assert "FAILED" not in outcome.log
+    assert outcome.report["paged_out_bytes"] > 0
+
+
+@pytest.mark.parametrize("hazard", hazard_names())
+def test_hazard(contain, hazard):
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB))
+
+
+@pytest.mark.parametrize("hazard", STATIC_HAZARDS)
+def test_hazard_in_a_static_program(contain, hazard):
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards_static", hazard, LIMIT_MIB))
+
+
+@pytest.mark.parametrize("program, threads", [("model", 1), ("model", 8), ("model_static", 4)])
+def test_random_steps_match_the_model(contain, program, threads):
+    seed = os.environ.get("SPILLWAY_TEST_SEED") or random.randrange(10**9)
+    print(f"SPILLWAY_TEST_SEED={seed}")
+    steps = 5000 // threads
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / program, seed, 3 * LIMIT_MIB, threads, steps))
+
+
+def test_a_hazard_fails_unless_its_pages_were_out(contain):
+    outcome = contain(8 * LIMIT_MIB * MIB, PROGRAMS / "hazards", "write_then_read",
+                      LIMIT_MIB).finish()
+    assert outcome.status != 0
+    assert "pages were out" in outcome.log

@@ -1,0 +1,63 @@
+"""The limit is real, and the pager does not hide the overflow in its own memory."""
+
+import time
+
+from harness import MIB, process, wait_until
+from harness.cgroup import Cgroup
+from harness.puppet import PUPPET, Puppet
+
+LIMIT = 64 * MIB
+
+
+def test_the_kernel_enforces_the_limit(cluster, spilling):
+    _, puppet = spilling
+    puppet.do("check", "write")
+    assert Cgroup.of("self").path in puppet.cgroup.path.parents
+    assert int(puppet.cgroup.limit_file.read_text()) == LIMIT
+    assert puppet.cgroup.peak_bytes() <= LIMIT
+    assert puppet.cgroup.oom_kills() == 0
+    assert cluster.lent_bytes() >= 2 * 64 * MIB
+
+
+def test_the_pager_stays_small(spilling):
+    container, puppet = spilling
+    puppet.do("grow 512", "check")
+    allowed = 32 * MIB + puppet.bytes_out() // 100
+    outside = {container.pager.pid, *process.children(container.pager.pid)}
+    assert sum(map(process.resident_bytes, outside - set(puppet.cgroup.pids()))) <= allowed
+    assert container.finish().report["pager_peak_rss_bytes"] <= allowed
+
+
+def test_an_idle_pager_uses_no_cpu(spilling):
+    container, _ = spilling
+    time.sleep(1)
+    before = process.cpu_seconds(container.pager.pid)
+    time.sleep(2)
+    assert process.cpu_seconds(container.pager.pid) - before < 0.02
+
+
+def test_a_program_within_its_limit_is_not_paged(cluster, contain):
+    container = contain(4 * LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("grow 64", "check")
+    assert puppet.bytes_out() == 0
+    assert cluster.lent_bytes() == 0
+    assert container.finish().report["paged_out_bytes"] == 0
+
+
+def test_shared_memory_beyond_the_limit_is_paged_or_explained(contain):
+    container = contain(LIMIT, PUPPET)
+    Puppet(container.pager).send("share 96 check")
+    outcome = container.finish(seconds=60)
+    if outcome.status == 0:
+        assert outcome.output.split() == ["ok", "ok"]
+    else:
+        assert "shared memory" in outcome.log
+        assert "FAILED" not in outcome.log
+
+
+def test_an_ended_container_leaves_nothing(cluster, spilling):
+    container, puppet = spilling
+    assert container.finish().status == 0
+    assert not puppet.cgroup.path.exists()
+    wait_until(lambda: cluster.lent_bytes() == 0, "the slabs are free")

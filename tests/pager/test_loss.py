@@ -1,0 +1,100 @@
+"""When pages are beyond reach the container stops visibly. It never reads a wrong byte."""
+
+import contextlib
+import os
+import random
+import signal
+import time
+
+import pytest
+
+from harness import MIB, PAGE, process, wait_until
+from harness.puppet import PUPPET, Puppet
+
+
+def guardians(container, puppet):
+    """The pager's own processes, which clean up after it."""
+    return set(process.children(container.pager.pid)) - set(puppet.cgroup.pids())
+
+
+def expect_stopped_without_a_wrong_byte(container, puppet):
+    # The output ends only when every process that holds the pipe has died.
+    outcome = container.finish(seconds=10)
+    assert outcome.status == -signal.SIGKILL
+    assert "wrong data" not in outcome.log
+    wait_until(lambda: not puppet.cgroup.path.exists(), "the cgroup is removed")
+
+
+def test_killing_the_pager_at_random_instants(cluster, contain):
+    for _ in range(12):
+        container = contain(32 * MIB, PUPPET)
+        puppet = Puppet(container.pager)
+        puppet.send("grow 48 churn")
+        seconds = random.uniform(0, 1) ** 2
+        print(f"killing the pager after {seconds:.4f} s")
+        time.sleep(seconds)
+        container.pager.kill()
+        expect_stopped_without_a_wrong_byte(container, puppet)
+    wait_until(lambda: cluster.lent_bytes() == 0, "the slabs are free")
+
+
+def start_churning(contain):
+    container = contain(32 * MIB, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("grow 48", "churn")
+    time.sleep(random.uniform(0, 0.2))
+    return container, puppet
+
+
+def test_killing_the_pager_while_its_guardian_is_slow(contain):
+    for _ in range(5):
+        container, puppet = start_churning(contain)
+        slow = guardians(container, puppet)
+        for pid in slow:
+            os.kill(pid, signal.SIGSTOP)
+        container.pager.kill()
+        time.sleep(0.3)
+        for pid in slow:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        expect_stopped_without_a_wrong_byte(container, puppet)
+
+
+def test_killing_the_pager_and_its_guardian_together(contain):
+    """As `killall -9 spillway` does. Nobody is left to clean up, but no wrong byte may be read."""
+    for _ in range(5):
+        container, puppet = start_churning(contain)
+        victims = [container.pager.pid, *guardians(container, puppet)]
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in victims:
+                os.kill(pid, number)
+        time.sleep(0.3)
+        puppet.cgroup.remove()
+        expect_stopped_without_a_wrong_byte(container, puppet)
+
+
+def test_a_paused_pager_only_costs_time(spilling):
+    container, puppet = spilling
+    container.pager.send_signal(signal.SIGSTOP)
+    puppet.send("grow 96 check")
+    time.sleep(1)
+    container.pager.send_signal(signal.SIGCONT)
+    outcome = container.finish()
+    assert (outcome.status, outcome.output.split()) == (0, ["ok", "ok"])
+
+
+@pytest.mark.parametrize("protection", ["2", "3"])
+def test_a_page_with_no_copy_left_raises_sigbus(cluster, contain, protection):
+    container = contain(64 * MIB, PUPPET, protection=protection)
+    puppet = Puppet(container.pager)
+    puppet.do("pin", "grow 128")
+    for harm in ("pause", "restart"):
+        for donor in cluster.hosts[1:]:
+            getattr(donor, harm)()
+
+    verdict, _, address = puppet.ask("check").partition(" ")
+    assert verdict == "SIGBUS"
+    outcome = container.finish()
+    assert outcome.status in (128 + signal.SIGBUS, -signal.SIGBUS)
+    assert f"{int(address, 16) // PAGE * PAGE:x}" in outcome.log
+    assert "wrong data" not in outcome.log

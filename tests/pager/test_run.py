@@ -1,0 +1,109 @@
+"""`spillway run` as a command: what passes through it, what it reports and what it refuses."""
+
+import os
+import pty
+import re
+import signal
+import subprocess
+
+import pytest
+
+from harness import MIB, SPILLWAY
+from harness.puppet import PROGRAMS
+
+NOBODY = 65534
+
+
+def run_command(socket, *command):
+    return [SPILLWAY, "run", "--agent", socket, "--memory", "64M", "--", *command]
+
+
+def test_streams_and_exit_status_pass_through(cluster):
+    data = os.urandom(MIB)
+    result = subprocess.run(run_command(cluster[0].socket, "sh", "-c", "cat; echo oh >&2; exit 7"),
+                            input=data, capture_output=True)
+    assert (result.returncode, result.stdout, result.stderr) == (7, data, b"oh\n")
+
+
+@pytest.mark.parametrize("probe", [
+    ["env"], ["pwd"], ["ls", "/proc/self/fd"], ["cat", "/proc/self/limits"],
+    ["grep", "-E", "^(SigBlk|SigIgn|Umask|Cpus_allowed|NoNewPrivs)", "/proc/self/status"],
+    ["cat", "/proc/self/oom_score_adj"], ["nice"],
+], ids=lambda probe: probe[-1])
+def test_the_command_starts_as_it_would_alone(cluster, probe):
+    alone = subprocess.check_output(probe)
+    assert subprocess.check_output(run_command(cluster[0].socket, *probe)) == alone
+
+
+@pytest.mark.parametrize("name", ["HUP", "INT", "QUIT", "TERM", "USR1", "USR2"])
+def test_signals_pass_through(contain, name):
+    script = (f"import signal, sys; signal.signal(signal.SIG{name}, lambda *_: sys.exit(42)); "
+              "print(flush=True); signal.pause()")
+    container = contain(64 * MIB, "/usr/bin/python3", "-c", script)
+    container.pager.stdout.readline()
+    container.pager.send_signal(signal.Signals[f"SIG{name}"])
+    assert container.finish(seconds=10).status == 42
+
+
+def test_death_by_signal_passes_through(spilling):
+    container, _ = spilling
+    container.pager.terminate()
+    assert container.pager.wait(timeout=10) in (128 + signal.SIGTERM, -signal.SIGTERM)
+
+
+def test_the_command_has_the_terminal_and_gets_ctrl_c_once(cluster, cleanup):
+    script = ("import signal, time; signal.signal(signal.SIGINT, lambda *_: print('interrupted')); "
+              "print('read', input()); time.sleep(1); print('done')")
+    terminal, far_end = pty.openpty()
+    screen = cleanup.enter_context(open(terminal, errors="replace"))
+    command = run_command(cluster[0].socket, "/usr/bin/python3", "-c", script)
+    pager = subprocess.Popen(["setsid", "--ctty", *command], stdin=far_end, stdout=far_end)
+    cleanup.callback(os.close, far_end)
+    cleanup.callback(pager.kill)
+    os.write(terminal, b"hello\n")
+    assert [screen.readline().strip() for _ in range(2)] == ["hello", "read hello"]
+    os.write(terminal, b"\x03")
+    assert [screen.readline().strip() for _ in range(2)] == ["^Cinterrupted", "done"]
+    assert pager.wait(timeout=10) == 0
+
+
+def test_the_report_adds_up(spilling):
+    container, puppet = spilling
+    puppet.do("check")
+    report = container.finish().report
+    waits = report["fault_wait_us"]
+    assert (report["exit_status"], report["limit_bytes"]) == (0, 64 * MIB)
+    assert min(report[f"{name}_bytes"] for name in ("paged_out", "paged_in", "peak_remote")) \
+        >= 64 * MIB
+    assert report["faults"] > 0
+    assert 0 < waits["p50"] <= waits["p99"] <= waits["p999"] <= waits["max"]
+    assert min(report[f"{name}_seconds"] for name in ("wall", "pager_cpu", "job_cpu")) > 0
+
+
+def test_a_missing_command_is_named(contain):
+    outcome = contain(64 * MIB, "no-such-command").finish()
+    assert outcome.status == 127
+    assert "no-such-command" in outcome.log
+
+
+def expect_refusal(socket, remedy, wrapper=()):
+    result = subprocess.run([*wrapper, *run_command(socket, "echo", "started")], text=True,
+                            capture_output=True, timeout=10)
+    assert result.returncode != 0
+    assert result.stdout == ""
+    assert re.search(remedy, result.stderr), result.stderr
+
+
+def test_a_missing_agent_is_reported_first(tmp_path):
+    expect_refusal(tmp_path / "agent.sock", remedy="spillway (agent|cluster up)")
+
+
+def test_a_missing_privilege_is_reported_first(cluster):
+    # The one capability lets it reach the program, wherever that was built.
+    as_nobody = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups",
+                 "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    expect_refusal(cluster[0].socket, remedy="root|sudo", wrapper=as_nobody)
+
+
+def test_a_missing_kernel_feature_is_reported_first(cluster):
+    expect_refusal(cluster[0].socket, remedy=r"Linux 6\.8", wrapper=[PROGRAMS / "old_kernel"])
