@@ -1,11 +1,9 @@
 import contextlib
-import re
 
 import pytest
 
 from harness import Cluster
-
-CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
+from harness.checks import assert_no_crash
 
 
 @pytest.fixture
@@ -15,19 +13,13 @@ def cleanup():
         yield stack
 
 
-def check_logs(cluster):
-    logs = cluster.logs()
-    print(logs[-20000:])  # pytest shows this only beside a failure.
-    assert not CRASH.search(logs), "an agent crashed"
-
-
 @pytest.fixture
 def start_cluster(cleanup):
-    """Takes Cluster's arguments. The cluster ends with the test, which fails if an agent crashed."""
+    """Takes Cluster's arguments. It ends with the test, which fails if an agent crashed."""
 
     def start(**options):
         cluster = cleanup.enter_context(Cluster(**options))
-        cleanup.callback(check_logs, cluster)
+        cleanup.callback(lambda: assert_no_crash(cluster.logs()))
         return cluster
 
     return start

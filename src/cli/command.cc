@@ -6,13 +6,13 @@
 #include <cstdlib>
 
 #include "base/size.h"
+#include "control/messages.h"
 
 namespace spillway {
 namespace {
 
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
-constexpr const char* kDefaultAgentSocket = "/run/spillway/agent.sock";
 
 // CLI11 checks for what is missing before what is unknown, but a misspelling is the better clue.
 std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
@@ -124,6 +124,14 @@ void Command::agent_socket(Path& target) {
   target = is_set ? from_environment : kDefaultAgentSocket;
   path("--agent", target,
        fmt::format("The agent's socket (default: $SPILLWAY_AGENT, else {})", kDefaultAgentSocket));
+}
+
+void Command::protection(std::optional<Protection>& target) {
+  const auto parse = [&target](std::string_view text) -> Status {
+    TRY_ASSIGN(target, Protection::parse(text));
+    return {};
+  };
+  option("--protection", "P", parse, "2 or 3 copies, or k+m such as 4+2 (default: the agent's)");
 }
 
 }  // namespace spillway

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "os/file.h"
+#include "volume/protection.h"
 
 namespace CLI {
 class App;
@@ -47,6 +49,8 @@ class Command {
 
   // --agent SOCKET, else $SPILLWAY_AGENT, else the default.
   void agent_socket(Path& target);
+  // --protection P.
+  void protection(std::optional<Protection>& target);
 
  private:
   struct Line {

@@ -5,6 +5,12 @@
 namespace spillway {
 
 // Each adds its command to the program, and lives in the file of that name.
+void add_agent_command(Command program);
 void add_cluster_command(Command program);
+void add_device_command(Command program);
+void add_status_command(Command program);
+void add_lend_command(Command program);
+void add_reclaim_command(Command program);
+void add_drain_command(Command program);
 
 }  // namespace spillway

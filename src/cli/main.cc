@@ -21,5 +21,11 @@ void start_logging() {
 int main(int argc, char** argv) {
   using namespace spillway;
   start_logging();
-  return Command::main(argc, argv, [](Command program) { add_cluster_command(program); });
+  return Command::main(argc, argv, [](Command program) {
+    add_cluster_command(program);
+    add_status_command(program);
+    add_lend_command(program);
+    add_reclaim_command(program);
+    add_drain_command(program);
+  });
 }

@@ -63,6 +63,8 @@ std::string shared_settings(const ClusterPlan& plan, const Addresses& addresses)
   if (plan.slab_bytes != 0) {
     text += fmt::format("slab = {}\n", plan.slab_bytes);
   }
+  // The machine's pressure says nothing about any one of the hosts that it models.
+  text += "pressure_percent = 0\n";
   text += plan.settings + "\npeers = [\n";
   for (uint32_t host = 0; host < plan.hosts; ++host) {
     text += fmt::format("  {{ address = \"{}\", rack = \"{}\" }},\n", addresses.listen(host),
@@ -80,6 +82,7 @@ socket = "agent.sock"
 pid_file = "agent.pid"
 secret_file = "../secret"
 disk_directory = "disk"
+link_file = "../links"
 )",
                      host, rack_of(plan, host), addresses.listen(host), addresses.metrics(host));
 }

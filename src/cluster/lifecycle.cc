@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -12,7 +11,9 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "os/limits.h"
 #include "os/pid_file.h"
+#include "os/pidfd.h"
 
 namespace spillway {
 namespace {
@@ -67,14 +68,16 @@ Status await_agent(const HostFiles& host, pid_t pid, Instant deadline) {
   return {};
 }
 
-// A pidfd keeps naming its process even when the id is reused.
-Fd open_process(pid_t pid) {
-  return Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+// A process that is gone already needs no stopping.
+void add_process(std::vector<Fd>& processes, pid_t pid) {
+  if (Result<Fd> process = open_pidfd(pid)) {
+    processes.push_back(*std::move(process));
+  }
 }
 
 void signal_all(const std::vector<Fd>& processes, int signal) {
   for (const Fd& process : processes) {
-    ::syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0);
+    std::ignore = send_signal(process, signal);
   }
 }
 
@@ -83,7 +86,7 @@ bool await_exits(const std::vector<Fd>& processes) {
   return std::ranges::all_of(processes, [deadline](const Fd& process) {
     const auto left = static_cast<int>((deadline - monotonic_now()) / 1ms);
     pollfd exited = {.fd = process.get(), .events = POLLIN};
-    return !process || ::poll(&exited, 1, std::max(left, 0)) == 1;
+    return ::poll(&exited, 1, std::max(left, 0)) == 1;
   });
 }
 
@@ -101,7 +104,7 @@ std::vector<Fd> running_agents(const std::vector<HostFiles>& hosts) {
   std::vector<Fd> agents;
   for (const HostFiles& host : hosts) {
     if (const std::optional<pid_t> pid = pid_file_owner(host.pid())) {
-      agents.push_back(open_process(*pid));
+      add_process(agents, *pid);
     }
   }
   return agents;
@@ -113,7 +116,7 @@ Status start_agents(const std::vector<HostFiles>& hosts, std::vector<Fd>& starte
     ::unlink(host.socket().c_str());
     TRY_ASSIGN(const pid_t pid, spawn_agent(host));
     pids.push_back(pid);
-    started.push_back(open_process(pid));
+    add_process(started, pid);
   }
   const Instant deadline = monotonic_now() + kStartPatience;
   for (size_t i = 0; i < hosts.size(); ++i) {
@@ -125,6 +128,7 @@ Status start_agents(const std::vector<HostFiles>& hosts, std::vector<Fd>& starte
 }  // namespace
 
 Status start_cluster(const ClusterPlan& plan) {
+  raise_descriptor_limit();
   if (!running_agents(find_hosts(plan.directory).value_or({})).empty()) {
     return failure(
         "a cluster is already running in {0}; stop it with `spillway cluster down --dir {0}`",
@@ -140,6 +144,7 @@ Status start_cluster(const ClusterPlan& plan) {
 }
 
 Status stop_cluster(const Path& directory) {
+  raise_descriptor_limit();
   TRY_ASSIGN(const std::vector<HostFiles> hosts, find_hosts(directory));
   if (!stop_all(running_agents(hosts))) {
     return failure("some agents in {} would not stop; are they yours?", directory.string());

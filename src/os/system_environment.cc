@@ -8,10 +8,9 @@
 
 namespace spillway {
 
-Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(const SystemOptions& options) {
-  std::unique_ptr<SystemEnvironment> system(new SystemEnvironment);
-  TRY_ASSIGN(system->loop_, EventLoop::create());
-  EventLoop& loop = *system->loop_;
+Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& loop,
+                                                                     const SystemOptions& options) {
+  std::unique_ptr<SystemEnvironment> system(new SystemEnvironment(loop));
   system->network_ = std::make_unique<TcpNetwork>(loop);
   system->memory_ = std::make_unique<HugePageMemory>(loop);
   system->disk_ = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);

@@ -30,20 +30,21 @@ struct SystemOptions {
 };
 
 // The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one
-// event loop. It starts threads only when disk or memory are first used, with all signals blocked.
+// event loop, which must outlive it. It starts threads only when disk or memory are first used,
+// with all signals blocked.
 class SystemEnvironment {
  public:
-  static Result<std::unique_ptr<SystemEnvironment>> create(const SystemOptions& options);
+  static Result<std::unique_ptr<SystemEnvironment>> create(EventLoop& loop,
+                                                           const SystemOptions& options);
 
-  EventLoop& loop() { return *loop_; }
   Environment environment() {
-    return {*loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};
+    return {loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};
   }
 
  private:
-  SystemEnvironment() = default;
+  explicit SystemEnvironment(EventLoop& loop) : loop_(loop) {}
 
-  std::unique_ptr<EventLoop> loop_;
+  EventLoop& loop_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Memory> memory_;
   std::unique_ptr<Disk> disk_;  // Destroyed first: its workers may be reading slab memory.

@@ -1,6 +1,5 @@
 """What the operating system says about a process, so that no test takes Spillway's word."""
 
-import os
 from pathlib import Path
 
 from .program import KIB
@@ -34,8 +33,9 @@ def resident_bytes(pid):
                      if line.startswith(("RssAnon:", "RssShmem:")))
 
 
-def descriptors(pid):
-    return len(os.listdir(f"/proc/{pid}/fd"))
+def open_files(pid):
+    """A path for each descriptor, which works even if the file has no name."""
+    return list(Path(f"/proc/{pid}/fd").iterdir())
 
 
 def children(pid):

@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+spillway_library(agent spillway_control spillway_membership tomlplusplus::tomlplusplus)

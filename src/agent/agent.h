@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "agent/config.h"
+#include "agent/control_server.h"
+#include "agent/metrics_server.h"
+#include "agent/offer_keeper.h"
+#include "agent/roster.h"
+
+namespace spillway {
+
+// One host's part in the cluster: it lends memory, knows the peers, and looks after the host's own
+// borrowers. All of it runs on one event loop, which must outlive it and not turn after it.
+class Agent {
+ public:
+  // The control socket appears last: once it exists, everything is served.
+  static Result<std::unique_ptr<Agent>> start(EventLoop& loop, AgentConfig config);
+
+  // Takes the secrets and the peers from a fresh configuration. The rest needs a restart.
+  void reload(AgentConfig config);
+
+ private:
+  Agent(EventLoop& loop, AgentConfig config) : loop_(loop), config_(std::move(config)) {}
+
+  Status start_lending();
+  Status start_serving();
+  void follow_membership();
+  void publish_terms();
+  void obey(const Message& request, const ControlServer::Reply& reply);
+  void report(std::function<void(const HostStatus&)> done);
+
+  EventLoop& loop_;
+  AgentConfig config_;
+  Fd pid_file_;
+  std::unique_ptr<SystemEnvironment> system_;
+  std::unique_ptr<Donor> donor_;
+  std::optional<OfferKeeper> offer_;
+  std::optional<Roster> roster_;
+  std::optional<Membership> membership_;
+  std::unique_ptr<MetricsServer> metrics_;
+  std::unique_ptr<ControlServer> control_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,157 @@
+#include "agent/config.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <climits>
+#include <sstream>
+
+#include "agent/settings_reader.h"
+
+namespace spillway {
+namespace {
+
+constexpr const char* kDefaultDiskDirectory = "/var/lib/spillway";
+constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
+constexpr uint64_t kMinSlabSize = 64 * kKiB;
+constexpr size_t kMinSecretLength = 16;
+constexpr uint32_t kMaxDelayMicroseconds = 1'000'000;
+
+// Reads a string setting with Value::parse.
+template <typename Value, typename Target>
+void read_parsed(SettingsReader& in, const char* key, Target& target) {
+  in.parsed(key, [&](std::string_view text) -> Status {
+    TRY_ASSIGN(target, Value::parse(text));
+    return {};
+  });
+}
+
+std::string own_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+Result<ClusterSecrets> read_secrets(const Path& path) {
+  TRY_ASSIGN(const std::string text, read_file(path));
+  if (struct stat file{}; ::stat(path.c_str(), &file) == 0 && (file.st_mode & S_IRWXO) != 0) {
+    return failure("every user may open {0}; run `chmod 600 {0}`", path.string());
+  }
+  ClusterSecrets secrets;
+  std::istringstream words(text);
+  for (std::string secret; words >> secret;) {
+    secrets.push_back(secret);
+  }
+  const auto is_fit = [](const std::string& secret) {
+    return secret.size() >= kMinSecretLength &&
+           std::ranges::all_of(secret, [](char letter) { return letter > ' ' && letter <= '~'; });
+  };
+  if (secrets.empty() || !std::ranges::all_of(secrets, is_fit)) {
+    return failure(
+        "each line of {} must be at least {} printable characters, as from `openssl rand -hex 32`",
+        path.string(), kMinSecretLength);
+  }
+  return secrets;
+}
+
+void read_identity(SettingsReader& in, AgentConfig& config) {
+  in.require({"rack", "listen", "secret_file"});
+  config.donor.site.host = own_host_name();
+  in.text("host", config.donor.site.host);
+  in.text("rack", config.donor.site.rack);
+  read_parsed<Address>(in, "listen", config.donor.listen);
+  read_parsed<Address>(in, "metrics", config.metrics);
+  in.path("socket", config.socket);
+  in.path("pid_file", config.pid_file);
+}
+
+void read_membership(SettingsReader& in, MembershipOptions& membership) {
+  in.each_table("peers", [&](SettingsReader& peer) {
+    Candidate& candidate = membership.peers.emplace_back();
+    peer.require({"address"});
+    read_parsed<Address>(peer, "address", candidate.address);
+    peer.text("rack", candidate.rack);
+  });
+  read_parsed<DnsName>(in, "dns", membership.dns);
+  in.seconds("dns_interval_seconds", membership.dns_interval);
+}
+
+void read_lending(SettingsReader& in, AgentConfig& config) {
+  DonorOptions& donor = config.donor;
+  in.size("lend", donor.offer);
+  in.size("slab", donor.slab_size);
+  if (donor.slab_size < kMinSlabSize || donor.slab_size > kMaxSlabSize ||
+      donor.slab_size % kPageSize != 0) {
+    in.reject("slab", fmt::format("expected whole pages, from {} to {}", format_size(kMinSlabSize),
+                                  format_size(kMaxSlabSize)));
+  }
+  in.size("volume_limit", donor.volume_limit);
+  in.seconds("lease_seconds", donor.lease);
+  in.seconds("park_grace_seconds", donor.park_grace);
+  in.size("park_limit", config.park_limit);
+}
+
+void read_reclaiming(SettingsReader& in, AgentConfig& config) {
+  if (in.has("headroom")) {
+    in.size("headroom", config.governor.headroom.emplace());
+  }
+  in.number("pressure_percent", config.governor.pressure_percent, 0, 100);
+  in.seconds("calm_seconds", config.governor.calm_period);
+  in.path("watch_cgroup", config.watched_cgroup);
+  if (const auto memory = read_memory(config.watched_cgroup); !memory) {
+    in.reject("watch_cgroup", memory.error().message);
+  }
+}
+
+void read_borrowing(SettingsReader& in, Terms& terms) {
+  terms.system.disk_directory = kDefaultDiskDirectory;
+  terms.system.disk_limit = kDefaultDiskLimit;
+  in.path("disk_directory", terms.system.disk_directory);
+  in.size("disk_limit", terms.system.disk_limit);
+  read_parsed<Protection>(in, "protection", terms.protection);
+  in.size("borrow_limit", terms.borrow_limit);
+  in.size("repair_rate", terms.repair_rate);
+  if (terms.repair_rate < kMiB) {
+    in.reject("repair_rate", "expected at least 1M");
+  }
+  in.seconds("repair_after_seconds", terms.repair_after);
+  in.seconds("read_deadline_seconds", terms.read_deadline);
+}
+
+void read_link_model(SettingsReader& in, LinkOptions& links) {
+  uint32_t delay = 0;
+  in.number("delay_us", delay, 0, kMaxDelayMicroseconds);
+  links.delay = std::chrono::microseconds(delay);
+  in.size("host_link", links.host_rate);
+  in.size("rack_link", links.rack_rate);
+  in.path("link_file", links.shared_file);
+  if (links.host_rate != 0 || links.rack_rate != 0) {
+    in.require({"link_file"});
+  }
+}
+
+}  // namespace
+
+Result<AgentConfig> load_config(const Path& file) {
+  AgentConfig config;
+  Path secret_file;
+  TRY(SettingsReader::read(file, [&](SettingsReader& in) {
+    read_identity(in, config);
+    in.path("secret_file", secret_file);
+    read_membership(in, config.membership);
+    read_lending(in, config);
+    read_reclaiming(in, config);
+    read_borrowing(in, config.terms);
+    read_link_model(in, config.terms.system.links);
+  }));
+  Result<ClusterSecrets> secrets = read_secrets(secret_file);
+  if (!secrets) {
+    return secrets.error().within(fmt::format("{}: secret_file", file.string()));
+  }
+  config.terms.secrets = config.donor.secrets = *secrets;
+  config.terms.system.site = config.donor.site;
+  config.terms.slab_size = config.donor.slab_size;
+  return config;
+}
+
+}  // namespace spillway

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "agent/governor.h"
+#include "control/messages.h"
+#include "membership/membership.h"
+
+namespace spillway {
+
+// An agent's configuration file, checked. docs/configuration.md describes each setting.
+struct AgentConfig {
+  Path socket = kDefaultAgentSocket;
+  Path pid_file;  // Empty for none.
+  std::optional<Address> metrics;
+  DonorOptions donor;
+  uint64_t park_limit = 256 * kGiB;
+  Terms terms;  // But for the candidates, which membership supplies.
+  MembershipOptions membership;
+  Governor::Settings governor;
+  Path watched_cgroup;  // Empty to watch the whole host.
+};
+
+// Reads the file, and the secrets that it names. An error gives the line and the setting.
+Result<AgentConfig> load_config(const Path& file);
+
+}  // namespace spillway

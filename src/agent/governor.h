@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "agent/memory_gauge.h"
+
+namespace spillway {
+
+// Decides how much a host can afford to lend. Policy only: it reads nothing and frees nothing.
+//
+// Two things keep it from flapping. It reclaims when available memory falls below the headroom, but
+// lends only down to one and a half times that, so lending alone never causes a reclaim. And after
+// a shortage it offers nothing more until a whole calm period has passed.
+class Governor {
+ public:
+  struct Settings {
+    std::optional<uint64_t> headroom;  // By default, a twentieth of the memory.
+    uint32_t pressure_percent = 10;    // The share of time stalled that is too much; 0 is off.
+    Duration calm_period = 30s;
+  };
+
+  enum class Shortage : uint8_t { kNone, kLowMemory, kPressure };
+
+  struct Verdict {
+    uint64_t affordable;  // Less than what is lent only in a shortage.
+    Shortage shortage;
+  };
+
+  explicit Governor(const Settings& settings) : settings_(settings) {}
+
+  Verdict assess(Instant now, const MemoryReading& memory, uint64_t lent);
+
+ private:
+  struct Sample {
+    Instant at;
+    Duration stalled;
+  };
+
+  bool stalled_too_long(Instant now, Duration stalled);
+
+  Settings settings_;
+  std::optional<Sample> window_start_;
+  Instant calm_from_{};
+  uint64_t affordable_ = UINT64_MAX;
+};
+
+}  // namespace spillway

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "env/environment.h"
+
+namespace spillway {
+
+// Just enough HTTP to answer "GET /metrics" from the agent's own loop, once a connection.
+class MetricsServer {
+ public:
+  using Reply = std::function<void(const std::string& text)>;
+  using Collector = std::function<void(Reply)>;
+
+  static Result<std::unique_ptr<MetricsServer>> open(const Environment& env, const Address& address,
+                                                     Collector collect);
+
+  Address address() const { return listener_->address(); }
+
+ private:
+  enum class Phase : uint8_t { kReading, kCollecting, kWriting };
+
+  struct Scrape {
+    std::unique_ptr<Stream> stream;
+    std::unique_ptr<Timer> expiry;
+    Phase phase = Phase::kReading;
+    std::string text;  // The request so far, and later what is left of the response.
+
+    void respond(std::string_view status, std::string_view body);
+  };
+
+  MetricsServer(Clock& clock, Collector collect) : clock_(clock), collect_(std::move(collect)) {}
+
+  void accept(std::unique_ptr<Stream> stream);
+  // Both return whether the connection should stay open.
+  bool read_request(const std::shared_ptr<Scrape>& scrape);
+  static bool write_response(Scrape& scrape);
+
+  Clock& clock_;
+  Collector collect_;
+  std::list<std::shared_ptr<Scrape>> scrapes_;  // Oldest first. Shared only with weak pointers.
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace spillway

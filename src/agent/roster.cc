@@ -1,0 +1,136 @@
+#include "agent/roster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+constexpr Duration kSurveyPatience = 300ms;
+// Borrowers come and degrade in crowds; one round of shares serves a whole crowd.
+constexpr Duration kReshareDelay = 50ms;
+
+}  // namespace
+
+Roster::Roster(EventLoop& loop, const Environment& env)
+    : clock_(loop),
+      undertaker_(loop, env),
+      reshare_(loop.new_timer([this] { share_repair(); })),
+      survey_end_(loop.new_timer([this] { finish_survey(); })) {}
+
+void Roster::set_terms(Terms terms) {
+  terms_ = std::move(terms);
+  encoded_terms_ = encode_message(terms_);
+  ++terms_version_;
+  for (Member& member : members_) {
+    send_new_terms(member);
+  }
+}
+
+// Until it has enrolled, a borrower is blocked on one answer and must hear nothing else.
+void Roster::send_new_terms(Member& member) {
+  if (member.enrolment && std::exchange(member.terms_version, terms_version_) != terms_version_) {
+    member.channel->send_line(encoded_terms_);
+  }
+}
+
+void Roster::admit(std::unique_ptr<Channel> channel, pid_t pid) {
+  const auto member = members_.insert(members_.end(), {std::move(channel), pid, terms_version_});
+  member->channel->set_receiver(
+      [this, member](Result<Message> message) { receive(member, std::move(message)); });
+  member->channel->send_line(encoded_terms_);
+}
+
+void Roster::receive(Members::iterator member, Result<Message> message) {
+  if (!message) {
+    dismiss(member, message.error());
+  } else if (auto* enrolment = std::get_if<Enrolment>(&*message)) {
+    member->enrolment = std::move(*enrolment);
+    send_new_terms(*member);
+    reshare_->set_no_later_than(clock_.now() + kReshareDelay);
+  } else if (const auto* stats = std::get_if<VolumeStats>(&*message)) {
+    member->stats = *stats;
+    settle_question(*member);
+  } else {
+    dismiss(member, failure("unexpected message"));
+  }
+}
+
+void Roster::dismiss(Members::iterator member, const Error& why) {
+  if (why.code != ECONNRESET) {
+    spdlog::warn("dropping the borrower with process id {}: {}", member->pid, why.message);
+  } else if (member->enrolment) {
+    undertaker_.attend(member->pid, *std::move(member->enrolment), terms_.secrets);
+  }
+  settle_question(*member);
+  members_.erase(member);
+  reshare_->set_no_later_than(clock_.now() + kReshareDelay);
+}
+
+// Those who are repairing split the rate. The others hold a share that would be fair if all began
+// at once, as they do when a rack dies.
+void Roster::share_repair() {
+  const uint64_t repairing = std::ranges::count_if(members_, [](const Member& member) {
+    return member.enrolment && member.enrolment->repairing;
+  });
+  for (Member& member : members_) {
+    if (!member.enrolment) {
+      continue;
+    }
+    const uint64_t share =
+        terms_.repair_rate / (member.enrolment->repairing ? repairing : members_.size());
+    if (std::exchange(member.repair_share, share) != share) {
+      member.channel->send(RepairShare{share});
+    }
+  }
+}
+
+void Roster::survey(Surveyed done) {
+  awaiting_next_survey_.push_back(std::move(done));
+  start_survey();
+}
+
+void Roster::start_survey() {
+  if (survey_end_->is_set() || awaiting_next_survey_.empty()) {
+    return;
+  }
+  awaiting_this_survey_ = std::exchange(awaiting_next_survey_, {});
+  for (Member& member : members_) {
+    if (member.enrolment && member.question == Question::kNone) {
+      member.question = Question::kAsked;
+      member.channel->send(StatsRequest{});
+      ++unanswered_;
+    }
+  }
+  survey_end_->set(clock_.now() + (unanswered_ == 0 ? 0s : kSurveyPatience));
+}
+
+void Roster::settle_question(Member& member) {
+  if (std::exchange(member.question, Question::kNone) == Question::kAsked && --unanswered_ == 0) {
+    survey_end_->set_soon();
+  }
+}
+
+void Roster::finish_survey() {
+  std::vector<BorrowerStatus> borrowers;
+  for (Member& member : members_) {
+    if (member.question == Question::kAsked) {
+      member.question = Question::kOverdue;
+    }
+    if (member.enrolment) {
+      borrowers.push_back({.pid = member.pid,
+                           .name = member.enrolment->name,
+                           .protection = member.enrolment->protection.to_string(),
+                           .responsive = member.question == Question::kNone,
+                           .volume = member.stats});
+    }
+  }
+  unanswered_ = 0;
+  for (const Surveyed& done : std::exchange(awaiting_this_survey_, {})) {
+    done(borrowers);
+  }
+  start_survey();
+}
+
+}  // namespace spillway

@@ -1,0 +1,1 @@
+spillway_library(borrower spillway_control)

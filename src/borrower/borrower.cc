@@ -1,0 +1,171 @@
+#include "borrower/borrower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/channel.h"
+#include "control/client.h"
+#include "os/local_socket.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kReconnectInterval = 250ms;
+constexpr Duration kRepairCheckInterval = 500ms;
+constexpr Duration kClosePatience = 200ms;
+
+Candidates share(std::vector<Candidate> candidates) {
+  return std::make_shared<const std::vector<Candidate>>(std::move(candidates));
+}
+
+class EnrolledBorrower final : public Borrower {
+ public:
+  EnrolledBorrower(EventLoop& loop, BorrowerOptions options)
+      : loop_(loop),
+        options_(std::move(options)),
+        reconnect_(loop.new_timer([this] { reconnect(); })),
+        repair_check_(loop.new_timer([this] { check_repair(); })) {}
+
+  Status start() {
+    TRY_ASSIGN(AgentClient agent, AgentClient::connect(options_.agent_socket));
+    TRY_ASSIGN(Terms terms, agent.ask<Terms>(BorrowRequest{}));
+    TRY(create_volume(std::move(terms)));
+    open_channel(std::move(agent).release());
+    enrol();
+    return {};
+  }
+
+  PageStore& store() override { return *volume_; }
+  VolumeStats stats() const override { return closed_ ? final_stats_ : volume_->stats(); }
+
+  // The channel stays open, so that the agent finishes with any donor that was too slow.
+  void close() override {
+    final_stats_ = stats();
+    closed_ = true;
+    reconnect_->cancel();
+    repair_check_->cancel();
+    bool done = false;
+    volume_->close(kClosePatience, [&done] { done = true; });
+    while (!done) {
+      loop_.turn(kClosePatience);
+    }
+  }
+
+ private:
+  Status create_volume(Terms terms) {
+    TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
+    enrolment_.name = options_.name;
+    enrolment_.protection = options_.protection.value_or(terms.protection);
+    VolumeOptions volume{.name = options_.name,
+                         .site = terms.system.site,
+                         .secrets = std::move(terms.secrets),
+                         .candidates = share(std::move(terms.candidates)),
+                         .protection = enrolment_.protection,
+                         .slab_size = terms.slab_size,
+                         .borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
+                         .repair_rate = terms.repair_rate,
+                         .repair_after = terms.repair_after,
+                         .read_deadline = terms.read_deadline,
+                         .on_donors_changed = [this] { note_donors(); }};
+    TRY_ASSIGN(volume_, Volume::create(system_->environment(), std::move(volume)));
+    enrolment_.credential = volume_->credential();
+    return {};
+  }
+
+  void open_channel(Fd socket) {
+    channel_.emplace(adopt_socket(loop_, std::move(socket)),
+                     [this](Result<Message> message) { receive(std::move(message)); });
+  }
+
+  void enrol() {
+    if (channel_) {
+      channel_->send(enrolment_);
+    }
+  }
+
+  void note_donors() {
+    if (!closed_) {
+      enrolment_.donors = volume_->donors();
+      enrol();
+      repair_check_->set_no_later_than(loop_.now() + kRepairCheckInterval);
+    }
+  }
+
+  // The agent shares the host's repair bandwidth among the volumes that need it.
+  void check_repair() {
+    const bool repairing = volume_->stats().degraded_bytes > 0;
+    if (std::exchange(enrolment_.repairing, repairing) != repairing) {
+      enrol();
+    }
+    if (repairing || !enrolment_.donors.empty()) {
+      repair_check_->set(loop_.now() + kRepairCheckInterval);
+    }
+  }
+
+  void receive(Result<Message> message) {
+    if (!message) {
+      lose_agent(message.error().message);
+    } else if (const auto* refusal = std::get_if<Refusal>(&*message)) {
+      lose_agent(refusal->error);
+    } else if (std::holds_alternative<StatsRequest>(*message)) {
+      channel_->send(stats());
+    } else if (!closed_) {
+      apply(*std::move(message));
+    }
+  }
+
+  void apply(Message message) {
+    if (auto* terms = std::get_if<Terms>(&message)) {
+      volume_->set_secrets(std::move(terms->secrets));
+      volume_->set_candidates(share(std::move(terms->candidates)));
+      if (std::exchange(orphaned_, false)) {
+        spdlog::info("the agent is back");
+      }
+    } else if (const auto* repair = std::get_if<RepairShare>(&message)) {
+      volume_->set_repair_rate(repair->bytes_per_second);
+    }
+  }
+
+  void lose_agent(std::string_view why) {
+    channel_.reset();
+    if (closed_) {
+      return;
+    }
+    if (!std::exchange(orphaned_, true)) {
+      spdlog::warn("lost the agent at {} ({}); paging goes on without it",
+                   options_.agent_socket.string(), why);
+    }
+    reconnect_->set(loop_.now() + kReconnectInterval);
+  }
+
+  void reconnect() {
+    Result<Fd> socket = connect_local(options_.agent_socket, 0s);
+    if (!socket) {
+      return lose_agent(socket.error().message);
+    }
+    open_channel(*std::move(socket));
+    channel_->send(BorrowRequest{});
+    enrol();
+  }
+
+  EventLoop& loop_;
+  BorrowerOptions options_;
+  std::unique_ptr<SystemEnvironment> system_;
+  std::unique_ptr<Volume> volume_;
+  Enrolment enrolment_;
+  std::optional<Channel> channel_;
+  std::unique_ptr<Timer> reconnect_;
+  std::unique_ptr<Timer> repair_check_;
+  bool orphaned_ = false;
+  bool closed_ = false;
+  VolumeStats final_stats_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptions options) {
+  auto borrower = std::make_unique<EnrolledBorrower>(loop, std::move(options));
+  TRY(borrower->start());
+  return borrower;
+}
+
+}  // namespace spillway

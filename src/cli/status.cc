@@ -1,0 +1,76 @@
+#include "cli/commands.h"
+#include "control/client.h"
+
+namespace spillway {
+namespace {
+
+struct StatusOptions {
+  Path agent;
+  bool json = false;
+};
+
+const char* condition_of(const BorrowerStatus& borrower) {
+  if (!borrower.responsive) {
+    return "not answering";
+  }
+  if (borrower.volume.lost_bytes != 0) {
+    return "HAS LOST PAGES";
+  }
+  if (borrower.volume.waiting_for_room) {
+    return "waiting for room";
+  }
+  if (borrower.volume.degraded_bytes != 0) {
+    return "repairing";
+  }
+  return borrower.volume.makeshift_bytes != 0 ? "short of hosts, racks or room" : "protected";
+}
+
+void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
+  static constexpr std::string_view kRow = "{:>8}  {:<20} {:<10} {:>10} {:>10} {:>10}  {}\n";
+  fmt::print(kRow, "PID", "BORROWER", "PROTECTION", "REMOTE", "ON DISK", "DEGRADED", "CONDITION");
+  for (const BorrowerStatus& borrower : borrowers) {
+    const VolumeStats& volume = borrower.volume;
+    fmt::print(kRow, borrower.pid, borrower.name, borrower.protection,
+               format_size(volume.remote_bytes), format_size(volume.disk_bytes),
+               format_size(volume.degraded_bytes), condition_of(borrower));
+  }
+}
+
+void print_for_people(const HostStatus& status) {
+  const DonorStats& donor = status.donor;
+  fmt::print("host     {} in {}, with {} peers\n", status.site.host, status.site.rack,
+             status.peers);
+  fmt::print("listen   {}\n", status.listen);
+  if (!status.metrics.empty()) {
+    fmt::print("metrics  http://{}/metrics\n", status.metrics);
+  }
+  fmt::print("lent     {} of {} offered, to {} volumes\n", format_size(donor.lent_bytes),
+             format_size(donor.offer_bytes), donor.volumes);
+  fmt::print("parked   {}\n", format_size(donor.parked_bytes));
+  if (!status.borrowers.empty()) {
+    fmt::print("\n");
+    print_borrowers(status.borrowers);
+  }
+}
+
+Result<int> show_status(const StatusOptions& options) {
+  TRY_ASSIGN(const auto status, ask_agent<HostStatus>(options.agent, StatusRequest{}));
+  if (options.json) {
+    fmt::print("{}", to_indented_json(status));
+  } else {
+    print_for_people(status);
+  }
+  return 0;
+}
+
+}  // namespace
+
+void add_status_command(Command program) {
+  const auto options = std::make_shared<StatusOptions>();
+  Command command = program.subcommand("status", "Show what this host lends and borrows");
+  command.flag("--json", options->json, "Every figure, for programs");
+  command.agent_socket(options->agent);
+  command.on_run([options] { return show_status(*options); });
+}
+
+}  // namespace spillway

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+spillway_library(control spillway_donor spillway_volume nlohmann_json::nlohmann_json)

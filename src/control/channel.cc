@@ -1,0 +1,79 @@
+#include "control/channel.h"
+
+namespace spillway {
+namespace {
+
+// Room for the terms of a fleet of 50,000 hosts.
+constexpr size_t kMaxBuffered = 4 * kMiB;
+constexpr size_t kReadSize = 16 * kKiB;
+
+}  // namespace
+
+Channel::Channel(std::unique_ptr<Stream> stream, Receiver receiver)
+    : stream_(std::move(stream)), receiver_(std::make_shared<Receiver>(std::move(receiver))) {
+  stream_->on_ready([this] { on_ready(); });
+}
+
+void Channel::set_receiver(Receiver receiver) {
+  *receiver_ = std::move(receiver);
+}
+
+void Channel::send_line(std::string_view encoded) {
+  overflowed_ |= outbox_.size() > kMaxBuffered;
+  if (!overflowed_) {
+    outbox_ += encoded;
+    flush();
+  }
+}
+
+// A stream that has ended shows on the receiving side, so a failure to send needs no report.
+void Channel::flush() {
+  if (!outbox_.empty()) {
+    const iovec part{outbox_.data(), outbox_.size()};
+    outbox_.erase(0, stream_->send({&part, 1}).bytes);
+  }
+  stream_->want(/*to_receive=*/true, /*to_send=*/!outbox_.empty());
+}
+
+Status Channel::receive() {
+  std::array<char, kReadSize> buffer;
+  const iovec part{buffer.data(), buffer.size()};
+  const Transfer transfer = stream_->receive({&part, 1});
+  inbox_.append(buffer.data(), transfer.bytes);
+  if (transfer.state != StreamState::kOpen) {
+    return Error{ECONNRESET, "the connection closed"};
+  }
+  if (inbox_.size() > kMaxBuffered) {
+    return failure("a message is too long");
+  }
+  if (overflowed_) {
+    return failure("too many messages went unread");
+  }
+  return {};
+}
+
+void Channel::on_ready() {
+  flush();
+  const size_t searched = inbox_.size();
+  if (const Status received = receive(); !received) {
+    deliver(received.error());
+    return;
+  }
+  size_t end = inbox_.find('\n', searched);
+  for (; end != std::string::npos; end = inbox_.find('\n')) {
+    Result<Message> message = decode_message(std::string_view(inbox_).substr(0, end));
+    inbox_.erase(0, end + 1);
+    if (!deliver(std::move(message))) {
+      return;
+    }
+  }
+}
+
+bool Channel::deliver(Result<Message> message) {
+  const std::weak_ptr<Receiver> alive = receiver_;
+  const Receiver receiver = *receiver_;
+  receiver(std::move(message));
+  return !alive.expired();
+}
+
+}  // namespace spillway

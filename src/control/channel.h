@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "control/messages.h"
+#include "env/network.h"
+
+namespace spillway {
+
+// Carries control messages over a stream, without blocking and in bounded memory.
+class Channel {
+ public:
+  // An error is the last thing received; its code is ECONNRESET if the other end hung up. The
+  // receiver may replace itself or destroy the channel, and after an error it must destroy it.
+  using Receiver = std::function<void(Result<Message>)>;
+
+  Channel(std::unique_ptr<Stream> stream, Receiver receiver);
+
+  void set_receiver(Receiver receiver);
+  void send(const Message& message) { send_line(encode_message(message)); }
+  void send_line(std::string_view encoded);
+
+ private:
+  void on_ready();
+  Status receive();
+  void flush();
+  // Returns whether the channel still exists.
+  bool deliver(Result<Message> message);
+
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<Receiver> receiver_;  // Shared only so that its end can be noticed.
+  std::string inbox_;
+  std::string outbox_;
+  bool overflowed_ = false;
+};
+
+}  // namespace spillway

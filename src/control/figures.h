@@ -1,0 +1,69 @@
+#pragma once
+
+// Every number that a host reports, named once for the status and the metrics alike.
+
+#include <array>
+
+#include "donor/donor.h"
+#include "volume/volume.h"
+
+namespace spillway {
+
+enum class FigureKind : uint8_t { kGauge, kCounter };
+
+template <typename Stats>
+struct Figure {
+  const char* name;
+  uint64_t Stats::*value;
+  FigureKind kind;
+  const char* help;
+};
+
+// clang-format off
+#define FIGURE(name, kind, help) \
+  Figure<DonorStats>{#name, &DonorStats::name, FigureKind::kind, help}
+inline constexpr std::array kDonorFigures = {
+    FIGURE(offer_bytes, kGauge, "The most that this host will lend now."),
+    FIGURE(lent_bytes, kGauge, "Memory in leased slabs."),
+    FIGURE(parked_bytes, kGauge, "Slabs parked on this host's disk."),
+    FIGURE(volumes, kGauge, "Volumes that hold slabs here."),
+    FIGURE(connections, kGauge, "Open connections from borrowers."),
+    FIGURE(read_bytes, kCounter, "Pages served to borrowers."),
+    FIGURE(written_bytes, kCounter, "Pages taken from borrowers."),
+    FIGURE(leases_granted, kCounter, "Slabs leased."),
+    FIGURE(leases_refused, kCounter, "Requests for a slab that were refused."),
+    FIGURE(leases_expired, kCounter, "Volumes that fell silent for a whole lease."),
+    FIGURE(reclaims, kCounter, "Reclaims, whether asked for or automatic."),
+    FIGURE(reclaimed_bytes, kCounter, "Memory given back to the system by reclaims."),
+    FIGURE(dropped_bytes, kCounter, "Slabs destroyed without their volume's consent."),
+    FIGURE(rejected_connections, kCounter, "Connections closed for a wrong secret or a bad frame."),
+};
+#undef FIGURE
+
+#define FIGURE(name, kind, help) \
+  Figure<VolumeStats>{#name, &VolumeStats::name, FigureKind::kind, help}
+inline constexpr std::array kVolumeFigures = {
+    FIGURE(stored_bytes, kGauge, "Pages held, each counted once."),
+    FIGURE(remote_bytes, kGauge, "Pages with a copy on a donor."),
+    FIGURE(disk_bytes, kGauge, "Pages with a copy on local disk."),
+    FIGURE(degraded_bytes, kGauge, "Pages with a copy that is gone, damaged, parked or silent."),
+    FIGURE(makeshift_bytes, kGauge, "Pages placed otherwise than their protection asks."),
+    FIGURE(lost_bytes, kGauge, "Pages with too few copies left to be read."),
+    FIGURE(leased_bytes, kGauge, "Slabs leased from donors."),
+    FIGURE(metadata_bytes, kGauge, "Memory for the page table and the maps of the slabs."),
+    FIGURE(donors, kGauge, "Donors that hold slabs of this volume."),
+    FIGURE(pages_out, kCounter, "Pages paged out."),
+    FIGURE(pages_in, kCounter, "Pages paged in through the volume's own thread."),
+    FIGURE(pages_lost, kCounter, "Page-ins that failed."),
+    FIGURE(pages_damaged, kCounter, "Copies that failed their seal."),
+    FIGURE(pages_repaired, kCounter, "Pages whose protection was restored."),
+    FIGURE(pages_moved, kCounter, "Pages moved by compaction, or to a better place."),
+    FIGURE(hedged_reads, kCounter, "Late reads that were also asked of another copy."),
+    FIGURE(rerouted_writes, kCounter, "Late or refused writes that went elsewhere."),
+    FIGURE(sent_bytes, kCounter, "Traffic to donors."),
+    FIGURE(received_bytes, kCounter, "Traffic from donors."),
+};
+#undef FIGURE
+// clang-format on
+
+}  // namespace spillway

@@ -1,0 +1,217 @@
+#include "control/messages.h"
+
+#include <nlohmann/json.hpp>
+
+#include "control/figures.h"
+
+namespace spillway {
+namespace {
+
+using Json = nlohmann::json;
+
+// In the order of Message's alternatives.
+constexpr std::array<std::string_view, std::variant_size_v<Message>> kTypeNames = {
+    "refusal", "status", "lend",      "drain",        "reclaim", "host",        "reclaimed",
+    "borrow",  "terms",  "enrolment", "stats_wanted", "stats",   "repair_share"};
+
+// Each describe() lists a type's fields once, for writing and reading alike.
+template <typename T>
+concept Empty = std::is_empty_v<T>;
+
+void describe(Empty auto& /*message*/, auto&& /*field*/) {}
+
+void describe(Refusal& refusal, auto&& field) {
+  field("error", refusal.error);
+}
+
+void describe(LendRequest& request, auto&& field) {
+  field("bytes", request.bytes);
+}
+
+void describe(ReclaimRequest& request, auto&& field) {
+  field("bytes", request.bytes);
+}
+
+void describe(RepairShare& share, auto&& field) {
+  field("bytes_per_second", share.bytes_per_second);
+}
+
+void describe(ReclaimReport& report, auto&& field) {
+  field("freed_bytes", report.freed_bytes);
+  field("parked_bytes", report.parked_bytes);
+  field("dropped_bytes", report.dropped_bytes);
+  field("took_ns", report.took);
+}
+
+void describe(VolumeStats& stats, auto&& field) {
+  for (const auto& figure : kVolumeFigures) {
+    field(figure.name, stats.*figure.value);
+  }
+  field("waiting_for_room", stats.waiting_for_room);
+}
+
+void describe(BorrowerStatus& status, auto&& field) {
+  field("pid", status.pid);
+  field("name", status.name);
+  field("protection", status.protection);
+  field("responsive", status.responsive);
+  describe(status.volume, field);
+}
+
+void describe(TenantStats& tenant, auto&& field) {
+  field("name", tenant.name);
+  field("lent_bytes", tenant.lent_bytes);
+  field("parked_bytes", tenant.parked_bytes);
+  field("connected", tenant.connected);
+}
+
+void describe(Site& site, auto&& field) {
+  field("host", site.host);
+  field("rack", site.rack);
+}
+
+void describe(HostStatus& status, auto&& field) {
+  describe(status.site, field);
+  field("listen", status.listen);
+  field("metrics", status.metrics);
+  field("slab_bytes", status.slab_bytes);
+  field("peers", status.peers);
+  for (const auto& figure : kDonorFigures) {
+    field(figure.name, status.donor.*figure.value);
+  }
+  field("tenants", status.tenants);
+  field("borrowers", status.borrowers);
+}
+
+void describe(Candidate& candidate, auto&& field) {
+  field("address", candidate.address);
+  field("rack", candidate.rack);
+}
+
+void describe(Terms& terms, auto&& field) {
+  describe(terms.system.site, field);
+  field("disk_directory", terms.system.disk_directory);
+  field("disk_limit", terms.system.disk_limit);
+  field("delay_ns", terms.system.links.delay);
+  field("host_link", terms.system.links.host_rate);
+  field("rack_link", terms.system.links.rack_rate);
+  field("link_file", terms.system.links.shared_file);
+  field("secrets", terms.secrets);
+  field("candidates", terms.candidates);
+  field("protection", terms.protection);
+  field("slab_size", terms.slab_size);
+  field("borrow_limit", terms.borrow_limit);
+  field("repair_rate", terms.repair_rate);
+  field("repair_after_ns", terms.repair_after);
+  field("read_deadline_ns", terms.read_deadline);
+}
+
+void describe(Enrolment& enrolment, auto&& field) {
+  field("name", enrolment.name);
+  field("protection", enrolment.protection);
+  field("credential", enrolment.credential);
+  field("donors", enrolment.donors);
+  field("repairing", enrolment.repairing);
+}
+
+struct AnyField {
+  void operator()(const char* /*name*/, auto& /*member*/) const {}
+};
+
+template <typename T>
+concept Described = requires(T value) {
+  describe(value, AnyField());
+};
+
+template <typename T>
+concept Textual = requires {
+  T::parse("");
+};
+
+template <typename T>
+concept List = std::same_as<T, std::vector<typename T::value_type>>;
+
+template <typename T>
+Json write(T value) {
+  if constexpr (Described<T>) {
+    Json object = Json::object();
+    describe(value,
+             [&](const char* name, auto& member) { object[name] = write(std::move(member)); });
+    return object;
+  } else if constexpr (List<T>) {
+    Json array = Json::array();
+    for (auto& element : value) {
+      array.push_back(write(std::move(element)));
+    }
+    return array;
+  } else if constexpr (Textual<T>) {
+    return value.to_string();
+  } else if constexpr (std::same_as<T, Duration>) {
+    return value.count();
+  } else {
+    return value;
+  }
+}
+
+// A missing field keeps its default, so a running pager and an upgraded agent still agree. Throws,
+// as the JSON library does, on a field of the wrong kind.
+template <typename T>
+void read(const Json& json, T& value) {
+  if constexpr (Described<T>) {
+    describe(value, [&](const char* name, auto& member) {
+      if (json.contains(name)) {
+        read(json[name], member);
+      }
+    });
+  } else if constexpr (List<T>) {
+    for (const Json& element : json) {
+      read(element, value.emplace_back());
+    }
+  } else if constexpr (Textual<T>) {
+    const Result<T> parsed = T::parse(json.get<std::string>());
+    value = parsed ? *parsed : throw std::invalid_argument(parsed.error().message);
+  } else if constexpr (std::same_as<T, Duration> || std::same_as<T, uint64_t>) {
+    value = T(json.get_ref<const Json::number_unsigned_t&>());
+  } else {
+    json.get_to(value);
+  }
+}
+
+template <size_t kIndex = 0>
+Result<Message> blank_message(std::string_view type) {
+  if constexpr (kIndex == kTypeNames.size()) {
+    return failure("unknown type '{}'", type);
+  } else {
+    return type == kTypeNames[kIndex] ? Message(std::in_place_index<kIndex>)
+                                      : blank_message<kIndex + 1>(type);
+  }
+}
+
+std::string dump(const Json& json, int indent) {
+  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+std::string encode_message(const Message& message) {
+  Json json = std::visit([](const auto& body) { return write(body); }, message);
+  json["type"] = kTypeNames[message.index()];
+  return dump(json, -1);
+}
+
+Result<Message> decode_message(std::string_view line) {
+  try {
+    const Json json = Json::parse(line);
+    TRY_ASSIGN(Message message, blank_message(json.at("type").get<std::string>()));
+    std::visit([&](auto& body) { read(json, body); }, message);
+    return message;
+  } catch (const std::exception& error) {
+    return failure("bad message: {}", error.what());
+  }
+}
+
+std::string to_indented_json(const HostStatus& status) {
+  return dump(write(status), 2);
+}
+
+}  // namespace spillway

@@ -1,0 +1,98 @@
+#pragma once
+
+// What is said on an agent's control socket: one JSON object a line, named by its "type".
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "donor/donor.h"
+#include "os/system_environment.h"
+#include "volume/volume.h"
+
+namespace spillway {
+
+constexpr const char* kDefaultAgentSocket = "/run/spillway/agent.sock";
+
+// A command sends one request and gets one answer, which may always be a Refusal.
+
+struct Refusal {
+  std::string error;
+};
+
+struct StatusRequest {};  // Answered by HostStatus, as are the next two.
+
+struct LendRequest {
+  uint64_t bytes = 0;
+};
+
+struct DrainRequest {};
+
+struct ReclaimRequest {  // Answered by ReclaimReport.
+  uint64_t bytes = 0;
+};
+
+struct BorrowerStatus {
+  pid_t pid = 0;
+  std::string name;
+  std::string protection;
+  bool responsive = true;  // If not, the figures are the last that it gave.
+  VolumeStats volume;
+};
+
+struct HostStatus {
+  Site site;
+  std::string listen;
+  std::string metrics;  // Empty if they are not served.
+  uint64_t slab_bytes = 0;
+  uint64_t peers = 0;
+  DonorStats donor;
+  std::vector<TenantStats> tenants;
+  std::vector<BorrowerStatus> borrowers;
+};
+
+// A borrower sends a BorrowRequest, gets the Terms, sends its Enrolment, and stays connected.
+
+struct BorrowRequest {};
+
+// All that a volume needs of its host. Sent again when the secrets or the candidates change.
+struct Terms {
+  SystemOptions system;
+  ClusterSecrets secrets;
+  std::vector<Candidate> candidates;
+  Protection protection;
+  uint64_t slab_size = kDefaultSlabSize;
+  uint64_t borrow_limit = INT64_MAX;
+  uint64_t repair_rate = VolumeOptions().repair_rate;  // For the whole host.
+  Duration repair_after = VolumeOptions().repair_after;
+  Duration read_deadline = VolumeOptions().read_deadline;
+};
+
+// Sent again whenever any of it changes.
+struct Enrolment {
+  std::string name;
+  Protection protection;
+  VolumeCredential credential{};
+  std::vector<Address> donors;
+  bool repairing = false;
+};
+
+struct StatsRequest {};  // From the agent; answered by VolumeStats.
+
+// From the agent: this volume's part of the host's repair bandwidth.
+struct RepairShare {
+  uint64_t bytes_per_second = 0;
+};
+
+using Message = std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest,
+                             HostStatus, ReclaimReport, BorrowRequest, Terms, Enrolment,
+                             StatsRequest, VolumeStats, RepairShare>;
+
+// One line, with its newline.
+std::string encode_message(const Message& message);
+Result<Message> decode_message(std::string_view line);
+
+// For `spillway status --json`.
+std::string to_indented_json(const HostStatus& status);
+
+}  // namespace spillway

@@ -1,0 +1,1 @@
+spillway_library(membership spillway_volume)

@@ -1,0 +1,50 @@
+#include "membership/dns.h"
+
+#include <netdb.h>
+
+#include <charconv>
+#include <cstring>
+#include <set>
+
+namespace spillway {
+namespace {
+
+Address address_of(const addrinfo& entry, uint16_t port) {
+  if (entry.ai_family == AF_INET) {
+    const in_addr& ip = reinterpret_cast<const sockaddr_in*>(entry.ai_addr)->sin_addr;
+    return Address::ipv4(ntohl(ip.s_addr), port);
+  }
+  Address address{.port = port};
+  const in6_addr& ip = reinterpret_cast<const sockaddr_in6*>(entry.ai_addr)->sin6_addr;
+  std::memcpy(address.ip.data(), &ip, sizeof(ip));
+  return address;
+}
+
+}  // namespace
+
+Result<DnsName> DnsName::parse(std::string_view text) {
+  const size_t colon = text.find(':');
+  DnsName parsed{.name = std::string(text.substr(0, colon))};
+  const std::string_view port = colon == std::string_view::npos ? "" : text.substr(colon + 1);
+  const auto [rest, problem] = std::from_chars(port.begin(), port.end(), parsed.port);
+  if (parsed.name.empty() || problem != std::errc() || rest != port.end() || parsed.port == 0) {
+    return failure("'{}' is not a name and a port, such as spillway.example.com:7460", text);
+  }
+  return parsed;
+}
+
+Result<std::vector<Address>> DnsName::resolve() const {
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (const int problem = ::getaddrinfo(name.c_str(), nullptr, &hints, &list); problem != 0) {
+    return failure("look up {}: {}", name, ::gai_strerror(problem));
+  }
+  std::set<Address> addresses;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    addresses.insert(address_of(*entry, port));
+  }
+  ::freeaddrinfo(list);
+  return std::vector(addresses.begin(), addresses.end());
+}
+
+}  // namespace spillway

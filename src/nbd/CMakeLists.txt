@@ -1,0 +1,1 @@
+spillway_library(nbd spillway_os)

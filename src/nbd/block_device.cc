@@ -1,0 +1,171 @@
+#include "nbd/block_device.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/size.h"
+
+namespace spillway::nbd {
+namespace {
+
+constexpr uint64_t kMaxBatchBytes = kMaxBatchPages * kPageSize;
+
+PageNumber page_at(uint64_t offset) {
+  return static_cast<PageNumber>(offset / kPageSize);
+}
+
+}  // namespace
+
+BlockDevice::Piece::Piece(BlockDevice& owner, Job& parent, uint64_t start, uint64_t bytes)
+    : device(owner),
+      job(parent),
+      offset(start),
+      length(bytes),
+      whole_page(bytes < kPageSize ? kPageSize : 0) {}
+
+std::byte* BlockDevice::Piece::job_data() const {
+  return job.request.data + (offset - job.request.offset);
+}
+
+bool BlockDevice::conflict(const Request& a, const Request& b) {
+  const auto starts_before_end = [](const Request& first, const Request& second) {
+    return round_down(first.offset, kPageSize) < second.offset + second.length;
+  };
+  return (a.operation != Operation::kRead || b.operation != Operation::kRead) &&
+         starts_before_end(a, b) && starts_before_end(b, a);
+}
+
+bool BlockDevice::holds(uint64_t offset) const {
+  return store_.holds(page_at(offset));
+}
+
+void BlockDevice::submit(Request request) {
+  CHECK(request.length <= size_ && request.offset <= size_ - request.length);
+  const size_t blockers = std::ranges::count_if(
+      jobs_, [&](const Job& earlier) { return conflict(earlier.request, request); });
+  Job& job = jobs_.emplace_back(Job{.request = std::move(request), .blockers = blockers});
+  job.position = std::prev(jobs_.end());
+  if (blockers == 0) {
+    unblocked_.push_back(&job);
+  }
+  advance();
+}
+
+void BlockDevice::advance() {
+  while (!unblocked_.empty()) {
+    Job& job = *unblocked_.front();
+    unblocked_.pop_front();
+    start(job);
+  }
+  for (std::deque<Piece*>* queue : {&to_fetch_, &to_store_}) {
+    while (!queue->empty() && try_submit(*queue->front())) {
+      queue->pop_front();
+    }
+  }
+}
+
+void BlockDevice::start(Job& job) {
+  job.unfinished = 1;
+  const uint64_t end = job.request.offset + job.request.length;
+  for (uint64_t offset = job.request.offset; offset < end;) {
+    const bool whole = offset % kPageSize == 0 && end - offset >= kPageSize;
+    offset += whole ? start_whole_pages(job, offset, end - offset)
+                    : start_part_of_page(job, offset, end - offset);
+  }
+  release(job);
+}
+
+// Like its twin below, returns how many bytes it has dealt with.
+uint64_t BlockDevice::start_part_of_page(Job& job, uint64_t offset, uint64_t left) {
+  const uint64_t length = std::min(left, kPageSize - offset % kPageSize);
+  if (holds(offset)) {
+    to_fetch_.push_back(&add_piece(job, offset, length));
+  } else if (job.request.operation == Operation::kWrite) {
+    store(add_piece(job, offset, length));
+  } else if (job.request.operation == Operation::kRead) {
+    std::memset(job.request.data + (offset - job.request.offset), 0, length);
+  }
+  return length;
+}
+
+uint64_t BlockDevice::start_whole_pages(Job& job, uint64_t offset, uint64_t left) {
+  const uint64_t limit = std::min(round_down(left, kPageSize), kMaxBatchBytes);
+  if (job.request.operation == Operation::kWrite) {
+    store(add_piece(job, offset, limit));
+    return limit;
+  }
+  if (job.request.operation == Operation::kZero) {
+    store_.discard(page_at(offset));
+    return kPageSize;
+  }
+  uint64_t held = 0;
+  while (held < limit && holds(offset + held)) {
+    held += kPageSize;
+  }
+  if (held == 0) {
+    std::memset(job.request.data + (offset - job.request.offset), 0, kPageSize);
+    return kPageSize;
+  }
+  to_fetch_.push_back(&add_piece(job, offset, held));
+  return held;
+}
+
+BlockDevice::Piece& BlockDevice::add_piece(Job& job, uint64_t offset, uint64_t length) {
+  ++job.unfinished;
+  return job.pieces.emplace_back(*this, job, offset, length);
+}
+
+void BlockDevice::store(Piece& piece) {
+  if (!piece.whole_page.empty()) {
+    std::byte* part = piece.whole_page.data() + piece.offset % kPageSize;
+    if (piece.job.request.operation == Operation::kZero) {
+      std::memset(part, 0, piece.length);
+    } else {
+      std::memcpy(part, piece.job_data(), piece.length);
+    }
+  }
+  piece.storing = true;
+  to_store_.push_back(&piece);
+}
+
+bool BlockDevice::try_submit(Piece& piece) {
+  std::array<PageNumber, kMaxBatchPages> numbers;
+  const std::span pages(numbers.data(), round_up(piece.length, kPageSize) / kPageSize);
+  for (size_t i = 0; i < pages.size(); ++i) {
+    pages[i] = page_at(piece.offset + i * kPageSize);
+  }
+  return piece.storing ? store_.page_out(pages, piece.pages_data(), piece)
+                       : store_.page_in(pages, piece.pages_data(), Urgency::kDemand, piece);
+}
+
+void BlockDevice::on_completion(Piece& piece, PageMask lost) {
+  Job& job = piece.job;
+  if (lost != 0) {
+    job.ok = false;
+    release(job);
+  } else if (piece.storing || piece.whole_page.empty()) {
+    release(job);
+  } else if (job.request.operation == Operation::kRead) {
+    std::memcpy(piece.job_data(), &piece.whole_page[piece.offset % kPageSize], piece.length);
+    release(job);
+  } else {
+    store(piece);
+  }
+  advance();
+}
+
+// Counts one piece as finished. The last one ends the job.
+void BlockDevice::release(Job& job) {
+  if (--job.unfinished != 0) {
+    return;
+  }
+  for (auto later = std::next(job.position); later != jobs_.end(); ++later) {
+    if (later->blockers != 0 && conflict(job.request, later->request) && --later->blockers == 0) {
+      unblocked_.push_back(&*later);
+    }
+  }
+  job.request.done(job.ok);
+  jobs_.erase(job.position);
+}
+
+}  // namespace spillway::nbd

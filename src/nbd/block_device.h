@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "volume/page_store.h"
+
+namespace spillway::nbd {
+
+// A disk of bytes made from a store of pages. What was never written reads as zeros. Requests that
+// share a page take effect in the order submitted; all others run at once. The caller bounds how
+// many there are. It must outlive every batch that it has given to the store.
+class BlockDevice {
+ public:
+  enum class Operation : uint8_t { kRead, kWrite, kZero };
+
+  struct Request {
+    Operation operation;
+    uint64_t offset;
+    uint64_t length;
+    std::byte* data;  // `length` bytes, valid until `done`; unused by kZero.
+    // False if a page that was needed is lost. May be called from inside submit(), and must not
+    // itself submit.
+    std::function<void(bool ok)> done;
+  };
+
+  static constexpr uint64_t kMaxSize = uint64_t{1} << 43;
+
+  // `size` is at most kMaxSize.
+  BlockDevice(PageStore& store, uint64_t size) : store_(store), size_(size) {}
+
+  uint64_t size() const { return size_; }
+
+  // The range must lie inside the device.
+  void submit(Request request);
+
+ private:
+  struct Job;
+
+  // One batch of a job: a run of whole pages, or a part of one page.
+  struct Piece final : Completion {
+    Piece(BlockDevice& owner, Job& parent, uint64_t start, uint64_t bytes);
+    void complete(PageMask lost) override { device.on_completion(*this, lost); }
+    std::byte* job_data() const;
+    std::byte* pages_data() { return whole_page.empty() ? job_data() : whole_page.data(); }
+
+    BlockDevice& device;
+    Job& job;
+    uint64_t offset;
+    uint64_t length;
+    std::vector<std::byte> whole_page;  // Only for a part of a page.
+    bool storing = false;
+  };
+
+  struct Job {
+    Request request;
+    std::list<Job>::iterator position;
+    size_t blockers = 0;  // Earlier jobs that it conflicts with.
+    size_t unfinished = 0;
+    bool ok = true;
+    std::list<Piece> pieces;
+  };
+
+  static bool conflict(const Request& a, const Request& b);
+  bool holds(uint64_t offset) const;
+
+  void advance();
+  void start(Job& job);
+  uint64_t start_part_of_page(Job& job, uint64_t offset, uint64_t left);
+  uint64_t start_whole_pages(Job& job, uint64_t offset, uint64_t left);
+  Piece& add_piece(Job& job, uint64_t offset, uint64_t length);
+  void store(Piece& piece);
+  bool try_submit(Piece& piece);
+  void on_completion(Piece& piece, PageMask lost);
+  void release(Job& job);
+
+  PageStore& store_;
+  uint64_t size_;
+  std::list<Job> jobs_;  // In the order submitted.
+  std::deque<Job*> unblocked_;
+  // Apart, so that reads go on while writes wait for room.
+  std::deque<Piece*> to_fetch_;
+  std::deque<Piece*> to_store_;
+};
+
+}  // namespace spillway::nbd

@@ -1,0 +1,230 @@
+#include "nbd/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "nbd/requests.h"
+
+namespace spillway::nbd {
+namespace {
+
+constexpr size_t kInboxSize = 256 * kKiB;
+constexpr size_t kMaxUnanswered = 128;
+constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;  // The last request admitted may go over.
+constexpr size_t kMaxSendParts = 64;
+constexpr uint64_t kMaxLoggedFailures = 10;
+
+BlockDevice::Operation operation_of(Command command) {
+  switch (command) {
+    case Command::kRead:
+      return BlockDevice::Operation::kRead;
+    case Command::kWrite:
+      return BlockDevice::Operation::kWrite;
+    default:
+      return BlockDevice::Operation::kZero;
+  }
+}
+
+}  // namespace
+
+Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice& device,
+                       std::function<void()> on_finished)
+    : clock_(clock),
+      stream_(std::move(stream)),
+      device_(device),
+      on_finished_(std::move(on_finished)),
+      pump_(clock.new_timer([this] { pump(); })),
+      handshake_(device.size()),
+      inbox_(kInboxSize) {
+  queue_bytes(encode(Greeting{}));
+  stream_->on_ready([this] {
+    if (wants_input()) {
+      receive();
+    } else if (replies_.empty()) {
+      hang_up();  // Nothing was wanted of the stream, so it can only have ended.
+    }
+    pump();
+  });
+}
+
+// Runs at the end of a turn in which requests finished, so that their replies share a system call.
+void Connection::pump() {
+  send();
+  if (const Status parsed = parse(); !parsed) {
+    spdlog::warn("closing an NBD connection: {}", parsed.error().message);
+    listening_ = false;
+  }
+  if (!listening_ && executing_ == 0 && replies_.empty()) {
+    return std::exchange(on_finished_, {})();
+  }
+  if (stream_) {
+    stream_->want(wants_input(), /*to_send=*/!replies_.empty());
+  }
+}
+
+bool Connection::wants_input() const {
+  return listening_ && (receiving_ || (executing_ + replies_.size() < kMaxUnanswered &&
+                                       buffered_bytes_ < kMaxBufferedBytes));
+}
+
+void Connection::receive() {
+  // What is left of a payload goes straight to its buffer.
+  const size_t direct = receiving_ && receiving_->data ? receiving_->payload_left : 0;
+  const std::array<iovec, 2> parts = {{
+      {direct != 0 ? receiving_->payload_cursor() : nullptr, direct},
+      {inbox_.data() + inbox_used_, inbox_.size() - inbox_used_},
+  }};
+  if (inbox_used_ == inbox_.size()) {
+    return;
+  }
+  const Transfer transfer = stream_->receive(parts);
+  if (direct != 0) {
+    receiving_->payload_left -= std::min(direct, transfer.bytes);
+  }
+  inbox_used_ += transfer.bytes - std::min(direct, transfer.bytes);
+  listening_ = transfer.state == StreamState::kOpen;
+  clock_.stay_alert();
+}
+
+Status Connection::parse() {
+  std::string_view input(reinterpret_cast<const char*>(inbox_.data()), inbox_used_);
+  while (wants_input()) {
+    if (receiving_ && receiving_->payload_left == 0) {
+      execute(std::move(receiving_));
+      continue;
+    }
+    TRY_ASSIGN(const size_t taken, take(input));
+    if (taken == 0) {
+      break;
+    }
+    input.remove_prefix(taken);
+  }
+  std::memmove(inbox_.data(), input.data(), input.size());
+  inbox_used_ = input.size();
+  return {};
+}
+
+// Returns how much of the input it has used: nothing, if it needs more first.
+Result<size_t> Connection::take(std::string_view input) {
+  if (receiving_) {
+    return take_payload(input);
+  }
+  if (handshake_.phase() == Handshake::Phase::kTransmission) {
+    return take_request(input);
+  }
+  TRY_ASSIGN(const size_t taken, handshake_.consume(input));
+  queue_bytes(handshake_.take_output());
+  listening_ = handshake_.phase() != Handshake::Phase::kAborted;
+  return taken;
+}
+
+Result<size_t> Connection::take_request(std::string_view input) {
+  if (input.size() < sizeof(RequestHeader)) {
+    return 0;
+  }
+  const auto request = decode<RequestHeader>(input);
+  if (request.magic != kRequestMagic) {
+    return failure("bad request magic {:#x}", uint32_t{request.magic});
+  }
+  if (request.command == Command::kDisconnect) {
+    listening_ = false;
+    return sizeof(request);
+  }
+  receiving_ = std::make_shared<Exchange>(Exchange{
+      .request = request,
+      .outcome = check_request(request, device_.size()),
+      .payload_left = request.command == Command::kWrite ? uint32_t{request.length} : 0,
+  });
+  const bool has_data = request.command == Command::kRead || request.command == Command::kWrite;
+  if (receiving_->outcome && has_data && request.length != 0) {
+    receiving_->data = Buffer(request.length);
+    buffered_bytes_ += request.length;
+  }
+  return sizeof(request);
+}
+
+// The payload of a refused write is skipped, which keeps the conversation in step.
+size_t Connection::take_payload(std::string_view input) {
+  const size_t taken = std::min(input.size(), receiving_->payload_left);
+  if (receiving_->data) {
+    std::memcpy(receiving_->payload_cursor(), input.data(), taken);
+  }
+  receiving_->payload_left -= taken;
+  return taken;
+}
+
+void Connection::execute(std::shared_ptr<Exchange> exchange) {
+  const RequestHeader& request = exchange->request;
+  // A write is answered only when every copy is held, so a flush has nothing to wait for.
+  if (!exchange->outcome || request.command == Command::kFlush) {
+    return queue_reply(std::move(exchange));
+  }
+  ++executing_;
+  const auto done = [this, exchange](bool ok) {
+    --executing_;
+    if (!ok) {
+      exchange->outcome = Error{EIO, "a page has no good copy left"};
+    }
+    queue_reply(exchange);
+  };
+  device_.submit(
+      {operation_of(request.command), request.offset, request.length, exchange->data.data(), done});
+}
+
+void Connection::queue_reply(std::shared_ptr<Exchange> exchange) {
+  const Status& outcome = exchange->outcome;
+  if (!outcome && ++failures_ <= kMaxLoggedFailures) {
+    spdlog::warn("NBD {} failed: {}{}", describe_request(exchange->request),
+                 outcome.error().message,
+                 failures_ == kMaxLoggedFailures ? " (the last logged for this client)" : "");
+  }
+  if (!outcome || exchange->request.command != Command::kRead) {
+    buffered_bytes_ -= std::exchange(exchange->data, {}).size();
+  }
+  if (stream_) {
+    replies_.push_back({encode_reply(exchange->request, outcome, handshake_.structured_replies()),
+                        std::move(exchange->data)});
+  }
+  pump_->set_soon();
+}
+
+void Connection::queue_bytes(std::string bytes) {
+  if (!bytes.empty()) {
+    replies_.push_back({std::move(bytes)});
+    pump_->set_soon();
+  }
+}
+
+void Connection::send() {
+  std::array<iovec, kMaxSendParts> parts;
+  size_t count = 0;
+  size_t skip = front_sent_;
+  for (size_t i = 0; i < std::min(replies_.size(), parts.size() / 2); ++i) {
+    for (const MutableBytes part :
+         {std::as_writable_bytes(std::span(replies_[i].head)), replies_[i].data.bytes()}) {
+      const size_t skipped = std::min(skip, part.size());
+      skip -= skipped;
+      parts[count++] = {part.data() + skipped, part.size() - skipped};
+    }
+  }
+  if (count == 0) {
+    return;
+  }
+  const Transfer transfer = stream_->send({parts.data(), count});
+  if (transfer.state != StreamState::kOpen) {
+    return hang_up();
+  }
+  front_sent_ += transfer.bytes;
+  while (!replies_.empty() && front_sent_ >= replies_.front().size()) {
+    front_sent_ -= replies_.front().size();
+    buffered_bytes_ -= replies_.front().data.size();
+    replies_.pop_front();
+  }
+}
+
+void Connection::hang_up() {
+  listening_ = false;
+  stream_.reset();
+  replies_.clear();
+}
+
+}  // namespace spillway::nbd

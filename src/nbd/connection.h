@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "env/environment.h"
+#include "nbd/block_device.h"
+#include "nbd/handshake.h"
+
+namespace spillway::nbd {
+
+// One client, from the greeting to its last reply. It stops reading while too many requests or
+// bytes are unanswered, so its memory is bounded whatever the client does.
+class Connection {
+ public:
+  // `on_finished` is called once the client has gone and the device has no request of its left. It
+  // may destroy the connection.
+  Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice& device,
+             std::function<void()> on_finished);
+
+  void hang_up();
+
+ private:
+  struct Exchange {
+    RequestHeader request;
+    Status outcome;
+    Buffer data;  // A write's payload, or a read's result.
+    size_t payload_left = 0;
+
+    std::byte* payload_cursor() const { return data.data() + (data.size() - payload_left); }
+  };
+
+  struct Reply {
+    std::string head;
+    Buffer data;
+
+    size_t size() const { return head.size() + data.size(); }
+  };
+
+  void pump();
+  bool wants_input() const;
+  void receive();
+  Status parse();
+  Result<size_t> take(std::string_view input);
+  Result<size_t> take_request(std::string_view input);
+  size_t take_payload(std::string_view input);
+  void execute(std::shared_ptr<Exchange> exchange);
+  void queue_reply(std::shared_ptr<Exchange> exchange);
+  void queue_bytes(std::string bytes);
+  void send();
+
+  Clock& clock_;
+  std::unique_ptr<Stream> stream_;  // None once the client has gone.
+  BlockDevice& device_;
+  std::function<void()> on_finished_;
+  std::unique_ptr<Timer> pump_;
+  Handshake handshake_;
+  bool listening_ = true;
+
+  // A request passes through these in turn.
+  Buffer inbox_;
+  size_t inbox_used_ = 0;
+  std::shared_ptr<Exchange> receiving_;
+  size_t executing_ = 0;
+  std::deque<Reply> replies_;
+  size_t front_sent_ = 0;
+
+  uint64_t buffered_bytes_ = 0;
+  uint64_t failures_ = 0;
+};
+
+}  // namespace spillway::nbd

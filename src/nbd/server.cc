@@ -1,0 +1,39 @@
+#include "nbd/server.h"
+
+#include <spdlog/spdlog.h>
+
+namespace spillway::nbd {
+namespace {
+
+constexpr mode_t kSocketMode = 0600;
+constexpr size_t kMaxConnections = 64;
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::open(EventLoop& loop, const Path& socket, PageStore& store,
+                                             uint64_t size) {
+  std::unique_ptr<Server> server(new Server(loop, store, size));
+  const auto accept = [self = server.get()](std::unique_ptr<Stream> stream, const ucred&) {
+    self->accept(std::move(stream));
+  };
+  TRY_ASSIGN(server->listener_, LocalListener::open(loop, socket, kSocketMode, accept));
+  return server;
+}
+
+void Server::accept(std::unique_ptr<Stream> stream) {
+  if (connections_.size() == kMaxConnections) {
+    spdlog::warn("turning an NBD client away: there are {} already", kMaxConnections);
+    return;
+  }
+  const auto entry = connections_.emplace(connections_.end());
+  entry->emplace(clock_, std::move(stream), device_, [this, entry] { connections_.erase(entry); });
+}
+
+void Server::stop() {
+  listener_.reset();
+  for (std::optional<Connection>& connection : connections_) {
+    connection->hang_up();
+  }
+}
+
+}  // namespace spillway::nbd

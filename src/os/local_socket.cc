@@ -1,0 +1,125 @@
+#include "os/local_socket.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include "os/tcp.h"
+
+namespace spillway {
+namespace {
+
+// Out of descriptors, a listener stays readable; this keeps it from spinning.
+constexpr Duration kAcceptPause = 100ms;
+
+// A socket's address has room for only 107 bytes of path, so it goes by way of its open directory.
+class LocalAddress {
+ public:
+  static Result<LocalAddress> of(const Path& path) {
+    LocalAddress address;
+    TRY_ASSIGN(address.directory_, open_file(path.parent_path() / ".", O_PATH | O_DIRECTORY));
+    const std::string name =
+        fmt::format("/proc/self/fd/{}/{}", address.directory_.get(), path.filename().string());
+    if (name.size() >= sizeof(address.raw_.sun_path)) {
+      return error_from_errno(ENAMETOOLONG, path.string());
+    }
+    name.copy(address.raw_.sun_path, name.size());
+    return address;
+  }
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&raw_); }
+
+ private:
+  Fd directory_;
+  sockaddr_un raw_{.sun_family = AF_UNIX};
+};
+
+Status check_vacant(const Path& path) {
+  struct stat existing {};
+  if (::lstat(path.c_str(), &existing) != 0) {
+    return {};
+  }
+  if (!S_ISSOCK(existing.st_mode)) {
+    return failure("{} already exists, and is not a socket", path.string());
+  }
+  if (const auto probe = connect_local(path, 0s); probe || probe.error().code != ECONNREFUSED) {
+    return failure("another process is already listening on {}", path.string());
+  }
+  return {};
+}
+
+// Listens under a draft name first, so that nobody who sees the real one is refused.
+Result<Fd> listen_local(const Path& path, mode_t mode) {
+  TRY(check_vacant(path));
+  const Path draft = path.parent_path() / fmt::format(".spillway-{}.sock", ::getpid());
+  TRY_ASSIGN(const LocalAddress address, LocalAddress::of(draft));
+  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  ::unlink(draft.c_str());
+  if (!socket || ::bind(socket.get(), address.get(), sizeof(sockaddr_un)) != 0 ||
+      ::chmod(draft.c_str(), mode) != 0 || ::listen(socket.get(), SOMAXCONN) != 0 ||
+      ::rename(draft.c_str(), path.c_str()) != 0) {
+    const Error error = errno_failure("listen on {}", path.string());
+    ::unlink(draft.c_str());
+    return error;
+  }
+  return socket;
+}
+
+}  // namespace
+
+Result<Fd> connect_local(const Path& path, Duration patience) {
+  TRY_ASSIGN(const LocalAddress address, LocalAddress::of(path));
+  const int blocking = patience > 0s ? 0 : SOCK_NONBLOCK;
+  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | blocking, 0));
+  const timeval timeout{.tv_sec = patience / 1s, .tv_usec = patience % 1s / 1us};
+  if (!socket ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout)) != 0 ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout)) != 0 ||
+      ::connect(socket.get(), address.get(), sizeof(sockaddr_un)) != 0) {
+    return errno_failure("connect");
+  }
+  return socket;
+}
+
+// Once connected, a Unix socket differs from a TCP one only in having no address.
+std::unique_ptr<Stream> adopt_socket(EventLoop& loop, Fd socket) {
+  ::fcntl(socket.get(), F_SETFL, O_NONBLOCK);
+  return std::make_unique<TcpStream>(std::move(socket), Address(), &loop);
+}
+
+Result<std::unique_ptr<LocalListener>> LocalListener::open(EventLoop& loop, const Path& path,
+                                                           mode_t mode, Acceptor accept) {
+  TRY_ASSIGN(Fd socket, listen_local(path, mode));
+  std::unique_ptr<LocalListener> listener(
+      new LocalListener(loop, path, std::move(socket), std::move(accept)));
+  TRY_ASSIGN(listener->watch_,
+             loop.watch(listener->socket_.get(), EPOLLIN,
+                        [self = listener.get()](uint32_t) { self->accept_one(); }));
+  return listener;
+}
+
+LocalListener::LocalListener(EventLoop& loop, Path path, Fd socket, Acceptor accept)
+    : loop_(loop),
+      path_(std::move(path)),
+      socket_(std::move(socket)),
+      accept_(std::move(accept)),
+      resume_(loop.new_timer([this] { watch_->set_events(EPOLLIN); })) {}
+
+LocalListener::~LocalListener() {
+  ::unlink(path_.c_str());
+}
+
+void LocalListener::accept_one() {
+  Fd socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  if (!socket && errno != EAGAIN) {
+    watch_->set_events(0);
+    resume_->set(loop_.now() + kAcceptPause);
+  }
+  ucred caller{};
+  socklen_t size = sizeof(caller);
+  if (socket && ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size) == 0) {
+    accept_(adopt_socket(loop_, std::move(socket)), caller);
+  }
+}
+
+}  // namespace spillway

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/result.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+// A descriptor that keeps naming the process even when its id is reused, and becomes readable when
+// it exits. The error's code is ESRCH if there is no such process.
+Result<Fd> open_pidfd(pid_t pid);
+
+Status send_signal(const Fd& pidfd, int signal);
+
+}  // namespace spillway

@@ -1,0 +1,20 @@
+"""Assertions that many tests share."""
+
+import re
+
+from .program import PAGE
+
+CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
+
+
+def assert_no_crash(log):
+    print(log[-20000:])  # pytest shows this only beside a failure.
+    assert not CRASH.search(log), "the log shows a crash"
+
+
+def assert_same(got, expected):
+    """Like `assert got == expected`, but names the pages instead of printing megabytes."""
+    assert len(got) == len(expected), f"{len(got)} bytes, not {len(expected)}"
+    wrong = [at // PAGE for at in range(0, len(got), PAGE)
+             if got[at:at + PAGE] != expected[at:at + PAGE]]
+    assert not wrong, f"{len(wrong)} pages are wrong, starting with {wrong[:8]}"

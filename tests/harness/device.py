@@ -1,0 +1,79 @@
+"""A running `spillway device`."""
+
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .program import MIB, SPILLWAY, wait_until
+
+
+def accepts(path):
+    """Whether something is listening on a Unix socket."""
+    with socket.socket(socket.AF_UNIX) as probe:
+        return probe.connect_ex(str(path)) == 0
+
+
+class Device:
+    """One volume on `host`, served over NBD for the length of a `with` block."""
+
+    def __init__(self, host, size, protection=None):
+        self.host = host
+        self.size = size
+        directory = Path(tempfile.mkdtemp(prefix="nbd", dir=host.directory))
+        self.socket = directory / "sock"
+        self.log = directory / "log"
+        self.uri = f"nbd+unix:///?socket={self.socket}"
+        self._command = [SPILLWAY, "device", "--agent", host.socket, "--size", str(size),
+                         "--nbd", self.socket, *(["--protection", protection] if protection else [])]
+        self.process = None
+
+    def __enter__(self):
+        with self.log.open("w") as log:
+            self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
+        wait_until(lambda: accepts(self.socket) or self.process.poll() is not None, "NBD is served")
+        if self.process.poll() is not None:
+            raise RuntimeError(f"the device did not start: {self.log.read_text()}")
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        try:
+            self.process.wait(30)
+        finally:
+            self.kill()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def status(self):
+        """This volume's entry in its host's status."""
+        def fresh_entries():
+            return [entry for entry in self.host.status()["borrowers"]
+                    if entry["pid"] == self.process.pid and entry["responsive"]]
+
+        [entry] = wait_until(fresh_entries, "the device answers its agent")
+        return entry
+
+    def connect(self):
+        import nbd  # Here, so that the demo needs no libnbd.
+
+        client = nbd.NBD()
+        client.connect_uri(self.uri)
+        return client
+
+    def write(self, data, offset=0):
+        client = self.connect()
+        for at in range(0, len(data), MIB):
+            client.pwrite(data[at:at + MIB], offset + at)
+
+    def read(self):
+        client = self.connect()
+        return b"".join(client.pread(min(MIB, self.size - at), at)
+                        for at in range(0, self.size, MIB))
+
+    def fio(self, *options):
+        """The command line of a fio job on this device."""
+        return ["fio", "--name=job", "--ioengine=nbd", f"--uri={self.uri}", f"--size={self.size}",
+                "--verify_state_save=0", *options]

@@ -1,0 +1,181 @@
+#include "nbd/block_device.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/size.h"
+
+namespace spillway::nbd {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+using Operation = BlockDevice::Operation;
+
+// Completes batches in any order, has a short queue, and holds its caller to PageStore's rules.
+class ShuffledStore final : public PageStore {
+ public:
+  bool page_out(std::span<const PageNumber> pages, const std::byte* data,
+                Completion& done) override {
+    if (out_of_room || batches_.size() == kQueueLength) {
+      return false;
+    }
+    for (const PageNumber page : pages) {
+      EXPECT_FALSE(in_flight(page, /*writes_only=*/false));
+    }
+    batches_.push_back(
+        {{pages.begin(), pages.end()}, {data, data + pages.size() * kPageSize}, nullptr, &done});
+    return true;
+  }
+
+  bool page_in(std::span<const PageNumber> pages, std::byte* data, Urgency /*urgency*/,
+               Completion& done) override {
+    if (batches_.size() == kQueueLength) {
+      return false;
+    }
+    for (const PageNumber page : pages) {
+      EXPECT_FALSE(in_flight(page, /*writes_only=*/true));
+    }
+    batches_.push_back({{pages.begin(), pages.end()}, {}, data, &done});
+    return true;
+  }
+
+  void discard(PageNumber page) override {
+    EXPECT_FALSE(in_flight(page, /*writes_only=*/false));
+    pages_.erase(page);
+  }
+
+  bool holds(PageNumber page) const override { return pages_.contains(page); }
+  bool locate(PageNumber /*page*/, Ticket& /*ticket*/) const override { return false; }
+  std::unique_ptr<PageReader> new_reader() override { return nullptr; }
+
+  bool complete_one() {
+    if (batches_.empty()) {
+      return false;
+    }
+    std::swap(batches_[random_() % batches_.size()], batches_.back());
+    const Batch batch = std::move(batches_.back());
+    batches_.pop_back();
+    PageMask missing = 0;
+    for (size_t i = 0; i < batch.pages.size(); ++i) {
+      if (batch.target == nullptr) {
+        const std::byte* page = &batch.written[i * kPageSize];
+        pages_[batch.pages[i]].assign(page, page + kPageSize);
+      } else if (lost.contains(batch.pages[i])) {
+        missing |= PageMask{1} << i;
+      } else {
+        std::ranges::copy(pages_.at(batch.pages[i]), batch.target + i * kPageSize);
+      }
+    }
+    batch.done->complete(missing);
+    return true;
+  }
+
+  void complete_all() {
+    while (complete_one()) {
+    }
+  }
+
+  bool out_of_room = false;
+  std::set<PageNumber> lost;
+
+ private:
+  static constexpr size_t kQueueLength = 5;
+
+  struct Batch {
+    std::vector<PageNumber> pages;
+    Bytes written;
+    std::byte* target;
+    Completion* done;
+  };
+
+  bool in_flight(PageNumber page, bool writes_only) const {
+    return std::ranges::any_of(batches_, [&](const Batch& batch) {
+      return (batch.target == nullptr || !writes_only) && std::ranges::count(batch.pages, page) > 0;
+    });
+  }
+
+  std::mt19937 random_{1};
+  std::vector<Batch> batches_;
+  std::map<PageNumber, Bytes> pages_;
+};
+
+class BlockDeviceTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kSize = 200 * kPageSize + 100;
+
+  struct Call {
+    Bytes data;
+    std::optional<bool> ok;
+  };
+
+  Call& submit(Operation operation, uint64_t offset, Bytes data) {
+    Call& call = calls_.emplace_back(Call{std::move(data)});
+    device_.submit(
+        {operation, offset, call.data.size(), call.data.data(), [&](bool ok) { call.ok = ok; }});
+    return call;
+  }
+
+  ShuffledStore store_;
+  BlockDevice device_{store_, kSize};
+  std::deque<Call> calls_;
+};
+
+TEST_F(BlockDeviceTest, OverlappingRequestsActAsIfDoneInOrder) {
+  std::mt19937 random(2);
+  Bytes model(kSize);
+  std::vector<Bytes> expected;
+  for (int i = 0; i < 2000; ++i) {
+    const auto operation = static_cast<Operation>(random() % 3);
+    const uint64_t unit = random() % 2 == 0 ? 1 : kPageSize;
+    const uint64_t offset = round_down(random() % kSize, unit);
+    const uint64_t longest = std::min(kSize - offset, (random() % 9 == 0 ? 150 : 3) * kPageSize);
+    const uint64_t length = round_down(random() % (longest + 1), unit);
+    const auto filling = static_cast<std::byte>(operation == Operation::kZero ? 0 : i | 1);
+    const std::span range(model.data() + offset, length);
+    if (operation != Operation::kRead) {
+      std::ranges::fill(range, filling);
+    }
+    expected.emplace_back(range.begin(), range.end());
+    submit(operation, offset, Bytes(length, filling));
+    while (random() % 5 < 3 && store_.complete_one()) {
+    }
+  }
+  store_.complete_all();
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    ASSERT_EQ(calls_[i].ok, true) << "request " << i;
+    ASSERT_TRUE(calls_[i].data == expected[i]) << "request " << i;
+  }
+}
+
+TEST_F(BlockDeviceTest, ALostPageFailsReadsAndPartialWritesButCanBeReplaced) {
+  submit(Operation::kWrite, 0, Bytes(2 * kPageSize));
+  store_.complete_all();
+  store_.lost.insert(PageNumber{1});
+  const Call& spared = submit(Operation::kRead, 0, Bytes(kPageSize));
+  const Call& read = submit(Operation::kRead, 0, Bytes(kPageSize + 1));
+  const Call& partial = submit(Operation::kWrite, kPageSize, Bytes(512));
+  const Call& whole = submit(Operation::kWrite, kPageSize, Bytes(kPageSize));
+  store_.complete_all();
+  EXPECT_EQ(spared.ok, true);
+  EXPECT_EQ(read.ok, false);
+  EXPECT_EQ(partial.ok, false);
+  EXPECT_EQ(whole.ok, true);
+}
+
+TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
+  submit(Operation::kWrite, 0, Bytes(kPageSize));
+  store_.complete_all();
+  store_.out_of_room = true;
+  const Call& write = submit(Operation::kWrite, kPageSize, Bytes(kPageSize));
+  const Call& read = submit(Operation::kRead, 0, Bytes(kPageSize));
+  store_.complete_all();
+  EXPECT_EQ(write.ok, std::nullopt);
+  EXPECT_EQ(read.ok, true);
+}
+
+}  // namespace
+}  // namespace spillway::nbd
