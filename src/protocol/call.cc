@@ -27,12 +27,16 @@ Status Call::on_greeting(Bytes greeting) {
 }
 
 Status Call::on_payload(const Header& header, Bytes /*body*/) {
-  const bool expected = welcome_ && header.kind == Kind::kReply;
-  space_ = to_iovec(expected ? caller_.space_for(header) : MutableBytes());
-  if (space_.iov_len != header.payload_size) {
+  if (!welcome_ || header.kind != Kind::kReply ||
+      caller_.on_payload(header) != header.payload_size) {
     return failure("it sent {} bytes that were not asked for", header.payload_size);
   }
   return {};
+}
+
+std::span<const iovec> Call::payload_space() {
+  space_ = to_iovec(caller_.payload_space());
+  return {&space_, 1};
 }
 
 Status Call::on_frame(const Header& header, Bytes body) {

@@ -17,8 +17,10 @@ class Call final : private Channel::Receiver {
    public:
     // Requests may be sent from now on.
     virtual Status on_welcome(Site donor, std::span<const SlabReport> slabs) = 0;
-    // Where a reply's payload belongs. Its size must be the header's, or else the call ends.
-    virtual MutableBytes space_for(const Header& /*reply*/) { return {}; }
+    // A reply with a payload has begun. Returns the size that the payload should have.
+    virtual size_t on_payload(const Header& /*reply*/) { return 0; }
+    // Where that payload belongs, or nothing to discard it. Asked again after every pause.
+    virtual MutableBytes payload_space() { return {}; }
     virtual Status on_reply(const Header& reply, Bytes body) = 0;
     virtual void on_notice(SlabReport /*report*/) {}
     virtual void on_end(const Channel::Ending& ending) = 0;
@@ -38,7 +40,7 @@ class Call final : private Channel::Receiver {
  private:
   Status on_greeting(Bytes greeting) override;
   Status on_payload(const Header& header, Bytes body) override;
-  std::span<const iovec> payload_space() override { return {&space_, 1}; }
+  std::span<const iovec> payload_space() override;
   Status on_frame(const Header& header, Bytes body) override;
   void on_end(const Channel::Ending& ending) override { caller_.on_end(ending); }
 

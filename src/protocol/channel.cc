@@ -53,7 +53,7 @@ void Channel::secure(const SessionKeys& keys) {
   checker_.emplace(keys.receiving);
 }
 
-void Channel::send(Header header, Bytes body, std::span<const iovec> payload) {
+size_t Channel::send(Header header, Bytes body, std::span<const iovec> payload) {
   header.body_size = body.size();
   header.payload_size = size_of(payload);
   enqueue(bytes_of(SignedHeader{header, signer_.value().sign_next(bytes_of(header), body)}));
@@ -63,6 +63,7 @@ void Channel::send(Header header, Bytes body, std::span<const iovec> payload) {
   } else {
     for_each_piece(payload, 0, header.payload_size, [this](Bytes piece) { enqueue(piece); });
   }
+  return frame_size(header);
 }
 
 void Channel::flush() {

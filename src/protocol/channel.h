@@ -54,7 +54,11 @@ class Channel {
 
   // Fills in the header's sizes, and is done with all arguments on return. Small frames wait for
   // flush(), so that many share a system call; pump() also flushes.
-  void send(Header header, Bytes body = {}, std::span<const iovec> payload = {});
+  // Returns the frame's size.
+  size_t send(Header header, Bytes body = {}, std::span<const iovec> payload = {});
+  static size_t frame_size(const Header& header) {
+    return sizeof(SignedHeader) + header.body_size + header.payload_size;
+  }
   void flush();
   size_t unsent_bytes() const { return outbox_.size() - outbox_sent_; }
 

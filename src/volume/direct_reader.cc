@@ -1,0 +1,171 @@
+#include "volume/direct_reader.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/bits.h"
+#include "volume/reader_line.h"
+
+namespace spillway {
+namespace {
+
+using Run = ReaderLine::Run;
+
+// A long fetch comes in several messages, so that one is unsealed while the next is on its way.
+constexpr size_t kMaxRunPages = 16;
+constexpr size_t kMaxLines = 64;
+
+// Long enough for a donor that was asleep. If polling keeps failing, the donor may be waiting for
+// this very processor, so more and more fetches go straight to sleep.
+constexpr Duration kPollTime = 200us;
+constexpr unsigned kMissesToBackOff = 3;
+constexpr unsigned kMaxMisses = 10;
+constexpr Duration kShortestSleep = 100us;
+
+class DirectReader final : public PageReader {
+ public:
+  DirectReader(const ReaderKeys& keys, LinkModel* link_model)
+      : keys_(keys), link_model_(link_model), sealer_(keys.seal_key, kPageSize) {}
+
+  PageMask fetch(std::span<const Ticket> tickets, std::byte* data, Urgency urgency,
+                 Duration patience) override {
+    CHECK(tickets.size() <= kMaxBatchPages);
+    const Instant start = monotonic_now();
+    missing_ = low_bits(tickets.size());
+    for (size_t i = 0; i < tickets.size(); ++i) {
+      pages_[i] = Whereabouts::from(tickets[i]);
+    }
+    ask(tickets.size(), data, urgency, start);
+    const bool polls = urgency == Urgency::kDemand && may_poll();
+    const bool slept = await(polls ? start + kPollTime : start, start + patience);
+    if (polls) {
+      note_poll(!slept);
+    }
+    for (ReaderLine* line : asked_) {
+      line->abandon();
+    }
+    return missing_;
+  }
+
+ private:
+  void ask(size_t count, std::byte* data, Urgency urgency, Instant now) {
+    asked_.clear();
+    run_count_ = 0;
+    for (size_t first = 0, end = 0; first < count; first = end) {
+      const Whereabouts& page = pages_[first];
+      Run& run = runs_[run_count_];
+      run.extents.clear();
+      for (; end < std::min(count, first + kMaxRunPages) && pages_[end].slab == page.slab; ++end) {
+        append_extent(run.extents, {pages_[end].offset, kPageSize});
+      }
+      if (ReaderLine* line = usable_line_to(page.donor, now)) {
+        run.slab = page.slab;
+        run.space = {data + first * kPageSize, (end - first) * kPageSize};
+        run.flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
+        run.state = Run::State::kAwaited;
+        first_pages_[run_count_++] = first;
+        line->ask(run);
+      }
+    }
+    for (ReaderLine* line : asked_) {
+      line->flush();
+    }
+  }
+
+  ReaderLine* usable_line_to(const Address& donor, Instant now) {
+    if (const auto line = std::ranges::find(asked_, donor, &ReaderLine::address);
+        line != asked_.end()) {
+      return *line;
+    }
+    auto line = std::ranges::find(lines_, donor, &ReaderLine::address);
+    if (line == lines_.end()) {
+      // A fetch uses at most kMaxLines, so the one used longest ago is not one of them.
+      line = lines_.size() < kMaxLines
+                 ? lines_.emplace(lines_.end())
+                 : std::ranges::min_element(lines_, {}, &ReaderLine::last_used);
+      *line = std::make_unique<ReaderLine>(donor, keys_, link_model_);
+    }
+    return (*line)->is_usable(now) ? asked_.emplace_back(line->get()) : nullptr;
+  }
+
+  // Returns whether it had to sleep.
+  bool await(Instant poll_until, Instant deadline) {
+    bool slept = false;
+    while (true) {
+      const Instant now = monotonic_now();
+      const Instant next_due = unseal_due(now);
+      const auto awaited = std::ranges::find_if(asked_, &ReaderLine::is_awaited);
+      const bool all_in = awaited == asked_.end();
+      if (all_in ? next_due == Instant::max() : now >= deadline) {
+        return slept;
+      }
+      const Duration idle = std::min(all_in ? next_due : deadline, next_due) - now;
+      if (all_in && idle > kShortestSleep) {
+        std::this_thread::sleep_for(idle - kShortestSleep);
+      } else if (!all_in && now >= poll_until &&
+                 (next_due == Instant::max() || idle > kShortestSleep)) {
+        (*awaited)->wait(idle);
+        slept = true;
+      }
+      for (ReaderLine* line : asked_) {
+        if (line->is_awaited()) {
+          line->poll();
+        }
+      }
+    }
+  }
+
+  // Returns when the next run that has arrived is due.
+  Instant unseal_due(Instant now) {
+    Instant next = Instant::max();
+    for (size_t r = 0; r < run_count_; ++r) {
+      Run& run = runs_[r];
+      if (run.state == Run::State::kArrived && run.due > now) {
+        next = std::min(next, run.due);
+      } else if (run.state == Run::State::kArrived) {
+        run.state = Run::State::kOver;
+        for (size_t at = 0, i = first_pages_[r]; at < run.space.size(); at += kPageSize, ++i) {
+          std::byte* const page = &run.space[at];
+          missing_ &= sealer_.unseal(pages_[i].page, pages_[i].seal, page, page) ? ~bit(i) : ~0ULL;
+        }
+      }
+    }
+    return next;
+  }
+
+  bool may_poll() {
+    if (fetches_to_sleep_ == 0) {
+      return true;
+    }
+    --fetches_to_sleep_;
+    return false;
+  }
+
+  void note_poll(bool succeeded) {
+    misses_ = succeeded ? 0 : std::min(misses_ + 1, kMaxMisses);
+    fetches_to_sleep_ = misses_ < kMissesToBackOff ? 0 : bit(misses_ - kMissesToBackOff);
+  }
+
+  const ReaderKeys& keys_;
+  LinkModel* link_model_;
+  Sealer sealer_;
+  std::vector<std::unique_ptr<ReaderLine>> lines_;
+  unsigned misses_ = 0;
+  uint64_t fetches_to_sleep_ = 0;
+
+  // Of the fetch at hand.
+  std::array<Whereabouts, kMaxBatchPages> pages_;
+  std::array<Run, kMaxBatchPages> runs_;
+  std::array<size_t, kMaxBatchPages> first_pages_;
+  size_t run_count_ = 0;
+  std::vector<ReaderLine*> asked_;
+  PageMask missing_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<PageReader> new_direct_reader(const ReaderKeys& keys, LinkModel* link_model) {
+  return std::make_unique<DirectReader>(keys, link_model);
+}
+
+}  // namespace spillway

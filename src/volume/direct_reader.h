@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "protocol/messages.h"
+#include "volume/seal.h"
+#include "volume/volume.h"
+
+namespace spillway {
+
+// What a Ticket holds.
+struct Whereabouts {
+  Address donor;
+  SlabId slab;
+  uint32_t offset;
+  PageNumber page;
+  Seal seal;
+
+  static Whereabouts from(const Ticket& ticket) {
+    Whereabouts result;
+    std::memcpy(static_cast<void*>(&result), &ticket, sizeof result);
+    return result;
+  }
+};
+static_assert(sizeof(Whereabouts) <= sizeof(Ticket));
+
+// What a volume shares with its readers' threads.
+class ReaderKeys {
+ public:
+  ReaderKeys(const VolumeCredential& volume_credential, const SealKey& key, std::string secret)
+      : credential(volume_credential), seal_key(key), secret_(std::move(secret)) {}
+
+  std::string secret() const {
+    const std::lock_guard lock(mutex_);
+    return secret_;
+  }
+  void set_secret(std::string secret) {
+    const std::lock_guard lock(mutex_);
+    secret_ = std::move(secret);
+  }
+
+  const VolumeCredential credential;
+  const SealKey seal_key;
+
+ private:
+  mutable std::mutex mutex_;
+  std::string secret_;
+};
+
+// The one part of a volume that uses real sockets and the real clock, whatever the environment.
+std::unique_ptr<PageReader> new_direct_reader(const ReaderKeys& keys, LinkModel* link_model);
+
+}  // namespace spillway

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "volume/context.h"
+#include "volume/member.h"
+
+namespace spillway {
+
+// A slab on the borrower's own disk. It must not be destroyed while a request is outstanding that
+// anybody still waits for.
+class DiskMember final : public Member {
+ public:
+  DiskMember(Context& context, std::unique_ptr<DiskSlab> disk)
+      : id_(context.new_slab_id()), name_(context.options.name), disk_(std::move(disk)) {}
+
+  void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
+  void write(std::span<const Extent> extents, std::span<const iovec> data, Done done) override;
+  bool can_ask() const override { return true; }
+  Reach reach() const override { return Reach::kGood; }
+  SlabId slab() const override { return id_; }
+  DonorLink* link() const override { return nullptr; }
+
+ private:
+  Outcome report(const Error& error) const;
+
+  SlabId id_;
+  const std::string& name_;
+  std::unique_ptr<DiskSlab> disk_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,321 @@
+#include "volume/donor_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+// Silence grows by one tick each time the timer fires, however late. So a borrower that was itself
+// paused or starved does not wake to find that all its donors are dead.
+constexpr Duration kTick = 250ms;
+constexpr Duration kRenewal = 2s;
+// After a partition, a new connection gets through long before TCP would retransmit on the old.
+constexpr Duration kCallPatience = 4s;
+constexpr unsigned kLongestBackoff = 4;  // In ticks.
+
+// How long a link without slabs lives on: as a warning to placement, or to deliver releases.
+constexpr Duration kRememberTrouble = 30s;
+constexpr Duration kRememberDebts = 10min;
+
+}  // namespace
+
+DonorLink::DonorLink(Context& context, const Address& address)
+    : context_(context),
+      address_(address),
+      last_used_(context.now()),
+      tick_timer_(context.env.clock.new_timer([this] { tick(); })),
+      flush_timer_(context.env.clock.new_timer([this] { call_->channel().flush(); })),
+      hold_timer_(context.env.clock.new_timer([this] { let_through(); })) {
+  connect();
+}
+
+void DonorLink::request(Header header, Bytes body, std::span<const iovec> payload,
+                        size_t reply_size, Member::Done done) {
+  CHECK(is_up());
+  last_sent_ = context_.now();
+  if (requests_.empty()) {
+    excused_ = true;
+    tick_timer_->set_no_later_than(last_sent_ + kTick);
+  }
+  header.request = ++last_request_id_;
+  const size_t size = call_->channel().send(header, body, payload);
+  flush_timer_->set_soon();
+  context_.totals.sent_bytes += size;
+  requests_.push_back({header.request, last_sent_, size, reply_size, std::move(done)});
+}
+
+void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
+  request(header, body, {}, 0, [done = std::move(done)](Outcome outcome, Bytes contents) {
+    done(outcome, decode<Load>(contents).value_or(Load{}));
+  });
+}
+
+Reach DonorLink::reach() const {
+  if (refused_) {
+    return Reach::kGone;
+  }
+  if (silence_ >= context_.options.repair_after) {
+    return Reach::kSilent;
+  }
+  return is_up() ? suspicion_ : Reach::kStalled;
+}
+
+void DonorLink::suspect(Reach reach, Duration quiet) {
+  if (suspicion_ < reach && !requests_.empty() && held_.empty() &&
+      context_.now() - std::max(last_heard_, requests_.front().sent_at) >= quiet) {
+    suspicion_ = reach;
+    context_.note_change();
+  }
+}
+
+bool DonorLink::confirm(Instant time) {
+  if (!is_up()) {
+    return false;
+  }
+  if (confirmed_at_ < time && (requests_.empty() || requests_.back().sent_at < time)) {
+    ping();
+  }
+  return confirmed_at_ >= time;
+}
+
+void DonorLink::adopt(Member& member) {
+  members_.emplace(member.slab(), &member);
+  if (!std::exchange(has_leased_, true)) {
+    context_.donors_changed = true;
+  }
+}
+
+void DonorLink::release(Member& member) {
+  if (members_.erase(member.slab()) == 0) {
+    return;
+  }
+  last_used_ = context_.now();
+  member.standing = Standing::kGone;
+  if (is_up()) {
+    send_release(member.slab());
+  } else {
+    owes_releases_ = true;
+  }
+}
+
+void DonorLink::send_release(SlabId slab) {
+  request({.kind = Kind::kRelease, .slab = slab}, {}, {}, 0,
+          [this](Outcome outcome, Bytes) { owes_releases_ |= outcome == Outcome::kUnanswered; });
+}
+
+bool DonorLink::is_dispensable() const {
+  const Duration unused = context_.now() - last_used_;
+  if (!requests_.empty() || (owes_releases_ && !refused_ && unused < kRememberDebts)) {
+    return false;
+  }
+  return unused > kRememberTrouble || (!distrusted_ && (is_up() || refused_));
+}
+
+void DonorLink::connect() {
+  const Claim claim{token_for(context_.credential, address_), context_.new_epoch(), Role::kOwner,
+                    Name::from(context_.options.name)};
+  Call::Caller& caller = *this;
+  call_ =
+      std::make_unique<Call>(context_.env.network.connect(address_),
+                             context_.options.secrets.front(), claim, context_.env.random, caller);
+  call_silence_ = {};
+  tick_timer_->set_no_later_than(context_.now() + kTick);
+}
+
+void DonorLink::disconnect() {
+  call_.reset();
+  flush_timer_->cancel();
+  hold_timer_->cancel();
+  held_.clear();
+  for (const Request& request : std::exchange(requests_, {})) {
+    request.done(Outcome::kUnanswered, {});
+  }
+  context_.note_change();
+  const Instant now = context_.now();
+  reconnect_at_ = now + kTick * std::min(failed_calls_++, kLongestBackoff);
+  tick_timer_->set_no_later_than(now + kTick);
+  if (failed_calls_ == 1) {
+    excused_ = true;
+    tick_timer_->set_soon();
+  }
+}
+
+void DonorLink::tick() {
+  if (!std::exchange(excused_, false) && (!is_up() || !requests_.empty())) {
+    const Reach before = reach();
+    silence_ += kTick;
+    call_silence_ += kTick;
+    suspicion_ = Reach::kStalled;
+    if (reach() == Reach::kSilent && before != Reach::kSilent && !members_.empty()) {
+      spdlog::warn("{} is silent; protecting its pages elsewhere", describe());
+    }
+    context_.changed |= reach() != before;
+    context_.wake();
+  }
+  const Instant now = context_.now();
+  if (call_ && call_silence_ > kCallPatience) {
+    disconnect();
+  } else if (!call_ && now >= reconnect_at_) {
+    connect();
+  } else if (is_up() && now >= last_sent_ + kRenewal) {
+    ping();
+  }
+  tick_timer_->set_no_later_than(is_up() && requests_.empty() ? last_sent_ + kRenewal
+                                                              : now + kTick);
+}
+
+void DonorLink::ping() {
+  request({.kind = Kind::kPing}, {}, {}, 0, [](Outcome, Bytes) {});
+}
+
+void DonorLink::note_heard() {
+  if (reach() != Reach::kGood) {
+    context_.note_change();
+  }
+  last_heard_ = context_.now();
+  excused_ = true;
+  silence_ = call_silence_ = {};
+  suspicion_ = Reach::kGood;
+}
+
+// The donor's list is the truth: a restarted donor's is empty, and it may have slabs whose
+// release, or whose grant, was lost with an earlier connection.
+Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
+  site_ = std::move(donor);
+  refused_ = owes_releases_ = false;
+  note_heard();
+  last_sent_ = last_heard_;
+  std::map<SlabId, Member*> missing = members_;
+  for (const SlabReport& report : slabs) {
+    if (missing.erase(report.slab) > 0) {
+      members_.at(report.slab)->kept = false;
+      apply(report);
+    } else {
+      send_release(report.slab);
+    }
+  }
+  if (!missing.empty()) {
+    spdlog::warn("{} no longer has {} of its slabs", describe(), missing.size());
+  }
+  for (const auto& [slab, member] : missing) {
+    apply({slab, Standing::kGone});
+  }
+  context_.note_change();
+  return {};
+}
+
+size_t DonorLink::on_payload(const Header& reply) {
+  const auto request = find_request(reply.request);
+  payload_size_ = request == requests_.end() ? 0 : request->reply_size;
+  payload_ = context_.take_buffer();
+  return payload_size_;
+}
+
+Status DonorLink::on_reply(const Header& reply, Bytes body) {
+  const auto request = find_request(reply.request);
+  if (request == requests_.end() || body.size() > sizeof(Load) ||
+      (reply.outcome == Outcome::kOk && reply.payload_size != request->reply_size) ||
+      held_.size() > requests_.size() + 2 * kMaxSlabsPerTenant) {
+    return failure("it sent a reply that fits no request");
+  }
+  note_heard();
+  failed_calls_ = 0;
+  const size_t size = Channel::frame_size(reply);
+  context_.totals.received_bytes += size;
+  LinkModel* const model = context_.env.link_model;
+  if (model == nullptr) {
+    finish(reply, reply.payload_size > 0 ? payload_space() : body);
+    context_.return_buffer(std::move(payload_));
+    return {};
+  }
+  Arrival arrival{model->arrival(last_heard_, site_, request->sent_bytes, size), reply};
+  arrival.payload = std::move(payload_);
+  std::ranges::copy(body, arrival.body.begin());
+  hold(std::move(arrival));
+  return {};
+}
+
+void DonorLink::on_notice(SlabReport report) {
+  if (held_.empty()) {
+    apply(report);
+  } else {
+    hold({.header = {.kind = Kind::kNotice}, .notice = report});
+  }
+}
+
+void DonorLink::on_end(const Channel::Ending& ending) {
+  if (ending.violation && !std::exchange(distrusted_, true)) {
+    spdlog::warn("{} is unusable: {}", describe(), ending.violation->message);
+  } else if (call_->was_turned_away() && failed_calls_ == 1 && site_.host.empty()) {
+    spdlog::warn("{} keeps hanging up: is the cluster secret the same on both hosts?", describe());
+  }
+  if (ending.state == StreamState::kRefused && !std::exchange(refused_, true) &&
+      !members_.empty()) {
+    spdlog::warn("{} is gone; protecting its pages elsewhere", describe());
+  }
+  disconnect();
+}
+
+void DonorLink::hold(Arrival arrival) {
+  held_.push_back(std::move(arrival));
+  hold_timer_->set_no_later_than(held_.front().due);
+}
+
+void DonorLink::let_through() {
+  note_heard();
+  while (!held_.empty() && held_.front().due <= last_heard_) {
+    Arrival arrival = std::move(held_.front());
+    held_.pop_front();
+    const Header& header = arrival.header;
+    if (header.kind == Kind::kNotice) {
+      apply(arrival.notice);
+    } else if (header.payload_size > 0) {
+      finish(header, arrival.payload.bytes().first(header.payload_size));
+    } else {
+      finish(header, Bytes(arrival.body).first(header.body_size));
+    }
+    context_.return_buffer(std::move(arrival.payload));
+  }
+  if (!held_.empty()) {
+    hold_timer_->set(held_.front().due);
+  }
+}
+
+void DonorLink::finish(const Header& reply, Bytes contents) {
+  const auto found = find_request(reply.request);
+  if (found == requests_.end()) {
+    return;  // Answered twice.
+  }
+  const Request request = std::move(*found);
+  requests_.erase(found);
+  confirmed_at_ = std::max(confirmed_at_, request.sent_at);
+  request.done(reply.outcome, contents);
+}
+
+void DonorLink::apply(SlabReport report) {
+  const auto found = members_.find(report.slab);
+  if (found == members_.end() || found->second->standing == report.standing) {
+    return;
+  }
+  Member& member = *found->second;
+  member.standing = report.standing;
+  member.recalled_at = context_.now();
+  member.kept = false;
+  if (report.standing == Standing::kGone) {
+    members_.erase(found);
+  }
+  context_.note_change();
+}
+
+std::deque<DonorLink::Request>::iterator DonorLink::find_request(uint32_t id) {
+  return std::ranges::find(requests_, id, &Request::id);
+}
+
+std::string DonorLink::describe() const {
+  return fmt::format("{}: donor {}{}{}", context_.options.name, site_.host,
+                     site_.host.empty() ? "" : " at ", address_.to_string());
+}
+
+}  // namespace spillway

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "protocol/call.h"
+#include "volume/context.h"
+#include "volume/member.h"
+
+namespace spillway {
+
+// A volume's standing connection to one donor. It reconnects by itself, renews the lease, judges
+// how well the donor answers, and keeps the standing of each member there up to date.
+class DonorLink final : private Call::Caller {
+ public:
+  using LoadDone = std::function<void(Outcome, const Load&)>;
+
+  DonorLink(Context& context, const Address& address);
+
+  const Address& address() const { return address_; }
+  // Empty until the donor has first answered.
+  const Site& site() const { return site_; }
+
+  // Requests are allowed only while the link is up. Each `done` is called once, later.
+  bool is_up() const { return call_ && call_->is_welcome(); }
+  void request(Header header, Bytes body, std::span<const iovec> payload, size_t reply_size,
+               Member::Done done);
+  void ask_load(Header header, Bytes body, LoadDone done);
+
+  Reach reach() const;
+  // How long the donor has owed an answer and said nothing, not counting this process's pauses.
+  Duration silence() const { return silence_; }
+  // Lowers the reach until the donor is next heard, if it has said nothing for `quiet`.
+  void suspect(Reach reach, Duration quiet);
+  // It has hung up on the handshake, broken the protocol, or failed to keep a page.
+  bool is_distrusted() const { return distrusted_; }
+  void distrust() { distrusted_ = true; }
+
+  // Whether the donor has answered a request sent at `time` or later, and so has reported all that
+  // it knew then. If not, this sends one.
+  bool confirm(Instant time);
+
+  void adopt(Member& member);
+  // Frees the member's slab, now or on reconnecting.
+  void release(Member& member);
+  size_t slab_count() const { return members_.size(); }
+  bool may_hold_slabs() const { return has_leased_; }
+  // Whether nothing is lost by destroying the link, if nobody refers to it.
+  bool is_dispensable() const;
+
+ private:
+  struct Request {
+    uint32_t id;
+    Instant sent_at;
+    size_t sent_bytes;
+    size_t reply_size;
+    Member::Done done;
+  };
+
+  // A frame that the link model has not yet let through.
+  struct Arrival {
+    Instant due;
+    Header header;
+    SlabReport notice;
+    std::array<std::byte, sizeof(Load)> body;
+    Buffer payload;
+  };
+
+  Status on_welcome(Site donor, std::span<const SlabReport> slabs) override;
+  size_t on_payload(const Header& reply) override;
+  MutableBytes payload_space() override { return payload_.bytes().first(payload_size_); }
+  Status on_reply(const Header& reply, Bytes body) override;
+  void on_notice(SlabReport report) override;
+  void on_end(const Channel::Ending& ending) override;
+
+  void connect();
+  void disconnect();
+  void tick();
+  void ping();
+  void send_release(SlabId slab);
+  void note_heard();
+  void hold(Arrival arrival);
+  void let_through();
+  void finish(const Header& reply, Bytes contents);
+  void apply(SlabReport report);
+  std::deque<Request>::iterator find_request(uint32_t id);
+  std::string describe() const;
+
+  Context& context_;
+  Address address_;
+  Site site_;
+  std::map<SlabId, Member*> members_;
+  bool has_leased_ = false;
+  bool owes_releases_ = false;
+  Instant last_used_;
+
+  std::unique_ptr<Call> call_;
+  uint32_t last_request_id_ = 0;
+  std::deque<Request> requests_;
+  std::deque<Arrival> held_;
+  Buffer payload_;
+  size_t payload_size_ = 0;
+
+  Reach suspicion_ = Reach::kGood;
+  bool refused_ = false;
+  bool distrusted_ = false;
+  bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.
+  Duration silence_{};
+  Duration call_silence_{};  // The same, since the current connection was started.
+  unsigned failed_calls_ = 0;
+  Instant last_heard_{};
+  Instant last_sent_{};
+  Instant confirmed_at_ = Instant::min();
+  Instant reconnect_at_{};
+
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> hold_timer_;
+};
+
+}  // namespace spillway

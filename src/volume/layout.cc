@@ -1,0 +1,188 @@
+#include "volume/layout.h"
+
+#include <numeric>
+
+namespace spillway {
+namespace {
+
+constexpr uint64_t kPlaces = uint64_t{1} << 32;
+// With less than a quarter of a stripe free, its holes are too scattered to be first choice.
+constexpr uint32_t kRoomyFraction = 4;
+
+// The best grade; then the fullest that is roomy, so that sparse stripes can drain by themselves.
+auto appeal_of(const Stripe& stripe) {
+  const int64_t free = stripe.offered_pages;
+  const bool roomy = free * kRoomyFraction >= stripe.capacity();
+  return std::tuple(stripe.grade(), roomy, roomy ? -free : free);
+}
+
+}  // namespace
+
+Layout::Layout(Context& context)
+    : context_(context),
+      page_size_(context.options.page_size),
+      rows_(context.options.slab_size / page_size_),
+      stripe_capacity_(rows_ * context.options.protection.data) {}
+
+Layout::Location Layout::find(Place place) const {
+  const auto number = static_cast<uint32_t>(place);
+  const uint32_t position = number % stripe_capacity_;
+  return {*stripes_[number / stripe_capacity_], {position / rows_, position % rows_}};
+}
+
+void Layout::commit(PageNumber page, const Seal& seal, Stripe& stripe, Slot slot) {
+  stripe.fill(slot, page);
+  if (const PageEntry* old = pages_.find(page)) {
+    vacate(old->place);
+  }
+  const Place place{stripe.index() * stripe_capacity_ + slot.column * rows_ + slot.row};
+  pages_.set(page, {place, seal});
+}
+
+void Layout::discard(PageNumber page) {
+  if (const PageEntry* old = pages_.find(page)) {
+    vacate(old->place);
+    pages_.erase(page);
+  }
+}
+
+void Layout::vacate(Place place) {
+  const auto [stripe, slot] = find(place);
+  stripe.vacate(slot);
+  recount(stripe);
+}
+
+uint64_t Layout::room(Grade floor) const {
+  return std::accumulate(room_.begin() + static_cast<ptrdiff_t>(floor), room_.end(), uint64_t{0});
+}
+
+Stripe* Layout::pick(Grade floor) {
+  if (room(floor) == 0) {
+    return nullptr;
+  }
+  const auto is_best = [this](const Stripe& stripe) {
+    return stripe.offered_pages > 0 &&
+           room(stripe.grade()) == room_[static_cast<size_t>(stripe.grade())];
+  };
+  if (current_ == nullptr || !is_best(*current_)) {
+    current_ = nullptr;
+    for_each_stripe([this](Stripe& stripe) {
+      if (stripe.offered_pages > 0 &&
+          (current_ == nullptr || appeal_of(stripe) > appeal_of(*current_))) {
+        current_ = &stripe;
+      }
+    });
+  }
+  return current_;
+}
+
+std::vector<uint32_t> Layout::take_rows(Stripe& stripe, uint32_t count) {
+  std::vector<uint32_t> rows = stripe.take_rows(count);
+  stripe.idle_ticks = 0;
+  recount(stripe);
+  return rows;
+}
+
+void Layout::settle(Stripe& stripe, std::span<const uint32_t> rows) {
+  for (const uint32_t row : rows) {
+    stripe.settle(row);
+  }
+  recount(stripe);
+}
+
+void Layout::set_source(Stripe* stripe, bool takes_writes) {
+  source_takes_writes_ = takes_writes;
+  for (Stripe* affected : {std::exchange(source_, stripe), stripe}) {
+    if (affected != nullptr) {
+      recount(*affected);
+    }
+  }
+}
+
+void Layout::free_if_empty(Stripe& stripe) {
+  if (stripe.is_empty() && &stripe != source_) {
+    free(stripe);
+  }
+}
+
+bool Layout::can_add() const {
+  return !unused_indexes_.empty() || (stripes_.size() + 1) * stripe_capacity_ <= kPlaces;
+}
+
+void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
+  CHECK(can_add());
+  if (unused_indexes_.empty()) {
+    unused_indexes_.push_back(stripes_.size());
+    stripes_.emplace_back();
+  }
+  const uint32_t index = unused_indexes_.back();
+  unused_indexes_.pop_back();
+  stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows_);
+  recount(*stripes_[index]);
+  context_.note_change();
+}
+
+void Layout::review() {
+  for_each_stripe([this](Stripe& stripe) {
+    recount(stripe);
+    const auto is_unfit = [](const Member& member) {
+      return member.standing != Standing::kLent || member.is_impaired();
+    };
+    if (stripe.members_where(is_unfit) != 0) {
+      free_if_empty(stripe);
+    }
+  });
+}
+
+void Layout::free_idle(bool keep_reserve) {
+  for_each_stripe([&](Stripe& stripe) {
+    if (!stripe.is_empty() || &stripe == source_) {
+      stripe.idle_ticks = 0;
+      return;
+    }
+    const bool is_reserve = keep_reserve && stripe.offered_pages > 0 &&
+                            room(stripe.grade()) - stripe.offered_pages < reserve();
+    if (stripe.idle_ticks++ > 0 && !is_reserve) {
+      free(stripe);
+    }
+  });
+}
+
+void Layout::recount(Stripe& stripe) {
+  const bool open = &stripe != source_ || source_takes_writes_;
+  set_offer(stripe, open && stripe.is_sound() ? stripe.free_pages() : 0);
+}
+
+void Layout::set_offer(Stripe& stripe, uint32_t pages) {
+  uint64_t& room = room_[static_cast<size_t>(stripe.grade())];
+  room = room + pages - std::exchange(stripe.offered_pages, pages);
+}
+
+void Layout::free(Stripe& stripe) {
+  CHECK(stripe.is_empty() && &stripe != source_);
+  set_offer(stripe, 0);
+  if (current_ == &stripe) {
+    current_ = nullptr;
+  }
+  unused_indexes_.push_back(stripe.index());
+  stripes_[unused_indexes_.back()].reset();
+}
+
+void Layout::add_to(VolumeStats& stats) const {
+  stats.metadata_bytes += pages_.memory_bytes();
+  for_each_stripe([&](const Stripe& stripe) {
+    const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
+    const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
+    const MemberMask local = stripe.members_where([](Member& one) { return !one.link(); });
+    const MemberMask left = stripe.members_where([](Member& one) { return !one.is_gone(); });
+    stats.stored_bytes += bytes;
+    stats.remote_bytes += remote != 0 ? bytes : 0;
+    stats.disk_bytes += local != 0 ? bytes : 0;
+    stats.degraded_bytes += stripe.is_degraded() ? bytes : 0;
+    stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
+    stats.lost_bytes += stripe.is_enough(left) ? 0 : bytes;
+    stats.metadata_bytes += stripe.memory_bytes();
+  });
+}
+
+}  // namespace spillway

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "volume/context.h"
+#include "volume/page_table.h"
+#include "volume/stripe.h"
+
+namespace spillway {
+
+// Which page lies where: the page table, the stripes, and the room left in them.
+class Layout {
+ public:
+  struct Location {
+    Stripe& stripe;
+    Slot slot;
+  };
+
+  explicit Layout(Context& context);
+
+  const PageTable& pages() const { return pages_; }
+  Location find(Place place) const;
+  Extent extent_of(uint32_t row) const { return {row * page_size_, page_size_}; }
+
+  // Makes a slot the page's one place, and vacates its last.
+  void commit(PageNumber page, const Seal& seal, Stripe& stripe, Slot slot);
+  void discard(PageNumber page);
+
+  // Room in the stripes that take writes and are of grade `floor` or better, in pages.
+  uint64_t room(Grade floor) const;
+  // With less room than this, a volume that is writing should lease another stripe.
+  uint64_t reserve() const { return (stripe_capacity_ + 1) / 2; }
+  // Where to write next. Null if there is no room.
+  Stripe* pick(Grade floor);
+  std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
+  void settle(Stripe& stripe, std::span<const uint32_t> rows);
+
+  bool is_being_filled(const Stripe& stripe) const {
+    return &stripe == current_ && stripe.offered_pages > 0;
+  }
+
+  // The one stripe that pages are being moved out of. It is not freed, even when empty.
+  void set_source(Stripe* stripe, bool takes_writes);
+  void free_if_empty(Stripe& stripe);
+
+  bool can_add() const;
+  void add(Protection shape, Grade grade, Stripe::Members members);
+  // Takes account of changes in the members, and frees the stripes that are empty and unfit.
+  void review();
+  // Frees the stripes that have stayed empty since the last call, but for one held in reserve.
+  void free_idle(bool keep_reserve);
+
+  bool empty() const { return stripes_.size() == unused_indexes_.size(); }
+  void add_to(VolumeStats& stats) const;
+
+  // `visit` may free the stripe that it is given.
+  template <typename Visit>
+  void for_each_stripe(Visit visit) const {
+    for (const auto& stripe : stripes_) {
+      if (stripe) {
+        visit(*stripe);
+      }
+    }
+  }
+
+ private:
+  void vacate(Place place);
+  // Keeps room_ right. Call it whenever a stripe may have changed.
+  void recount(Stripe& stripe);
+  void set_offer(Stripe& stripe, uint32_t pages);
+  void free(Stripe& stripe);
+
+  Context& context_;
+  uint32_t page_size_;
+  uint32_t rows_;
+  uint32_t stripe_capacity_;  // Of the widest: the stride of places.
+
+  PageTable pages_;
+  std::vector<std::unique_ptr<Stripe>> stripes_;
+  std::vector<uint32_t> unused_indexes_;
+  std::array<uint64_t, kGrades> room_{};
+  Stripe* current_ = nullptr;
+  Stripe* source_ = nullptr;
+  bool source_takes_writes_ = false;
+};
+
+}  // namespace spillway

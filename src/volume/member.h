@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+
+#include "env/network.h"
+#include "protocol/messages.h"
+#include "volume/page_store.h"
+
+namespace spillway {
+
+class DonorLink;
+
+// How well a slab's holder answers, from best to worst. Only kGone says anything about the slab.
+enum class Reach : uint8_t {
+  kGood,
+  kSlow,     // A read is late. Other copies are read first.
+  kStalled,  // A write is late, or the connection is being remade. Nothing new is written.
+  kSilent,   // For so long that its pages are protected anew.
+  kGone,     // Nothing listens at its address.
+};
+
+// One slab of a stripe, on a donor or on local disk. Destroying it frees the slab.
+//
+// Requests take effect in order, even those that end unanswered. So a slot can be reused at once:
+// no earlier write can land on top of a later one.
+class Member {
+ public:
+  // Called once, later. The payload is a read's bytes, valid during the call. It may outlive the
+  // member, and the volume's destruction silences it.
+  using Done = std::function<void(Outcome, Bytes payload)>;
+
+  virtual ~Member() = default;
+
+  // Allowed only while can_ask().
+  virtual void read(std::span<const Extent> extents, Urgency urgency, Done done) = 0;
+  virtual void write(std::span<const Extent> extents, std::span<const iovec> data, Done done) = 0;
+  virtual bool can_ask() const = 0;
+
+  virtual Reach reach() const = 0;
+  virtual SlabId slab() const = 0;
+  // Null for local disk.
+  virtual DonorLink* link() const = 0;
+
+  bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kGone; }
+  // Whether its stripe is less protected than it was made to be.
+  bool is_impaired() const {
+    return damaged || standing >= Standing::kParked || reach() >= Reach::kSilent;
+  }
+
+  Standing standing = Standing::kLent;
+  bool damaged = false;  // It has returned a bad page, or failed a request.
+
+  Instant recalled_at{};
+  bool kept = false;  // The donor has been told, for this recall, that it may be a last copy.
+};
+
+}  // namespace spillway

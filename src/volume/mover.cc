@@ -1,0 +1,254 @@
+#include "volume/mover.h"
+
+#include <algorithm>
+
+#include "base/bits.h"
+
+namespace spillway {
+namespace {
+
+// Paced moves are small, so that a fault never queues behind much, and fewer while there are
+// faults.
+constexpr size_t kPacedPages = 16;
+constexpr size_t kYieldingMoves = 2;
+constexpr Duration kYield = 100ms;
+constexpr Duration kBurst = 1ms;
+constexpr size_t kUnpacedMoves = 3;
+
+// Compaction starts when holes are this large a part of the live pages, beyond the open stripes.
+// A pager soon refills its holes, so those that it can are left alone for a while.
+constexpr double kTolerableWaste = 0.35;
+constexpr uint64_t kOpenStripes = 2;
+constexpr Duration kRefillTime = 3s;
+
+constexpr Duration kShortestRest = 50ms;
+constexpr unsigned kMaxRestDoublings = 7;
+
+}  // namespace
+
+Mover::Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs,
+             Placer& placer)
+    : context_(context),
+      layout_(layout),
+      page_ins_(page_ins),
+      page_outs_(page_outs),
+      placer_(placer) {}
+
+void Mover::step(bool look_around) {
+  if (!job_ && !look_around && choose_at_ == Instant::max()) {
+    return;
+  }
+  const Instant now = context_.now();
+  if (look_around || now >= choose_at_) {
+    choose_at_ = Instant::max();
+    begin(choose(now));
+  }
+  if (job_) {
+    work(now);
+  }
+  context_.wake_by(choose_at_);
+}
+
+std::optional<Mover::Job> Mover::choose(Instant now) {
+  const bool compact = should_compact(now);
+  const auto rank = [this](const Job& job) {
+    const bool begun = job_ && job_->stripe == job.stripe;
+    // Among repairs the most endangered comes first. Otherwise, what was begun is finished.
+    return std::tuple(job.reason, job.reason < Reason::kRepair && begun, job.priority, begun);
+  };
+  std::optional<Job> best;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    if (stripe.live_pages() == 0) {
+      return;
+    }
+    if (now < stripe.rest_until) {
+      choose_at_ = std::min(choose_at_, stripe.rest_until);
+      return;
+    }
+    const std::optional<Job> job = job_for(stripe, compact);
+    if (job && (!best || rank(*job) > rank(*best))) {
+      best = job;
+    }
+  });
+  return best;
+}
+
+std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
+  const MemberMask readable = stripe.members_where(
+      [](const Member& member) { return !member.is_gone() && member.can_ask(); });
+  if (!stripe.is_enough(readable)) {
+    return std::nullopt;
+  }
+  const MemberMask impaired = stripe.members_where(std::mem_fn(&Member::is_impaired));
+  const int64_t margin = int64_t{stripe.shape().spare} - std::popcount(impaired);
+  // A recalled member that the volume can do without is simply released, and repaired later.
+  if (stripe.members_where([](Member& member) { return member.kept && !member.is_gone(); }) != 0) {
+    return Job{&stripe, Reason::kRescue, kAnyGrade, -margin};
+  }
+  if (impaired != 0) {
+    return Job{&stripe, Reason::kRepair, kAnyGrade, -margin};
+  }
+  const auto is_possible = [this](Grade floor) {
+    return layout_.room(floor) > 0 || !placer_.has_just_failed(floor);
+  };
+  if (stripe.members_where([](Member& one) { return one.standing == Standing::kLeaving; }) != 0) {
+    const Grade floor = std::min(stripe.grade(), Grade::kLocal);
+    return is_possible(floor) ? std::optional(Job{&stripe, Reason::kLeaving, floor, 0})
+                              : std::nullopt;
+  }
+  const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
+  const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
+  if (compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&
+      !layout_.is_being_filled(stripe) &&
+      (fits || (stripe.shape().is_coded() && is_possible(stripe.grade())))) {
+    return Job{&stripe, Reason::kCompaction, stripe.grade(), waste};
+  }
+  if (stripe.grade() < Grade::kWhole) {
+    const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
+    if (is_possible(better)) {
+      return Job{&stripe, Reason::kUpgrade, better, -static_cast<int>(better)};
+    }
+  }
+  return std::nullopt;
+}
+
+bool Mover::should_compact(Instant now) {
+  uint64_t live = 0;
+  uint64_t waste = 0;
+  uint64_t open = 0;
+  layout_.for_each_stripe([&](const Stripe& stripe) {
+    live += stripe.live_pages();
+    waste += stripe.live_pages() > 0 ? stripe.capacity() - stripe.live_pages() : 0;
+    open = std::max(open, kOpenStripes * stripe.capacity());
+  });
+  if (static_cast<double>(waste) <=
+      kTolerableWaste * static_cast<double>(live) + static_cast<double>(open)) {
+    sparse_since_ = Instant::max();
+    return false;
+  }
+  sparse_since_ = std::min(sparse_since_, now);
+  return context_.options.protection.is_coded() || now - sparse_since_ >= kRefillTime;
+}
+
+void Mover::begin(std::optional<Job> job) {
+  if (!job || !job_ || job->stripe != job_->stripe) {
+    cursor_ = 0;
+  }
+  job_ = job;
+  // An upgrade's stripe stays open, since there may turn out to be nothing better.
+  layout_.set_source(job ? job->stripe : nullptr, job && job->reason == Reason::kUpgrade);
+}
+
+void Mover::work(Instant now) {
+  const Job& job = *job_;
+  if (std::exchange(context_.demand_seen, false)) {
+    yield_until_ = now + kYield;
+  }
+  const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction;
+  const size_t paced_moves = now < yield_until_ ? kYieldingMoves : moves_.size();
+  const size_t columns = context_.options.protection.data;
+  const size_t size = round_down(paced ? kPacedPages : kMaxBatchPages, columns);
+
+  while (moves_in_flight_ < (paced ? paced_moves : kUnpacedMoves) && has_pages_left()) {
+    const uint64_t room = layout_.room(job.floor);
+    if (room <= pages_being_read_) {
+      wait_for_room();
+      return;
+    }
+    if (paced && now < next_move_at_) {
+      context_.wake_by(next_move_at_);
+      return;
+    }
+    const size_t pages = start_move(std::min(size, room - pages_being_read_));
+    const uint64_t bytes = paced ? pages * context_.options.page_size : 0;
+    next_move_at_ = std::max(next_move_at_, now - kBurst) +
+                    Duration(1s) * bytes / std::max<uint64_t>(context_.options.repair_rate, 1);
+  }
+  if (moves_in_flight_ == 0) {
+    end_sweep(now);
+  }
+}
+
+bool Mover::has_pages_left() const {
+  uint32_t cursor = cursor_;
+  return job_->stripe->next_live(cursor).has_value();
+}
+
+void Mover::wait_for_room() {
+  if (moves_in_flight_ > 0) {
+    return;
+  }
+  if (job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) {
+    begin(std::nullopt);
+    choose_at_ = context_.now() + kShortestRest;
+  } else {
+    placer_.want(job_->floor);
+  }
+}
+
+size_t Mover::start_move(size_t max_pages) {
+  std::array<PageNumber, kMaxBatchPages> pages;
+  size_t count = 0;
+  while (count < max_pages) {
+    const std::optional<PageNumber> page = job_->stripe->next_live(cursor_);
+    if (!page) {
+      break;
+    }
+    pages[count++] = *page;
+  }
+  std::ranges::find_if_not(moves_, &Move::is_busy)->start(*this, std::span(pages).first(count));
+  return count;
+}
+
+// Pages that are still there could not be read or had nowhere to go, or else arrived meanwhile.
+void Mover::end_sweep(Instant now) {
+  Stripe& stripe = *job_->stripe;
+  if (stripe.live_pages() > 0) {
+    stripe.rest_until =
+        now + kShortestRest * bit(std::min(stripe.failed_sweeps++, kMaxRestDoublings));
+  }
+  begin(std::nullopt);
+  layout_.free_if_empty(stripe);
+  choose_at_ = now;
+}
+
+void Mover::Move::start(Mover& mover, std::span<const PageNumber> pages) {
+  mover_ = &mover;
+  job_ = *mover.job_;
+  writing_ = false;
+  size_ = pages.size();
+  data_ = mover.context_.take_buffer();
+  versions_.clear();
+  for (const PageNumber page : pages) {
+    versions_.push_back({page, mover.layout_.pages().find(page)->seal.write_number,
+                         data_.data() + versions_.size() * mover.context_.options.page_size});
+  }
+  ++mover.moves_in_flight_;
+  mover.pages_being_read_ += size_;
+  CHECK(mover.page_ins_.submit(pages, data_.data(), Urgency::kReadAhead, PageIns::Client::kMover,
+                               *this));
+}
+
+void Mover::Move::complete(PageMask lost) {
+  if (!std::exchange(writing_, true)) {
+    write(lost);
+    return;
+  }
+  Mover& mover = *std::exchange(mover_, nullptr);
+  --mover.moves_in_flight_;
+  VolumeStats& totals = mover.context_.totals;
+  (job_.reason >= Reason::kRepair ? totals.pages_repaired : totals.pages_moved) += versions_.size();
+}
+
+void Mover::Move::write(PageMask lost) {
+  size_t index = 0;
+  std::erase_if(versions_, [&](const PageOuts::Version& version) {
+    return (lost & bit(index++)) != 0 ||
+           !mover_->layout_.pages().is_current(version.page, version.write_number);
+  });
+  mover_->pages_being_read_ -= size_;
+  mover_->page_outs_.submit_move(versions_, job_.floor, *this);
+  mover_->context_.return_buffer(std::move(data_));
+}
+
+}  // namespace spillway

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "volume/page_ins.h"
+#include "volume/page_outs.h"
+#include "volume/placer.h"
+
+namespace spillway {
+
+// Empties stripes that should not stay, one at a time, by paging their live pages in and out
+// again. Repair, handing on a last copy, leaving a draining donor, coming back from disk and
+// compaction are all this one act; they differ only in how urgent they are.
+class Mover {
+ public:
+  Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs, Placer& placer);
+
+  // `look_around` says that stripes may have come to need moving, or ceased to.
+  void step(bool look_around);
+
+ private:
+  // From least to most urgent.
+  enum class Reason { kUpgrade, kCompaction, kLeaving, kRepair, kRescue };
+
+  struct Job {
+    Stripe* stripe;
+    Reason reason;
+    Grade floor;  // For where the pages go.
+    int64_t priority;
+  };
+
+  // One batch of pages on its way.
+  class Move final : public Completion {
+   public:
+    void start(Mover& mover, std::span<const PageNumber> pages);
+    bool is_busy() const { return mover_ != nullptr; }
+
+   private:
+    void complete(PageMask lost) override;
+    void write(PageMask lost);
+
+    Mover* mover_ = nullptr;
+    Job job_{};
+    size_t size_ = 0;
+    bool writing_ = false;
+    Buffer data_;
+    std::vector<PageOuts::Version> versions_;
+  };
+
+  std::optional<Job> choose(Instant now);
+  std::optional<Job> job_for(Stripe& stripe, bool compact) const;
+  bool should_compact(Instant now);
+  void begin(std::optional<Job> job);
+  void work(Instant now);
+  bool has_pages_left() const;
+  void wait_for_room();
+  size_t start_move(size_t max_pages);
+  void end_sweep(Instant now);
+
+  Context& context_;
+  Layout& layout_;
+  PageIns& page_ins_;
+  PageOuts& page_outs_;
+  Placer& placer_;
+
+  std::optional<Job> job_;
+  uint32_t cursor_ = 0;
+  Instant choose_at_ = Instant::max();
+  std::array<Move, 8> moves_;
+  size_t moves_in_flight_ = 0;
+  size_t pages_being_read_ = 0;  // They have yet to take their room.
+  Instant next_move_at_{};
+  Instant yield_until_{};
+  Instant sparse_since_ = Instant::max();
+};
+
+}  // namespace spillway

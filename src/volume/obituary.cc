@@ -1,0 +1,102 @@
+#include "volume/obituary.h"
+
+#include <list>
+
+#include "protocol/call.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kRetry = 250ms;
+
+// Tells one donor.
+class Notice final : private Call::Caller {
+ public:
+  Notice(const Environment& env, std::string secret, const VolumeCredential& credential,
+         const Address& donor, std::function<void()> delivered)
+      : env_(env),
+        secret_(std::move(secret)),
+        // The last possible epoch fences whatever the dead volume still had on the wire.
+        claim_{token_for(credential, donor), UINT32_MAX, Role::kOwner, Name::from("an obituary")},
+        donor_(donor),
+        delivered_(std::move(delivered)),
+        retry_(env.clock.new_timer([this] { connect(); })) {
+    connect();
+  }
+
+ private:
+  void connect() {
+    Call::Caller& caller = *this;
+    call_ =
+        std::make_unique<Call>(env_.network.connect(donor_), secret_, claim_, env_.random, caller);
+  }
+
+  Status on_welcome(Site /*donor*/, std::span<const SlabReport> /*slabs*/) override {
+    call_->channel().send({.kind = Kind::kFarewell});
+    return {};
+  }
+
+  Status on_reply(const Header& /*reply*/, Bytes /*body*/) override {
+    finish();
+    return {};
+  }
+
+  void on_end(const Channel::Ending& ending) override {
+    if (ending.state == StreamState::kRefused) {
+      finish();
+    } else if (delivered_) {
+      retry_->set(env_.clock.now() + kRetry);
+    }
+    call_.reset();
+  }
+
+  void finish() {
+    if (delivered_) {
+      std::exchange(delivered_, nullptr)();
+    }
+  }
+
+  Environment env_;
+  std::string secret_;
+  Claim claim_;
+  Address donor_;
+  std::function<void()> delivered_;
+  std::unique_ptr<Call> call_;
+  std::unique_ptr<Timer> retry_;
+};
+
+class Notices final : public Obituary {
+ public:
+  Notices(const Environment& env, const ClusterSecrets& secrets, const VolumeCredential& credential,
+          const std::vector<Address>& donors, Duration patience, std::function<void()> done)
+      : undelivered_(donors.size()), done_(std::move(done)), end_(env.clock.new_timer([this] {
+          notices_.clear();
+          std::exchange(done_, nullptr)();
+        })) {
+    end_->set(env.clock.now() + (donors.empty() ? 0s : patience));
+    for (const Address& donor : donors) {
+      notices_.emplace_back(env, secrets.front(), credential, donor, [this] {
+        if (--undelivered_ == 0) {
+          end_->set_soon();
+        }
+      });
+    }
+  }
+
+ private:
+  size_t undelivered_;
+  std::function<void()> done_;
+  std::list<Notice> notices_;
+  std::unique_ptr<Timer> end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Obituary> Obituary::send(const Environment& env, const ClusterSecrets& secrets,
+                                         const VolumeCredential& credential,
+                                         const std::vector<Address>& donors, Duration patience,
+                                         std::function<void()> done) {
+  return std::make_unique<Notices>(env, secrets, credential, donors, patience, std::move(done));
+}
+
+}  // namespace spillway

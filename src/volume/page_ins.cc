@@ -1,0 +1,317 @@
+#include "volume/page_ins.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/bits.h"
+#include "volume/donor_link.h"
+
+namespace spillway {
+namespace {
+
+constexpr size_t kMaxCallerBatches = 64;
+// Far above a round trip and a few time slices, so that busy processors seldom set it off.
+constexpr Duration kHedgeAfter = 10ms;
+// Bounds the memory for decoding.
+constexpr size_t kMaxRowsGathering = 64;
+constexpr Duration kLossLogPause = 1s;
+
+// The next larger number with as many bits set.
+uint64_t next_combination(uint64_t bits) {
+  const uint64_t carried = bits + (bits & -bits);
+  return carried | ((bits ^ carried) >> (std::countr_zero(bits) + 2));
+}
+
+}  // namespace
+
+bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
+                     Client client, Completion& done) {
+  CHECK(pages.size() <= kMaxBatchPages);
+  if (client == Client::kCaller && caller_batches_ == kMaxCallerBatches) {
+    return false;
+  }
+  if (idle_.empty()) {
+    idle_.push_back(std::make_unique<Batch>());
+  }
+  Batch& batch = *active_.emplace_back(std::move(idle_.back()));
+  idle_.pop_back();
+  for (size_t i = 0; i < pages.size(); ++i) {
+    batch.pages[i].number = pages[i];
+    restart(batch.pages[i], 0);
+  }
+  batch.data = data;
+  batch.urgency = urgency;
+  batch.client = client;
+  batch.done = &done;
+  batch.wanted = batch.to_plan = low_bits(pages.size());
+  batch.lost = 0;
+  batch.check_at = context_.now() + kHedgeAfter;
+  batch.waited = {};
+  caller_batches_ += client == Client::kCaller ? 1 : 0;
+  context_.wake();
+  return true;
+}
+
+void PageIns::step(bool members_changed) {
+  if (active_.empty()) {
+    return;
+  }
+  const Instant now = context_.now();
+  const bool rows_freed = rows_were_short_ && rows_gathering_ < kMaxRowsGathering;
+  rows_were_short_ &= !rows_freed;
+  for (const auto& batch : active_) {
+    if (members_changed || rows_freed) {
+      batch->to_plan = batch->wanted;
+    }
+    if (now >= batch->check_at) {
+      hedge(*batch, now);
+    }
+    plan(*batch);
+    if (batch->wanted != 0) {
+      context_.wake_by(batch->check_at);
+    }
+  }
+  complete_finished();
+}
+
+// Time is counted in checks, so that a pause of this process does not use up the deadline.
+void PageIns::hedge(Batch& batch, Instant now) {
+  batch.waited += kHedgeAfter;
+  batch.check_at = now + kHedgeAfter;
+  batch.to_plan = batch.wanted;
+  bool hedged = false;
+  for (const unsigned i : SetBits(batch.wanted)) {
+    Page& page = batch.pages[i];
+    if (batch.waited >= context_.options.read_deadline) {
+      give_up(batch, i, "no copy could be reached before the deadline");
+    } else if (page.asked != 0 && layout_.pages().is_current(page.number, page.write_number)) {
+      const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
+      DonorLink* const link = stripe.member(*SetBits(page.asked)).link();
+      if (link != nullptr) {
+        link->suspect(Reach::kSlow, kHedgeAfter / 2);
+      }
+      // A donor that is working through a queue gets longer than one that says nothing.
+      if ((link != nullptr && link->reach() != Reach::kGood) || batch.waited > 3 * kHedgeAfter) {
+        hedged |= !std::exchange(page.widened, true) && stripe.shape().spare > 0;
+      }
+    }
+  }
+  context_.totals.hedged_reads += hedged ? 1 : 0;
+}
+
+void PageIns::plan(Batch& batch) {
+  request_count_ = 0;
+  for (const unsigned i : SetBits(std::exchange(batch.to_plan, 0) & batch.wanted)) {
+    plan_page(batch, i);
+  }
+  for (const Request& request : std::span(requests_).first(request_count_)) {
+    const Asked asked{&batch, ++serial_, request.member_index, request.pages};
+    request.member->read(
+        request.extents, batch.urgency,
+        [this, asked](Outcome outcome, Bytes data) { on_answer(asked, outcome, data); });
+  }
+}
+
+void PageIns::plan_page(Batch& batch, unsigned index) {
+  Page& page = batch.pages[index];
+  const PageEntry* entry = layout_.pages().find(page.number);
+  if (entry == nullptr) {
+    give_up(batch, index, nullptr);
+    return;
+  }
+  if (entry->seal.write_number != page.write_number) {
+    restart(page, entry->seal.write_number);
+  }
+  const Layout::Location location = layout_.find(entry->place);
+  Stripe& stripe = location.stripe;
+  const bool patient = batch.client == Client::kCaller;
+  const auto may_answer = [patient](const Member& member) {
+    return !member.is_gone() && (patient || member.reach() < Reach::kSilent);
+  };
+  const MemberMask usable = (stripe.members_where(may_answer) & ~page.failed) | page.gathered;
+  const bool readable = (usable & stripe.holders_of(location.slot.column)) != 0 ||
+                        (stripe.is_enough(usable) && usable != page.gathered);
+  if (!readable) {
+    give_up(batch, index, "every copy is gone or damaged");
+    return;
+  }
+  for (const unsigned member : SetBits(choose(page, location, usable))) {
+    page.asked |= bit(member);
+    add_request(stripe, member, index, location.slot.row);
+  }
+}
+
+// Whom to ask now.
+MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberMask usable) {
+  const Stripe& stripe = location.stripe;
+  const MemberMask connected = usable & stripe.members_where(std::mem_fn(&Member::can_ask));
+  const MemberMask fresh = connected & ~page.asked & ~page.gathered;
+  const MemberMask holders = fresh & stripe.holders_of(location.slot.column);
+  if (!page.widened && page.asked != 0) {
+    return 0;
+  }
+  if (!page.widened && holders != 0) {
+    const unsigned best = stripe.best_to_read(holders);
+    page.widened = stripe.member(best).reach() != Reach::kGood;
+    if (!page.widened) {
+      return bit(best);
+    }
+  }
+  page.widened = true;
+  if (!stripe.shape().is_coded() || page.row) {
+    return fresh;
+  }
+  if (!stripe.is_enough(connected & ~bit(location.slot.column))) {
+    return holders;
+  }
+  if (rows_gathering_ == kMaxRowsGathering) {
+    rows_were_short_ = true;
+    return holders;
+  }
+  page.row = Buffer(stripe.shape().width() * context_.options.page_size);
+  ++rows_gathering_;
+  return fresh;
+}
+
+void PageIns::add_request(Stripe& stripe, unsigned member_index, unsigned page_index,
+                          uint32_t row) {
+  Member* const member = &stripe.member(member_index);
+  const auto in_use = std::span(requests_).first(request_count_);
+  const size_t found = std::ranges::find(in_use, member, &Request::member) - in_use.begin();
+  if (found == request_count_) {
+    requests_.resize(std::max(requests_.size(), ++request_count_));
+    requests_[found].member = member;
+    requests_[found].member_index = member_index;
+    requests_[found].pages = 0;
+    requests_[found].extents.clear();
+  }
+  requests_[found].pages |= bit(page_index);
+  append_extent(requests_[found].extents, layout_.extent_of(row));
+}
+
+void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
+  if (context_.closed) {
+    return;
+  }
+  Batch& batch = *asked.batch;
+  size_t offset = 0;
+  for (const unsigned i : SetBits(asked.pages)) {
+    const size_t start = std::exchange(offset, offset + context_.options.page_size);
+    Page& page = batch.pages[i];
+    if ((batch.wanted & bit(i)) == 0 || asked.serial <= page.since) {
+      continue;
+    }
+    batch.to_plan |= bit(i);
+    page.asked &= ~bit(asked.member_index);
+    // If the page has moved meanwhile, its old slot may hold anything, and nobody is to blame.
+    if (outcome == Outcome::kUnanswered ||
+        !layout_.pages().is_current(page.number, page.write_number)) {
+      continue;
+    }
+    if (outcome == Outcome::kOk) {
+      take_copy(batch, i, asked.member_index, &payload[start]);
+      continue;
+    }
+    page.failed |= bit(asked.member_index);
+    const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
+    blame(stripe.member(asked.member_index), page.number);
+  }
+  context_.wake();
+}
+
+void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
+                        const std::byte* copy) {
+  Page& page = batch.pages[index];
+  const PageEntry& entry = *layout_.pages().find(page.number);
+  const auto [stripe, slot] = layout_.find(entry.place);
+  const size_t page_size = context_.options.page_size;
+  std::byte* const plain = batch.data + index * page_size;
+  if ((stripe.holders_of(slot.column) & bit(member_index)) == 0) {
+    std::memcpy(page.row.data() + member_index * page_size, copy, page_size);
+    page.gathered |= bit(member_index);
+    if (decode(page, entry, member_index, plain)) {
+      finish_page(batch, index);
+    }
+  } else if (sealer_.unseal(page.number, entry.seal, copy, plain)) {
+    finish_page(batch, index);
+  } else {
+    page.failed |= bit(member_index);
+    ++context_.totals.pages_damaged;
+    blame(stripe.member(member_index), page.number);
+  }
+}
+
+// Only the result has a seal, so a member that lies is got round by trying each set of sources.
+bool PageIns::decode(Page& page, const PageEntry& entry, unsigned newest, std::byte* plain) {
+  const auto [stripe, slot] = layout_.find(entry.place);
+  for (MemberMask sources = low_bits(stripe.shape().data); sources <= page.gathered;
+       sources = next_combination(sources)) {
+    if ((sources & ~page.gathered) == 0 && (sources & bit(newest)) != 0) {
+      code_.decode(page.row.data(), sources, slot.column, plain);
+      if (sealer_.unseal(page.number, entry.seal, plain, plain)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void PageIns::blame(Member& member, PageNumber page) {
+  if (member.is_gone() || std::exchange(member.damaged, true)) {
+    return;
+  }
+  context_.note_change();
+  DonorLink* const link = member.link();
+  if (link != nullptr) {
+    link->distrust();
+  }
+  spdlog::warn("{}: {} has no good copy of page {}; moving that slab's pages elsewhere",
+               context_.options.name, link != nullptr ? link->site().host : "local disk",
+               static_cast<uint32_t>(page));
+}
+
+void PageIns::restart(Page& page, uint64_t write_number) {
+  rows_gathering_ -= page.row ? 1 : 0;
+  page = {.number = page.number, .write_number = write_number, .since = serial_};
+}
+
+// Without a reason, the page simply holds nothing.
+void PageIns::give_up(Batch& batch, unsigned index, const char* reason) {
+  batch.lost |= bit(index);
+  finish_page(batch, index);
+  if (reason == nullptr || batch.client == Client::kMover) {
+    return;
+  }
+  ++context_.totals.pages_lost;
+  if (const Instant now = context_.now(); now >= quiet_until_) {
+    quiet_until_ = now + kLossLogPause;
+    spdlog::error("{}: page {} is lost: {}", context_.options.name,
+                  static_cast<uint32_t>(batch.pages[index].number), reason);
+  }
+}
+
+void PageIns::finish_page(Batch& batch, unsigned index) {
+  batch.wanted &= ~bit(index);
+  restart(batch.pages[index], 0);
+  if (batch.client == Client::kCaller && (batch.lost & bit(index)) == 0) {
+    ++context_.totals.pages_in;
+  }
+}
+
+void PageIns::complete_finished() {
+  // A completion may add batches, which must wait for the next step.
+  for (size_t i = 0, end = active_.size(); i < end && !context_.closed;) {
+    if (active_[i]->wanted != 0) {
+      ++i;
+      continue;
+    }
+    const Batch& batch = *idle_.emplace_back(std::move(active_[i]));
+    active_.erase(active_.begin() + static_cast<ptrdiff_t>(i));
+    --end;
+    caller_batches_ -= batch.client == Client::kCaller ? 1 : 0;
+    batch.done->complete(batch.lost);
+  }
+}
+
+}  // namespace spillway

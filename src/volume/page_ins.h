@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "volume/erasure_code.h"
+#include "volume/layout.h"
+
+namespace spillway {
+
+// The page-ins in flight. Each page is first asked of the one member that suits it best. If that
+// is late or fails, it is asked of all the others, and the first answer to pass the seal wins.
+class PageIns {
+ public:
+  // The mover's reads have room of their own, and give up on pages that they would have to wait
+  // for.
+  enum class Client { kCaller, kMover };
+
+  PageIns(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
+      : context_(context), layout_(layout), sealer_(sealer), code_(code) {}
+
+  [[nodiscard]] bool submit(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
+                            Client client, Completion& done);
+  void step(bool members_changed);
+
+ private:
+  struct Page {
+    PageNumber number{};
+    uint64_t write_number = 0;  // The version sought. Zero before the search starts.
+    uint64_t since = 0;         // Answers to earlier requests concern another version or batch.
+    MemberMask asked = 0;
+    MemberMask failed = 0;
+    MemberMask gathered = 0;
+    bool widened = false;
+    Buffer row;  // What has been gathered, for decoding.
+  };
+
+  struct Batch {
+    std::array<Page, kMaxBatchPages> pages;
+    std::byte* data;
+    Urgency urgency;
+    Client client;
+    Completion* done;
+    PageMask wanted;
+    PageMask lost;
+    PageMask to_plan;
+    Instant check_at;
+    Duration waited;
+  };
+
+  // The pages of one batch that are asked of one member together.
+  struct Request {
+    Member* member;
+    unsigned member_index;
+    PageMask pages;
+    std::vector<Extent> extents;
+  };
+
+  struct Asked {
+    Batch* batch;
+    uint64_t serial;
+    unsigned member_index;
+    PageMask pages;
+  };
+
+  void hedge(Batch& batch, Instant now);
+  void plan(Batch& batch);
+  void plan_page(Batch& batch, unsigned index);
+  MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable);
+  void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row);
+
+  void on_answer(const Asked& asked, Outcome outcome, Bytes payload);
+  void take_copy(Batch& batch, unsigned index, unsigned member_index, const std::byte* copy);
+  bool decode(Page& page, const PageEntry& entry, unsigned newest, std::byte* plain);
+  void blame(Member& member, PageNumber page);
+
+  void restart(Page& page, uint64_t write_number);
+  void give_up(Batch& batch, unsigned index, const char* reason);
+  void finish_page(Batch& batch, unsigned index);
+  void complete_finished();
+
+  Context& context_;
+  Layout& layout_;
+  Sealer& sealer_;
+  ErasureCode& code_;
+
+  // Batches are reused and never freed, so a late answer always finds one to look at.
+  std::vector<std::unique_ptr<Batch>> active_;
+  std::vector<std::unique_ptr<Batch>> idle_;
+  size_t caller_batches_ = 0;
+  uint64_t serial_ = 0;
+  size_t rows_gathering_ = 0;
+  bool rows_were_short_ = false;
+  Instant quiet_until_{};  // For the log.
+
+  std::vector<Request> requests_;  // Scratch for plan(); the first request_count_ are in use.
+  size_t request_count_ = 0;
+};
+
+}  // namespace spillway

@@ -1,0 +1,247 @@
+#include "volume/page_outs.h"
+
+#include <algorithm>
+
+#include "base/bits.h"
+#include "volume/donor_link.h"
+
+namespace spillway {
+namespace {
+
+// 3 MiB: what 25 Gbit/s carries in a millisecond.
+constexpr size_t kMaxCallerBatches = 12;
+// A fault may be waiting for an eviction, and must not wait 100 ms.
+constexpr Duration kRerouteAfter = 30ms;
+constexpr Duration kRecheck = 10ms;
+
+}  // namespace
+
+bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, Completion& done) {
+  CHECK(pages.size() <= kMaxBatchPages);
+  if (open_ == nullptr || open_->count + pages.size() > kMaxBatchPages ||
+      open_->completions.size() == kMaxBatchPages) {
+    if (caller_batches_ == kMaxCallerBatches) {
+      return false;
+    }
+    open_ = &batches_.emplace_back(Batch{false, kAnyGrade, context_.take_buffer()});
+    ++caller_batches_;
+  }
+  for (size_t i = 0; i < pages.size(); ++i) {
+    append(*open_, pages[i], data + i * context_.options.page_size, 0);
+  }
+  open_->completions.push_back(&done);
+  last_submission_ = context_.now();
+  context_.wake();
+  return true;
+}
+
+void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Completion& done) {
+  Batch& batch = batches_.emplace_back(Batch{true, floor, context_.take_buffer()});
+  for (const Version& version : pages) {
+    append(batch, version.page, version.data, version.write_number);
+  }
+  batch.completions.push_back(&done);
+  context_.wake();
+}
+
+void PageOuts::append(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces) {
+  const size_t index = batch.count++;
+  std::byte* const sealed = batch.sealed.data() + index * context_.options.page_size;
+  batch.pages[index] = {page, sealer_.seal(page, data, sealed), replaces};
+  batch.unsaved |= bit(index);
+  batch.unsent |= bit(index);
+}
+
+void PageOuts::collect() {
+  if (attempts_.empty() && batches_.empty()) {
+    return;
+  }
+  const Instant now = context_.now();
+  std::erase_if(attempts_, [&](Attempt& attempt) {
+    if (attempt.unanswered != 0) {
+      watch(attempt, now);
+      return false;
+    }
+    end(attempt);
+    return true;
+  });
+  complete_saved();
+}
+
+void PageOuts::dispatch() {
+  blocked_ = false;
+  for (Batch& batch : batches_) {
+    while ((batch.unsent &= batch.unsaved) != 0) {
+      Stripe* const stripe = layout_.pick(batch.floor);
+      if (stripe != nullptr) {
+        start_attempt(batch, *stripe);
+      } else if (batch.is_move) {
+        batch.unsaved &= ~batch.unsent;
+        context_.wake();
+      } else {
+        blocked_ = true;
+        break;
+      }
+    }
+  }
+}
+
+void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
+  const unsigned columns = stripe.shape().data;
+  const unsigned count = std::popcount(batch.unsent);
+  std::vector<uint32_t> rows = layout_.take_rows(stripe, (count + columns - 1) / columns);
+  PageMask pages = batch.unsent;
+  for (size_t left = count; left > rows.size() * columns; --left) {
+    pages &= ~std::bit_floor(pages);
+  }
+  batch.unsent &= ~pages;
+  if (open_ == &batch) {
+    open_ = nullptr;
+  }
+  Attempt& attempt =
+      attempts_.emplace_back(Attempt{&batch, pages, stripe, std::move(rows), context_.now()});
+  lay_out(attempt);
+  for (unsigned member = 0; member < stripe.shape().width(); ++member) {
+    send(attempt, member);
+  }
+  context_.wake_by(attempt.sent_at + kRerouteAfter);
+}
+
+void PageOuts::lay_out(const Attempt& attempt) {
+  const size_t page_size = context_.options.page_size;
+  const Protection shape = attempt.stripe.shape();
+  const size_t rows = attempt.rows.size();
+  extents_.clear();
+  for (const uint32_t row : attempt.rows) {
+    append_extent(extents_, layout_.extent_of(row));
+  }
+  grid_.clear();
+  for (const unsigned i : SetBits(attempt.pages)) {
+    grid_.push_back(attempt.batch->sealed.data() + i * page_size);
+  }
+  if (!shape.is_coded()) {
+    return;
+  }
+  if (!parity_) {
+    parity_ = Buffer((kMaxBatchPages / shape.data + 1) * shape.spare * page_size);
+    padding_.resize(page_size);
+  }
+  grid_.resize(rows * shape.data, padding_.data());
+  for (size_t i = 0; i < rows * shape.spare; ++i) {
+    grid_.push_back(parity_.data() + i * page_size);
+  }
+  for (size_t row = 0; row < rows; ++row) {
+    std::array<std::byte*, Protection::kMaxWidth> pages{};
+    for (unsigned member = 0; member < shape.width(); ++member) {
+      pages[member] = grid_[member * rows + row];
+    }
+    code_.encode(pages.data());
+  }
+}
+
+void PageOuts::send(Attempt& attempt, unsigned member_index) {
+  const size_t page_size = context_.options.page_size;
+  const size_t rows = attempt.rows.size();
+  const size_t first = attempt.stripe.shape().is_coded() ? member_index * rows : 0;
+  parts_.clear();
+  for (std::byte* page : std::span(grid_).subspan(first, rows)) {
+    if (!parts_.empty() &&
+        static_cast<std::byte*>(parts_.back().iov_base) + parts_.back().iov_len == page) {
+      parts_.back().iov_len += page_size;
+    } else {
+      parts_.push_back({page, page_size});
+    }
+  }
+  attempt.unanswered |= bit(member_index);
+  attempt.stripe.member(member_index)
+      .write(extents_, parts_, [this, &attempt, member_index](Outcome outcome, Bytes) {
+        on_answer(attempt, member_index, outcome);
+      });
+}
+
+void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcome) {
+  attempt.unanswered &= ~bit(member_index);
+  attempt.failed |= outcome != Outcome::kOk;
+  Member& member = attempt.stripe.member(member_index);
+  // A donor gives notice before it has reason to refuse a write.
+  if (outcome != Outcome::kOk && outcome != Outcome::kUnanswered &&
+      member.standing == Standing::kLent) {
+    member.damaged = true;
+    context_.disk_failed |= member.link() == nullptr;
+    context_.note_change();
+  }
+  if (attempt.unanswered == 0 || attempt.failed) {
+    context_.wake();
+  }
+}
+
+void PageOuts::watch(Attempt& attempt, Instant now) {
+  if (attempt.rerouted || attempt.batch == nullptr) {
+    return;
+  }
+  const bool late = now >= attempt.sent_at + kRerouteAfter;
+  for (const unsigned member : SetBits(late ? attempt.unanswered : 0)) {
+    if (DonorLink* link = attempt.stripe.member(member).link()) {
+      link->suspect(Reach::kStalled, kRerouteAfter);
+    }
+  }
+  if (attempt.failed || (late && !attempt.stripe.is_sound())) {
+    reroute(attempt);
+  } else {
+    context_.wake_by(late ? now + kRecheck : attempt.sent_at + kRerouteAfter);
+  }
+}
+
+void PageOuts::reroute(Attempt& attempt) {
+  if (attempt.batch != nullptr && !std::exchange(attempt.rerouted, true)) {
+    attempt.batch->unsent |= attempt.pages;
+    ++context_.totals.rerouted_writes;
+  }
+}
+
+void PageOuts::end(Attempt& attempt) {
+  Batch* const batch = attempt.batch;
+  // A member may have said yes and been lost since. An acknowledgement means every copy is held.
+  if (attempt.failed || attempt.stripe.members_where(std::mem_fn(&Member::is_gone)) != 0) {
+    reroute(attempt);
+  } else if (batch != nullptr) {
+    size_t nth = 0;
+    for (const unsigned i : SetBits(attempt.pages)) {
+      const Slot slot = attempt.slot_of(nth++);
+      const Page& page = batch->pages[i];
+      if ((batch->unsaved & bit(i)) != 0 &&
+          (!batch->is_move || layout_.pages().is_current(page.number, page.replaces))) {
+        layout_.commit(page.number, page.seal, attempt.stripe, slot);
+      }
+    }
+    batch->unsaved &= ~attempt.pages;
+  }
+  layout_.settle(attempt.stripe, attempt.rows);
+}
+
+void PageOuts::complete_saved() {
+  std::list<Batch> saved;
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    if (const auto batch = next++; batch->unsaved == 0) {
+      saved.splice(saved.end(), batches_, batch);
+    }
+  }
+  for (Batch& batch : saved) {
+    for (Attempt& attempt : attempts_) {
+      attempt.batch = attempt.batch == &batch ? nullptr : attempt.batch;
+    }
+    open_ = open_ == &batch ? nullptr : open_;
+    context_.return_buffer(std::move(batch.sealed));
+    caller_batches_ -= batch.is_move ? 0 : 1;
+    context_.totals.pages_out += batch.is_move ? 0 : batch.count;
+  }
+  for (const Batch& batch : saved) {
+    for (Completion* done : batch.completions) {
+      if (!context_.closed) {
+        done->complete(0);
+      }
+    }
+  }
+}
+
+}  // namespace spillway

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "volume/erasure_code.h"
+#include "volume/layout.h"
+
+namespace spillway {
+
+// The page-outs in flight. Pages are sealed at once and written to free rows; the page table flips
+// when every member has them. If a member fails or stalls, they are written to another stripe as
+// well, and the first attempt to succeed counts.
+class PageOuts {
+ public:
+  PageOuts(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
+      : context_(context), layout_(layout), sealer_(sealer), code_(code) {}
+
+  [[nodiscard]] bool submit(std::span<const PageNumber> pages, const std::byte* data,
+                            Completion& done);
+
+  struct Version {
+    PageNumber page;
+    uint64_t write_number;
+    const std::byte* data;
+  };
+  // Rewrites pages to a stripe of grade `floor` or better. A page that has been overwritten or
+  // discarded by then is left alone, and so are all for which there is no room.
+  void submit_move(std::span<const Version> pages, Grade floor, Completion& done);
+
+  // Ends the attempts that have been answered, and completes what is saved.
+  void collect();
+  void dispatch();
+
+  // Whether a caller's pages are waiting for room.
+  bool is_blocked() const { return blocked_; }
+  Instant last_submission() const { return last_submission_; }
+
+ private:
+  struct Page {
+    PageNumber number;
+    Seal seal;
+    uint64_t replaces;  // For a move, the write number that must still be current.
+  };
+
+  // Small submissions that arrive together share a batch, and so their messages.
+  struct Batch {
+    bool is_move;
+    Grade floor;
+    Buffer sealed;
+    std::array<Page, kMaxBatchPages> pages;
+    size_t count = 0;
+    std::vector<Completion*> completions;
+    PageMask unsaved = 0;
+    PageMask unsent = 0;
+  };
+
+  // Some pages of a batch on their way to rows of one stripe.
+  struct Attempt {
+    Batch* batch;  // Null once that has completed.
+    PageMask pages;
+    Stripe& stripe;
+    std::vector<uint32_t> rows;
+    Instant sent_at;
+    MemberMask unanswered = 0;
+    bool failed = false;
+    bool rerouted = false;
+
+    // Consecutive pages go down a column, so that they are read back from one member.
+    Slot slot_of(size_t nth) const {
+      return {static_cast<uint32_t>(nth / rows.size()), rows[nth % rows.size()]};
+    }
+  };
+
+  void append(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
+  void start_attempt(Batch& batch, Stripe& stripe);
+  void lay_out(const Attempt& attempt);
+  void send(Attempt& attempt, unsigned member_index);
+  void on_answer(Attempt& attempt, unsigned member_index, Outcome outcome);
+  void watch(Attempt& attempt, Instant now);
+  void reroute(Attempt& attempt);
+  void end(Attempt& attempt);
+  void complete_saved();
+
+  Context& context_;
+  Layout& layout_;
+  Sealer& sealer_;
+  ErasureCode& code_;
+
+  std::list<Batch> batches_;
+  std::list<Attempt> attempts_;
+  Batch* open_ = nullptr;  // Nothing of it has been sent, so more may join.
+  size_t caller_batches_ = 0;
+  bool blocked_ = false;
+  Instant last_submission_ = Instant::min();
+
+  // Scratch for one attempt.
+  std::vector<std::byte*> grid_;  // The page for each row of each member, member after member.
+  Buffer parity_;
+  std::vector<std::byte> padding_;
+  std::vector<Extent> extents_;
+  std::vector<iovec> parts_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,194 @@
+#include "volume/placer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "volume/disk_member.h"
+
+namespace spillway {
+namespace {
+
+// If only a tenth of the donors have room, a thorough search finds two of them 999 times in 1000.
+// It is not repeated while room is known to be scarce, nor made just to improve on a stripe.
+constexpr size_t kThoroughProbes = 96;
+constexpr size_t kBriefProbesPerMember = 6;
+constexpr Duration kScarcity = 5s;
+
+constexpr Duration kRetry = 200ms;
+constexpr Duration kUpgradeRetry = 2s;
+constexpr Duration kDiskRetry = 1s;
+constexpr Duration kPoll = 5ms;
+
+// Once a stripe is possible, the rest of the sample gets as long again to offer a better one.
+constexpr Duration kShortestGrace = 5ms;
+constexpr Duration kLongestGrace = 250ms;
+
+// How long a silent donor is waited for before settling for less. If many are silent at once, they
+// are more likely overloaded than dead.
+constexpr Duration kPatience = 1s;
+constexpr Duration kCrowdPatience = 3s;
+constexpr size_t kCrowd = 3;
+
+const char* describe(Grade grade) {
+  switch (grade) {
+    case Grade::kOneRack:
+      return "only one rack has room, and local disk has none: that rack's loss would lose pages";
+    case Grade::kLocal:
+      return "no donor has room, so pages go to local disk";
+    case Grade::kPartlyLocal:
+      return "too few donors or racks have room, so local disk holds a copy of each page";
+    case Grade::kUncoded:
+      return "too few donors have room for the code, so pages are stored as copies";
+    case Grade::kCrowded:
+      return "too few racks have room, so a page's places are on distinct hosts but share racks";
+    case Grade::kWhole:
+      return "donors in distinct racks have room again";
+  }
+  return "";
+}
+
+}  // namespace
+
+bool Placer::has_just_failed(Grade floor) const {
+  return context_.now() < retry_at_[static_cast<size_t>(floor)];
+}
+
+void Placer::step() {
+  if (std::exchange(context_.disk_failed, false)) {
+    disk_retry_at_ = context_.now() + kDiskRetry;
+    disk_problem_ = "a write to it failed";
+  }
+  const std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
+  if (!floor) {
+    end_search();
+    return;
+  }
+  if (!survey_ && has_just_failed(*floor)) {
+    context_.wake_by(retry_at_[static_cast<size_t>(*floor)]);
+    return;
+  }
+  if (!survey_) {
+    start(*floor);
+  }
+  context_.wake_by(context_.now() + kPoll);
+  advance(*floor);
+}
+
+void Placer::start(Grade floor) {
+  const VolumeOptions& options = context_.options;
+  const uint64_t borrowed = std::min(links_.leased_bytes(), options.borrow_limit);
+  max_slabs_ = (options.borrow_limit - borrowed) / options.slab_size;
+  const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
+  const size_t probes =
+      thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
+  survey_.emplace(context_, links_, history_, max_slabs_ > 0 ? probes : 0);
+  decide_at_ = Instant::max();
+}
+
+void Placer::advance(Grade floor) {
+  survey_->update();
+  const Instant now = context_.now();
+  const Planner planner(survey_->usable(), history_, context_.options.protection,
+                        survey_->rack_count(), max_slabs_);
+  std::optional<Plan> plan = planner.ideal();
+  if (plan && !may_decide(now)) {
+    return;
+  }
+  if (!plan) {
+    survey_->widen();
+    if (!may_settle()) {
+      return;
+    }
+    scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
+    plan = planner.makeshift(true);
+    if (plan->needs_disk() && plan->grade >= floor && !reserve_disk()) {
+      plan = planner.makeshift(false);
+    }
+  }
+  if (plan && plan->grade >= floor && layout_.can_add()) {
+    carry_out(*std::move(plan));
+  } else {
+    fail(floor);
+  }
+}
+
+bool Placer::may_decide(Instant now) {
+  const Duration grace = std::clamp(now - survey_->started(), kShortestGrace, kLongestGrace);
+  decide_at_ = std::min(decide_at_, now + grace);
+  return now >= decide_at_ || survey_->count_awaited(kLongestGrace) == 0;
+}
+
+bool Placer::may_settle() const {
+  return survey_->is_exhausted() && survey_->count_awaited(kPatience) == 0 &&
+         survey_->count_awaited(kCrowdPatience) < kCrowd;
+}
+
+bool Placer::reserve_disk() {
+  if (!disk_ && context_.now() >= disk_retry_at_) {
+    if (auto disk = context_.env.disk.allocate(context_.options.slab_size)) {
+      disk_ = *std::move(disk);
+    } else {
+      disk_problem_ = disk.error().message;
+    }
+  }
+  return disk_ != nullptr;
+}
+
+void Placer::carry_out(Plan plan) {
+  bool leased = true;
+  for (Offer* offer : plan.donors) {
+    if (offer->stage == Offer::Stage::kOpen) {
+      survey_->lease(*offer);
+    }
+    leased &= offer->stage == Offer::Stage::kLeased;
+  }
+  if (!leased) {
+    return;
+  }
+  report(plan);
+  Stripe::Members members;
+  history_.last_donors.clear();
+  for (Offer* offer : plan.donors) {
+    history_.last_donors.push_back(offer->link->address());
+    members.push_back(std::move(offer->member));
+  }
+  if (plan.needs_disk()) {
+    members.push_back(std::make_unique<DiskMember>(context_, std::move(disk_)));
+  }
+  layout_.add(plan.shape, plan.grade, std::move(members));
+  end_search();
+}
+
+void Placer::fail(Grade floor) {
+  const Instant now = context_.now();
+  for (auto grade = static_cast<size_t>(floor); grade < kGrades; ++grade) {
+    retry_at_[grade] = now + (Grade(grade) == kAnyGrade ? kRetry : kUpgradeRetry);
+  }
+  if (floor == kAnyGrade && !std::exchange(stuck_, true)) {
+    spdlog::warn(
+        "{}: too few donors have room, and local disk has none ({}). Page-outs will wait: lend "
+        "more memory, or allow more disk",
+        context_.options.name, disk_problem_);
+  }
+  end_search();
+  context_.wake();
+}
+
+void Placer::end_search() {
+  if (survey_) {
+    survey_.reset();
+    disk_.reset();
+    links_.close_unused();
+  }
+}
+
+void Placer::report(const Plan& plan) {
+  const bool was_stuck = std::exchange(stuck_, false);
+  if (std::exchange(last_grade_, plan.grade) != plan.grade || was_stuck) {
+    spdlog::log(plan.grade == Grade::kWhole ? spdlog::level::info : spdlog::level::warn, "{}: {}",
+                context_.options.name, describe(plan.grade));
+  }
+}
+
+}  // namespace spillway

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "volume/layout.h"
+#include "volume/plan.h"
+
+namespace spillway {
+
+// Adds stripes to the layout, one at a time, for as long as somebody wants one.
+class Placer {
+ public:
+  Placer(Context& context, DonorLinks& links, Layout& layout)
+      : context_(context), links_(links), layout_(layout) {}
+
+  // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
+  // the next step().
+  void want(Grade floor) { floor_ = std::min(floor, floor_.value_or(floor)); }
+  void step();
+
+  // The last search for any stripe at all found none.
+  bool is_stuck() const { return stuck_; }
+  // Whether a search for this grade has failed only just now.
+  bool has_just_failed(Grade floor) const;
+
+ private:
+  void start(Grade floor);
+  void advance(Grade floor);
+  bool may_decide(Instant now);
+  bool may_settle() const;
+  bool reserve_disk();
+  void carry_out(Plan plan);
+  void fail(Grade floor);
+  void end_search();
+  void report(const Plan& plan);
+
+  Context& context_;
+  DonorLinks& links_;
+  Layout& layout_;
+  PlacementHistory history_;
+
+  std::optional<Grade> floor_;
+  std::array<Instant, kGrades> retry_at_{};
+  Instant scarce_until_{};
+  Instant disk_retry_at_{};
+  std::string disk_problem_;
+  bool stuck_ = false;
+  Grade last_grade_ = Grade::kWhole;
+
+  // Of the search at hand.
+  std::optional<Survey> survey_;
+  size_t max_slabs_ = 0;
+  Instant decide_at_{};
+  std::unique_ptr<DiskSlab> disk_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,97 @@
+#include "volume/plan.h"
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+// A donor that is polling answers several times faster than one that sleeps, and it polls only if
+// it gets most of a volume's reads. So one copy stays on a home donor, even if that is much fuller
+// than the others; the other copies even out the load. But a home's loss must be quick to repair.
+constexpr double kHomeBonus = 0.5;
+constexpr double kMaxHomeFullness = 0.75;
+constexpr size_t kMaxHomeSlabs = 64;
+// Fewer donors for each volume mean fewer connections, and fewer pairs of losses that hurt it.
+constexpr double kIncumbentBonus = 1.0 / 64;
+// Leases once asked for stay in the plan.
+constexpr double kLeasedBonus = 2;
+
+// Measured against the offer, so that donors fill in proportion to what they have.
+double cost_of(const Offer& offer, const PlacementHistory& history, Protection shape) {
+  const double fullness =
+      (static_cast<double>(offer.load.lent) + static_cast<double>(offer.load.slab_size)) /
+      static_cast<double>(offer.load.offer);
+  double bonus = offer.stage >= Offer::Stage::kLeasing ? kLeasedBonus : 0;
+  const auto last = std::ranges::find(history.last_donors, offer.link->address());
+  if (last != history.last_donors.end()) {
+    const bool home = last == history.last_donors.begin() && !shape.is_coded() &&
+                      fullness <= kMaxHomeFullness && offer.link->slab_count() < kMaxHomeSlabs;
+    bonus += home ? kHomeBonus : kIncumbentBonus;
+  }
+  return fullness - bonus;
+}
+
+size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
+  return std::ranges::count(offers, offer.link->site().rack,
+                            [](const Offer* other) { return other->link->site().rack; });
+}
+
+}  // namespace
+
+Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
+                 size_t racks, size_t max_slabs)
+    : offers_(std::move(offers)), shape_(shape), racks_(racks), max_slabs_(max_slabs) {
+  std::ranges::stable_sort(offers_, std::less(),
+                           [&](const Offer* offer) { return cost_of(*offer, history, shape); });
+}
+
+std::optional<Plan> Planner::ideal() const {
+  return all_remote(shape_, fair_share(shape_));
+}
+
+std::optional<Plan> Planner::makeshift(bool disk_has_room) const {
+  const Protection copies{1, shape_.spare};
+  for (const Protection shape : {shape_, copies}) {
+    if (auto plan = all_remote(shape, std::max<size_t>(fair_share(shape), shape.spare))) {
+      return plan;
+    }
+  }
+  if (disk_has_room) {
+    std::vector<Offer*> donors = pick(copies.spare, 1);
+    const Protection shape{1, static_cast<unsigned>(donors.size())};
+    return Plan{shape, donors.empty() ? Grade::kLocal : Grade::kPartlyLocal, std::move(donors)};
+  }
+  std::optional<Plan> plan = all_remote(copies, copies.width());
+  if (plan) {
+    plan->grade = Grade::kOneRack;
+  }
+  return plan;
+}
+
+// Up to `count` of the best, on distinct hosts.
+std::vector<Offer*> Planner::pick(size_t count, size_t per_rack) const {
+  std::vector<Offer*> picked;
+  for (Offer* offer : offers_) {
+    const auto same_host = [offer](const Offer* other) {
+      return other->link->site().host == offer->link->site().host;
+    };
+    if (picked.size() < std::min(count, max_slabs_) && count_in_rack(picked, *offer) < per_rack &&
+        std::ranges::none_of(picked, same_host)) {
+      picked.push_back(offer);
+    }
+  }
+  return picked;
+}
+
+std::optional<Plan> Planner::all_remote(Protection shape, size_t per_rack) const {
+  std::vector<Offer*> donors = pick(shape.width(), per_rack);
+  if (donors.size() < shape.width()) {
+    return std::nullopt;
+  }
+  const bool crowded = std::ranges::any_of(
+      donors, [&](const Offer* offer) { return count_in_rack(donors, *offer) > 1; });
+  const Grade grade = crowded ? Grade::kCrowded : Grade::kWhole;
+  return Plan{shape, shape == shape_ ? grade : Grade::kUncoded, std::move(donors)};
+}
+
+}  // namespace spillway

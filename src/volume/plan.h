@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "volume/stripe.h"
+#include "volume/survey.h"
+
+namespace spillway {
+
+struct Plan {
+  Protection shape;
+  Grade grade;
+  std::vector<Offer*> donors;  // One fewer than the shape's width if local disk is the last member.
+
+  bool needs_disk() const { return donors.size() < shape.width(); }
+};
+
+// The policy of placement: which of the donors that have room make the best stripe.
+class Planner {
+ public:
+  // `racks` is how many the cluster has, and `max_slabs` what the volume may still borrow.
+  Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
+          size_t racks, size_t max_slabs);
+
+  // The protection that was asked for, spread as evenly as the cluster's racks allow.
+  std::optional<Plan> ideal() const;
+  // The best that is left. It keeps the pages safe from the loss of a rack, with the disk's help,
+  // unless the cluster has too few racks or the disk no room.
+  std::optional<Plan> makeshift(bool disk_has_room) const;
+
+ private:
+  std::vector<Offer*> pick(size_t count, size_t per_rack) const;
+  std::optional<Plan> all_remote(Protection shape, size_t per_rack) const;
+  size_t fair_share(Protection shape) const { return (shape.width() + racks_ - 1) / racks_; }
+
+  std::vector<Offer*> offers_;  // Best first.
+  Protection shape_;
+  size_t racks_;
+  size_t max_slabs_;
+};
+
+}  // namespace spillway

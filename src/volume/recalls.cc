@@ -1,0 +1,64 @@
+#include "volume/recalls.h"
+
+#include "base/bits.h"
+#include "volume/donor_link.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kLookAgain = 1ms;
+constexpr Duration kLookAgainAtKept = 20ms;
+// Half of what a donor waits for an answer.
+constexpr Duration kConfirmationTime = 50ms;
+// An older confirmation may date from before a pause of this process.
+constexpr Duration kFreshness = 250ms;
+
+}  // namespace
+
+void Recalls::step(bool members_changed) {
+  if (!members_changed && next_look_ == Instant::max()) {
+    return;
+  }
+  const Instant now = context_.now();
+  if (members_changed || now >= next_look_) {
+    next_look_ = Instant::max();
+    layout_.for_each_stripe([&](Stripe& stripe) {
+      const auto is_recalled = [](Member& member) {
+        return member.standing == Standing::kRecalled;
+      };
+      for (const unsigned i : SetBits(stripe.members_where(is_recalled))) {
+        answer(stripe, stripe.member(i), now);
+      }
+    });
+  }
+  context_.wake_by(next_look_);
+}
+
+void Recalls::answer(Stripe& stripe, Member& recalled, Instant now) {
+  DonorLink& link = *recalled.link();
+  if (!link.is_up()) {
+    return;
+  }
+  const auto is_staying = [](const Member& member) {
+    return !member.is_gone() && !member.damaged && member.standing != Standing::kRecalled;
+  };
+  const Instant since = std::max(recalled.recalled_at, now - kFreshness);
+  const MemberMask staying = stripe.members_where(is_staying);
+  const MemberMask confirmed = stripe.members_where([&](const Member& member) {
+    return is_staying(member) && (member.link() == nullptr || member.link()->confirm(since));
+  });
+  if (stripe.is_enough(confirmed)) {
+    link.release(recalled);
+    recalled.kept = false;
+    context_.note_change();
+    return;
+  }
+  const bool may_yet = stripe.is_enough(staying) && now < recalled.recalled_at + kConfirmationTime;
+  if (!may_yet && !std::exchange(recalled.kept, true)) {
+    link.request({.kind = Kind::kKeep, .slab = recalled.slab()}, {}, {}, 0, [](Outcome, Bytes) {});
+    context_.note_change();
+  }
+  next_look_ = std::min(next_look_, now + (may_yet ? kLookAgain : kLookAgainAtKept));
+}
+
+}  // namespace spillway

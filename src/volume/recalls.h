@@ -1,0 +1,24 @@
+#pragma once
+
+#include "volume/layout.h"
+
+namespace spillway {
+
+// Answers the donors that want slabs back. A member is released only if enough others have just
+// confirmed that they hold theirs and are not recalled too: one of them may have crashed a moment
+// ago, or be reclaiming at the same instant. Otherwise the donor is told that it has a last copy.
+class Recalls {
+ public:
+  Recalls(Context& context, Layout& layout) : context_(context), layout_(layout) {}
+
+  void step(bool members_changed);
+
+ private:
+  void answer(Stripe& stripe, Member& recalled, Instant now);
+
+  Context& context_;
+  Layout& layout_;
+  Instant next_look_ = Instant::max();
+};
+
+}  // namespace spillway

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "volume/donor_link.h"
+
+namespace spillway {
+
+// A slab leased from a donor.
+class RemoteMember final : public Member {
+ public:
+  // Asks for the lease. The member is of no use unless `done` reports kOk.
+  RemoteMember(std::shared_ptr<DonorLink> link, SlabId id, const LeaseTerms& terms,
+               DonorLink::LoadDone done)
+      : link_(std::move(link)), id_(id) {
+    link_->adopt(*this);
+    link_->ask_load({.kind = Kind::kLease, .slab = id_}, bytes_of(terms), std::move(done));
+  }
+  ~RemoteMember() override { link_->release(*this); }
+
+  void read(std::span<const Extent> extents, Urgency urgency, Done done) override {
+    const uint16_t flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
+    link_->request({.kind = Kind::kRead, .flags = flags, .slab = id_}, std::as_bytes(extents), {},
+                   total_size(extents), std::move(done));
+  }
+  void write(std::span<const Extent> extents, std::span<const iovec> data, Done done) override {
+    link_->request({.kind = Kind::kWrite, .slab = id_}, std::as_bytes(extents), data, 0,
+                   std::move(done));
+  }
+
+  bool can_ask() const override { return link_->is_up(); }
+  Reach reach() const override { return link_->reach(); }
+  SlabId slab() const override { return id_; }
+  DonorLink* link() const override { return link_.get(); }
+
+ private:
+  std::shared_ptr<DonorLink> link_;
+  SlabId id_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/bytes.h"
+#include "volume/page_store.h"
+
+struct evp_cipher_ctx_st;
+
+namespace spillway {
+
+using SealKey = std::array<std::byte, 16>;
+
+// All that is needed to tell one write of a page from anything else. It stays with the volume, so
+// a sealed page is no larger than a plain one.
+struct [[gnu::packed]] Seal {
+  uint64_t write_number : 48;  // Counts from 1, and never repeats within a volume.
+  std::array<std::byte, 12> tag;
+};
+
+// Encrypts and authenticates pages with AES-128-GCM, whose nonce is the page number and the write
+// number. A page that is stale, another's or damaged fails the one check. Not thread-safe.
+class Sealer {
+ public:
+  Sealer(const SealKey& key, size_t page_size) : key_(key), page_size_(page_size) {}
+
+  // Only one sealer for each key may seal, since it hands out the write numbers.
+  Seal seal(PageNumber page, const std::byte* plain, std::byte* sealed);
+  // The two may be the same. On failure `plain` holds garbage.
+  [[nodiscard]] bool unseal(PageNumber page, Seal seal, const std::byte* sealed, std::byte* plain);
+
+ private:
+  struct Free {
+    void operator()(evp_cipher_ctx_st* cipher) const;
+  };
+
+  void transform(bool encrypt, PageNumber page, uint64_t write_number, const std::byte* from,
+                 std::byte* to);
+
+  SealKey key_;
+  size_t page_size_;
+  uint64_t last_write_number_ = 0;
+  // Made on first use: starting OpenSSL takes milliseconds, and most volumes never store a page.
+  std::unique_ptr<evp_cipher_ctx_st, Free> cipher_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,127 @@
+#include "volume/stripe.h"
+
+#include <algorithm>
+
+#include "base/bits.h"
+#include "volume/donor_link.h"
+
+namespace spillway {
+namespace {
+
+// How far past the last write to look for a run of free rows, in lengths of that run.
+constexpr uint32_t kRunSearch = 8;
+
+}  // namespace
+
+Stripe::Stripe(uint32_t index, Protection shape, Grade grade, Members members, uint32_t rows)
+    : index_(index),
+      shape_(shape),
+      grade_(grade),
+      members_(std::move(members)),
+      rows_(rows),
+      taken_(rows),
+      live_(capacity()),
+      owners_(capacity()),
+      free_rows_(rows) {
+  CHECK(members_.size() == shape.width());
+}
+
+MemberMask Stripe::holders_of(uint32_t column) const {
+  return shape_.is_coded() ? bit(column) : low_bits(members_.size());
+}
+
+// Ties go to the first member, which placement keeps on the same donor from stripe to stripe.
+unsigned Stripe::best_to_read(MemberMask among) const {
+  const auto cost = [this](unsigned i) {
+    const Member& member = *members_[i];
+    const DonorLink* link = member.link();
+    return std::tuple(member.reach(), member.damaged || (link != nullptr && link->is_distrusted()),
+                      link == nullptr || member.standing == Standing::kParked, i);
+  };
+  unsigned best = *SetBits(among);
+  for (const unsigned i : SetBits(among & ~bit(best))) {
+    best = cost(i) < cost(best) ? i : best;
+  }
+  return best;
+}
+
+bool Stripe::is_sound() const {
+  return std::ranges::all_of(members_, [](const auto& member) {
+    return member->standing == Standing::kLent && !member->damaged &&
+           member->reach() < Reach::kStalled;
+  });
+}
+
+bool Stripe::is_degraded() const {
+  return std::ranges::any_of(members_, &Member::is_impaired);
+}
+
+bool Stripe::is_enough(MemberMask members) const {
+  return static_cast<unsigned>(std::popcount(members)) >= shape_.data;
+}
+
+std::vector<uint32_t> Stripe::take_rows(uint32_t count) {
+  std::vector<uint32_t> rows(std::min(count, free_rows_));
+  next_row_ = find_run(rows.size()).value_or(next_row_);
+  for (uint32_t& row : rows) {
+    while (next_row_ == rows_ || taken_[next_row_]) {
+      next_row_ = next_row_ == rows_ ? 0 : next_row_ + 1;
+    }
+    taken_[next_row_] = true;
+    row = next_row_++;
+  }
+  free_rows_ -= rows.size();
+  return rows;
+}
+
+std::optional<uint32_t> Stripe::find_run(uint32_t count) const {
+  const uint32_t end = std::min(rows_, next_row_ + count * kRunSearch);
+  uint32_t length = 0;
+  for (uint32_t row = next_row_; row < end; ++row) {
+    length = taken_[row] ? 0 : length + 1;
+    if (length == count) {
+      return row + 1 - count;
+    }
+  }
+  return std::nullopt;
+}
+
+void Stripe::fill(Slot slot, PageNumber page) {
+  CHECK(taken_[slot.row] && !live_[position_of(slot)]);
+  live_[position_of(slot)] = true;
+  owners_[position_of(slot)] = page;
+  ++live_pages_;
+}
+
+void Stripe::settle(uint32_t row) {
+  CHECK(taken_[row]);
+  for (uint32_t column = 0; column < shape_.data; ++column) {
+    if (live_[position_of({column, row})]) {
+      return;
+    }
+  }
+  taken_[row] = false;
+  ++free_rows_;
+}
+
+void Stripe::vacate(Slot slot) {
+  CHECK(live_[position_of(slot)]);
+  live_[position_of(slot)] = false;
+  --live_pages_;
+  settle(slot.row);
+}
+
+std::optional<PageNumber> Stripe::next_live(uint32_t& cursor) const {
+  for (; cursor < capacity(); ++cursor) {
+    if (live_[cursor]) {
+      return owners_[cursor++];
+    }
+  }
+  return std::nullopt;
+}
+
+uint64_t Stripe::memory_bytes() const {
+  return sizeof(Stripe) + owners_.size() * sizeof(PageNumber) + (taken_.size() + live_.size()) / 8;
+}
+
+}  // namespace spillway

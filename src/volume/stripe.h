@@ -1,0 +1,108 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "volume/member.h"
+#include "volume/protection.h"
+
+namespace spillway {
+
+// How well a stripe is placed, from worst to best. Pages move up when there is room.
+enum class Grade : uint8_t {
+  kOneRack,      // On donors that one rack's loss would take, because the disk is full too.
+  kLocal,        // On local disk alone.
+  kPartlyLocal,  // Local disk holds one of the copies.
+  kUncoded,      // Copies, for want of enough donors for the code.
+  kCrowded,      // As asked, but some members share a rack.
+  kWhole,
+};
+constexpr Grade kAnyGrade = Grade::kOneRack;
+constexpr size_t kGrades = static_cast<size_t>(Grade::kWhole) + 1;
+
+// Bit i stands for a stripe's i-th member.
+using MemberMask = uint64_t;
+
+struct Slot {
+  uint32_t column;
+  uint32_t row;
+};
+
+// Slabs on different hosts that protect each other. A row is the page at one offset in each of
+// them: `shape.data` columns of pages, then their parity, or their copies if there is one column.
+//
+// A row is written once, whole, and is free again when none of its pages is live. A page counts as
+// live only when every member has it, so any member that is still there has every live row.
+class Stripe {
+ public:
+  using Members = std::vector<std::unique_ptr<Member>>;
+
+  Stripe(uint32_t index, Protection shape, Grade grade, Members members, uint32_t rows);
+
+  uint32_t index() const { return index_; }
+  Protection shape() const { return shape_; }
+  Grade grade() const { return grade_; }
+  Member& member(unsigned i) const { return *members_[i]; }
+
+  // The members for which `test` holds.
+  template <typename Test>
+  MemberMask members_where(Test test) const {
+    MemberMask mask = 0;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      mask |= test(*members_[i]) ? MemberMask{1} << i : 0;
+    }
+    return mask;
+  }
+  // The members that hold a column's pages as they are, without decoding.
+  MemberMask holders_of(uint32_t column) const;
+  // The one that should be read first. `among` must not be empty.
+  unsigned best_to_read(MemberMask among) const;
+
+  bool is_sound() const;  // Every member would take a write now.
+  bool is_degraded() const;
+  bool is_enough(MemberMask members) const;  // To read every page.
+
+  uint32_t capacity() const { return rows_ * shape_.data; }
+  uint32_t live_pages() const { return live_pages_; }
+  uint32_t free_pages() const { return free_rows_ * shape_.data; }
+  bool is_empty() const { return free_rows_ == rows_; }
+
+  // Takes up to `count` free rows, side by side if there is such a run.
+  std::vector<uint32_t> take_rows(uint32_t count);
+  void fill(Slot slot, PageNumber page);
+  // Ends the write that took the row, which is free again if nothing was filled in.
+  void settle(uint32_t row);
+  void vacate(Slot slot);
+
+  // The page in the first live slot from `cursor` on, moving the cursor past it.
+  std::optional<PageNumber> next_live(uint32_t& cursor) const;
+
+  uint64_t memory_bytes() const;
+
+  // For Stripes.
+  uint32_t offered_pages = 0;
+  unsigned idle_ticks = 0;
+  // For the Mover.
+  Instant rest_until{};
+  unsigned failed_sweeps = 0;
+
+ private:
+  size_t position_of(Slot slot) const { return size_t{slot.column} * rows_ + slot.row; }
+  std::optional<uint32_t> find_run(uint32_t count) const;
+
+  uint32_t index_;
+  Protection shape_;
+  Grade grade_;
+  Members members_;
+  uint32_t rows_;
+
+  std::vector<bool> taken_;         // By row.
+  std::vector<bool> live_;          // By slot, column after column.
+  std::vector<PageNumber> owners_;  // Likewise.
+  uint32_t free_rows_;
+  uint32_t live_pages_ = 0;
+  uint32_t next_row_ = 0;
+};
+
+}  // namespace spillway

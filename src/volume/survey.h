@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "volume/donor_links.h"
+
+namespace spillway {
+
+// What one search for a stripe passes on to the next. It holds no load figures: those go stale,
+// and stale figures are what make a herd.
+struct PlacementHistory {
+  std::vector<Address> last_donors;  // The first is the volume's home, which serves its reads.
+  std::set<std::string> racks;  // As donors have named them, up to as many as a stripe can use.
+  std::optional<Address> own_address;
+  bool slab_size_warned = false;
+};
+
+// One donor's part in a search. Destroying it gives back the slab, unless that has been taken.
+struct Offer {
+  enum class Stage { kConnecting, kAsking, kOpen, kLeasing, kLeased, kOut };
+
+  std::shared_ptr<DonorLink> link;
+  Stage stage = Stage::kConnecting;
+  Load load{};  // From kOpen on.
+  unsigned times_outdated = 0;
+  Instant leasing_since{};
+  std::unique_ptr<Member> member;
+};
+
+// Asks a growing random sample of the candidates how full they are right now, and leases from
+// those that it is told to.
+class Survey {
+ public:
+  // Starts with the last stripe's donors and a few others.
+  Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes);
+
+  // Call it in every step of the volume.
+  void update();
+  // The sample will not do so far: asks more candidates, if it is time to.
+  void widen();
+  bool is_exhausted() const;
+
+  // The donors that have room and are answering.
+  std::vector<Offer*> usable() const;
+  // How many have yet to answer, and have been silent for less than `silence`.
+  size_t count_awaited(Duration silence) const;
+  // How many racks the cluster seems to have, up to the width of a stripe.
+  size_t rack_count() const;
+  Instant started() const { return started_; }
+
+  void lease(Offer& offer);
+
+ private:
+  void note_listed_racks();
+  void probe(size_t count);
+  const Candidate& draw();
+  void add_offer(const Address& address);
+  void update(const std::shared_ptr<Offer>& offer);
+  bool is_fit(Offer& offer);
+  bool is_awaited(const Offer& offer) const;
+
+  Context& context_;
+  DonorLinks& links_;
+  PlacementHistory& history_;
+  Candidates candidates_;
+  size_t max_probes_;
+  size_t width_;
+
+  std::set<size_t> drawn_;
+  std::set<Address> probed_;
+  std::set<std::string> probed_racks_;
+  std::set<std::string> listed_racks_;
+  bool some_racks_unlisted_ = false;
+
+  std::vector<std::shared_ptr<Offer>> offers_;
+  Instant started_;
+  Instant last_wave_;
+  bool any_answer_ = false;
+};
+
+}  // namespace spillway

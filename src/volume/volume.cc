@@ -1,0 +1,216 @@
+#include "volume/volume.h"
+
+#include "volume/direct_reader.h"
+#include "volume/mover.h"
+#include "volume/obituary.h"
+#include "volume/recalls.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kHousekeeping = 500ms;
+// For this long after a page-out, the next stripe is kept leased ahead of need.
+constexpr Duration kWritingLull = 2s;
+
+// The parts, each of which uses only those above it.
+struct Parts {
+  Parts(Context& context, const SealKey& key)
+      : sealer(key, context.options.page_size),
+        code(context.options.protection, context.options.page_size),
+        links(context),
+        layout(context),
+        page_ins(context, layout, sealer, code),
+        page_outs(context, layout, sealer, code),
+        recalls(context, layout),
+        placer(context, links, layout),
+        mover(context, layout, page_ins, page_outs, placer) {}
+
+  Sealer sealer;
+  ErasureCode code;
+  DonorLinks links;
+  Layout layout;
+  PageIns page_ins;
+  PageOuts page_outs;
+  Recalls recalls;
+  Placer placer;
+  Mover mover;
+};
+
+class StripedVolume final : public Volume {
+ public:
+  StripedVolume(const Environment& env, VolumeOptions options)
+      : context_(env, std::move(options), [this] { step(); }),
+        keys_(context_.credential, env.random.draw<SealKey>(), context_.options.secrets.front()),
+        parts_(std::in_place, context_, keys_.seal_key) {}
+
+  bool page_out(std::span<const PageNumber> pages, const std::byte* data,
+                Completion& done) override {
+    return parts_->page_outs.submit(pages, data, done);
+  }
+
+  bool page_in(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
+               Completion& done) override {
+    if (urgency == Urgency::kDemand) {
+      context_.demand_seen = true;
+      context_.env.clock.stay_alert();
+    }
+    return parts_->page_ins.submit(pages, data, urgency, PageIns::Client::kCaller, done);
+  }
+
+  void discard(PageNumber page) override {
+    parts_->layout.discard(page);
+    if (parts_->page_outs.is_blocked()) {
+      context_.wake();
+    }
+  }
+
+  bool holds(PageNumber page) const override {
+    return parts_->layout.pages().find(page) != nullptr;
+  }
+
+  bool locate(PageNumber page, Ticket& ticket) const override {
+    const PageEntry* entry = parts_->layout.pages().find(page);
+    if (entry == nullptr) {
+      return false;
+    }
+    const auto [stripe, slot] = parts_->layout.find(entry->place);
+    const MemberMask good =
+        stripe.holders_of(slot.column) & stripe.members_where([](Member& member) {
+          return member.link() != nullptr && member.reach() == Reach::kGood && !member.damaged &&
+                 member.standing != Standing::kGone;
+        });
+    if (good == 0) {
+      return false;
+    }
+    const Member& member = stripe.member(stripe.best_to_read(good));
+    const Whereabouts found{member.link()->address(), member.slab(),
+                            parts_->layout.extent_of(slot.row).offset, page, entry->seal};
+    std::memcpy(&ticket, &found, sizeof found);
+    context_.demand_seen = true;
+    return true;
+  }
+
+  std::unique_ptr<PageReader> new_reader() override {
+    CHECK(context_.options.page_size == kPageSize);
+    return new_direct_reader(keys_, context_.env.link_model);
+  }
+
+  void set_candidates(Candidates candidates) override {
+    CHECK(candidates != nullptr);
+    context_.options.candidates = std::move(candidates);
+  }
+
+  void set_secrets(ClusterSecrets secrets) override {
+    CHECK(!secrets.empty());
+    keys_.set_secret(secrets.front());
+    context_.options.secrets = std::move(secrets);
+  }
+
+  void set_repair_rate(uint64_t bytes_per_second) override {
+    context_.options.repair_rate = bytes_per_second;
+  }
+
+  VolumeStats stats() const override {
+    VolumeStats stats = context_.totals;
+    if (parts_) {
+      parts_->layout.add_to(stats);
+      stats.leased_bytes = parts_->links.leased_bytes();
+      stats.donors = donors().size();
+      stats.waiting_for_room = parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
+    }
+    return stats;
+  }
+
+  const VolumeCredential& credential() const override { return context_.credential; }
+  std::vector<Address> donors() const override {
+    return parts_ ? parts_->links.holders() : std::vector<Address>();
+  }
+
+  // The parts go in the next step, since this may be a completion that one of them is calling.
+  void close(Duration patience, std::function<void()> done) override {
+    CHECK(!std::exchange(context_.closed, true));
+    close_patience_ = patience;
+    closed_ = std::move(done);
+    context_.wake();
+  }
+
+ private:
+  void step() {
+    if (!context_.closed) {
+      work(*parts_);
+    } else if (parts_) {
+      const std::vector<Address> holders = donors();
+      parts_.reset();
+      obituary_ = Obituary::send(context_.env, context_.options.secrets, context_.credential,
+                                 holders, close_patience_, std::move(closed_));
+    }
+  }
+
+  void work(Parts& parts) {
+    const Instant now = context_.now();
+    parts.page_outs.collect();
+    const bool changed = std::exchange(context_.changed, false);
+    if (changed) {
+      parts.layout.review();
+    }
+    parts.recalls.step(changed);
+    parts.page_ins.step(changed);
+
+    const bool writing = parts.page_outs.last_submission() > now - kWritingLull;
+    const bool tidy = now >= next_housekeeping_;
+    if (tidy) {
+      parts.layout.review();
+      parts.layout.free_idle(writing);
+      parts.links.close_unused();
+      next_housekeeping_ = now + kHousekeeping;
+    }
+
+    parts.page_outs.dispatch();
+    parts.mover.step(changed || tidy);
+    if (parts.page_outs.is_blocked() ||
+        (writing && parts.layout.room(kAnyGrade) < parts.layout.reserve())) {
+      parts.placer.want(kAnyGrade);
+    }
+    parts.placer.step();
+
+    if (!parts.layout.empty() || !parts.links.empty()) {
+      context_.wake_by(next_housekeeping_);
+    }
+    if (std::exchange(context_.donors_changed, false) && context_.options.on_donors_changed) {
+      context_.options.on_donors_changed();
+    }
+  }
+
+  mutable Context context_;  // locate() notes that there is demand.
+  ReaderKeys keys_;
+  std::optional<Parts> parts_;  // None once closed.
+  Instant next_housekeeping_{};
+
+  Duration close_patience_{};
+  std::function<void()> closed_;
+  std::unique_ptr<Obituary> obituary_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Volume>> Volume::create(const Environment& env, VolumeOptions options) {
+  const Protection protection = options.protection;
+  if (options.secrets.empty()) {
+    return failure("a volume needs a cluster secret");
+  }
+  if (protection.data == 0 || protection.spare == 0 || protection.width() > Protection::kMaxWidth) {
+    return failure("{} is not a protection", protection.to_string());
+  }
+  CHECK(options.page_size > 0 && options.page_size <= kPageSize);
+  if (options.slab_size == 0 || options.slab_size > kMaxSlabSize ||
+      options.slab_size % options.page_size != 0) {
+    return failure("a slab must be a whole number of pages, and at most {}",
+                   format_size(kMaxSlabSize));
+  }
+  if (!options.candidates) {
+    options.candidates = std::make_shared<std::vector<Candidate>>();
+  }
+  return std::make_unique<StripedVolume>(env, std::move(options));
+}
+
+}  // namespace spillway
