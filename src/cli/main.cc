@@ -22,7 +22,9 @@ int main(int argc, char** argv) {
   using namespace spillway;
   start_logging();
   return Command::main(argc, argv, [](Command program) {
+    add_agent_command(program);
     add_cluster_command(program);
+    add_device_command(program);
     add_status_command(program);
     add_lend_command(program);
     add_reclaim_command(program);

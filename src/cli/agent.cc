@@ -1,0 +1,51 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/commands.h"
+#include "os/limits.h"
+#include "os/signal_watch.h"
+
+namespace spillway {
+namespace {
+
+void reload(Agent& agent, const Path& config_file) {
+  if (Result<AgentConfig> config = load_config(config_file)) {
+    agent.reload(*std::move(config));
+  } else {
+    spdlog::error("keeping the old configuration: {}", config.error().message);
+  }
+}
+
+Result<int> run_agent(const Path& config_file) {
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the slabs.
+  TRY_ASSIGN(AgentConfig config, load_config(config_file));
+  TRY_ASSIGN(const auto loop, EventLoop::create());
+  int received = 0;
+  TRY_ASSIGN(const auto signals, SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP},
+                                                    [&](int signal) { received = signal; }));
+  TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
+  while (received == 0) {
+    loop->turn(Duration::max());
+    if (received == SIGHUP) {
+      reload(*agent, config_file);
+      received = 0;
+    }
+  }
+  spdlog::info("stopping; borrowers will repair what was lent here");
+  return 0;
+}
+
+}  // namespace
+
+void add_agent_command(Command program) {
+  const auto config_file = std::make_shared<Path>();
+  Command agent = program.subcommand("agent", "Run this host's agent, in the foreground");
+  agent.path("--config", *config_file, "Its settings, in TOML", Presence::kRequired);
+  agent.on_run([config_file] { return run_agent(*config_file); });
+}
+
+}  // namespace spillway
