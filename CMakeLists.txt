@@ -18,5 +18,6 @@ add_subdirectory(src/agent)
 add_subdirectory(src/cluster)
 add_subdirectory(src/cli)
 
+add_subdirectory(bench/tools)
 add_subdirectory(tests/unit)
 add_subdirectory(tests/pager/programs)

@@ -1,5 +1,8 @@
 #include "cli/command.h"
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <charconv>
@@ -14,6 +17,15 @@ namespace {
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
 
+// Standard output belongs to the user's program, so the log goes to stderr.
+void start_logging() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("spillway"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e spillway %l: %v", spdlog::pattern_time_type::utc);
+  if (const char* level = std::getenv("SPILLWAY_LOG")) {
+    spdlog::set_level(spdlog::level::from_str(level));
+  }
+}
+
 // CLI11 checks for what is missing before what is unknown, but a misspelling is the better clue.
 std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
   const std::vector<std::string> unknown = app->remaining(/*recurse=*/true);
@@ -24,8 +36,10 @@ std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
 
 }  // namespace
 
-int Command::main(int argc, char** argv, const std::function<void(Command)>& define) {
-  CLI::App app("Lets programs outgrow their memory limit, into other hosts' memory.", "spillway");
+int Command::main(int argc, char** argv, const std::string& summary,
+                  const std::function<void(Command)>& define) {
+  start_logging();
+  CLI::App app(summary, program_invocation_short_name);
   app.set_version_flag("--version", "spillway " SPILLWAY_VERSION);
   app.failure_message(describe_misuse);
   // CLI11 never sees the words after "--": it would split one such as "[a,b]".

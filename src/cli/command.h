@@ -28,8 +28,9 @@ class Command {
   using Action = std::function<Result<int>()>;
   using Parser = std::function<Status(std::string_view)>;
 
-  // Lets `define` add the commands, then runs the one chosen. Bad usage gives status 2.
-  static int main(int argc, char** argv, const std::function<void(Command)>& define);
+  // Starts the log, lets `define` add the commands, and runs the one chosen. Bad usage gives 2.
+  static int main(int argc, char** argv, const std::string& summary,
+                  const std::function<void(Command)>& define);
 
   Command subcommand(const std::string& name, const std::string& summary);
   void on_run(Action action);

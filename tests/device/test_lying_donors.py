@@ -95,15 +95,14 @@ def test_a_lie_is_never_believed(pair, start_device, lie, liars):
     old = {i: {} for i in liars}
     for owner in ("other volume", "own"):
         device = start_device(pair[0], SIZE)
-        device.write(os.urandom(SIZE))
+        device.fill()
         for i in liars:
             old[i][owner] = Memory(pair[i]).read()
         if owner != "own":
             device.process.terminate()
             device.process.wait()
     for _ in range(3):
-        data = os.urandom(SIZE)
-        device.write(data)
+        data = device.fill()
     for i in liars:
         memory = Memory(pair[i])
         memory.write(lie(memory.read(), old[i]))
@@ -113,8 +112,7 @@ def test_a_lie_is_never_believed(pair, start_device, lie, liars):
 
 def test_with_every_copy_destroyed_reads_fail_and_writes_go_on(pair, start_device):
     device = start_device(pair[0], SIZE)
-    data = os.urandom(SIZE)
-    device.write(data)
+    data = device.fill()
     for fault in (Host.pause, Host.kill, Host.restart):
         for donor in pair[1:]:
             fault(donor)

@@ -13,16 +13,10 @@ SLAB = 4 * MIB
 FREED_WITHIN_SECONDS = 30
 
 
-def fill(device):
-    data = os.urandom(device.size)
-    device.write(data)
-    return data
-
-
 def test_copies_lie_in_distinct_racks_and_never_at_home(start_cluster, start_device):
     cluster = start_cluster(hosts=9, racks=3, slab=SLAB)
     device = start_device(cluster[0], 64 * MIB)
-    data = fill(device)
+    data = device.fill()
     assert cluster[0].lent_bytes() == 0
     doomed = [host for host in cluster[1:] if host.rack == cluster.fullest_donor().rack]
     for host in doomed:
@@ -36,7 +30,7 @@ def test_copies_lie_in_distinct_racks_and_never_at_home(start_cluster, start_dev
 def test_a_volume_four_times_the_pool_reads_back_and_leaves_the_disk(start_cluster, start_device):
     cluster = start_cluster(hosts=4, lend="8M", slab=SLAB)
     device = start_device(cluster[0], 4 * 4 * 8 * MIB)
-    data = fill(device)
+    data = device.fill()
     assert device.status()["disk_bytes"] >= device.size - 3 * 8 * MIB
     assert_same(device.read(), data)
     for host in cluster.hosts:
@@ -48,7 +42,7 @@ def test_a_volume_four_times_the_pool_reads_back_and_leaves_the_disk(start_clust
 def test_with_too_few_hosts_the_disk_holds_a_copy(start_cluster, start_device):
     cluster = start_cluster(hosts=2, slab=SLAB)
     device = start_device(cluster[0], 16 * MIB)
-    data = fill(device)
+    data = device.fill()
     cluster[1].kill()
     assert_same(device.read(), data)
 
@@ -76,7 +70,7 @@ def test_with_the_disk_full_too_writers_wait_and_the_log_says_why(start_cluster,
 def test_twenty_random_overwrites_leave_little_waste(cluster, start_device):
     size, copies, open_slabs = 64 * MIB, 2, 4
     device = start_device(cluster[0], size)
-    fill(device)
+    device.fill()
     subprocess.run(device.fio("--rw=randwrite", "--bs=4k", "--iodepth=64", "--norandommap",
                               f"--io_size={20 * size}"), check=True, capture_output=True)
     assert cluster.lent_bytes() <= 1.5 * copies * size + open_slabs * SLAB
@@ -87,7 +81,7 @@ def test_twenty_random_overwrites_leave_little_waste(cluster, start_device):
 def test_trimming_most_pages_gives_slabs_back(cluster, start_device):
     size, kept, stride = 64 * MIB, 8192, 65536
     device = start_device(cluster[0], size)
-    data = bytearray(fill(device))
+    data = bytearray(device.fill())
     client = device.connect()
     for at in range(0, size, stride):
         client.trim(stride - kept, at + kept)
@@ -102,7 +96,7 @@ def test_a_dead_device_leaves_no_slab(cluster, start_device, ending):
     donors = cluster[1:]
     idle = sum(process.resident_bytes(donor.pid) for donor in donors)
     device = start_device(cluster[0], 64 * MIB)
-    fill(device)
+    device.fill()
     assert cluster.lent_bytes() >= 2 * device.size
     if ending == "killed with its agent":
         cluster[0].kill()
@@ -121,7 +115,7 @@ def test_a_dead_device_leaves_no_slab(cluster, start_device, ending):
 
 def test_reclaim_takes_what_is_asked_and_lowers_the_offer(cluster, start_device):
     device = start_device(cluster[0], 128 * MIB)
-    data = fill(device)
+    data = device.fill()
     donor = cluster.fullest_donor()
     lent, resident = donor.lent_bytes(), process.resident_bytes(donor.pid)
     donor.reclaim("32M")
@@ -147,7 +141,7 @@ def test_metadata_is_under_a_hundredth_of_the_data(start_cluster, start_device):
 
 def test_idle_processes_use_under_a_hundredth_of_a_core(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
-    fill(device)
+    device.fill()
     pids = [device.process.pid, *(host.pid for host in cluster.hosts)]
     seconds = 5
     before = [process.cpu_seconds(pid) for pid in pids]

@@ -63,8 +63,7 @@ def test_client_outlives_the_fullest_donor(cluster, start_device, tmp_path, clie
 @pytest.mark.parametrize("fault", [Host.kill, Host.pause, Host.restart])
 def test_protection_is_restored_after_each_loss(cluster, start_device, fault):
     device = start_device(cluster[0], SIZE)
-    data = os.urandom(SIZE)
-    device.write(data)
+    data = device.fill()
     for _ in range(2):
         fault(cluster.fullest_donor())
         assert_same(device.read(), data)
@@ -79,8 +78,7 @@ def test_stronger_protection_survives_two_losses_at_once(start_cluster, start_de
                                                          hosts, losses):
     cluster = start_cluster(hosts=hosts, slab="4M")
     device = start_device(cluster[0], SIZE, protection)
-    data = os.urandom(SIZE)
-    device.write(data)
+    data = device.fill()
     victims = sorted(cluster.hosts, key=Host.lent_bytes)[-losses:]
     for fault in (Host.pause, Host.kill):
         for victim in victims:

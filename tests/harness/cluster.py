@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,10 @@ from pathlib import Path
 
 from . import process
 from .program import SPILLWAY, spillway, wait_until
+
+
+def to_toml(settings):
+    return "\n".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
 
 
 class Host:
@@ -68,12 +73,19 @@ class Host:
     def resume(self):
         os.kill(self.pid, signal.SIGCONT)
 
-    def restart(self):
-        """Kills the agent if it runs, starts it again, and returns when it serves."""
+    def configure(self, **settings):
+        """Changes agent.toml, for the next restart."""
+        text = self.config.read_text()
+        for key in settings:
+            text = re.sub(rf"^{key} = (\[.*?\]|.*?)\n", "", text, flags=re.MULTILINE | re.DOTALL)
+        self.config.write_text(text + to_toml(settings) + "\n")
+
+    def restart(self, wrapper=()):
+        """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
         self.kill()
         with self.log.open("a") as log:
             self._child = subprocess.Popen(
-                [SPILLWAY, "agent", "--config", self.config], stdin=subprocess.DEVNULL,
+                [*wrapper, SPILLWAY, "agent", "--config", self.config], stdin=subprocess.DEVNULL,
                 stdout=log, stderr=log, start_new_session=True)
         self.pid = self._child.pid
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
@@ -94,9 +106,8 @@ class Cluster:
         self.directory = None
         self._count = hosts
         self._racks = racks or hosts
-        lines = "\n".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
         options = {"--hosts": hosts, "--racks": self._racks, "--lend": lend, "--slab": slab,
-                   "--delay-us": delay_us, "--set": lines or None}
+                   "--delay-us": delay_us, "--set": to_toml(settings) or None}
         self._options = [word for pair in options.items() if pair[1] is not None for word in pair]
 
     def up(self):

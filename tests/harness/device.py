@@ -1,5 +1,6 @@
 """A running `spillway device`."""
 
+import os
 import socket
 import subprocess
 import tempfile
@@ -12,6 +13,11 @@ def accepts(path):
     """Whether something is listening on a Unix socket."""
     with socket.socket(socket.AF_UNIX) as probe:
         return probe.connect_ex(str(path)) == 0
+
+
+def fio_command(uri, size, *options):
+    return ["fio", "--name=job", "--ioengine=nbd", f"--uri={uri}", f"--size={size}",
+            "--verify_state_save=0", *options]
 
 
 class Device:
@@ -68,12 +74,16 @@ class Device:
         for at in range(0, len(data), MIB):
             client.pwrite(data[at:at + MIB], offset + at)
 
+    def fill(self):
+        """Writes random bytes everywhere, and returns them."""
+        data = os.urandom(self.size)
+        self.write(data)
+        return data
+
     def read(self):
         client = self.connect()
         return b"".join(client.pread(min(MIB, self.size - at), at)
                         for at in range(0, self.size, MIB))
 
     def fio(self, *options):
-        """The command line of a fio job on this device."""
-        return ["fio", "--name=job", "--ioengine=nbd", f"--uri={self.uri}", f"--size={self.size}",
-                "--verify_state_save=0", *options]
+        return fio_command(self.uri, self.size, *options)

@@ -13,6 +13,7 @@ PAGE = 4 * KIB
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / os.environ.get("SPILLWAY_BUILD", "build")
 SPILLWAY = BUILD / "spillway"
+BENCH_TOOL = BUILD / "spillway_bench"
 
 
 def spillway(*arguments, check=True, timeout=120):

@@ -1,0 +1,64 @@
+"""Runs the storms at full size: 200 agents, thousands of volumes, and twice --reclaim-gib of memory."""
+
+import argparse
+
+from harness import GIB, MIB, Host
+
+from ..table import print_table
+from .herd import herd
+from .rack import rack_loss
+from .reclaim import reclaim
+from .silence import lose_donor, pause_borrower
+
+HOSTS = 200
+BORROWERS = 500
+SLAB = 8 * MIB
+
+
+def reclaim_storms(options):
+    def run(gib, **variation):
+        # Short of whole slabs, so that overwrites have room without leasing another.
+        slabs = max(round(gib * GIB / BORROWERS / SLAB), 1)
+        return reclaim(BORROWERS, slabs * SLAB - MIB, SLAB, **variation)
+
+    return {"none paused": run(options.reclaim_gib, paused_tenths=0),
+            "a tenth paused": run(options.reclaim_gib),
+            "both holders": run(1, other_holder="reclaims"),
+            "other crashed": run(1, other_holder="crashes")}
+
+
+def herd_storms(_):
+    return {f"{fullness:.0%} full": herd(HOSTS, 20, 3000, fullness, processes=12)
+            for fullness in (0.25, 0.9, 1.3)}
+
+
+def rack_storms(_):
+    return {fault: rack_loss(HOSTS, 160, 48 * MIB, fault, processes=8, rate=4000)
+            for fault in ("kill", "silence")}
+
+
+def stall_storms(_):
+    return {fault.__name__: lose_donor(fault) for fault in (Host.kill, Host.pause, Host.restart)}
+
+
+def pause_storms(_):
+    return {"two minutes": pause_borrower(120)}
+
+
+STORMS = {"reclaim": reclaim_storms, "herd": herd_storms, "rack": rack_storms,
+          "stall": stall_storms, "pause": pause_storms}
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python3 -m bench.storms", description=__doc__)
+    parser.add_argument("--only", choices=STORMS, nargs="+", default=list(STORMS))
+    parser.add_argument("--reclaim-gib", type=int, default=40, help="what the donor holds")
+    options = parser.parse_args()
+    for name in options.only:
+        runs = STORMS[name](options)
+        figures = next(iter(runs.values()))
+        print_table([name, *runs], [[figure, *(round(run[figure], 2) for run in runs.values())]
+                                    for figure in figures])
+
+
+main()

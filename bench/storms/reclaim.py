@@ -1,0 +1,47 @@
+"""A donor takes everything back from hundreds of borrowers, some of them paused."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import MIB, Cluster, Host, process
+from harness.load import Load
+
+from .outcome import read_back, watch_repair
+
+PROCESSES = 10
+
+
+def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays"):
+    """Two donors hold a copy of every page. The other one "stays", "reclaims" too, or "crashes"."""
+    with (Cluster(hosts=5, lend=0, slab=slab) as cluster,
+          Load([cluster[0]] * borrowers, volume_size, PROCESSES) as load):
+        donor, other, *spares = cluster[1:]
+        idle = process.resident_bytes(donor.pid)
+        for host in (donor, other):
+            host.lend("1T")
+        load.fill()
+        for host in spares:
+            host.lend("1T")
+        lent, resident = donor.lent_bytes(), process.resident_bytes(donor.pid)
+        for paused in load.processes[:paused_tenths]:
+            load.pause(paused)
+        if other_holder == "crashes":
+            other.kill()
+        load.report()
+
+        start = time.monotonic()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(Host.reclaim, [donor, other] if other_holder == "reclaims" else [donor]))
+        seconds = time.monotonic() - start
+        kept = process.resident_bytes(donor.pid) - idle
+        status = donor.status()
+        during = load.report()
+
+        load.resume()
+        whole_after, _ = watch_repair(load, at_least_seconds=1)
+        return {"lent_mib": lent / MIB, "resident_before_mib": (resident - idle) / MIB,
+                "resident_after_mib": kept / MIB, "seconds": seconds,
+                "parked_mib": status["parked_bytes"] / MIB,
+                "dropped_mib": status["dropped_bytes"] / MIB,
+                "longest_read_ms": max(during["reads_us"] + during["pending_read_us"]) / 1000,
+                "seconds_until_whole": whole_after, **read_back(cluster, load)}

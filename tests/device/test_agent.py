@@ -1,0 +1,170 @@
+"""The agent as an operator meets it: status, metrics, membership, permissions, and headroom."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+import pytest
+
+from bench.device import library
+from harness import MIB, process, spillway, wait_until
+from harness.cgroup import Cgroup
+from harness.checks import assert_same
+
+NOBODY = 65534
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="THIS IS UNTESTED: it needs root")
+
+
+@pytest.mark.sanitized
+def test_status_and_metrics_tell_the_same_true_story(cluster, start_device):
+    device = start_device(cluster[0], 16 * MIB)
+    device.fill()
+    entry = device.status()
+    assert (entry["remote_bytes"], entry["disk_bytes"], entry["degraded_bytes"]) == (16 * MIB, 0, 0)
+    assert cluster.lent_bytes() == entry["leased_bytes"] >= 32 * MIB
+    assert re.search(rf"{device.process.pid} .* 16.0 MiB", cluster[0].command("status").stdout)
+    assert re.search(rf'^spillway_volume_remote_bytes{{pid="{device.process.pid}".* {16 * MIB}$',
+                     cluster[0].metrics(), re.MULTILINE)
+    donor = cluster.fullest_donor()
+    status = donor.status()
+    assert (status["host"], status["rack"]) == (donor.name, f"rack{donor.rack}")
+    assert status["listen"].startswith("127.") and status["metrics"].startswith("127.")
+    assert f"\nspillway_donor_lent_bytes {status['lent_bytes']}\n" in donor.metrics()
+
+
+def test_a_paused_borrower_does_not_hold_up_the_status(cluster, start_device):
+    device = start_device(cluster[0], MIB)
+    device.process.send_signal(signal.SIGSTOP)
+    [entry] = cluster[0].status()["borrowers"]
+    device.process.send_signal(signal.SIGCONT)
+    assert not entry["responsive"]
+    assert device.status()["responsive"]
+
+
+def test_cluster_down_stops_paused_and_restarted_agents(cluster):
+    cluster[1].pause()
+    cluster[2].restart()
+    cluster[3].kill()
+    spillway("cluster", "down", "--dir", cluster.directory)
+    assert [process.state(host.pid) for host in cluster.hosts] == [None] * len(cluster.hosts)
+
+
+def test_a_round_trip_takes_the_delay_and_many_share_it(start_cluster):
+    delay_us = 20000
+    cluster = start_cluster(hosts=3, slab="4M", delay_us=delay_us)
+    result = library(cluster[0], seconds=0.3, size=2 * MIB)
+    for pattern in ("read 4K", "write 4K", "read 4K x32"):
+        assert delay_us <= result[pattern]["latency"]["p50_us"] < 2 * delay_us, pattern
+
+
+@needs_root
+@pytest.mark.parametrize("request_type, allowed", [
+    ("status", True), ("borrow", False), ("lend", False), ("reclaim", False), ("drain", False)])
+def test_other_users_may_only_look(cluster, request_type, allowed):
+    cluster.directory.chmod(0o755)
+    with socket.socket(socket.AF_UNIX) as caller:
+        os.seteuid(NOBODY)
+        try:
+            caller.connect(str(cluster[0].socket))
+        finally:
+            os.seteuid(0)
+        caller.sendall(json.dumps({"type": request_type}).encode() + b"\n")
+        answer = caller.makefile().readline()
+    assert ("only root" not in answer) == allowed
+    assert (cluster.directory / "secret").read_text().strip() not in answer
+    assert cluster[0].status()["offer_bytes"] == 256 * MIB
+
+
+@needs_root
+@pytest.mark.sanitized
+def test_peers_follow_a_dns_name(cluster, start_device):
+    addresses = [host.status()["listen"].split(":") for host in cluster.hosts]
+    records = cluster.directory / "hosts"
+
+    def publish(hosts):
+        records.write_text("".join(f"{ip} spillway.test\n" for ip, _ in hosts))
+
+    publish(addresses[:1])
+    cluster[0].configure(peers=[], dns=f"spillway.test:{addresses[0][1]}", dns_interval_seconds=1)
+    cluster[0].restart(["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+                        records])
+    device = start_device(cluster[0], 8 * MIB)
+    data = device.fill()
+    assert cluster.lent_bytes() == 0
+    publish(addresses)
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages have moved to the new peers")
+    assert cluster[0].status()["peers"] == len(addresses)
+    assert_same(device.read(), data)
+
+
+def test_the_secret_can_be_rotated_under_a_live_volume(cluster, start_device):
+    device = start_device(cluster[0], 16 * MIB)
+    data = device.fill()
+    file = cluster.directory / "secret"
+    old, new = file.read_text().strip(), os.urandom(32).hex()
+    for done, secrets in enumerate([(old, new), (new, old), (new,)], start=1):
+        file.write_text("\n".join(secrets))
+        for host in cluster.hosts:
+            os.kill(host.pid, signal.SIGHUP)
+            wait_until(lambda: host.log.read_text().count("reloaded") == done, "it has reloaded")
+    for host in cluster[1:]:
+        host.command("drain")
+        host.restart()
+        assert_same(device.read(), data)
+    assert device.status()["disk_bytes"] == 0
+
+
+@needs_root
+def test_a_donor_makes_way_for_a_local_job_and_offers_again(cleanup, start_cluster, start_device):
+    limit, headroom, job_size = 640 * MIB, 128 * MIB, 300 * MIB
+    cgroup = cleanup.enter_context(Cgroup.create(limit))
+    cluster = start_cluster(hosts=3, lend="1G", slab="4M")
+    donor = cluster[1]
+    donor.configure(watch_cgroup=str(cgroup.path), headroom=headroom, calm_seconds=3)
+    donor.restart(cgroup.wrap([]))
+    assert donor.status()["offer_bytes"] <= limit - headroom
+    device = start_device(cluster[0], 400 * MIB)
+    data = device.fill()
+    assert donor.lent_bytes() + job_size > limit
+    assert donor.status()["reclaims"] == 0
+
+    grow = (f"import time\nheld = []\nfor _ in range({job_size // MIB}):\n"
+            "    held.append(b'x' * 2**20)\n    time.sleep(0.02)\nprint(flush=True)\ninput()")
+    with subprocess.Popen(cgroup.wrap([sys.executable, "-c", grow]), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        wait_until(lambda: donor.lent_bytes() <= limit - headroom - job_size, "there is headroom", 2)
+        reclaims = donor.status()["reclaims"]
+        time.sleep(5)
+        assert donor.status()["reclaims"] == reclaims, "the donor is flapping"
+        job.communicate(b"\n")
+    assert (job.returncode, cgroup.oom_kills()) == (0, 0)
+    wait_until(lambda: donor.lent_bytes() >= device.size, "the donor lends again")
+    assert_same(device.read(), data)
+
+
+def test_memory_pressure_makes_a_donor_reclaim(cluster, start_device):
+    """Real stalls can't be had on demand, so plain files stand in for a v2 cgroup full of cache."""
+    cgroup = cluster.directory / "cgroup"
+    cgroup.mkdir()
+    for name, text in {"max": 1024 * MIB, "current": 1020 * MIB, "pressure": "some total=0",
+                       "stat": f"anon 0\nactive_file {900 * MIB}\ninactive_file 0"}.items():
+        (cgroup / f"memory.{name}").write_text(f"{text}\n")
+    donor = cluster[1]
+    donor.configure(watch_cgroup=str(cgroup), pressure_percent=10)
+    donor.restart()
+    for host in cluster[3:]:
+        host.lend(0)
+    device = start_device(cluster[0], 64 * MIB)
+    data = device.fill()
+    lent = donor.lent_bytes()
+    (cgroup / "next").write_text("some avg10=9.00 avg60=1.00 avg300=0.20 total=900000\n")
+    (cgroup / "next").rename(cgroup / "memory.pressure")
+    wait_until(lambda: 0 < donor.lent_bytes() <= 0.75 * lent, "a quarter is reclaimed", 5)
+    assert "memory pressure" in donor.log.read_text()
+    assert_same(device.read(), data)
