@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test demo bench format clean
+.PHONY: all test demo bench bench-device bench-storms format clean
 
 all:
 	@$(INSTALL) build
@@ -13,10 +13,7 @@ all:
 
 test:
 	@$(INSTALL) build workloads test
-	cmake -S . -B build -G Ninja
-	ninja -C build
-	build/unit_tests --gtest_brief=1
-	$(PYTHON) -m pytest
+	@scripts/run-tests
 
 demo: all
 	@$(INSTALL) demo
@@ -25,6 +22,11 @@ demo: all
 bench: all
 	@$(INSTALL) workloads bench
 	@$(PYTHON) -m bench.jobs --plot build/jobs.png $(OPTIONS)
+
+bench-device bench-storms: bench-%: all
+	@$(INSTALL) bench
+	@ninja -C build spillway_bench
+	@$(PYTHON) -m bench.$* $(OPTIONS)
 
 format:
 	git ls-files -co --exclude-standard '*.cc' '*.h' '*.c' | xargs clang-format -i

@@ -9,7 +9,8 @@ add_compile_options(-O2 -g1 -Wall -Wextra -Wshadow -Wno-missing-field-initialize
 
 set(SPILLWAY_SANITIZE "" CACHE STRING "Passed to -fsanitize=, such as address,undefined or thread")
 if(SPILLWAY_SANITIZE)
-  add_compile_options(-fsanitize=${SPILLWAY_SANITIZE} -fno-sanitize-recover=all
+  # Less optimised, which halves the time to build.
+  add_compile_options(-Og -fsanitize=${SPILLWAY_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${SPILLWAY_SANITIZE})
 endif()
@@ -24,11 +25,21 @@ find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
 
+add_library(spillway_precompiled STATIC cmake/precompiled.cc)
+target_precompile_headers(spillway_precompiled PRIVATE cmake/precompiled.h)
+target_link_libraries(spillway_precompiled PUBLIC fmt::fmt spdlog::spdlog)
+
+function(use_precompiled_header target)
+  target_precompile_headers(${target} REUSE_FROM spillway_precompiled)
+  target_link_libraries(${target} PRIVATE spillway_precompiled)
+endfunction()
+
 # spillway_library(NAME DEPENDENCY...): every .cc file under this folder becomes spillway_NAME.
 function(spillway_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_library(spillway_${name} STATIC ${sources})
   target_include_directories(spillway_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(spillway_${name} PUBLIC ${ARGN})
+  use_precompiled_header(spillway_${name})
   set_property(GLOBAL APPEND PROPERTY SPILLWAY_LIBRARIES spillway_${name})
 endfunction()

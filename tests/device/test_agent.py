@@ -81,7 +81,7 @@ def test_other_users_may_only_look(cluster, request_type, allowed):
 
 
 @needs_root
-@pytest.mark.sanitized
+@pytest.mark.threaded
 def test_peers_follow_a_dns_name(cluster, start_device):
     addresses = [host.status()["listen"].split(":") for host in cluster.hosts]
     records = cluster.directory / "hosts"

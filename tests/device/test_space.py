@@ -26,7 +26,7 @@ def test_copies_lie_in_distinct_racks_and_never_at_home(start_cluster, start_dev
     assert_same(device.read(), data)
 
 
-@pytest.mark.sanitized
+@pytest.mark.threaded
 def test_a_volume_four_times_the_pool_reads_back_and_leaves_the_disk(start_cluster, start_device):
     cluster = start_cluster(hosts=4, lend="8M", slab=SLAB)
     device = start_device(cluster[0], 4 * 4 * 8 * MIB)
@@ -77,7 +77,7 @@ def test_twenty_random_overwrites_leave_little_waste(cluster, start_device):
     assert device.status()["disk_bytes"] == 0
 
 
-@pytest.mark.sanitized
+@pytest.mark.threaded
 def test_trimming_most_pages_gives_slabs_back(cluster, start_device):
     size, kept, stride = 64 * MIB, 8192, 65536
     device = start_device(cluster[0], size)

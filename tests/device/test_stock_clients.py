@@ -39,7 +39,7 @@ def qemu_io(device, _):
 
 
 @pytest.mark.parametrize("fault", [
-    pytest.param(Host.kill, marks=pytest.mark.sanitized), Host.pause, Host.restart, Host.reclaim])
+    pytest.param(Host.kill, marks=pytest.mark.threaded), Host.pause, Host.restart, Host.reclaim])
 @pytest.mark.parametrize("client", [fio, nbdcopy, qemu_io])
 def test_client_outlives_the_fullest_donor(cluster, start_device, tmp_path, client, fault):
     device = start_device(cluster[0], SIZE)
