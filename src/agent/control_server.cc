@@ -26,8 +26,8 @@ void ControlServer::accept(std::unique_ptr<Stream> stream, const ucred& caller) 
   Session& session = sessions_[id];
   session.pid = caller.pid;
   session.trusted = caller.uid == 0 || caller.uid == ::geteuid();
-  session.channel = std::make_unique<Channel>(std::move(stream),
-                                              std::bind_front(&ControlServer::receive, this, id));
+  session.channel = std::make_unique<ControlChannel>(
+      std::move(stream), std::bind_front(&ControlServer::receive, this, id));
   session.expiry = clock_.new_timer([this, id] { sessions_.erase(id); });
   session.expiry->set(clock_.now() + kSessionLifetime);
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "control/channel.h"
+#include "control/control_channel.h"
 #include "os/local_socket.h"
 
 namespace spillway {
@@ -18,7 +18,7 @@ class ControlServer {
 
   struct Handlers {
     std::function<void(const Message& request, const Reply& reply)> command;
-    std::function<void(std::unique_ptr<Channel>, pid_t)> borrower;
+    std::function<void(std::unique_ptr<ControlChannel>, pid_t)> borrower;
   };
 
   static Result<std::unique_ptr<ControlServer>> open(EventLoop& loop, const Path& socket,
@@ -31,7 +31,7 @@ class ControlServer {
     pid_t pid;
     bool trusted;
     bool has_asked = false;
-    std::unique_ptr<Channel> channel;
+    std::unique_ptr<ControlChannel> channel;
     std::unique_ptr<Timer> expiry;
   };
 

@@ -35,7 +35,7 @@ void Roster::send_new_terms(Member& member) {
   }
 }
 
-void Roster::admit(std::unique_ptr<Channel> channel, pid_t pid) {
+void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
   const auto member = members_.insert(members_.end(), {std::move(channel), pid, terms_version_});
   member->channel->set_receiver(
       [this, member](Result<Message> message) { receive(member, std::move(message)); });

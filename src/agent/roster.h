@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "agent/undertaker.h"
-#include "control/channel.h"
+#include "control/control_channel.h"
 
 namespace spillway {
 
@@ -23,7 +23,7 @@ class Roster {
   const Terms& terms() const { return terms_; }
 
   // Takes over the channel of a process that has sent a BorrowRequest.
-  void admit(std::unique_ptr<Channel> channel, pid_t pid);
+  void admit(std::unique_ptr<ControlChannel> channel, pid_t pid);
 
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.
   void survey(Surveyed done);
@@ -33,7 +33,7 @@ class Roster {
   enum class Question : uint8_t { kNone, kAsked, kOverdue };
 
   struct Member {
-    std::unique_ptr<Channel> channel;
+    std::unique_ptr<ControlChannel> channel;
     pid_t pid;
     uint64_t terms_version;
     std::optional<Enrolment> enrolment;

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/channel.h"
 #include "control/client.h"
+#include "control/control_channel.h"
 #include "os/local_socket.h"
 
 namespace spillway {
@@ -152,7 +152,7 @@ class EnrolledBorrower final : public Borrower {
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;
-  std::optional<Channel> channel_;
+  std::optional<ControlChannel> channel_;
   std::unique_ptr<Timer> reconnect_;
   std::unique_ptr<Timer> repair_check_;
   bool orphaned_ = false;

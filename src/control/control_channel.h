@@ -10,13 +10,13 @@
 namespace spillway {
 
 // Carries control messages over a stream, without blocking and in bounded memory.
-class Channel {
+class ControlChannel {
  public:
   // An error is the last thing received; its code is ECONNRESET if the other end hung up. The
   // receiver may replace itself or destroy the channel, and after an error it must destroy it.
   using Receiver = std::function<void(Result<Message>)>;
 
-  Channel(std::unique_ptr<Stream> stream, Receiver receiver);
+  ControlChannel(std::unique_ptr<Stream> stream, Receiver receiver);
 
   void set_receiver(Receiver receiver);
   void send(const Message& message) { send_line(encode_message(message)); }

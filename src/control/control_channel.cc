@@ -1,4 +1,4 @@
-#include "control/channel.h"
+#include "control/control_channel.h"
 
 namespace spillway {
 namespace {
@@ -9,16 +9,16 @@ constexpr size_t kReadSize = 16 * kKiB;
 
 }  // namespace
 
-Channel::Channel(std::unique_ptr<Stream> stream, Receiver receiver)
+ControlChannel::ControlChannel(std::unique_ptr<Stream> stream, Receiver receiver)
     : stream_(std::move(stream)), receiver_(std::make_shared<Receiver>(std::move(receiver))) {
   stream_->on_ready([this] { on_ready(); });
 }
 
-void Channel::set_receiver(Receiver receiver) {
+void ControlChannel::set_receiver(Receiver receiver) {
   *receiver_ = std::move(receiver);
 }
 
-void Channel::send_line(std::string_view encoded) {
+void ControlChannel::send_line(std::string_view encoded) {
   overflowed_ |= outbox_.size() > kMaxBuffered;
   if (!overflowed_) {
     outbox_ += encoded;
@@ -27,7 +27,7 @@ void Channel::send_line(std::string_view encoded) {
 }
 
 // A stream that has ended shows on the receiving side, so a failure to send needs no report.
-void Channel::flush() {
+void ControlChannel::flush() {
   if (!outbox_.empty()) {
     const iovec part{outbox_.data(), outbox_.size()};
     outbox_.erase(0, stream_->send({&part, 1}).bytes);
@@ -35,7 +35,7 @@ void Channel::flush() {
   stream_->want(/*to_receive=*/true, /*to_send=*/!outbox_.empty());
 }
 
-Status Channel::receive() {
+Status ControlChannel::receive() {
   std::array<char, kReadSize> buffer;
   const iovec part{buffer.data(), buffer.size()};
   const Transfer transfer = stream_->receive({&part, 1});
@@ -52,7 +52,7 @@ Status Channel::receive() {
   return {};
 }
 
-void Channel::on_ready() {
+void ControlChannel::on_ready() {
   flush();
   const size_t searched = inbox_.size();
   if (const Status received = receive(); !received) {
@@ -69,7 +69,7 @@ void Channel::on_ready() {
   }
 }
 
-bool Channel::deliver(Result<Message> message) {
+bool ControlChannel::deliver(Result<Message> message) {
   const std::weak_ptr<Receiver> alive = receiver_;
   const Receiver receiver = *receiver_;
   receiver(std::move(message));
