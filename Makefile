@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test demo bench bench-device bench-storms format clean
+.PHONY: all test demo bench bench-faults bench-device bench-storms format clean
 
 all:
 	@$(INSTALL) build
@@ -22,6 +22,11 @@ demo: all
 bench: all
 	@$(INSTALL) workloads bench
 	@$(PYTHON) -m bench.jobs --plot build/jobs.png $(OPTIONS)
+
+bench-faults: all
+	@$(INSTALL) workloads bench
+	@ninja -C build spillway_bench fault_timer
+	@$(PYTHON) -m bench.faults $(OPTIONS)
 
 bench-device bench-storms: bench-%: all
 	@$(INSTALL) bench

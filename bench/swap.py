@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import SPILLWAY, wait_until
+from harness import Device, wait_until
 
 ZSWAP_SWITCH = Path("/sys/module/zswap/parameters/enabled")
 NBDKIT_PORT = "10899"
@@ -72,10 +72,8 @@ def _nbdkit(stack, size, _start_cluster):
 
 def _device(stack, size, start_cluster):
     cluster = stack.enter_context(start_cluster())
-    socket = _folder(stack) / "nbd"
-    _serve(stack, SPILLWAY, "device", "--agent", cluster[0].socket, "--size", size, "--nbd", socket)
-    wait_until(socket.exists, "the device serves")
-    return _loop_over_nbd(stack, "--unix", socket)
+    device = stack.enter_context(Device(cluster[0], size))
+    return _loop_over_nbd(stack, "--unix", device.socket)
 
 
 # The last two swap to a user-space server, which can hang a machine: use one that you can lose.
