@@ -85,7 +85,7 @@ def count_failures(device, expected):
 @pytest.fixture
 def pair(start_cluster):
     """A borrower's host and exactly two donors, so that each donor has a copy of every page."""
-    return start_cluster(hosts=3, lend="64M", slab="4M")
+    return start_cluster(hosts=3, lend="64M", slab="4M", disk_limit="64M")
 
 
 @pytest.mark.sanitized
