@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "env/environment.h"
+#include "sim/world/storage.h"
+#include "sim/world/world.h"
+
+namespace spillway::sim {
+
+class Connection;
+
+// One process with an IP address, a disk and memory of its own. To crash it, destroy what runs on
+// it; to cut its power, isolate it first. It must outlive what runs on it, and the world's running.
+class Machine final : public Clock, public Network {
+ public:
+  Machine(World& world, uint32_t ip);
+  ~Machine() override;
+
+  Environment environment() { return {*this, *this, disk_, memory_, world_.random()}; }
+  World& world() const { return world_; }
+  Address address(uint16_t port) const { return Address::ipv4(ip_, port); }
+  SimulatedDisk& disk() { return disk_; }
+  SimulatedMemory& memory() { return memory_; }
+
+  // Like SIGSTOP: nothing of the process runs, but its kernel still takes connections and bytes.
+  void pause() { paused_ = true; }
+  void resume();
+  // Runs `work` as part of the process: now, or else when that resumes.
+  void run(std::function<void()> work);
+
+  void set_isolated(bool isolated) { isolated_ = isolated; }
+  bool is_isolated() const { return isolated_; }
+  // Both ends of each connection see it break, and what was on its way is lost.
+  void reset_connections();
+
+  Instant now() const override { return world_.now(); }
+  std::unique_ptr<Timer> new_timer(std::function<void()> action) override;
+  std::unique_ptr<Stream> connect(const Address& address) override;
+  Result<std::unique_ptr<Listener>> listen(const Address& address, Acceptor accept) override;
+
+ private:
+  class Port;
+
+  void try_to_connect(const std::shared_ptr<Connection>& connection, const Address& address);
+  void remember(const std::shared_ptr<Connection>& connection);
+
+  World& world_;
+  uint32_t ip_;
+  bool paused_ = false;
+  bool isolated_ = false;
+  std::deque<std::function<void()>> deferred_;
+  std::map<uint16_t, Acceptor> acceptors_;
+  std::vector<std::weak_ptr<Connection>> connections_;
+  SimulatedDisk disk_;
+  SimulatedMemory memory_;
+};
+
+}  // namespace spillway::sim

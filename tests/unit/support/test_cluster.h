@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "donor/donor.h"
+#include "sim/world/machine.h"
+#include "volume/volume.h"
+
+namespace spillway {
+
+// Small pages keep the tests quick, and change nothing else.
+constexpr uint64_t kTestPageSize = 64;
+constexpr uint32_t kTestSlabPages = 128;
+constexpr uint64_t kTestSlabSize = kTestSlabPages * kTestPageSize;
+
+struct ClusterShape {
+  size_t donors = 4;
+  size_t racks = 4;
+  uint64_t slabs_each = 64;
+  uint64_t seed = 1;
+};
+
+// Real donors in a simulated world. Donor i is in rack i mod racks.
+class TestCluster {
+ public:
+  static constexpr uint16_t kPort = 7000;
+  static constexpr const char* kSecret = "known to the cluster";
+
+  explicit TestCluster(ClusterShape shape = {});
+
+  sim::World& world() { return world_; }
+  size_t size() const { return donors_.size(); }
+  sim::Machine& machine(size_t i) { return machines_[i]; }
+  Donor& donor(size_t i) { return *donors_[i]; }
+  bool is_running(size_t i) const { return donors_[i] != nullptr; }
+
+  void crash(size_t i) { donors_[i].reset(); }
+  void start(size_t i);
+  // Sets `report` when done.
+  void reclaim_all(size_t i, std::optional<ReclaimReport>& report);
+
+  // The running donors that hold slabs, fullest first.
+  std::vector<size_t> holders() const;
+  uint64_t lent_bytes() const;
+  uint64_t parked_bytes() const;
+
+  sim::Machine& add_machine();
+  VolumeOptions volume_options(std::string_view protection = "2") const;
+
+ private:
+  Site site_of(size_t i) const;
+  uint64_t total(uint64_t DonorStats::*field) const;
+
+  ClusterShape shape_;
+  sim::World world_;
+  std::deque<sim::Machine> machines_;
+  std::vector<std::unique_ptr<Donor>> donors_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,310 @@
+// A volume whose donors die, freeze, lie and reclaim.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "support/checked_volume.h"
+
+namespace spillway {
+namespace {
+
+constexpr uint32_t kPages = 10 * kTestSlabPages;
+const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
+
+class Faults : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override { ASSERT_TRUE(volume_.write(kAll)); }
+
+  void work_for(Duration duration) {
+    for (const Instant end = world_.now() + duration; world_.now() < end; world_.run_for(2ms)) {
+      volume_.start_something(kPages);
+    }
+  }
+
+  // The donor that has served the most reads.
+  size_t busiest() {
+    EXPECT_TRUE(volume_.read_all());
+    return std::ranges::max(cluster_.holders(), {},
+                            [this](size_t i) { return cluster_.donor(i).stats().read_bytes; });
+  }
+
+  void expect_no_stall_or_loss() {
+    work_for(5s);
+    EXPECT_TRUE(volume_.becomes_whole());
+    EXPECT_TRUE(volume_.read_all());
+    EXPECT_EQ(volume_.lost_pages(), 0);
+    EXPECT_LT(volume_.longest_read(), 100ms);
+    EXPECT_LT(volume_.longest_write(), 100ms);
+    EXPECT_EQ(volume_.stats().disk_bytes, 0);
+  }
+
+  TestCluster cluster_{{.donors = 16, .racks = 8}};
+  sim::World& world_ = cluster_.world();
+  CheckedVolume volume_{cluster_, GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Volume, Faults, testing::Values("2", "3", "4+2"));
+
+TEST_P(Faults, AKilledDonor) {
+  cluster_.crash(busiest());
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, AFrozenDonor) {
+  const size_t victim = busiest();
+  cluster_.machine(victim).pause();
+  expect_no_stall_or_loss();
+  cluster_.machine(victim).resume();
+  world_.run_for(5s);
+  EXPECT_EQ(cluster_.lent_bytes(), volume_.stats().leased_bytes);
+}
+
+TEST_P(Faults, ADonorThatHearsButIsNotHeard) {
+  world_.cut(cluster_.machine(busiest()), volume_.machine());
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, ADonorRestartedEmpty) {
+  cluster_.start(busiest());
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, ARackThatFallsSilent) {
+  const size_t rack = busiest() % 8;
+  cluster_.machine(rack).set_isolated(true);
+  cluster_.machine(rack + 8).set_isolated(true);
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, OneDonorAfterAnother) {
+  for (int i = 0; i < 6; ++i) {
+    cluster_.crash(cluster_.holders()[0]);
+    ASSERT_TRUE(volume_.becomes_whole());
+  }
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_P(Faults, ADonorThatFlipsBits) {
+  for (auto& slab : cluster_.machine(busiest()).memory().slabs()) {
+    for (size_t at = 0; at < slab.size(); at += kTestPageSize) {
+      slab[at] ^= std::byte{1};
+    }
+  }
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_GT(volume_.stats().pages_damaged, 0);
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, ADonorThatReturnsOldPages) {
+  auto& slabs = cluster_.machine(busiest()).memory().slabs();
+  const auto old = slabs;
+  ASSERT_TRUE(volume_.write(kAll) && volume_.write(kAll));
+  std::copy_n(old.begin(), std::min(old.size(), slabs.size()), slabs.begin());
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, ADonorThatReturnsOtherPages) {
+  for (auto& slab : cluster_.machine(busiest()).memory().slabs()) {
+    std::ranges::rotate(slab, slab.begin() + kTestPageSize);
+  }
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_GT(volume_.stats().pages_damaged, 0);
+}
+
+TEST_P(Faults, EveryCopyDamagedIsAVisibleLoss) {
+  for (const size_t holder : cluster_.holders()) {
+    for (auto& slab : cluster_.machine(holder).memory().slabs()) {
+      std::ranges::fill(slab, std::byte{0});
+    }
+  }
+  EXPECT_FALSE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), kPages);
+}
+
+TEST_P(Faults, EveryCopyGoneIsAVisibleLossAndTheVolumeGoesOn) {
+  for (const size_t holder : cluster_.holders()) {
+    cluster_.start(holder);
+  }
+  EXPECT_FALSE(volume_.read_all(1s));
+  EXPECT_EQ(volume_.lost_pages(), kPages);
+  EXPECT_EQ(volume_.stats().lost_bytes, volume_.stored_bytes());
+  ASSERT_TRUE(volume_.write(kAll));
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_TRUE(volume_.becomes_whole());
+}
+
+TEST_P(Faults, ACutOffBorrowerWaitsAndLosesNothing) {
+  volume_.machine().set_isolated(true);
+  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 64)));
+  world_.run_for(30s);
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  world_.run_for(90s);
+  volume_.machine().set_isolated(false);
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), 0);
+  EXPECT_TRUE(volume_.becomes_whole());
+  world_.run_for(5s);
+  EXPECT_EQ(cluster_.parked_bytes(), 0);
+}
+
+TEST_P(Faults, AReadFailsOnlyAtItsDeadline) {
+  volume_.machine().set_isolated(true);
+  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
+  EXPECT_FALSE(volume_.settle(VolumeOptions().read_deadline - 1s));
+  EXPECT_TRUE(volume_.settle(2s));
+  EXPECT_EQ(volume_.lost_pages(), 1);
+}
+
+TEST_P(Faults, APausedBorrowerFindsItsPagesParked) {
+  volume_.machine().pause();
+  world_.run_for(30s);
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  world_.run_for(90s);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_TRUE(volume_.becomes_whole());
+}
+
+TEST_P(Faults, AShortPauseOfTheBorrowerStartsNoRepair) {
+  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 64)));
+  world_.run_for(1us);
+  volume_.machine().pause();
+  world_.run_for(10s);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.becomes_whole());
+  EXPECT_EQ(volume_.stats().pages_repaired, 0);
+}
+
+TEST_P(Faults, ADeadBorrowersSlabsAreParkedAndThenDeleted) {
+  volume_.crash();
+  world_.run_for(30s);
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  EXPECT_GT(cluster_.parked_bytes(), 0);
+  world_.run_for(DonorOptions().park_grace);
+  EXPECT_EQ(cluster_.parked_bytes(), 0);
+}
+
+TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
+  const size_t victim = busiest();
+  std::optional<ReclaimReport> report;
+  cluster_.reclaim_all(victim, report);
+  work_for(20ms);
+  ASSERT_TRUE(report);
+  EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
+  EXPECT_EQ(cluster_.machine(victim).memory().used(), 0);
+  expect_no_stall_or_loss();
+}
+
+TEST_P(Faults, AllHoldersReclaimAtOnce) {
+  std::vector<std::optional<ReclaimReport>> reports(cluster_.size());
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.reclaim_all(i, reports[i]);
+  }
+  work_for(2s);
+  EXPECT_TRUE(
+      std::ranges::all_of(reports, [](auto& one) { return one && one->dropped_bytes == 0; }));
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), 0);
+}
+
+TEST_P(Faults, AReclaimWhileTheBorrowerIsPaused) {
+  volume_.machine().pause();
+  std::vector<std::optional<ReclaimReport>> reports(cluster_.size());
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.reclaim_all(i, reports[i]);
+  }
+  world_.run_for(1s);
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_P(Faults, DrainingNeverLowersProtection) {
+  const size_t victim = busiest();
+  cluster_.donor(victim).drain();
+  const auto is_drained = [&] {
+    EXPECT_EQ(volume_.stats().degraded_bytes, 0);
+    return cluster_.donor(victim).stats().lent_bytes == 0;
+  };
+  EXPECT_TRUE(world_.run_until(is_drained, 5s));
+  EXPECT_TRUE(volume_.read_all());
+}
+
+// Two donors hold everything, and a third and fourth have room.
+class LastCopy : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.donor(2).set_offer(0);
+    cluster_.donor(3).set_offer(0);
+    ASSERT_TRUE(volume_.write(kAll));
+    cluster_.donor(2).set_offer(kGiB);
+    cluster_.donor(3).set_offer(kGiB);
+  }
+
+  ReclaimReport reclaim_all(size_t donor) {
+    std::optional<ReclaimReport> report;
+    cluster_.reclaim_all(donor, report);
+    EXPECT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+    EXPECT_EQ(cluster_.machine(donor).memory().used(), 0);
+    return report.value_or(ReclaimReport());
+  }
+
+  TestCluster cluster_;
+  CheckedVolume volume_{cluster_};
+};
+
+TEST_F(LastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
+  cluster_.machine(0).set_isolated(true);
+  cluster_.crash(0);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
+  cluster_.machine(1).disk().limit = 0;
+  cluster_.crash(0);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
+  cluster_.machine(1).disk().writes_fail = true;
+  cluster_.crash(0);
+  volume_.machine().pause();
+  EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
+  volume_.machine().resume();
+  EXPECT_FALSE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), kPages);
+}
+
+TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
+  cluster_.donor(0).set_offer(0);
+  cluster_.donor(3).set_offer(0);
+  CheckedVolume other(cluster_);
+  ASSERT_TRUE(other.write(kAll));
+  volume_.machine().pause();
+  std::optional<ReclaimReport> report;
+  cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
+  ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
+}
+
+TEST_F(LastCopy, OutlivesItsLeaseWhenItCannotBeParked) {
+  cluster_.machine(0).disk().limit = 0;
+  cluster_.machine(1).disk().limit = 0;
+  volume_.machine().pause();
+  cluster_.world().run_for(2min);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsRepairedAtTheSetRate) {
+  volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
+  cluster_.crash(0);
+  cluster_.world().run_for(5s);
+  EXPECT_NEAR(volume_.stats().pages_repaired, kPages / 2.0, kPages / 20.0);
+}
+
+}  // namespace
+}  // namespace spillway
