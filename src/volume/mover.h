@@ -53,6 +53,7 @@ class Mover {
   bool should_compact(Instant now);
   void begin(std::optional<Job> job);
   void work(Instant now);
+  uint64_t pace() const;
   bool has_pages_left() const;
   void wait_for_room();
   size_t start_move(size_t max_pages);
@@ -65,6 +66,7 @@ class Mover {
   Placer& placer_;
 
   std::optional<Job> job_;
+  uint64_t backlog_pages_ = 0;  // In all the stripes that should not stay, as of the last choice.
   uint32_t cursor_ = 0;
   Instant choose_at_ = Instant::max();
   std::array<Move, 8> moves_;

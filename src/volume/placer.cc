@@ -92,6 +92,10 @@ void Placer::advance(Grade floor) {
   const Planner planner(survey_->usable(), history_, context_.options.protection,
                         survey_->rack_count(), max_slabs_);
   std::optional<Plan> plan = planner.ideal();
+  if (plan && !survey_->is_exhausted() && survey_->sample_size() < plan->sample_worth_asking()) {
+    survey_->widen();
+    return;
+  }
   if (plan && !may_decide(now)) {
     return;
   }

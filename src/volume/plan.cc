@@ -1,6 +1,7 @@
 #include "volume/plan.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace spillway {
 namespace {
@@ -16,11 +17,19 @@ constexpr double kIncumbentBonus = 1.0 / 64;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 2;
 
+// A small sample seldom includes the few donors that offer far more than the rest. Unless they are
+// sought out as the others fill, the last of the room is all theirs, in too few racks to use.
+constexpr double kSampleWhenEmpty = 2;
+constexpr double kLargestSample = 48;
+
 // Measured against the offer, so that donors fill in proportion to what they have.
+double fullness_of(const Offer& offer) {
+  return (static_cast<double>(offer.load.lent) + static_cast<double>(offer.load.slab_size)) /
+         static_cast<double>(offer.load.offer);
+}
+
 double cost_of(const Offer& offer, const PlacementHistory& history, Protection shape) {
-  const double fullness =
-      (static_cast<double>(offer.load.lent) + static_cast<double>(offer.load.slab_size)) /
-      static_cast<double>(offer.load.offer);
+  const double fullness = fullness_of(offer);
   double bonus = offer.stage >= Offer::Stage::kLeasing ? kLeasedBonus : 0;
   const auto last = std::ranges::find(history.last_donors, offer.link->address());
   if (last != history.last_donors.end()) {
@@ -37,6 +46,18 @@ size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
 }
 
 }  // namespace
+
+size_t Plan::sample_worth_asking() const {
+  double most_free = 0;
+  for (const Offer* offer : donors) {
+    if (offer->stage >= Offer::Stage::kLeasing) {
+      return 0;
+    }
+    most_free = std::max(most_free, 1 - fullness_of(*offer));
+  }
+  return static_cast<size_t>(kSampleWhenEmpty /
+                             std::max(std::pow(most_free, 3), kSampleWhenEmpty / kLargestSample));
+}
 
 Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
                  size_t racks, size_t max_slabs)

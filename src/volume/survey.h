@@ -43,6 +43,7 @@ class Survey {
   // The sample will not do so far: asks more candidates, if it is time to.
   void widen();
   bool is_exhausted() const;
+  size_t sample_size() const { return drawn_.size(); }
 
   // The donors that have room and are answering.
   std::vector<Offer*> usable() const;
