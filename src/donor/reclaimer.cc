@@ -12,6 +12,8 @@ constexpr Duration kStep = 2ms;
 constexpr Duration kAnswerTime = 100ms;
 // After this, the rest of the time is the disk's.
 constexpr Duration kAskingTime = 250ms;
+// A gap this long between steps is no mere overload: the process was stopped.
+constexpr Duration kPause = 1s;
 
 bool is_unanswered(const Slab& slab) {
   return slab.standing == Standing::kRecalled && !slab.kept;
@@ -29,11 +31,14 @@ Reclaimer::Reclaimer(Ledger& ledger)
 
 void Reclaimer::reclaim(uint64_t bytes, Done done) {
   uint64_t lent = ledger_.stats().lent_bytes;
-  if (!requests_.empty()) {
+  if (requests_.empty()) {
+    last_step_ = clock_.now();
+  } else {
     lent = std::min(lent, requests_.back().target);
   }
   const uint64_t freed = round_up(std::min(bytes, lent), ledger_.options().slab_size);
   requests_.push_back({.start = clock_.now(),
+                       .deadline = clock_.now() + ledger_.options().reclaim_deadline,
                        .target = lent - freed,
                        .report = {.freed_bytes = freed},
                        .parked_before = ledger_.bytes_ever_parked(),
@@ -59,9 +64,15 @@ void Reclaimer::stop_draining() {
 
 void Reclaimer::step() {
   const Instant now = clock_.now();
+  // The deadline is as good as missed then, and dropping pages would not bring it back.
+  if (const Duration gap = now - std::exchange(last_step_, now); gap > kPause) {
+    for (Request& request : requests_) {
+      request.deadline = now + ledger_.options().reclaim_deadline;
+    }
+  }
   while (!requests_.empty()) {
     Request& oldest = requests_.front();
-    if (now >= oldest.start + ledger_.options().reclaim_deadline) {
+    if (now >= oldest.deadline) {
       drop_excess(oldest);
     }
     if (ledger_.stats().lent_bytes > oldest.target) {
@@ -151,7 +162,7 @@ void Reclaimer::drop_excess(Request& request) {
     if (slabs[i]->kept) {
       spdlog::error("a reclaim dropped the last copy of pages of {}", slabs[i]->tenant.name);
     }
-    request.report.dropped_bytes += ledger_.options().slab_size;
+    request.report.dropped_bytes += slabs[i]->written_end > 0 ? ledger_.options().slab_size : 0;
     ledger_.drop(*slabs[i]);
   }
 }

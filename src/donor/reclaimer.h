@@ -29,6 +29,7 @@ class Reclaimer {
  private:
   struct Request {
     Instant start;
+    Instant deadline;
     uint64_t target;  // Done when no more than this is lent.
     ReclaimReport report;
     uint64_t parked_before;
@@ -54,6 +55,7 @@ class Reclaimer {
   Ledger& ledger_;
   Clock& clock_;
   std::deque<Request> requests_;  // Oldest first, so their targets fall.
+  Instant last_step_{};
   bool draining_ = false;
   std::unique_ptr<Timer> timer_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();

@@ -70,6 +70,10 @@ void DonorLink::suspect(Reach reach, Duration quiet) {
   }
 }
 
+void DonorLink::distrust() {
+  distrusted_until_ = context_.now() + kRememberTrouble;
+}
+
 bool DonorLink::confirm(Instant time) {
   if (!is_up()) {
     return false;
@@ -110,7 +114,7 @@ bool DonorLink::is_dispensable() const {
   if (!requests_.empty() || (owes_releases_ && !refused_ && unused < kRememberDebts)) {
     return false;
   }
-  return unused > kRememberTrouble || (!distrusted_ && (is_up() || refused_));
+  return unused > kRememberTrouble || (!is_distrusted() && (is_up() || refused_));
 }
 
 void DonorLink::connect() {
@@ -155,6 +159,9 @@ void DonorLink::tick() {
     context_.wake();
   }
   const Instant now = context_.now();
+  if (now >= distrusted_until_) {
+    distrusted_until_ = Instant::min();
+  }
   if (call_ && call_silence_ > kCallPatience) {
     disconnect();
   } else if (!call_ && now >= reconnect_at_) {
@@ -246,7 +253,8 @@ void DonorLink::on_notice(SlabReport report) {
 }
 
 void DonorLink::on_end(const Channel::Ending& ending) {
-  if (ending.violation && !std::exchange(distrusted_, true)) {
+  if (ending.violation && !is_distrusted()) {
+    distrust();
     spdlog::warn("{} is unusable: {}", describe(), ending.violation->message);
   } else if (call_->was_turned_away() && failed_calls_ == 1 && site_.host.empty()) {
     spdlog::warn("{} keeps hanging up: is the cluster secret the same on both hosts?", describe());

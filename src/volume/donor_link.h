@@ -33,9 +33,10 @@ class DonorLink final : private Call::Caller {
   Duration silence() const { return silence_; }
   // Lowers the reach until the donor is next heard, if it has said nothing for `quiet`.
   void suspect(Reach reach, Duration quiet);
-  // It has hung up on the handshake, broken the protocol, or failed to keep a page.
-  bool is_distrusted() const { return distrusted_; }
-  void distrust() { distrusted_ = true; }
+  // It has lately broken the protocol or failed to keep a page. It gets no new slabs, and is read
+  // last.
+  bool is_distrusted() const { return distrusted_until_ != Instant::min(); }
+  void distrust();
 
   // Whether the donor has answered a request sent at `time` or later, and so has reported all that
   // it knew then. If not, this sends one.
@@ -104,7 +105,7 @@ class DonorLink final : private Call::Caller {
 
   Reach suspicion_ = Reach::kGood;
   bool refused_ = false;
-  bool distrusted_ = false;
+  Instant distrusted_until_ = Instant::min();
   bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.
   Duration silence_{};
   Duration call_silence_{};  // The same, since the current connection was started.

@@ -167,7 +167,11 @@ void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcom
   if (outcome != Outcome::kOk && outcome != Outcome::kUnanswered &&
       member.standing == Standing::kLent) {
     member.damaged = true;
-    context_.disk_failed |= member.link() == nullptr;
+    if (DonorLink* link = member.link()) {
+      link->distrust();
+    } else {
+      context_.disk_failed = true;
+    }
     context_.note_change();
   }
   if (attempt.unanswered == 0 || attempt.failed) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "support/checked_volume.h"
@@ -86,8 +87,7 @@ class ModelRun {
     CheckedVolume& volume = volumes_[random_.below(volumes_.size())];
     switch (random_.below(8)) {
       case 0:
-        // A donor that is frozen through a reclaim's deadline has to drop what it holds.
-        return reclaiming_ ? void() : freeze(machine);
+        return freeze(donor);
       case 1:
         return world_.cut(machine, volume.machine());
       case 2:
@@ -104,20 +104,19 @@ class ModelRun {
     }
   }
 
-  void freeze(sim::Machine& machine) {
-    machine.pause();
-    frozen_ = true;
+  void freeze(size_t donor) {
+    cluster_.machine(donor).pause();
+    thawed_at_[donor] = Instant::max();
   }
 
   void reclaim() {
-    for (size_t i = 0; i < cluster_.size() && !frozen_; ++i) {
-      if (cluster_.is_running(i) && random_.chance(0.5)) {
-        reclaiming_ = true;
-        cluster_.donor(i).reclaim(random_.below(32 * kTestSlabSize),
-                                  [](const ReclaimReport& report) {
-                                    EXPECT_LT(report.took, 2s);
-                                    EXPECT_EQ(report.dropped_bytes, 0);
-                                  });
+    for (size_t i = 0; i < cluster_.size(); ++i) {
+      if (cluster_.is_running(i) && thawed_at_[i] != Instant::max() && random_.chance(0.5)) {
+        cluster_.donor(i).reclaim(
+            random_.below(32 * kTestSlabSize), [this, i](const ReclaimReport& report) {
+              EXPECT_LT(std::min(report.took, world_.now() - thawed_at_[i]), 2s);
+              EXPECT_EQ(report.dropped_bytes, 0);
+            });
       }
     }
   }
@@ -125,7 +124,7 @@ class ModelRun {
   void recover() {
     world_.heal_cuts();
     paused_ = nullptr;
-    reclaiming_ = frozen_ = false;
+    std::ranges::replace(thawed_at_, Instant::max(), world_.now());
     for (const auto& [ip, machine] : world_.machines) {
       machine->set_isolated(false);
       machine->resume();
@@ -149,8 +148,7 @@ class ModelRun {
   sim::SeededRandom& random_ = world_.random();
   std::deque<CheckedVolume> volumes_;
   CheckedVolume* paused_ = nullptr;
-  bool reclaiming_ = false;
-  bool frozen_ = false;
+  std::vector<Instant> thawed_at_ = std::vector<Instant>(cluster_.size());  // Or max, if frozen.
 };
 
 uint64_t from_environment(const char* name, uint64_t fallback) {
