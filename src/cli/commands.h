@@ -7,6 +7,8 @@ namespace spillway {
 // Each adds its command to the program, and lives in the file of that name.
 void add_agent_command(Command program);
 void add_cluster_command(Command program);
+void add_run_command(Command program);
+void add_attach_command(Command program);
 void add_device_command(Command program);
 void add_status_command(Command program);
 void add_lend_command(Command program);

@@ -6,6 +6,8 @@ int main(int argc, char** argv) {
   return Command::main(argc, argv, summary, [](Command program) {
     add_agent_command(program);
     add_cluster_command(program);
+    add_run_command(program);
+    add_attach_command(program);
     add_device_command(program);
     add_status_command(program);
     add_lend_command(program);

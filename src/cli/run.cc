@@ -1,0 +1,93 @@
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include "borrower/borrower.h"
+#include "cli/commands.h"
+#include "pager/guardian.h"
+#include "pager/report.h"
+
+namespace spillway {
+namespace {
+
+using pager::Guardian;
+using pager::Job;
+using pager::Pager;
+
+constexpr uint64_t kSmallestLimit = 8 * kMiB;
+
+struct RunOptions {
+  uint64_t memory = 0;
+  Path report;
+  std::vector<std::string> command;
+  BorrowerOptions borrower;
+};
+
+// Returns the command's wait status.
+Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& loop,
+                   PageStore& store) {
+  TRY_ASSIGN(const Fd claim, cgroup.claim());
+  TRY(cgroup.throttle(options.memory - options.memory / 64));
+  TRY_ASSIGN(const Guardian guardian, Guardian::start(cgroup, Guardian::Afterwards::kRemoveCgroup));
+  const Instant start = monotonic_now();
+  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup));
+  Pager pager(cgroup, options.memory, loop, store);
+  const Job::Outcome outcome = job.wait();
+  if (!options.report.empty()) {
+    TRY(write_file(options.report,
+                   format_report(pager, options.memory, outcome, monotonic_now() - start)));
+  }
+  return outcome.wait_status;
+}
+
+// Our caller should see what it would have seen of the command itself.
+int end_like(int wait_status) {
+  if (!WIFSIGNALED(wait_status)) {
+    return WEXITSTATUS(wait_status);
+  }
+  const int signal = WTERMSIG(wait_status);
+  ::prctl(PR_SET_DUMPABLE, 0);
+  std::signal(signal, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  ::raise(signal);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  return 128 + signal;
+}
+
+Result<int> run(RunOptions options) {
+  if (options.memory < kSmallestLimit) {
+    return failure("--memory must be at least {}", format_size(kSmallestLimit));
+  }
+  TRY(Pager::check_host());
+  TRY_ASSIGN(const auto loop, EventLoop::create());
+  options.borrower.name = Path(options.command.front()).filename();
+  TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
+  if (!options.report.empty()) {
+    TRY(write_file(options.report, ""));  // Better to fail now than after the job.
+  }
+  TRY_ASSIGN(const Cgroup cgroup,
+             Cgroup::create(fmt::format("spillway-{}", ::getpid()), options.memory));
+  const Result<int> wait_status = run_in(cgroup, options, *loop, borrower->store());
+  const Status removed = cgroup.remove();
+  borrower->close();
+  TRY(wait_status);
+  TRY(removed);
+  return end_like(*wait_status);
+}
+
+}  // namespace
+
+void add_run_command(Command program) {
+  const auto options = std::make_shared<RunOptions>();
+  Command command = program.subcommand(
+      "run", "Run a command under a memory limit, with its coldest pages on other hosts");
+  command.size("--memory", options->memory, "The limit, for the command and all its children",
+               Presence::kRequired);
+  command.protection(options->borrower.protection);
+  command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
+  command.agent_socket(options->borrower.agent_socket);
+  command.rest("command", options->command, "The command and its arguments, after --");
+  command.on_run([options] { return run(*options); });
+}
+
+}  // namespace spillway

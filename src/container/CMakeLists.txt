@@ -1,0 +1,1 @@
+spillway_library(container spillway_os)

@@ -1,0 +1,254 @@
+#include "container/cgroup.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <functional>
+#include <thread>
+
+#include "base/clock.h"
+#include "container/procfs.h"
+
+namespace spillway {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Version 1 writes "no limit" as a number a little below 2^63.
+constexpr uint64_t kNoLimit = uint64_t{1} << 62;
+
+uint64_t read_number(const Fd& file) {
+  std::array<char, 32> text;
+  const ssize_t length = ::pread(file.get(), text.data(), text.size(), 0);
+  return to_number({text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))});
+}
+
+bool has_word(std::string_view list, char separator, std::string_view word) {
+  const auto words = split(list.substr(0, list.find('\n')), separator);
+  return std::ranges::find(words, word) != words.end();
+}
+
+// Where a cgroup of the given hierarchy appears in this mount namespace.
+Result<Path> mounted_path(std::string_view cgroup, bool unified) {
+  TRY_ASSIGN(const std::string mounts, read_file("/proc/self/mountinfo"));
+  for (const std::string_view line : split(mounts, '\n')) {
+    const auto fields = split(line, ' ');
+    const std::string_view type = *(std::ranges::find(fields, "-") + 1);
+    const std::string_view root = fields[3];
+    if ((unified ? type == "cgroup2"
+                 : type == "cgroup" && has_word(fields.back(), ',', "memory")) &&
+        cgroup.starts_with(root)) {
+      return Path(fields[4]) / Path(cgroup.substr(root.size())).relative_path();
+    }
+  }
+  return failure("no memory cgroup is mounted; mount cgroup2 on /sys/fs/cgroup");
+}
+
+Result<Path> own_cgroup() {
+  TRY_ASSIGN(const std::string membership, read_file("/proc/self/cgroup"));
+  std::string_view unified;
+  for (std::string_view line : split(membership, '\n')) {
+    line.remove_prefix(line.find(':') + 1);
+    const std::string_view controllers = line.substr(0, line.find(':'));
+    const std::string_view cgroup = line.substr(controllers.size() + 1);
+    if (has_word(controllers, ',', "memory")) {
+      return mounted_path(cgroup, false);
+    }
+    if (controllers.empty()) {
+      unified = cgroup;
+    }
+  }
+  return mounted_path(unified, true);
+}
+
+// Version 2 lets a cgroup pass a controller down only while it holds no process itself.
+Status delegate_memory_controller(const Path& parent) {
+  const Path control = parent / "cgroup.subtree_control";
+  if (!fs::exists(control) || has_word(read_file(control).value_or(""), ' ', "memory")) {
+    return {};
+  }
+  Status enabled = write_file(control, "+memory");
+  if (!enabled && split(read_file(parent / "cgroup.procs").value_or(""), '\n').size() == 1) {
+    const Path leaf = parent / "spillway-pager";
+    ::mkdir(leaf.c_str(), 0755);
+    TRY(write_file(leaf / "cgroup.procs", "0"));
+    enabled = write_file(control, "+memory");
+  }
+  if (!enabled) {
+    return failure("{}; give Spillway a cgroup of its own: systemd-run --scope -p Delegate=yes ...",
+                   enabled.error().message);
+  }
+  return {};
+}
+
+// Children before their parents.
+void for_each_cgroup(const Path& path, const std::function<void(const Path&)>& visit) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) == 0 && status.st_nlink > 2) {
+    std::error_code gone;
+    fs::directory_iterator entry(path, gone);
+    for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
+      if (entry->is_directory(gone)) {
+        for_each_cgroup(entry->path(), visit);
+      }
+    }
+  }
+  visit(path);
+}
+
+}  // namespace
+
+Result<Cgroup> Cgroup::open(const Path& path) {
+  Cgroup cgroup;
+  cgroup.path_ = path;
+  std::error_code absent;
+  const bool v2 = fs::exists(path / "memory.current", absent);
+  if (!v2 && !fs::exists(path / "memory.usage_in_bytes", absent)) {
+    return failure("{} is not a cgroup with the memory controller", path.string());
+  }
+  cgroup.version_ = v2 ? 2 : 1;
+  TRY_ASSIGN(cgroup.usage_,
+             open_file(path / (v2 ? "memory.current" : "memory.usage_in_bytes"), O_RDONLY));
+  TRY_ASSIGN(cgroup.stat_, open_file(path / "memory.stat", O_RDONLY));
+  TRY_ASSIGN(cgroup.limit_,
+             open_file(path / (v2 ? "memory.max" : "memory.limit_in_bytes"), O_RDWR));
+  TRY_ASSIGN(const std::string setting, read_file(path / cgroup.throttle_file()));
+  cgroup.unthrottled_ = split(split(setting, '\n').front(), ' ').back();
+  return cgroup;
+}
+
+Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
+  TRY_ASSIGN(const Path parent, own_cgroup());
+  TRY(delegate_memory_controller(parent));
+  const Path path = parent / name;
+  ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its guardian.
+  if (::mkdir(path.c_str(), 0755) < 0) {
+    return failure("{}; run as root, with the cgroup file system writable",
+                   errno_failure("cannot create the cgroup {}", path.string()).message);
+  }
+  auto cgroup = open(path);
+  const Status limited = cgroup ? cgroup->set_limit(limit) : Status(cgroup.error());
+  if (!limited) {
+    ::rmdir(path.c_str());
+    return limited.error();
+  }
+  // A kernel without swap has no such file.
+  (void)write_file(path / (cgroup->version_ == 2 ? "memory.swap.max" : "memory.swappiness"), "0");
+  return cgroup;
+}
+
+uint64_t Cgroup::usage() const {
+  return read_number(usage_);
+}
+
+MemoryBreakdown Cgroup::breakdown() const {
+  std::array<char, 4096> buffer;
+  const ssize_t length = ::pread(stat_.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  const auto field = [&](std::string_view v1_name, std::string_view v2_name) {
+    const std::string_view name = version_ == 2 ? v2_name : v1_name;
+    const size_t at = text.find(name);
+    return at == text.npos ? 0 : to_number(text.substr(at + name.size()));
+  };
+  return {.anonymous = field("\ntotal_rss ", "anon "),
+          .shared = field("\ntotal_shmem ", "\nshmem "),
+          .page_cache = field("\ntotal_inactive_file ", "\ninactive_file ") +
+                        field("\ntotal_active_file ", "\nactive_file "),
+          .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped ")};
+}
+
+std::optional<uint64_t> Cgroup::limit() const {
+  const uint64_t bytes = read_number(limit_);
+  return bytes == 0 || bytes >= kNoLimit ? std::nullopt : std::optional(bytes);
+}
+
+Status Cgroup::set_limit(uint64_t bytes) const {
+  const std::string text = std::to_string(bytes);
+  if (::pwrite(limit_.get(), text.data(), text.size(), 0) < 0) {
+    return errno_failure("set the limit of {}", path_.string());
+  }
+  return {};
+}
+
+const char* Cgroup::throttle_file() const {
+  return version_ == 2 ? "memory.high" : "memory.oom_control";
+}
+
+Status Cgroup::throttle(uint64_t from_bytes) const {
+  return write_file(path_ / throttle_file(), version_ == 2 ? std::to_string(from_bytes) : "1");
+}
+
+void Cgroup::unthrottle() const {
+  (void)write_file(path_ / throttle_file(), unthrottled_);
+}
+
+Status Cgroup::listen(const Fd& event, const char* file, std::string_view argument) const {
+  TRY_ASSIGN(const Fd subject, open_file(path_ / file, O_RDONLY));
+  return write_file(path_ / "cgroup.event_control",
+                    fmt::format("{} {} {}", event.get(), subject.get(), argument));
+}
+
+Status Cgroup::notify_at(uint64_t bytes, const Fd& event) const {
+  return listen(event, "memory.usage_in_bytes", std::to_string(bytes));
+}
+
+Status Cgroup::notify_of_reclaim(const Fd& event) const {
+  return listen(event, "memory.pressure_level", "low");
+}
+
+Result<Fd> Cgroup::claim() const {
+  TRY_ASSIGN(Fd folder, open_file(path_, O_RDONLY | O_DIRECTORY));
+  if (::flock(folder.get(), LOCK_EX | LOCK_NB) < 0) {
+    return failure("{} has a pager already", path_.string());
+  }
+  return folder;
+}
+
+Result<Fd> Cgroup::open_entrance() const {
+  // Moving one thread, rather than a process, spares the kernel a lock that takes milliseconds.
+  return open_file(path_ / (version_ == 2 ? "cgroup.procs" : "tasks"), O_WRONLY);
+}
+
+std::vector<pid_t> Cgroup::processes() const {
+  std::vector<pid_t> all;
+  for_each_cgroup(path_, [&](const Path& path) {
+    const std::string text = read_file(path / "cgroup.procs").value_or("");
+    for (const std::string_view line : split(text, '\n')) {
+      // A process outside our PID namespace is listed as zero.
+      if (const uint64_t process = to_number(line); process != 0) {
+        all.push_back(static_cast<pid_t>(process));
+      }
+    }
+  });
+  return all;
+}
+
+void Cgroup::kill_all() const {
+  for (auto left = processes(); !left.empty(); left = processes()) {
+    for (const pid_t process : left) {
+      ::kill(process, SIGKILL);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+Status Cgroup::remove() const {
+  // A process that has left the list may still be on its way out.
+  for (const Instant deadline = monotonic_now() + 5s; true; std::this_thread::sleep_for(1ms)) {
+    int error = 0;
+    for_each_cgroup(path_,
+                    [&](const Path& path) { error = ::rmdir(path.c_str()) < 0 ? errno : 0; });
+    if (error == 0 || error == ENOENT) {
+      return {};
+    }
+    if (error != EBUSY || monotonic_now() > deadline) {
+      return error_from_errno(error, "remove the cgroup " + path_.string());
+    }
+  }
+}
+
+}  // namespace spillway

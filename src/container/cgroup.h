@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "os/file.h"
+
+namespace spillway {
+
+// What a cgroup's memory is used for. The kernel batches these counts, so they lag a little.
+struct MemoryBreakdown {
+  uint64_t anonymous = 0;
+  uint64_t shared = 0;        // tmpfs, memfd and shared anonymous memory.
+  uint64_t page_cache = 0;    // The kernel can drop this by itself.
+  uint64_t mapped_cache = 0;  // The part of it that programs have mapped, such as their code.
+};
+
+// A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:
+// destroying it changes nothing. Const methods are thread-safe.
+class Cgroup {
+ public:
+  static Result<Cgroup> open(const Path& path);
+  // Makes one inside the caller's own, with a hard limit and no swap.
+  static Result<Cgroup> create(std::string_view name, uint64_t limit);
+
+  const Path& path() const { return path_; }
+
+  // Zero once the cgroup has been removed.
+  uint64_t usage() const;
+  MemoryBreakdown breakdown() const;
+  std::optional<uint64_t> limit() const;
+  Status set_limit(uint64_t bytes) const;
+
+  // Has the kernel slow the processes down near the limit instead of killing them: version 2 from
+  // `from_bytes` on, version 1 only at the limit and only for faults outside system calls.
+  Status throttle(uint64_t from_bytes) const;
+  // Puts back what throttle() found.
+  void unthrottle() const;
+  // Whether throttle() alone keeps system calls from failing for lack of memory.
+  bool throttles_well() const { return version_ == 2; }
+
+  // Signals the eventfd whenever usage crosses `bytes`. Version 1 only; takes some milliseconds.
+  Status notify_at(uint64_t bytes, const Fd& event) const;
+  // Signals the eventfd whenever the kernel has to drop page cache. Version 1 only.
+  Status notify_of_reclaim(const Fd& event) const;
+
+  // Fails if another pager has claimed the cgroup. The claim lasts as long as the descriptor.
+  Result<Fd> claim() const;
+
+  // Writing "0" to this moves the writer in.
+  Result<Fd> open_entrance() const;
+  std::vector<pid_t> processes() const;
+
+  // Returns once no process is left.
+  void kill_all() const;
+  Status remove() const;
+
+ private:
+  Cgroup() = default;
+
+  const char* throttle_file() const;
+  Status listen(const Fd& event, const char* file, std::string_view argument) const;
+
+  Path path_;
+  int version_ = 0;
+  Fd usage_;
+  Fd stat_;
+  Fd limit_;
+  std::string unthrottled_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "container/range.h"
+#include "container/traced_threads.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+// A thread of ours inside another process, for the few things that can only be done from there.
+// It blocks every signal and has descriptors of its own, so the program can neither meet it nor
+// close its userfaultfd. It dies when the process exits or execs. Destroying this object without
+// dismiss() kills the process. Thread-safe; calls block until the helper has done the work.
+class Helper {
+ public:
+  struct Move {
+    Range from;
+    uintptr_t to;
+  };
+
+  // Must be called by the tracer of `stopped_thread`, which is left as it was.
+  static Result<std::unique_ptr<Helper>> inject(pid_t stopped_thread);
+
+  pid_t id() const { return id_; }
+  // As faults name it.
+  pid_t inner_id() const { return inner_id_; }
+  // All the memory that it added to the process. Forked children do not inherit it.
+  Range territory() const { return territory_; }
+  // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
+  Range staging() const;
+
+  // Setting up, in this order.
+  Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
+  Result<Fd> new_userfaultfd();
+  Status keep(const Fd& userfaultfd);
+  // Gives up user, groups, capabilities, and every system call but those behind the methods below.
+  Status confine();
+
+  // These succeed if the helper was there to try; look at the memory to see what happened.
+  Status move(std::span<const Move> moves);
+  Status advise(std::span<const Range> ranges, int advice);
+  Status empty_staging();
+  // Also undoes what mlockall() did to it.
+  Status unlock_staging();
+
+  Status protect(Range range, int protection);
+
+  bool alive() const;
+  // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
+  void dismiss(int exit_code);
+
+ private:
+  class List;
+
+  Helper() = default;
+
+  Status start(Puppet& thread);
+  Result<int> send_descriptor(const Fd& descriptor);
+  Status drop_identity();
+  Status run(const List& list);
+  Result<uint64_t> run_one(List& list, const SystemCall& call);
+  Result<uint64_t> run_one(const SystemCall& call);
+  Status await_done();
+
+  pid_t id_ = 0;
+  pid_t inner_id_ = 0;
+  Range territory_;
+  Fd lists_;
+  Fd done_;
+  int userfaultfd_ = -1;  // In the helper's table.
+
+  std::recursive_mutex mutex_;
+  int cpu_ = -1;
+};
+
+}  // namespace spillway

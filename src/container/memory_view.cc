@@ -1,0 +1,187 @@
+#include "container/memory_view.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+
+#include <array>
+
+#include "container/procfs.h"
+#include "os/file.h"
+
+namespace spillway {
+namespace {
+
+// PROCMAP_QUERY (Linux 6.11) and PAGEMAP_SCAN (6.7), which Debian 12's headers predate.
+struct MapQuery {
+  static constexpr uint64_t kShared = 0x08;
+  static constexpr uint64_t kCoveringOrNext = 0x10;
+
+  uint64_t size = sizeof(MapQuery);
+  uint64_t flags = kCoveringOrNext;
+  uint64_t address = 0;
+  Range found;
+  uint64_t found_flags = 0;  // The low three bits are the PROT_ bits.
+  uint64_t page_size = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode = 0;
+  uint64_t device = 0;
+  uint32_t name_size = 0;
+  uint32_t build_id_size = 0;
+  char* name = nullptr;
+  char* build_id = nullptr;
+};
+constexpr uint32_t kMapQueryIoctl = _IOWR('f', 17, MapQuery);
+
+struct PageRun {
+  static constexpr uint64_t kPresent = 1 << 3;
+  static constexpr uint64_t kZero = 1 << 5;
+  static constexpr uint64_t kHuge = 1 << 6;
+
+  Range range;
+  uint64_t kind;
+};
+
+struct PageScan {
+  uint64_t size = sizeof(PageScan);
+  uint64_t flags = 0;
+  Range range;
+  uint64_t stopped_at = 0;
+  PageRun* runs = nullptr;
+  uint64_t max_runs = 0;
+  uint64_t max_pages = 0;
+  uint64_t inverted = 0;
+  uint64_t required = PageRun::kPresent;
+  uint64_t any_of = 0;
+  uint64_t reported = PageRun::kZero | PageRun::kHuge;
+};
+constexpr uint32_t kPageScanIoctl = _IOWR('f', 16, PageScan);
+
+constexpr uint64_t kEntryPresent = uint64_t{1} << 63;
+constexpr uint64_t kEntryExclusive = uint64_t{1} << 56;
+
+Residence residence(const PageRun& run) {
+  if ((run.kind & PageRun::kZero) != 0) {
+    return Residence::kZeroPage;
+  }
+  return (run.kind & PageRun::kHuge) != 0 ? Residence::kHugePages : Residence::kSmallPages;
+}
+
+Status whole(ssize_t done, size_t wanted, pid_t thread, uintptr_t address) {
+  if (done == static_cast<ssize_t>(wanted)) {
+    return {};
+  }
+  return error_from_errno(done < 0 ? errno : EFAULT,
+                          fmt::format("access {:#x} in process {}", address, thread));
+}
+
+}  // namespace
+
+Status MemoryView::check_support() {
+  TRY_ASSIGN(const MemoryView view, open(::getpid()));
+  if (!view.mapping_from(0) || !view.scan(Range::of_pages(0, 1), [](Range, Residence) {})) {
+    return failure("this kernel lacks PROCMAP_QUERY or PAGEMAP_SCAN; boot Linux 6.11 or later");
+  }
+  return {};
+}
+
+Result<MemoryView> MemoryView::open(pid_t thread) {
+  TRY_ASSIGN(Fd maps, open_file(proc_path(thread, "maps"), O_RDONLY));
+  TRY_ASSIGN(Fd pagemap, open_file(proc_path(thread, "pagemap"), O_RDONLY));
+  return MemoryView(std::move(maps), std::move(pagemap));
+}
+
+std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
+  std::array<char, PATH_MAX> name;
+  name[0] = '\0';
+  MapQuery query{.address = address, .name_size = name.size(), .name = name.data()};
+  if (::ioctl(maps_.get(), kMapQueryIoctl, &query) < 0) {
+    return std::nullopt;
+  }
+  const std::string_view text(name.data());
+  const bool kernels = text.starts_with("[v") || text == "[uprobes]";
+  const bool fileless = query.inode == 0 ? !kernels : text == "/dev/zero";
+  return Mapping{
+      .range = query.found,
+      .protection = static_cast<int>(query.found_flags) & (PROT_READ | PROT_WRITE | PROT_EXEC),
+      .anonymous = fileless && (query.found_flags & MapQuery::kShared) == 0,
+      .vdso = text == "[vdso]"};
+}
+
+bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& found) const {
+  std::array<PageRun, 256> runs;
+  while (!range.empty()) {
+    PageScan scan{.range = range, .runs = runs.data(), .max_runs = runs.size()};
+    const int count = ::ioctl(pagemap_.get(), kPageScanIoctl, &scan);
+    if (count < 0 || scan.stopped_at <= range.start) {
+      return false;
+    }
+    for (const PageRun& run : std::span(runs).first(count)) {
+      found(run.range, residence(run));
+    }
+    range.start = scan.stopped_at;
+  }
+  return true;
+}
+
+void MemoryView::find_shared(Range range, const std::function<void(uintptr_t)>& found) const {
+  std::vector<uint64_t> entries(range.pages());
+  const auto offset = static_cast<off_t>(range.start / kPageSize * sizeof(uint64_t));
+  if (::pread(pagemap_.get(), entries.data(), entries.size() * sizeof(uint64_t), offset) < 0) {
+    return;
+  }
+  for (size_t i = 0; i < entries.size(); ++i) {
+    if ((entries[i] & (kEntryPresent | kEntryExclusive)) == kEntryPresent) {
+      found(range.start + i * kPageSize);
+    }
+  }
+}
+
+Result<std::vector<Range>> ranges_not_inherited(pid_t thread) {
+  TRY_ASSIGN(const std::string smaps, read_file(proc_path(thread, "smaps")));
+  if (smaps.empty()) {
+    return failure("thread {} has exited", thread);
+  }
+  std::vector<Range> ranges;
+  Range current;
+  for (const std::string_view line : split(smaps, '\n')) {
+    if (line.starts_with("VmFlags:")) {
+      if (line.find(" dc") != line.npos || line.find(" wf") != line.npos) {
+        ranges.push_back(current);
+      }
+    } else if (line.find('-') < line.find(' ')) {
+      current = {to_number(line, 16), to_number(line.substr(line.find('-') + 1), 16)};
+    }
+  }
+  return ranges;
+}
+
+Status read_memory(pid_t thread, uintptr_t address, std::span<std::byte> into) {
+  return gather_memory(thread, std::array{Range{address, address + into.size()}}, into.data());
+}
+
+Status gather_memory(pid_t thread, std::span<const Range> ranges, std::byte* into) {
+  iovec local{into, 0};
+  std::vector<iovec> remote;
+  for (const Range range : ranges) {
+    remote.push_back({reinterpret_cast<void*>(range.start), range.bytes()});
+    local.iov_len += range.bytes();
+  }
+  const ssize_t done = ::process_vm_readv(thread, &local, 1, remote.data(), remote.size(), 0);
+  return whole(done, local.iov_len, thread, ranges.front().start);
+}
+
+Status write_memory(pid_t thread, uintptr_t address, std::span<const std::byte> from) {
+  const iovec local{const_cast<std::byte*>(from.data()), from.size()};
+  const iovec remote{reinterpret_cast<void*>(address), from.size()};
+  return whole(::process_vm_writev(thread, &local, 1, &remote, 1, 0), from.size(), thread, address);
+}
+
+Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into) {
+  TRY_ASSIGN(const Fd memory, open_file(proc_path(thread, "mem"), O_RDONLY));
+  const ssize_t done = ::pread(memory.get(), into.data(), into.size(), static_cast<off_t>(address));
+  return whole(done, into.size(), thread, address);
+}
+
+}  // namespace spillway

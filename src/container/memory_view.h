@@ -1,0 +1,63 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "container/range.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+struct Mapping {
+  Range range;
+  int protection = 0;      // PROT_ bits.
+  bool anonymous = false;  // Private and backed by no file: the kind that can be paged.
+  bool vdso = false;
+};
+
+enum class Residence : uint8_t {
+  kSmallPages,
+  kHugePages,
+  kZeroPage,  // Mapped, but to the kernel's one page of zeros, so it costs nothing.
+};
+
+// The layout and page tables of another process's memory. It stays with that memory: after an exec
+// or an exit it sees nothing. Answers are out of date as soon as they are given. Thread-safe.
+class MemoryView {
+ public:
+  static Status check_support();
+  static Result<MemoryView> open(pid_t thread);
+
+  // The mapping that holds the address, or else the next above it.
+  std::optional<Mapping> mapping_from(uintptr_t address) const;
+
+  // Reports the runs of mapped pages in order. False if the memory could not be looked at.
+  bool scan(Range range, const std::function<void(Range, Residence)>& found) const;
+
+  // Reports each page that another process maps too, as after a fork.
+  void find_shared(Range range, const std::function<void(uintptr_t)>& found) const;
+
+ private:
+  MemoryView(Fd maps, Fd pagemap) : maps_(std::move(maps)), pagemap_(std::move(pagemap)) {}
+
+  Fd maps_;
+  Fd pagemap_;
+};
+
+// The mappings whose contents a forked child does not get: MADV_DONTFORK and MADV_WIPEONFORK.
+Result<std::vector<Range>> ranges_not_inherited(pid_t thread);
+
+// Waits for the pager, like any other access, where a page is paged out.
+Status read_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);
+// The same for several ranges, which arrive one after another.
+Status gather_memory(pid_t thread, std::span<const Range> ranges, std::byte* into);
+Status write_memory(pid_t thread, uintptr_t address, std::span<const std::byte> from);
+// Fails instead.
+Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);
+
+}  // namespace spillway

@@ -1,0 +1,136 @@
+#include "container/procfs.h"
+
+#include <fcntl.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+
+#include <charconv>
+
+#include "base/size.h"
+
+namespace spillway {
+namespace {
+
+constexpr int kPidfdOfThread = O_EXCL;
+
+std::optional<TaskStat> parse_stat(const Path& path) {
+  const auto text = read_file(path);
+  if (!text) {
+    return std::nullopt;
+  }
+  // The name, which is the second field, may hold anything.
+  const auto fields = split(std::string_view(*text).substr(text->rfind(')') + 1), ' ');
+  constexpr size_t kFirst = 3;
+  constexpr size_t kLast = 52;
+  if (fields.size() <= kLast - kFirst) {
+    return std::nullopt;
+  }
+  const auto field = [&](size_t number_in_manual) {
+    return to_number(fields[number_in_manual - kFirst]);
+  };
+  return TaskStat{.state = fields[0][0],
+                  .parent = static_cast<pid_t>(field(4)),
+                  .page_faults = field(10),
+                  .threads = static_cast<uint32_t>(field(20)),
+                  .virtual_bytes = field(23),
+                  .resident_bytes = field(24) * kPageSize,
+                  .cpu = static_cast<int>(field(39)),
+                  .wait_status = static_cast<int>(field(kLast))};
+}
+
+}  // namespace
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  while (!text.empty()) {
+    const size_t length = std::min(text.find(separator), text.size());
+    if (length > 0) {
+      pieces.push_back(text.substr(0, length));
+    }
+    text.remove_prefix(std::min(length + 1, text.size()));
+  }
+  return pieces;
+}
+
+uint64_t to_number(std::string_view text, int base) {
+  uint64_t number = 0;
+  std::from_chars(text.begin(), text.end(), number, base);
+  return number;
+}
+
+Path proc_path(pid_t thread, std::string_view file) {
+  return fmt::format("/proc/{}/{}", thread, file);
+}
+
+std::optional<TaskStat> process_stat(pid_t process) {
+  return parse_stat(proc_path(process, "stat"));
+}
+
+std::optional<TaskStat> thread_stat(pid_t thread) {
+  return parse_stat(fmt::format("/proc/{0}/task/{0}/stat", thread));
+}
+
+std::vector<pid_t> threads_of(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code gone;
+  std::filesystem::directory_iterator entry(proc_path(process, "task"), gone);
+  for (; !gone && entry != std::filesystem::directory_iterator(); entry.increment(gone)) {
+    threads.push_back(static_cast<pid_t>(to_number(entry->path().filename().native())));
+  }
+  return threads;
+}
+
+std::optional<pid_t> live_thread_of(pid_t process) {
+  for (const pid_t thread : threads_of(process)) {
+    if (const auto stat = thread_stat(thread); stat && stat->virtual_bytes > 0) {
+      return thread;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<pid_t> inner_id_of(pid_t thread) {
+  const std::string status = read_file(proc_path(thread, "status")).value_or("");
+  for (const std::string_view line : split(status, '\n')) {
+    if (line.starts_with("NSpid:")) {
+      return static_cast<pid_t>(to_number(split(line, '\t').back()));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<long> sleeping_in(pid_t thread) {
+  const std::string text = read_file(proc_path(thread, "syscall")).value_or("-1");
+  long number = 0;
+  if (std::from_chars(text.data(), text.data() + text.size(), number).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+std::optional<uintptr_t> thread_record_of(pid_t thread) {
+  uintptr_t head = 0;
+  size_t length = 0;
+  if (::syscall(SYS_get_robust_list, thread, &head, &length) < 0 || head == 0) {
+    return std::nullopt;
+  }
+  return head;
+}
+
+bool share_memory(pid_t first, pid_t second) {
+  return ::syscall(SYS_kcmp, first, second, KCMP_VM, 0, 0) == 0;
+}
+
+Result<Fd> borrow_descriptor(pid_t thread, int descriptor) {
+  const Fd handle(static_cast<int>(::syscall(SYS_pidfd_open, thread, kPidfdOfThread)));
+  if (!handle) {
+    return errno_failure("open thread {}", thread);
+  }
+  Fd copy(static_cast<int>(::syscall(SYS_pidfd_getfd, handle.get(), descriptor, 0)));
+  if (!copy) {
+    return errno_failure("take descriptor {} from thread {}", descriptor, thread);
+  }
+  return copy;
+}
+
+}  // namespace spillway

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "os/file.h"
+
+// What /proc says of a process or thread. One that has gone gives nothing, never an error.
+namespace spillway {
+
+// The pieces between separators, without the empty ones.
+std::vector<std::string_view> split(std::string_view text, char separator);
+// The number that the text starts with, or zero.
+uint64_t to_number(std::string_view text, int base = 10);
+
+Path proc_path(pid_t thread, std::string_view file);
+
+struct TaskStat {
+  char state = '?';
+  pid_t parent = 0;
+  uint64_t page_faults = 0;
+  uint32_t threads = 0;
+  uint64_t virtual_bytes = 0;
+  uint64_t resident_bytes = 0;
+  int cpu = 0;
+  int wait_status = 0;  // Once it has exited.
+
+  bool exited() const { return state == 'Z' || state == 'X'; }
+};
+
+// Counts faults over all threads.
+std::optional<TaskStat> process_stat(pid_t process);
+std::optional<TaskStat> thread_stat(pid_t thread);
+
+std::vector<pid_t> threads_of(pid_t process);
+// A thread through which to see the process's memory: the first may have exited.
+std::optional<pid_t> live_thread_of(pid_t process);
+// The thread's number inside its own PID namespace.
+std::optional<pid_t> inner_id_of(pid_t thread);
+
+// The system call in which the thread sleeps, -1 if it sleeps outside any; nothing if it runs.
+std::optional<long> sleeping_in(pid_t thread);
+
+// Where the C library keeps this thread's own record, if it has told the kernel.
+std::optional<uintptr_t> thread_record_of(pid_t thread);
+
+bool share_memory(pid_t first, pid_t second);
+
+// A copy of one of the thread's descriptors.
+Result<Fd> borrow_descriptor(pid_t thread, int descriptor);
+
+}  // namespace spillway

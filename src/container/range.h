@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/size.h"
+
+namespace spillway {
+
+// Addresses in another process, from `start` up to but not including `end`.
+struct Range {
+  uintptr_t start = 0;
+  uintptr_t end = 0;
+
+  static Range of_pages(uintptr_t start, uint64_t pages) {
+    return {start, start + pages * kPageSize};
+  }
+
+  bool empty() const { return start >= end; }
+  uint64_t bytes() const { return empty() ? 0 : end - start; }
+  uint64_t pages() const { return bytes() / kPageSize; }
+  bool contains(uintptr_t address) const { return start <= address && address < end; }
+  Range operator&(Range other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
+  bool overlaps(Range other) const { return !(*this & other).empty(); }
+  bool operator==(const Range&) const = default;
+};
+
+constexpr Range kUserAddresses{0, (uintptr_t{1} << 47) - kPageSize};
+
+}  // namespace spillway

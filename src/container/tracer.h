@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "container/traced_threads.h"
+
+namespace spillway {
+
+// Holds processes still for a moment, in a way that they cannot notice. Thread-safe. ptrace ties a
+// tracee to one thread, so each held process gets a thread of ours for as long as it takes.
+class Tracer {
+  class Session;
+
+ public:
+  // While any Hold on a process exists, none of its threads begins a system call or runs code.
+  class Hold {
+   public:
+    Hold(Hold&&) = default;
+    ~Hold();
+
+    // Waits until no thread runs or is in the middle of changing the memory's layout.
+    bool wait_until_quiet(Duration patience) const;
+    // Waits for a thread to stop, and has the tracing thread run `job` on it.
+    Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
+    // Leaves a thread out of all holds that overlap with this one.
+    void spare(pid_t thread) const;
+
+   private:
+    friend Tracer;
+    explicit Hold(std::shared_ptr<Session> session) : session_(std::move(session)) {}
+
+    std::shared_ptr<Session> session_;
+  };
+
+  // Waits until every process has been let go. No Hold may be left.
+  ~Tracer();
+
+  // Does not wait for the threads to stop. `spared` is a thread to leave running, or zero.
+  Hold hold(pid_t process, pid_t spared);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable session_ended_;
+  std::map<pid_t, std::shared_ptr<Session>> sessions_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,148 @@
+#include "container/userfaultfd.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/syscall.h>
+
+#include "os/file.h"
+
+namespace spillway {
+namespace {
+
+constexpr uint64_t kFeaturePoison = 1 << 14;
+constexpr uint64_t kFeatureMove = 1 << 16;
+
+struct PoisonArguments {
+  uffdio_range range;
+  uint64_t mode;
+  int64_t done;
+};
+constexpr uint32_t kPoisonIoctl = _IOWR(UFFDIO, 8, PoisonArguments);
+constexpr uint64_t kPoisonQuietly = 1;
+
+uffdio_range to_kernel(Range range) {
+  return {range.start, range.bytes()};
+}
+
+Userfaultfd::Progress progress(int result, int64_t bytes_done) {
+  if (bytes_done > 0) {
+    return {.pages = static_cast<uint64_t>(bytes_done) / kPageSize};
+  }
+  return {.error = result < 0 ? errno : EINVAL};
+}
+
+Fd new_userfaultfd() {
+  if (const auto device = open_file("/dev/userfaultfd", O_RDWR)) {
+    return Fd(::ioctl(device->get(), kNewUserfaultfdIoctl, O_CLOEXEC));
+  }
+  return Fd(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC)));
+}
+
+}  // namespace
+
+Status Userfaultfd::check_support() {
+  Fd fresh = new_userfaultfd();
+  if (!fresh) {
+    return failure(
+        "{}; run as root, on a kernel built with CONFIG_USERFAULTFD, outside any seccomp profile "
+        "that denies it",
+        errno_failure("cannot create a userfaultfd").message);
+  }
+  const auto enabled = enable(std::move(fresh), Events::kAll);
+  if (!enabled) {
+    return failure("{}; {}", enabled.error().message,
+                   enabled.error().code == EPERM
+                       ? "run as root, or with CAP_SYS_PTRACE"
+                       : "this kernel cannot move pages, so boot Linux 6.11 or later");
+  }
+  return {};
+}
+
+Result<Userfaultfd> Userfaultfd::enable(Fd fresh, Events events) {
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  if (events == Events::kAll) {
+    api.features |= UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_REMOVE |
+                    UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_THREAD_ID | kFeaturePoison |
+                    kFeatureMove;
+  }
+  if (::ioctl(fresh.get(), UFFDIO_API, &api) < 0) {
+    return errno_failure("cannot enable userfaultfd's features");
+  }
+  return Userfaultfd(std::move(fresh));
+}
+
+std::optional<Userfaultfd::Message> Userfaultfd::read() const {
+  uffd_msg message;
+  if (::read(fd_.get(), &message, sizeof message) != sizeof message) {
+    return std::nullopt;
+  }
+  const auto& detail = message.arg;
+  switch (message.event) {
+    case UFFD_EVENT_PAGEFAULT:
+      return Fault{round_down(detail.pagefault.address, kPageSize),
+                   static_cast<pid_t>(detail.pagefault.feat.ptid)};
+    case UFFD_EVENT_FORK:
+      return Forked{Fd(static_cast<int>(detail.fork.ufd))};
+    case UFFD_EVENT_REMAP:
+      return Remapped{{detail.remap.from, detail.remap.from + detail.remap.len}, detail.remap.to};
+    case UFFD_EVENT_REMOVE:
+      return Removed{{detail.remove.start, detail.remove.end}};
+    default:
+      CHECK(message.event == UFFD_EVENT_UNMAP);
+      return Unmapped{{detail.remove.start, detail.remove.end}};
+  }
+}
+
+Status Userfaultfd::watch(Range range) const {
+  uffdio_register arguments{.range = to_kernel(range), .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(fd_.get(), UFFDIO_REGISTER, &arguments) < 0) {
+    return errno_failure("register {:#x}-{:#x}", range.start, range.end);
+  }
+  return {};
+}
+
+Status Userfaultfd::unwatch(Range range) const {
+  uffdio_range arguments = to_kernel(range);
+  if (::ioctl(fd_.get(), UFFDIO_UNREGISTER, &arguments) < 0) {
+    return errno_failure("unregister {:#x}-{:#x}", range.start, range.end);
+  }
+  return {};
+}
+
+// There is no call that asks this. UFFDIO_CONTINUE makes every check that a copy would, and only
+// then objects that it means nothing for anonymous memory.
+Userfaultfd::State Userfaultfd::state_of(Range range) const {
+  uffdio_continue arguments{.range = to_kernel(range), .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
+  switch (::ioctl(fd_.get(), UFFDIO_CONTINUE, &arguments) < 0 ? errno : 0) {
+    case EINVAL:
+      return State::kRegistered;
+    case EAGAIN:
+      return State::kChanging;
+    case ESRCH:
+      return State::kGone;
+    default:
+      return State::kUnregistered;
+  }
+}
+
+Userfaultfd::Progress Userfaultfd::copy(Range to, const std::byte* from) const {
+  uffdio_copy arguments{.dst = to.start,
+                        .src = reinterpret_cast<uintptr_t>(from),
+                        .len = to.bytes(),
+                        .mode = UFFDIO_COPY_MODE_DONTWAKE};
+  const int result = ::ioctl(fd_.get(), UFFDIO_COPY, &arguments);
+  return progress(result, arguments.copy);
+}
+
+Userfaultfd::Progress Userfaultfd::poison(uintptr_t page) const {
+  PoisonArguments arguments{.range = {page, kPageSize}, .mode = kPoisonQuietly};
+  const int result = ::ioctl(fd_.get(), kPoisonIoctl, &arguments);
+  return progress(result, arguments.done);
+}
+
+void Userfaultfd::wake(Range range) const {
+  uffdio_range arguments = to_kernel(range);
+  ::ioctl(fd_.get(), UFFDIO_WAKE, &arguments);
+}
+
+}  // namespace spillway

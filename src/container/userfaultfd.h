@@ -1,0 +1,98 @@
+#pragma once
+
+#include <sys/ioctl.h>
+#include <sys/types.h>
+
+#include <optional>
+#include <variant>
+
+#include "base/result.h"
+#include "container/range.h"
+#include "os/fd.h"
+
+namespace spillway {
+
+// The argument of UFFDIO_MOVE, which only a thread of the process itself may call. Debian 12's
+// headers predate it.
+struct MoveArguments {
+  static constexpr uint64_t kQuietlyAndAllowHoles = 3;
+
+  uint64_t to = 0;
+  uint64_t from = 0;
+  uint64_t bytes = 0;
+  uint64_t mode = kQuietlyAndAllowHoles;
+  int64_t moved = 0;
+};
+constexpr uint32_t kMoveIoctl = _IOWR(0xAA, 5, MoveArguments);
+// On /dev/userfaultfd: makes a userfaultfd for the caller's memory, whatever its privileges.
+constexpr uint32_t kNewUserfaultfdIoctl = _IO(0xAA, 0);
+
+// A userfaultfd of another process. Nothing here blocks for long, and all of it is thread-safe.
+//
+// The thread that causes an event sleeps until the event has been read. From the moment the layout
+// changes until then, the kernel refuses to copy or move pages.
+class Userfaultfd {
+ public:
+  struct Fault {
+    uintptr_t page;
+    pid_t thread;  // As the process's own namespace numbers it.
+  };
+  struct Forked {
+    Fd child;
+  };
+  struct Remapped {
+    Range from;
+    uintptr_t to;
+  };
+  // madvise(DONTNEED or FREE). The kernel acts on it only after the event has been read.
+  struct Removed {
+    Range range;
+  };
+  struct Unmapped {
+    Range range;
+  };
+  using Message = std::variant<Fault, Forked, Remapped, Removed, Unmapped>;
+
+  enum class Events : uint8_t { kAll, kForksOnly };
+
+  enum class State : uint8_t {
+    kRegistered,    // The range lies within one registered mapping.
+    kUnregistered,  // It does not.
+    kChanging,      // An event is on its way.
+    kGone,          // No process uses this memory any more.
+  };
+
+  struct Progress {
+    uint64_t pages = 0;
+    int error = 0;  // Why not even one page was done.
+  };
+
+  // Whether this kernel, and our privileges, allow all that the pager does. Errors give remedies.
+  static Status check_support();
+
+  // Completes the handshake on a new descriptor.
+  static Result<Userfaultfd> enable(Fd fresh, Events events);
+  // Takes a descriptor from a Forked message.
+  explicit Userfaultfd(Fd enabled) : fd_(std::move(enabled)) {}
+
+  const Fd& fd() const { return fd_; }
+
+  std::optional<Message> read() const;
+
+  // The range may have holes, but every mapping in it must be anonymous.
+  Status watch(Range range) const;
+  Status unwatch(Range range) const;
+  State state_of(Range range) const;
+
+  // These fill missing pages and wake nobody. They may stop early.
+  Progress copy(Range to, const std::byte* from) const;
+  Progress poison(uintptr_t page) const;
+
+  // Threads that wait for a page in the range try again.
+  void wake(Range range) const;
+
+ private:
+  Fd fd_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "base/spin_mutex.h"
+#include "container/helper.h"
+#include "container/memory_view.h"
+#include "container/tracer.h"
+#include "container/userfaultfd.h"
+#include "pager/page_map.h"
+#include "pager/policy/streams.h"
+
+namespace spillway::pager {
+
+class AddressSpaces;
+
+// What ties an address space to the pager. A forked child is born with ties of its own.
+struct Ties {
+  Userfaultfd faults;
+  // Watches one page and reports only forks. A fork waits for each userfaultfd in turn, so while
+  // this one's event lies unread, neither side runs.
+  Userfaultfd doorbell;
+  // Holds the space's name, since a fork event does not say which process it has made. The
+  // doorbell's page comes next.
+  uintptr_t name_page = 0;
+
+  Range pages() const { return Range::of_pages(name_page, 2); }
+};
+
+// What the pager needs, beyond ties, to evict from an address space.
+struct Foothold {
+  std::unique_ptr<Helper> helper;
+  MemoryView view;
+};
+
+// The memory of one process, as the pager knows it.
+//
+// One rule keeps the page map true. The kernel refuses to copy or move a page while a change to the
+// layout lies unread, and the thread that made the change waits just as long. So whoever reads the
+// userfaultfd applies what it reads, and whoever copies or moves a page records that, before
+// letting go of this object's lock. With the lock held, a copy or move that succeeds has therefore
+// met the layout that the map describes.
+class AddressSpace {
+ public:
+  using Name = std::array<std::byte, 16>;
+
+  // A thread that is waiting for a page-in.
+  struct Waiter {
+    Userfaultfd::Fault fault;
+    Instant since;
+  };
+
+  AddressSpace(AddressSpaces& family, Ties ties, PageMap map);
+
+  // These need no lock.
+  const Userfaultfd& faults() const { return ties_.faults; }
+  uintptr_t name_page() const { return ties_.name_page; }
+  const Name& name() const { return name_; }
+  void write_name() const;
+  bool gone() const;
+  bool layout_is_changing() const;
+  // Whether the pager may watch and evict this mapping.
+  bool pageable(const Mapping& mapping, const Foothold& foothold) const;
+  // Zero until known.
+  pid_t process() const { return process_; }
+  void set_process(pid_t process) { process_ = process; }
+  // None until the process has been adopted.
+  std::shared_ptr<const Foothold> foothold() const { return foothold_.load(); }
+  void set_foothold(std::shared_ptr<const Foothold> foothold) { foothold_ = std::move(foothold); }
+  Tracer::Hold hold_still() const;
+
+  void lock() { mutex_.lock(); }
+  void unlock() { mutex_.unlock(); }
+
+  // The rest need the lock.
+  PageMap& map() { return map_; }
+
+  // Applies any changes to the layout that come first.
+  std::optional<Userfaultfd::Fault> next_fault();
+  // Applies changes until none is on its way. Threads whose faults it meets fault again.
+  void settle_layout();
+
+  // Pages of `region` have been moved out, and `finish` will tell the map what became of them. It
+  // runs once, with the lock held, as soon as anybody needs the map to be right about them.
+  void begin_departure(uintptr_t region, std::function<void()> finish);
+  void finish_departure(Range concerning = kUserAddresses);
+
+  Streams page_in_streams{4};
+  Streams first_touch_streams{2};
+  std::vector<Waiter> waiters;
+
+ private:
+  using Changes = std::vector<Userfaultfd::Message>;
+
+  void apply(Userfaultfd::Message change);
+  void apply_fork(Fd child_faults);
+  Fd answer_doorbell();
+  void apply_remap(const Userfaultfd::Remapped& first);
+  void apply_together(Changes changes);
+  void read_until_settled(const std::function<void(Userfaultfd::Message)>& take_change);
+  std::optional<pid_t> any_thread();
+
+  AddressSpaces& family_;
+  const Ties ties_;
+  Name name_{};
+  std::atomic<pid_t> process_ = 0;
+  std::atomic<std::shared_ptr<const Foothold>> foothold_;
+
+  SpinMutex mutex_;
+  PageMap map_;
+  uintptr_t departing_region_ = 0;
+  std::function<void()> finish_departure_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,116 @@
+#include "pager/address_spaces.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include "container/procfs.h"
+
+namespace spillway::pager {
+namespace {
+
+void listen_to(const Fd& epoll, const Fd& source) {
+  epoll_event interest{.events = EPOLLIN, .data = {.fd = source.get()}};
+  CHECK(::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, source.get(), &interest) == 0);
+}
+
+std::optional<AddressSpace::Name> name_at(pid_t thread, uintptr_t page) {
+  AddressSpace::Name name;
+  return peek_memory(thread, page, name) ? std::optional(name) : std::nullopt;
+}
+
+}  // namespace
+
+AddressSpaces::AddressSpaces(const Cgroup& cgroup, Tracer& tracer, Slots& slots)
+    : cgroup_(cgroup),
+      tracer_(tracer),
+      slots_(slots),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      closed_(::eventfd(0, EFD_CLOEXEC)) {
+  listen_to(epoll_, closed_);
+}
+
+void AddressSpaces::add(Pointer space) {
+  const std::unique_lock lock(mutex_);
+  const Fd& source = space->faults().fd();
+  by_descriptor_.emplace(source.get(), std::move(space));
+  listen_to(epoll_, source);
+}
+
+std::vector<AddressSpaces::Pointer> AddressSpaces::all() const {
+  const std::shared_lock lock(mutex_);
+  std::vector<Pointer> spaces;
+  spaces.reserve(by_descriptor_.size());
+  for (const auto& [descriptor, space] : by_descriptor_) {
+    spaces.push_back(space);
+  }
+  return spaces;
+}
+
+void AddressSpaces::drop_gone() {
+  for (const Pointer& space : all()) {
+    if (space->gone()) {
+      const std::unique_lock lock(mutex_);
+      ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, space->faults().fd().get(), nullptr);
+      by_descriptor_.erase(space->faults().fd().get());
+      ++dropped_;
+    }
+  }
+}
+
+AddressSpaces::Pointer AddressSpaces::identify(pid_t thread) const {
+  std::map<uintptr_t, std::optional<AddressSpace::Name>> names;  // Nearly always one address.
+  for (const Pointer& space : all()) {
+    if (space->process() == 0) {
+      space->write_name();  // At the fork there may have been no memory for it.
+      names.clear();
+    }
+    const auto [name, unread] = names.try_emplace(space->name_page());
+    if (unread) {
+      name->second = name_at(thread, space->name_page());
+    }
+    if (name->second == space->name()) {
+      return space;
+    }
+  }
+  return nullptr;
+}
+
+bool AddressSpaces::find_process_of(AddressSpace& space) const {
+  const auto runs_in_space = [&](pid_t process) {
+    const auto thread = live_thread_of(process);
+    return thread && name_at(*thread, space.name_page()) == space.name();
+  };
+  space.write_name();
+  if (runs_in_space(space.process())) {
+    return true;
+  }
+  for (const pid_t process : cgroup_.processes()) {
+    if (runs_in_space(process)) {
+      space.set_process(process);
+      return true;
+    }
+  }
+  return false;
+}
+
+AddressSpaces::Pointer AddressSpaces::wait_for_message() {
+  while (true) {
+    epoll_event ready{};
+    if (::epoll_wait(epoll_.get(), &ready, 1, -1) < 1) {
+      continue;
+    }
+    if (ready.data.fd == closed_.get()) {
+      return nullptr;
+    }
+    const std::shared_lock lock(mutex_);
+    if (const auto found = by_descriptor_.find(ready.data.fd); found != by_descriptor_.end()) {
+      return found->second;
+    }
+  }
+}
+
+void AddressSpaces::close() {
+  ::eventfd_write(closed_.get(), 1);
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <shared_mutex>
+
+#include "container/cgroup.h"
+#include "pager/address_space.h"
+
+namespace spillway::pager {
+
+// All the address spaces of a container that have ties to the pager. Thread-safe, and may be
+// called with a space's lock held.
+class AddressSpaces {
+ public:
+  using Pointer = std::shared_ptr<AddressSpace>;
+
+  AddressSpaces(const Cgroup& cgroup, Tracer& tracer, Slots& slots);
+
+  Tracer& tracer() { return tracer_; }
+  Slots& slots() { return slots_; }
+
+  void add(Pointer space);
+  std::vector<Pointer> all() const;
+  // Drops the spaces that no process uses any more, which frees their slots.
+  void drop_gone();
+  uint64_t dropped() const { return dropped_; }
+
+  // The space that this thread runs in, if it is one of ours.
+  Pointer identify(pid_t thread) const;
+  // Searches the cgroup if need be, and tells the space what it finds.
+  bool find_process_of(AddressSpace& space) const;
+
+  // A space that has a fault or an event to be read. Each wakes one waiting thread. Gives nothing
+  // once close() has been called.
+  Pointer wait_for_message();
+  void close();
+
+ private:
+  const Cgroup& cgroup_;
+  Tracer& tracer_;
+  Slots& slots_;
+  Fd epoll_;
+  Fd closed_;
+
+  mutable std::shared_mutex mutex_;
+  std::map<int, Pointer> by_descriptor_;
+  std::atomic<uint64_t> dropped_ = 0;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,116 @@
+#include "pager/adoption.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kStopPatience = 1s;
+// The same in every process, so that one look tells which of the spaces a process runs in.
+constexpr uintptr_t kUsualNamePage = 0x6900'0000'0000;
+
+Result<Ties> make_ties(Helper& helper) {
+  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage, 2));
+  TRY_ASSIGN(Fd first, helper.new_userfaultfd());
+  TRY_ASSIGN(Fd second, helper.new_userfaultfd());
+  TRY_ASSIGN(Userfaultfd faults, Userfaultfd::enable(std::move(first), Userfaultfd::Events::kAll));
+  TRY_ASSIGN(Userfaultfd doorbell,
+             Userfaultfd::enable(std::move(second), Userfaultfd::Events::kForksOnly));
+  // A fork tells the userfaultfds in the order of their lowest pages, and the doorbell must be
+  // last.
+  TRY(faults.watch(Range::of_pages(pages.start, 1)));
+  TRY(doorbell.watch(Range::of_pages(pages.start + kPageSize, 1)));
+  return Ties{std::move(faults), std::move(doorbell), pages.start};
+}
+
+Result<AddressSpaces::Pointer> settle_in(pid_t process, std::unique_ptr<Helper>& helper,
+                                         AddressSpaces& spaces) {
+  TRY_ASSIGN(MemoryView view, MemoryView::open(helper->id()));
+  // Only now is it certain which memory this is: until it stopped, the process could exec.
+  AddressSpaces::Pointer space = spaces.identify(helper->id());
+  if (!space) {
+    TRY_ASSIGN(Ties ties, make_ties(*helper));
+    space = std::make_shared<AddressSpace>(spaces, std::move(ties), PageMap(spaces.slots()));
+    spaces.add(space);
+  } else if (const auto earlier = space->foothold(); earlier && earlier->helper->alive()) {
+    return failure("it shares its memory with process {}", space->process());
+  }
+  space->set_process(process);
+  TRY(helper->keep(space->faults().fd()));
+  TRY(helper->confine());
+  space->set_foothold(std::make_shared<Foothold>(Foothold{std::move(helper), std::move(view)}));
+  return space;
+}
+
+// Anonymous mappings with nothing but holes between them.
+struct Span {
+  Range with_holes;  // From the foreign mapping below to the foreign mapping above.
+  std::vector<Range> unwatched;
+};
+
+bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
+  // The program may be resizing a mapping this very moment. Registering only the part that we saw
+  // would split it, and mremap() refuses a split mapping; so the holes around it go in too.
+  bool complete = true;
+  const bool all_at_once = span.unwatched.empty() || space.faults().watch(span.with_holes);
+  for (const Range range : span.unwatched) {
+    if (const Status alone = all_at_once ? Status() : space.faults().watch(range); !alone) {
+      complete &= alone.error().code == EBUSY;  // The program has a userfaultfd of its own there.
+    }
+  }
+  const Instant now = monotonic_now();
+  for (const Range range : span.unwatched) {
+    view.scan(range, [&](Range run, Residence residence) {
+      for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
+        Region& region = space.map().find_or_add(base, now);
+        if (residence != Residence::kZeroPage) {
+          region.resident |= PageSet::within(base, run);
+        }
+      }
+    });
+  }
+  return complete;
+}
+
+}  // namespace
+
+Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool watch) {
+  const Tracer::Hold hold = spaces.tracer().hold(process, 0);
+  std::unique_ptr<Helper> helper;
+  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+    TRY_ASSIGN(helper, Helper::inject(thread));
+    hold.spare(helper->id());
+    return {};
+  }));
+  auto space = settle_in(process, helper, spaces);
+  if (!space) {
+    helper->dismiss(0);
+  } else if (watch) {
+    watch_new_mappings(**space);
+  }
+  return space;
+}
+
+bool watch_new_mappings(AddressSpace& space) {
+  const auto foothold = space.foothold();
+  const std::lock_guard lock(space);
+  bool complete = true;
+  Span span;
+  uintptr_t next = 0;
+  while (const auto mapping = foothold->view.mapping_from(next)) {
+    const bool first = next == 0;
+    next = mapping->range.end;
+    if (!space.pageable(*mapping, *foothold)) {
+      span.with_holes.end = mapping->range.start;
+      complete &= watch_span(space, foothold->view, span);
+      span = {.with_holes = {next, next}};
+      continue;
+    }
+    span.with_holes = {first ? mapping->range.start : span.with_holes.start, next};
+    // While the layout is changing there is no telling, and registering twice does no harm.
+    if (space.faults().state_of(mapping->range) != Userfaultfd::State::kRegistered) {
+      span.unwatched.push_back(mapping->range);
+    }
+  }
+  return watch_span(space, foothold->view, span) && complete;
+}
+
+}  // namespace spillway::pager

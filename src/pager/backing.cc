@@ -1,0 +1,118 @@
+#include "pager/backing.h"
+
+#include "base/size.h"
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+// After this a read is left to the volume, which can hedge it and knows which donors are down.
+constexpr Duration kShortcutPatience = 10ms;
+constexpr size_t kGarbageAtOnce = 1024;
+
+}  // namespace
+
+Backing::Backing(EventLoop& loop, PageStore& store)
+    : loop_(loop), slots_([&loop] { loop.wake(); }), store_(store) {
+  for (Write& write : writes_) {
+    write.backing = this;
+    idle_writes_.push_back(&write);
+  }
+  thread_ = start_thread("volume", [this] { turn_loop(); });
+}
+
+Backing::~Backing() {
+  abandon();
+}
+
+void Backing::abandon() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(abandoned_, true)) {
+      return;
+    }
+  }
+  slots_.abandon();
+  progress_.notify_all();
+  loop_.wake();
+  thread_.join();
+}
+
+void Backing::turn_loop() {
+  for (std::unique_lock lock(mutex_); !abandoned_; lock.lock()) {
+    const std::vector<Slot> garbage = slots_.take_garbage(kGarbageAtOnce);
+    for (const Slot slot : garbage) {
+      store_.discard(slot);
+    }
+    slots_.recycle(garbage);
+    loop_.turn(0s);
+    const Duration limit = loop_.prepare_to_wait(garbage.size() < kGarbageAtOnce ? 1s : 0s);
+    lock.unlock();
+    loop_.wait(limit);
+  }
+}
+
+void Backing::Write::complete(PageMask) {
+  backing->slots_.written(slots);
+  backing->idle_writes_.push_back(this);
+  backing->progress_.notify_all();
+}
+
+void Backing::write(std::span<const Slot> slots, const std::byte* data) {
+  std::unique_lock lock(mutex_);
+  while (!abandoned_) {
+    if (!idle_writes_.empty() && store_.page_out(slots, data, *idle_writes_.back())) {
+      idle_writes_.back()->slots.assign(slots.begin(), slots.end());
+      idle_writes_.pop_back();
+      break;
+    }
+    congested_ = true;
+    progress_.wait(lock);
+  }
+  congested_ = false;
+}
+
+PageMask Backing::read_through_volume(std::span<const Slot> slots, std::byte* data,
+                                      Urgency urgency) {
+  struct Read final : Completion {
+    explicit Read(std::condition_variable_any& signal) : done(signal) {}
+    void complete(PageMask pages) override {
+      lost = pages;
+      done.notify_all();
+    }
+
+    std::condition_variable_any& done;
+    std::optional<PageMask> lost;
+  } read(progress_);
+
+  std::unique_lock lock(mutex_);
+  progress_.wait(lock, [&] { return abandoned_ || store_.page_in(slots, data, urgency, read); });
+  progress_.wait(lock, [&] { return abandoned_ || read.lost; });
+  return read.lost.value_or(~PageMask{0});
+}
+
+Backing::Reader::Reader(Backing& backing) : backing_(backing) {
+  const std::lock_guard lock(backing.mutex_);
+  shortcut_ = backing.store_.new_reader();
+}
+
+PageMask Backing::Reader::read(std::span<const Slot> slots, std::byte* data, Urgency urgency) {
+  if (!backing_.slots_.wait_until_written(slots)) {
+    return ~PageMask{0};
+  }
+  std::array<Ticket, kMaxBatchPages> tickets;
+  size_t located = 0;
+  {
+    const std::lock_guard lock(backing_.mutex_);
+    while (located < slots.size() && backing_.store_.locate(slots[located], tickets[located])) {
+      ++located;
+    }
+  }
+  if (located == slots.size() &&
+      shortcut_->fetch(std::span(tickets).first(located), data, urgency, kShortcutPatience) == 0) {
+    return 0;
+  }
+  return backing_.read_through_volume(slots, data, urgency);
+}
+
+}  // namespace spillway::pager

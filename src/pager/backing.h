@@ -1,0 +1,66 @@
+#pragma once
+
+#include <thread>
+
+#include "os/event_loop.h"
+#include "pager/slots.h"
+
+namespace spillway::pager {
+
+// The volume as the pager's many threads use it: blocking calls on slots. It turns the volume's
+// loop on a thread of its own. Thread-safe.
+class Backing {
+ public:
+  // One thread's own way to the donors.
+  class Reader {
+   public:
+    explicit Reader(Backing& backing);
+
+    // Fills `data` with the slots' contents, in order. Returns those that are lost.
+    PageMask read(std::span<const Slot> slots, std::byte* data, Urgency urgency);
+
+   private:
+    Backing& backing_;
+    std::unique_ptr<PageReader> shortcut_;
+  };
+
+  Backing(EventLoop& loop, PageStore& store);
+  ~Backing();
+
+  Slots& slots() { return slots_; }
+
+  // Pages out at most kMaxBatchPages newly allocated slots. Returns once the volume has taken the
+  // data, which with no room anywhere can be never; a read waits for the acknowledgement.
+  void write(std::span<const Slot> slots, const std::byte* data);
+  // Whether a write has been waiting for the volume.
+  bool congested() const { return congested_; }
+
+  // Stops the loop and ends every wait: writes are dropped and reads lose their pages.
+  void abandon();
+
+ private:
+  struct Write final : Completion {
+    void complete(PageMask) override;
+
+    Backing* backing = nullptr;
+    std::vector<Slot> slots;
+  };
+
+  void turn_loop();
+  PageMask read_through_volume(std::span<const Slot> slots, std::byte* data, Urgency urgency);
+
+  EventLoop& loop_;
+  Slots slots_;
+
+  SpinMutex mutex_;  // Guards the loop, the store and everything below.
+  std::condition_variable_any progress_;
+  PageStore& store_;
+  std::array<Write, 128> writes_;
+  std::vector<Write*> idle_writes_;
+  bool abandoned_ = false;
+  std::atomic<bool> congested_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,137 @@
+#include "pager/census.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include "pager/adoption.h"
+
+namespace spillway::pager {
+namespace {
+
+// Most processes that exit or exec at all soon do so within this.
+constexpr Duration kYouth = 5ms;
+constexpr Duration kRetryAfter = 1s;
+// A mapping can be replaced by another of the same size, so size alone is not trusted for long.
+constexpr Duration kWatchLifetime = 50ms;
+constexpr size_t kMostAdoptionsAtOnce = 16;
+
+// A process whose own threads have all exited must not be kept alive by ours.
+void dismiss_if_alone(pid_t process, const TaskStat& stat, Helper& helper) {
+  if (stat.threads == 2) {
+    if (const auto first = thread_stat(process); first && first->exited()) {
+      helper.dismiss(WEXITSTATUS(first->wait_status));
+    }
+  }
+}
+
+}  // namespace
+
+void Census::take(const Room::Reading& reading) {
+  services_.spaces.drop_gone();
+  std::map<pid_t, Member> before = std::exchange(members_, {});
+  for (const pid_t process : services_.cgroup.processes()) {
+    if (auto known = before.extract(process)) {
+      members_.insert(std::move(known));
+    } else {
+      members_[process].adopt_after = monotonic_now() + kYouth;
+    }
+  }
+  // An adoption is waited for when it is destroyed, and the warden must not wait.
+  for (auto& [process, member] : before) {
+    if (member.adoption.valid()) {
+      members_.emplace(process, std::move(member));
+    }
+  }
+  for (auto& [process, member] : members_) {
+    visit(process, member, reading);
+  }
+}
+
+void Census::visit(pid_t process, Member& member, const Room::Reading& reading) {
+  finish_adoption(process, member);
+  const AddressSpaces::Pointer space = member.space.lock();
+  const auto foothold = space ? space->foothold() : nullptr;
+  const bool adopted = foothold && foothold->helper->alive();
+  auto stat = process_stat(adopted ? foothold->helper->id() : process);
+  if (stat && stat->exited()) {
+    stat = process_stat(live_thread_of(process).value_or(0));
+  }
+  if (!stat) {
+    member.brake.reset();
+    return;
+  }
+
+  const Instant now = monotonic_now();
+  if (!adopted) {
+    consider_adopting(process, member, *stat, reading);
+  } else if (reading.free < reading.levels.watch &&
+             (stat->virtual_bytes != member.watched_size || reading.free < reading.levels.alarm ||
+              now - member.watched_at > kWatchLifetime)) {
+    member.watched_size = watch_new_mappings(*space) ? stat->virtual_bytes : 0;
+    member.watched_at = now;
+  }
+  const bool growing = std::exchange(member.page_faults, stat->page_faults) != stat->page_faults;
+  if (growing && !member.brake && reading.free < reading.levels.brake &&
+      !services_.room.starved() && !services_.cgroup.throttles_well()) {
+    member.brake.emplace(services_.tracer.hold(process, adopted ? foothold->helper->id() : 0));
+    ++services_.tally.brakings;
+  }
+  if (adopted) {
+    dismiss_if_alone(process, *stat, *foothold->helper);
+  }
+}
+
+void Census::consider_adopting(pid_t process, Member& member, const TaskStat& stat,
+                               const Room::Reading& reading) {
+  const Instant now = monotonic_now();
+  const bool needed = reading.free < reading.levels.adopt &&
+                      (reading.free < reading.levels.watch ||
+                       static_cast<int64_t>(stat.resident_bytes) > reading.levels.reserve / 4);
+  const bool urgent = needed && static_cast<int64_t>(stat.resident_bytes) > reading.levels.brake &&
+                      now + kYouth >= member.adopt_after;
+  const auto under_way = std::ranges::count_if(
+      members_, [](const auto& other) { return other.second.adoption.valid(); });
+  if (member.adoption.valid() || (now < member.adopt_after && !urgent) ||
+      (static_cast<size_t>(under_way) >= kMostAdoptionsAtOnce && !urgent) ||
+      share_memory(process, stat.parent)) {
+    return;
+  }
+  // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.
+  if (needed || services_.spaces.identify(process)) {
+    member.adoption = std::async(std::launch::async,
+                                 [this, process, watch = reading.free < reading.levels.watch] {
+                                   auto space = adopt(process, services_.spaces, watch);
+                                   on_news_();
+                                   return space;
+                                 });
+  }
+}
+
+void Census::finish_adoption(pid_t process, Member& member) {
+  if (!member.adoption.valid() || member.adoption.wait_for(0s) != std::future_status::ready) {
+    return;
+  }
+  const auto space = member.adoption.get();
+  if (space) {
+    member.space = *space;
+    member.watched_size = 0;
+    ++services_.tally.adoptions;
+    return;
+  }
+  spdlog::debug("cannot adopt process {}: {}", process, space.error().message);
+  const int code = space.error().code;
+  const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
+                       code == EFAULT || !live_thread_of(process);
+  member.adopt_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
+  if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
+    spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);
+  }
+}
+
+void Census::release_brakes() {
+  for (auto& [process, member] : members_) {
+    member.brake.reset();
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,151 @@
+#include "pager/departure.h"
+
+#include <cstring>
+
+namespace spillway::pager {
+
+PageSet Departure::run(const PageSet& pages, Grain grain) {
+  {
+    const std::lock_guard lock(space_);
+    move_to_staging(safe_to_move(pages), grain);
+    if (moved_.empty()) {
+      return {};
+    }
+    space_.begin_departure(base_, [this] { record(); });
+  }
+  // Faults are served meanwhile. One that needs these pages waits for this, and records them
+  // itself.
+  std::call_once(read_, [this] { read_staging(); });
+  (void)foothold_.helper->empty_staging();
+  {
+    const std::lock_guard lock(space_);
+    space_.finish_departure();
+  }
+  services_.room.measure();
+  page_out();
+  return moved_;
+}
+
+// The kernel would move a page out of any anonymous mapping. If that were not registered, the
+// program would read zeros there. What is registered now stays so until the lock is let go, or else
+// the move is refused.
+std::vector<Range> Departure::safe_to_move(const PageSet& pages) {
+  space_.settle_layout();
+  const Region* region = space_.map().find(base_);
+  if (region == nullptr) {
+    return {};
+  }
+  const PageSet wanted = pages - region->out - region->arriving - region->doomed;
+  std::vector<Range> safe;
+  for (size_t page = wanted.next(0); page < kRegionPages;) {
+    const auto mapping = foothold_.view.mapping_from(base_ + page * kPageSize);
+    const Range piece = mapping ? mapping->range & region_range(base_) : Range();
+    if (piece.empty()) {
+      break;
+    }
+    if (space_.pageable(*mapping, foothold_) &&
+        space_.faults().state_of(piece) == Userfaultfd::State::kRegistered) {
+      const PageSet here = wanted & PageSet::within(base_, piece);
+      here.for_each_run(base_, [&](Range run) { safe.push_back(run); });
+    }
+    page = wanted.next((piece.end - base_) / kPageSize);
+  }
+  return safe;
+}
+
+void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
+  const Range staging = foothold_.helper->staging();
+  std::vector<Helper::Move> moves;
+  for (const Range run : runs) {
+    const uint64_t step = grain == Grain::kRuns ? run.bytes() : kPageSize;
+    for (uintptr_t at = run.start; at < run.end; at += step) {
+      moves.push_back({{at, at + step}, staging.start + (at - base_)});
+    }
+  }
+  // A move's destination must be registered. Emptying it while it is would be an event.
+  if (moves.empty() || !space_.faults().watch(staging)) {
+    return;
+  }
+  const auto staged = [&] {
+    PageSet found;
+    foothold_.view.scan(
+        staging, [&](Range run, Residence) { found |= PageSet::within(staging.start, run); });
+    return found;
+  };
+  if (staged().empty()) {
+    (void)foothold_.helper->move(moves);
+    moved_ = staged();
+  }
+  (void)space_.faults().unwatch(staging);
+
+  Region& region = *space_.map().find(base_);
+  region.resident -= moved_;
+  moved_.for_each([&](size_t page) {
+    if (region.slot(page) != kNoSlot) {
+      arrived_as_.emplace_back(page, region.fingerprints[page]);
+    }
+  });
+}
+
+void Departure::read_staging() {
+  const Helper& helper = *foothold_.helper;
+  readable_ =
+      static_cast<bool>(gather_memory(helper.id(), moved_.runs(helper.staging().start), buffer_));
+  if (!readable_) {
+    return;
+  }
+  const std::byte* data = buffer_;
+  auto earlier = arrived_as_.begin();
+  moved_.for_each([&](size_t page) {
+    const bool kept_slot = earlier != arrived_as_.end() && earlier->first == page;
+    if (is_all_zeros(data)) {
+      zeros_.add(page);
+    } else if (kept_slot && earlier->second == fingerprint_of(data)) {
+      unchanged_.add(page);
+    }
+    earlier += kept_slot ? 1 : 0;
+    data += kPageSize;
+  });
+}
+
+void Departure::record() {
+  std::call_once(read_, [this] { read_staging(); });
+  const PageSet changed = moved_ - zeros_ - unchanged_;
+  new_slots_.resize(changed.size());
+  services_.backing.slots().allocate(new_slots_);
+  std::array<Slot, kRegionPages> by_page{};
+  auto next = new_slots_.begin();
+  changed.for_each([&](size_t page) { by_page[page] = *next++; });
+
+  Region& region = *space_.map().find(base_);
+  region.out |= moved_ - zeros_;
+  space_.map().replace_slots(region, changed | zeros_, by_page);
+  services_.tally.evicted_zeros += zeros_.size();
+  services_.tally.evicted_unchanged += unchanged_.size();
+}
+
+void Departure::page_out() {
+  if (!readable_) {
+    // The process has died. Should anything still use its memory, these slots read as lost.
+    services_.backing.slots().written(new_slots_);
+    return;
+  }
+  std::byte* packed = buffer_;
+  const std::byte* data = buffer_;
+  moved_.for_each([&](size_t page) {
+    if (!zeros_.has(page) && !unchanged_.has(page)) {
+      if (packed != data) {
+        std::memcpy(packed, data, kPageSize);
+      }
+      packed += kPageSize;
+    }
+    data += kPageSize;
+  });
+  for (size_t done = 0; done < new_slots_.size(); done += kMaxBatchPages) {
+    const size_t count = std::min(kMaxBatchPages, new_slots_.size() - done);
+    services_.backing.write(std::span(new_slots_).subspan(done, count), buffer_ + done * kPageSize);
+  }
+  services_.tally.paged_out += new_slots_.size();
+}
+
+}  // namespace spillway::pager

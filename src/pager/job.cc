@@ -1,0 +1,105 @@
+#include "pager/job.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include "base/clock.h"
+#include "os/pidfd.h"
+
+namespace spillway::pager {
+namespace {
+
+// All but those that are about this process itself, and those of job control.
+sigset_t signals_to_pass_on() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int own :
+       {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS, SIGCHLD, SIGTSTP, SIGTTIN, SIGTTOU}) {
+    sigdelset(&signals, own);
+  }
+  return signals;
+}
+
+[[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance,
+                         const sigset_t& mask) {
+  std::vector<char*> words;
+  words.reserve(command.size() + 1);
+  for (const std::string& word : command) {
+    words.push_back(const_cast<char*>(word.c_str()));
+  }
+  words.push_back(nullptr);
+  const bool entered = ::write(entrance.get(), "0", 1) == 1;
+  if (entered) {
+    ::sigprocmask(SIG_SETMASK, &mask, nullptr);
+    ::execvp(words[0], words.data());
+  }
+  const Error error = errno_failure("cannot {} {}", entered ? "run" : "confine", command[0]);
+  fmt::print(stderr, "spillway: {}\n", error.message);
+  ::_exit(error.code == ENOENT ? 127 : 126);
+}
+
+}  // namespace
+
+Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup) {
+  TRY_ASSIGN(const Fd entrance, cgroup.open_entrance());
+  const sigset_t passed_on = signals_to_pass_on();
+  sigset_t original;
+  ::sigprocmask(SIG_BLOCK, &passed_on, &original);
+  Fd signals(::signalfd(-1, &passed_on, SFD_CLOEXEC | SFD_NONBLOCK));
+  // If our caller ignores SIGCHLD, the kernel would throw the command's status away.
+  const auto on_child = std::signal(SIGCHLD, SIG_DFL);
+  const pid_t process = ::fork();
+  if (process < 0) {
+    return errno_failure("start {}", command[0]);
+  }
+  if (process == 0) {
+    std::signal(SIGCHLD, on_child);
+    become(command, entrance, original);
+  }
+  TRY_ASSIGN(Fd handle, open_pidfd(process));
+  return Job(cgroup, process, std::move(handle), std::move(signals));
+}
+
+// Zero if there is none to pass on. What the terminal sends, the command has had already.
+int Job::next_signal() const {
+  signalfd_siginfo info{};
+  if (::read(signals_.get(), &info, sizeof info) < 0 || info.ssi_code == SI_KERNEL ||
+      info.ssi_pid == static_cast<uint32_t>(::getpid())) {
+    return 0;
+  }
+  return static_cast<int>(info.ssi_signo);
+}
+
+Job::Outcome Job::wait() const {
+  std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
+  while (::poll(waits.data(), waits.size(), -1) < 0 || waits[0].revents == 0) {
+    (void)send_signal(handle_, next_signal());
+  }
+  Outcome outcome;
+  ::wait4(process_, &outcome.wait_status, 0, &outcome.usage);
+  wait_for_orphans();
+  return outcome;
+}
+
+// They may have pages out, so leaving would mean killing them.
+void Job::wait_for_orphans() const {
+  const Instant start = monotonic_now();
+  bool explained = false;
+  for (auto left = cgroup_.processes(); !left.empty(); left = cgroup_.processes()) {
+    const Duration waited = monotonic_now() - start;
+    if (waited > 2s && !std::exchange(explained, true)) {
+      spdlog::info("the command has exited; waiting for the {} processes it left", left.size());
+    }
+    pollfd signalled{signals_.get(), POLLIN};
+    ::poll(&signalled, 1, explained ? 200 : 5);
+    if (const int signal = next_signal(); signal != 0) {
+      for (const pid_t process : left) {
+        ::kill(process, signal);
+      }
+    }
+  }
+}
+
+}  // namespace spillway::pager

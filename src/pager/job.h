@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <string>
+#include <vector>
+
+#include "container/cgroup.h"
+
+namespace spillway::pager {
+
+// A command running in a cgroup, with our standard streams.
+class Job {
+ public:
+  struct Outcome {
+    int wait_status = 0;
+    rusage usage{};
+  };
+
+  // Blocks the signals that are to be passed on, so call it before starting any thread. A command
+  // that cannot be run exits with 126 or 127, as in a shell.
+  static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup);
+
+  // Passes signals on until the command and everything that it started have exited.
+  Outcome wait() const;
+
+ private:
+  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals)
+      : cgroup_(cgroup),
+        process_(process),
+        handle_(std::move(handle)),
+        signals_(std::move(signals)) {}
+
+  int next_signal() const;
+  void wait_for_orphans() const;
+
+  const Cgroup& cgroup_;
+  pid_t process_;
+  Fd handle_;
+  Fd signals_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,85 @@
+#include "pager/limit_watch.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr int64_t kFastestBytesPerMicrosecond = 16'000;
+constexpr Duration kShortestSleep = 500us;
+constexpr Duration kThrottledSleep = 2ms;
+constexpr Duration kIdleAfter = 1s;
+constexpr Duration kIdleSleep = 50ms;
+constexpr Duration kIdleLongest = 250ms;
+// Each threshold takes the kernel some milliseconds to set, which a short command should not pay.
+constexpr Duration kArmAfter = 50ms;
+
+}  // namespace
+
+LimitWatch::LimitWatch(const Cgroup& cgroup)
+    : cgroup_(cgroup), event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+LimitWatch::~LimitWatch() {
+  if (arming_.joinable()) {
+    arming_.join();
+  }
+}
+
+void LimitWatch::arm(const Room::Reading& reading) {
+  armed_reserve_ = reading.levels.reserve;
+  arming_ = start_thread("arming", [this, reading] {
+    const Room::Levels& levels = reading.levels;
+    bool armed = static_cast<bool>(cgroup_.notify_of_reclaim(event_));
+    for (const int64_t free : {levels.alarm, levels.brake, levels.watch, levels.adopt}) {
+      armed = armed && cgroup_.notify_at(reading.limit - free, event_);
+    }
+    armed_for_limit_ = armed ? reading.limit : 0;
+  });
+}
+
+Duration LimitWatch::safe_sleep(const Room::Reading& reading, Instant now) const {
+  const Room::Levels& levels = reading.levels;
+  const bool armed = armed_for_limit_ == reading.limit && armed_reserve_ == levels.reserve;
+  const bool idle = now - changed_at_ > kIdleAfter;
+  // Thresholds count page cache, so with much of that they have been crossed long ago.
+  const bool thresholds_tell = reading.limit - reading.usage > levels.alarm &&
+                               reading.usage + reading.free - reading.limit < levels.reserve;
+  if (armed && (thresholds_tell || (idle && reading.free > levels.alarm))) {
+    return Duration::max();
+  }
+  const int64_t next_level = reading.free > levels.adopt ? levels.adopt : levels.alarm;
+  const std::chrono::microseconds to_next((reading.free - next_level) /
+                                          kFastestBytesPerMicrosecond);
+  if (cgroup_.throttles_well()) {
+    return std::max<Duration>(to_next, idle ? kIdleSleep : kThrottledSleep);
+  }
+  return std::max<Duration>(to_next, kShortestSleep);
+}
+
+void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
+  const Instant now = monotonic_now();
+  if (std::exchange(last_usage_, reading.usage) != reading.usage) {
+    changed_at_ = now;
+  }
+  if (!cgroup_.throttles_well() && !arming_.joinable() && now - started_at_ > kArmAfter) {
+    arm(reading);
+  }
+  const Duration sleep =
+      std::min(safe_sleep(reading, now), now - changed_at_ > kIdleAfter ? kIdleLongest : at_most);
+  const timespec timeout{sleep / 1s, (sleep % 1s).count()};
+  pollfd event{event_.get(), POLLIN};
+  if (eventfd_t count = 0; ::ppoll(&event, 1, &timeout, nullptr) > 0) {
+    ::eventfd_read(event_.get(), &count);
+  }
+}
+
+void LimitWatch::interrupt() const {
+  ::eventfd_write(event_.get(), 1);
+}
+
+}  // namespace spillway::pager

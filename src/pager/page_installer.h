@@ -1,0 +1,32 @@
+#pragma once
+
+#include "pager/services.h"
+#include "pager/transfer.h"
+
+namespace spillway::pager {
+
+// The way in: finds room for a transfer, fetches it, and copies it into the process. Each thread
+// that does this has its own.
+class PageInstaller {
+ public:
+  explicit PageInstaller(Services& services);
+
+  // Ends the transfer, one way or another: a page that could not be filled stays missing, and
+  // faults again. The caller must then wake() the transfer. False if there was no room in time.
+  bool install(const Transfer& transfer, Duration patience_for_room);
+  static void wake(const Transfer& transfer);
+
+ private:
+  bool find_room(const Transfer& transfer, Duration patience);
+  PageSet fetch(const Transfer& transfer);
+  void copy_in(const Transfer& transfer, PageSet pages);
+  void note_arrival(const Transfer& transfer, Region& region, const PageSet& pages);
+  void report_lost(const Transfer& transfer);
+
+  Services& services_;
+  Backing::Reader reader_;
+  std::unique_ptr<std::byte[]> buffer_;
+  std::array<Fingerprint, kMaxBatchPages> fingerprints_{};
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,142 @@
+#include "pager/page_map.h"
+
+#include <algorithm>
+
+namespace spillway::pager {
+namespace {
+
+// Kept slots cost the pager memory for pages that are not even out, so they have a budget, shared
+// by all address spaces: 4 MiB of fingerprints, which covers 1 GiB.
+constexpr size_t kMostFingerprintedRegions = 512;
+std::atomic<size_t> fingerprinted_regions = 0;
+
+}  // namespace
+
+Region* PageMap::find(uintptr_t address) {
+  const auto found = regions_.find(region_of(address));
+  return found == regions_.end() ? nullptr : &found->second;
+}
+
+Region& PageMap::find_or_add(uintptr_t address, Instant now) {
+  return regions_.try_emplace(region_of(address), region_of(address), now).first->second;
+}
+
+bool PageMap::has_slots(Range range) {
+  bool found = false;
+  for_each(range, [&](uintptr_t, const Region& region) { found |= !region.slots.empty(); });
+  return found;
+}
+
+void PageMap::replace_slots(Region& region, const PageSet& pages, std::span<const Slot> slots) {
+  if (region.slots.empty() && slots.empty()) {
+    return;
+  }
+  region.slots.resize(kRegionPages, kNoSlot);
+  std::array<Slot, kRegionPages> old;
+  size_t count = 0;
+  pages.for_each([&](size_t page) {
+    old[count++] = std::exchange(region.slots[page], slots.empty() ? kNoSlot : slots[page]);
+  });
+  slots_.release(std::span(old).first(count));
+  tidy(region);
+}
+
+void PageMap::drop_slots(Region& region, const PageSet& pages) {
+  region.out -= pages;
+  replace_slots(region, pages, {});
+}
+
+// Frees the tables that have nothing left to say.
+void PageMap::tidy(Region& region) {
+  const auto with_slot = kRegionPages - std::ranges::count(region.slots, kNoSlot);
+  if (!region.fingerprints.empty() && with_slot == region.out.size()) {
+    region.fingerprints = std::vector<Fingerprint>();
+    --fingerprinted_regions;
+  }
+  if (with_slot == 0) {
+    region.slots = std::vector<Slot>();
+  }
+}
+
+bool PageMap::keep_slot(Region& region, size_t page, const Fingerprint& fingerprint) {
+  if (region.fingerprints.empty()) {
+    if (fingerprinted_regions >= kMostFingerprintedRegions) {
+      return false;
+    }
+    ++fingerprinted_regions;
+    region.fingerprints.resize(kRegionPages);
+  }
+  region.fingerprints[page] = fingerprint;
+  return true;
+}
+
+void PageMap::forget(Range range) {
+  auto next = regions_.lower_bound(region_of(range.start));
+  while (next != regions_.end() && next->first < range.end) {
+    Region& region = next->second;
+    const PageSet gone = PageSet::within(next->first, range);
+    drop_slots(region, gone);
+    region.arriving -= gone;
+    region.resident -= gone;
+    region.doomed -= gone;
+    next = gone.size() == kRegionPages ? regions_.erase(next) : std::next(next);
+  }
+}
+
+void PageMap::discard(Range range) {
+  for_each(range, [&](uintptr_t base, Region& region) {
+    const PageSet gone = PageSet::within(base, range);
+    drop_slots(region, gone);
+    region.arriving -= gone;
+    region.resident -= gone;
+    region.doomed |= gone;
+  });
+}
+
+void PageMap::copy_page(const Region& from, size_t from_page, Region& to, size_t to_page) {
+  if (from.resident.has(from_page)) {
+    to.resident.add(to_page);
+  }
+  if (from.doomed.has(from_page)) {
+    to.doomed.add(to_page);
+  }
+  if (from.out.has(from_page)) {
+    to.out.add(to_page);
+    to.slots.resize(kRegionPages, kNoSlot);
+    to.slots[to_page] = from.slots[from_page];
+  }
+}
+
+PageMap PageMap::copy(Range from, uintptr_t to) {
+  PageMap result(slots_);
+  for_each(from, [&](uintptr_t base, const Region& region) {
+    Region* target = nullptr;
+    PageSet::within(base, from).for_each([&](size_t page) {
+      const uintptr_t address = base + page * kPageSize - from.start + to;
+      if (target == nullptr || index_in_region(address) == 0) {
+        target = &result.find_or_add(address, {});
+        target->heat = region.heat;
+      }
+      copy_page(region, page, *target, index_in_region(address));
+    });
+  });
+  for (const auto& [base, region] : result.regions_) {
+    slots_.share(region.slots);
+  }
+  return result;
+}
+
+void PageMap::paste(Range range, PageMap copy) {
+  forget(range);
+  regions_.merge(copy.regions_);
+  // What is left are the ends, which share a region with a neighbour.
+  for (const auto& [base, piece] : copy.regions_) {
+    Region& region = regions_.at(base);
+    PageSet::within(base, range).for_each([&, &from = piece](size_t page) {
+      copy_page(from, page, region, page);
+    });
+    slots_.share(piece.slots);
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,164 @@
+#include "pager/policy/fault_plan.h"
+
+namespace spillway::pager {
+namespace {
+
+// While a thread is waiting anyway, this many pages cost it less than a second fault would.
+constexpr size_t kMostWithDemand = 16;
+// How far a stream looks, over resident memory, for the next missing page.
+constexpr uint64_t kLookAheadBytes = 128 * kMiB;
+
+class Planner {
+ public:
+  Planner(const std::shared_ptr<AddressSpace>& space, const Userfaultfd::Fault& fault,
+          const Outlook& outlook, Slots& slots)
+      : space_(space), fault_(fault), outlook_(outlook), slots_(slots) {}
+
+  FaultPlan plan() && {
+    space_->finish_departure(Range::of_pages(fault_.page, 1));
+    Region& region = space_->map().find_or_add(base_, outlook_.now);
+    paged_out_ = region.out.has(index_);
+    const bool on_its_way = region.arriving.has(index_);
+    Streams& streams = paged_out_ ? space_->page_in_streams : space_->first_touch_streams;
+    const Streams::Advice advice =
+        streams.note_fault(fault_.page, on_its_way, outlook_.largest_window);
+
+    if (!on_its_way) {
+      claim_demand(advice);
+    }
+    if (advice.stream != nullptr) {
+      follow(*advice.stream, advice);
+    } else if (!on_its_way) {
+      fetch_around(region);
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  // The pages of the fault's own kind that nobody has sent for.
+  PageSet missing(uintptr_t base) {
+    space_->finish_departure(region_range(base));
+    const Region* region = space_->map().find(base);
+    if (paged_out_) {
+      return region == nullptr ? PageSet() : region->out - region->arriving;
+    }
+    const PageSet mapped = PageSet::within(base, mapping());
+    return region == nullptr ? mapped : mapped - region->out - region->arriving - region->resident;
+  }
+
+  // Zeros are filled in only within the faulting mapping, and we may not know yet where that ends.
+  Range mapping() {
+    if (mapping_.empty()) {
+      const auto foothold = space_->foothold();
+      const auto found = foothold ? foothold->view.mapping_from(fault_.page) : std::nullopt;
+      mapping_ = found && found->range.contains(fault_.page) ? found->range
+                                                             : Range::of_pages(fault_.page, 1);
+    }
+    return mapping_;
+  }
+
+  void claim_demand(const Streams::Advice& advice) {
+    PageSet pages;
+    pages.add(index_);
+    if (advice.overran) {
+      Stream& stream = *advice.stream;
+      const PageSet wanted = missing(base_);
+      for (size_t count = 1;
+           count < std::min(stream.window, kMostWithDemand) && region_of(stream.frontier) == base_;
+           stream.frontier += stream.step) {
+        if (wanted.has(index_in_region(stream.frontier))) {
+          pages.add(index_in_region(stream.frontier));
+          ++count;
+        }
+      }
+    }
+    plan_.demand = Transfer::claim(space_, base_, pages, slots_);
+    plan_.demand->demand = fault_;
+  }
+
+  void follow(Stream& stream, const Streams::Advice& advice) {
+    if (paged_out_) {
+      space_->map().for_each(advice.passed, [&](uintptr_t base, Region& region) {
+        if (base != base_) {
+          region.heat.note_passed(outlook_.now);
+        }
+      });
+    }
+    space_->map().find(base_)->heat.note_expected(outlook_.now);
+    if (advice.send_window) {
+      // A young stream only has its frontier moved on to the next missing page.
+      send_window(stream, stream.window > kMostWithDemand ? stream.window : 0);
+    }
+  }
+
+  void send_window(Stream& stream, size_t wanted) {
+    const uint64_t reach = paged_out_ ? std::min(kLookAheadBytes, stream.window * kRegionBytes / 4)
+                                      : (stream.window + 1) * kPageSize;
+    const uintptr_t start = stream.frontier;
+    const Range search = Range{start - std::min(start, reach), start + reach} & kUserAddresses;
+    stream.marker = 0;
+    for (uintptr_t& at = stream.frontier; search.contains(at);) {
+      const uintptr_t base = region_of(at);
+      const PageSet candidates = missing(base);
+      if (candidates.empty()) {
+        at = stream.step > 0 ? base + kRegionBytes : base - kPageSize;
+        continue;
+      }
+      PageSet chosen;
+      for (; region_of(at) == base; at += stream.step) {
+        if (!candidates.has(index_in_region(at))) {
+          continue;
+        }
+        if (wanted == 0) {
+          break;
+        }
+        if (stream.marker == 0) {
+          stream.marker = at;
+        } else {
+          chosen.add(index_in_region(at));
+          --wanted;
+        }
+      }
+      send(base, chosen, stream.step < 0);
+      if (region_of(at) == base) {
+        return;
+      }
+    }
+  }
+
+  void fetch_around(Region& region) {
+    const size_t pages = paged_out_ ? region.heat.note_fault(index_, region.out.size(),
+                                                             outlook_.horizon, outlook_.now)
+                                    : region.heat.note_first_touch();
+    if (pages > 1) {
+      const Range block = Range::of_pages(round_down(fault_.page, pages * kPageSize), pages);
+      send(base_, missing(base_) & PageSet::within(base_, block), false);
+    }
+  }
+
+  void send(uintptr_t base, const PageSet& pages, bool backwards) {
+    if (!pages.empty()) {
+      claim_in_batches(space_, base, pages, backwards, slots_, plan_.ahead);
+      space_->map().find(base)->heat.note_expected(outlook_.now);
+    }
+  }
+
+  const std::shared_ptr<AddressSpace>& space_;
+  const Userfaultfd::Fault& fault_;
+  const Outlook& outlook_;
+  Slots& slots_;
+  const uintptr_t base_ = region_of(fault_.page);
+  const size_t index_ = index_in_region(fault_.page);
+  bool paged_out_ = false;
+  Range mapping_;
+  FaultPlan plan_;
+};
+
+}  // namespace
+
+FaultPlan plan_for_fault(const std::shared_ptr<AddressSpace>& space,
+                         const Userfaultfd::Fault& fault, const Outlook& outlook, Slots& slots) {
+  return Planner(space, fault, outlook, slots).plan();
+}
+
+}  // namespace spillway::pager

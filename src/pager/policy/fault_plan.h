@@ -1,0 +1,25 @@
+#pragma once
+
+#include "pager/transfer.h"
+
+namespace spillway::pager {
+
+// What to bring in because of one fault.
+struct FaultPlan {
+  std::optional<Transfer> demand;  // None if the page is on its way already.
+  std::vector<Transfer> ahead;     // Most urgent first.
+};
+
+// What bringing in more than the faulting page would cost just now.
+struct Outlook {
+  Duration horizon;       // For how long the pages evicted in exchange are expected to stay out.
+  size_t largest_window;  // In pages.
+  Instant now;
+};
+
+// The read-ahead policy. It learns from the fault, and claims the pages that it names. Needs the
+// space's lock.
+FaultPlan plan_for_fault(const std::shared_ptr<AddressSpace>& space,
+                         const Userfaultfd::Fault& fault, const Outlook& outlook, Slots& slots);
+
+}  // namespace spillway::pager

@@ -1,0 +1,55 @@
+#include "pager/report.h"
+
+#include <sys/wait.h>
+
+#include <nlohmann/json.hpp>
+
+namespace spillway::pager {
+namespace {
+
+double cpu_seconds(const rusage& usage) {
+  return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+double microseconds(Duration duration) {
+  return std::chrono::duration<double, std::micro>(duration).count();
+}
+
+}  // namespace
+
+std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome,
+                          Duration wall) {
+  const Tally& tally = pager.tally();
+  const Histogram waits = tally.waits();
+  const int status = outcome.wait_status;
+  rusage own{};
+  ::getrusage(RUSAGE_SELF, &own);
+  const nlohmann::ordered_json report = {
+      {"exit_status", WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status)},
+      {"wall_seconds", microseconds(wall) / 1e6},
+      {"limit_bytes", limit},
+      {"faults", waits.count()},
+      {"first_touch_faults", tally.first_touch_faults.load()},
+      {"fault_wait_us",
+       {{"p50", microseconds(waits.quantile(0.5))},
+        {"p99", microseconds(waits.quantile(0.99))},
+        {"p999", microseconds(waits.quantile(0.999))},
+        {"max", microseconds(waits.longest())},
+        {"total", microseconds(waits.total())}}},
+      {"paged_out_bytes", tally.paged_out * kPageSize},
+      {"paged_in_bytes", tally.paged_in * kPageSize},
+      {"evicted_unchanged_bytes", tally.evicted_unchanged * kPageSize},
+      {"evicted_zero_bytes", tally.evicted_zeros * kPageSize},
+      {"zero_filled_bytes", tally.zero_filled * kPageSize},
+      {"peak_remote_bytes", pager.peak_remote_bytes()},
+      {"lost_pages", tally.lost.load()},
+      {"adoptions", tally.adoptions.load()},
+      {"brakings", tally.brakings.load()},
+      {"pager_cpu_seconds", cpu_seconds(own)},
+      {"pager_peak_rss_bytes", own.ru_maxrss * kKiB},
+      {"job_cpu_seconds", cpu_seconds(outcome.usage)}};
+  return report.dump(2) + "\n";
+}
+
+}  // namespace spillway::pager

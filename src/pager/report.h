@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "pager/job.h"
+#include "pager/pager.h"
+
+namespace spillway::pager {
+
+// What `spillway run --report` writes: one JSON object, described in docs/pager.md.
+std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome, Duration wall);
+
+}  // namespace spillway::pager

@@ -1,0 +1,125 @@
+#include "pager/room.h"
+
+#include <algorithm>
+
+#include "base/size.h"
+
+namespace spillway::pager {
+namespace {
+
+// Eight threads fill this in about two milliseconds, a few times what the warden needs.
+constexpr int64_t kUsualReserve = 32 * kMiB;
+constexpr int64_t kLeastReserve = 2 * kMiB;
+constexpr Duration kBreakdownLifetime = 1ms;
+
+int64_t bytes_of(uint64_t pages) {
+  return static_cast<int64_t>(pages * kPageSize);
+}
+
+}  // namespace
+
+int64_t Room::Reading::unpageable() const {
+  return usage - static_cast<int64_t>(breakdown.page_cache + breakdown.anonymous);
+}
+
+Room::Room(const Cgroup& cgroup, uint64_t limit)
+    : cgroup_(cgroup), limit_(static_cast<int64_t>(limit)) {
+  measure();
+}
+
+Room::Levels Room::levels_for(int64_t limit, int64_t unpageable) const {
+  const int64_t wanted = std::max(kUsualReserve, limit / 64) / (cgroup_.throttles_well() ? 2 : 1);
+  // In steps of 1 MiB, or the levels would tremble with every reading.
+  const auto affordable =
+      static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / 4, kMiB));
+  const int64_t reserve = std::max(std::min(wanted, affordable), kLeastReserve);
+  return {.adopt = std::min(4 * wanted, limit * 3 / 4),
+          .watch = std::min(2 * wanted, limit / 2),
+          .plenty = reserve + reserve / 8,
+          .reserve = reserve,
+          .admit = reserve * 3 / 4,
+          .alarm = reserve * 5 / 8,
+          .brake = reserve / 2,
+          .exhausted = kLeastReserve / 4};
+}
+
+Room::Reading Room::measure() {
+  const std::lock_guard lock(mutex_);
+  if (const Instant now = monotonic_now(); now - breakdown_at_ > kBreakdownLifetime) {
+    breakdown_ = cgroup_.breakdown();
+    breakdown_at_ = now;
+  }
+  const int64_t promised = unsettled_;
+  Reading reading{.limit = limit_,
+                  .usage = static_cast<int64_t>(cgroup_.usage()),
+                  .promised = promised,
+                  .breakdown = breakdown_};
+  // The programs' own code is cache too, but they would stall on it if it went.
+  const auto cache = static_cast<int64_t>(breakdown_.page_cache);
+  const auto mapped =
+      static_cast<int64_t>(breakdown_.mapped_cache) - static_cast<int64_t>(breakdown_.shared);
+  const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
+  reading.free = reading.limit - reading.usage + droppable;
+  reading.levels = levels_for(reading.limit, static_cast<int64_t>(breakdown_.shared));
+
+  free_ = reading.free - promised;
+  plentiful_above_ = reading.levels.plenty + reading.levels.reserve / 2;
+  short_below_ = reading.levels.reserve;
+  admit_above_ = starved_ ? reading.levels.exhausted / 2 : reading.levels.admit;
+  if (free_ < short_below_) {
+    shortage_.notify_one();
+  }
+  if (free_ > admit_above_) {
+    relief_.notify_all();
+  }
+  return reading;
+}
+
+void Room::set_limit(uint64_t bytes) {
+  limit_ = static_cast<int64_t>(bytes);
+}
+
+bool Room::take(uint64_t pages, Duration patience) {
+  const auto fits = [&] { return free_ - bytes_of(pages) >= admit_above_; };
+  if (!fits()) {
+    measure();
+    std::unique_lock lock(mutex_);
+    if (!relief_.wait_for(lock, patience, [&] { return fits() || closed_; })) {
+      return false;
+    }
+  }
+  take_regardless(pages);
+  return true;
+}
+
+void Room::take_regardless(uint64_t pages) {
+  unsettled_ += bytes_of(pages);
+  const int64_t before = free_.fetch_sub(bytes_of(pages));
+  if (before >= short_below_ && before - bytes_of(pages) < short_below_) {
+    const std::lock_guard lock(mutex_);
+    shortage_.notify_one();
+  }
+}
+
+void Room::settle(uint64_t pages) {
+  unsettled_ -= bytes_of(pages);
+}
+
+bool Room::wait_for_shortage() {
+  std::unique_lock lock(mutex_);
+  shortage_.wait(lock, [&] { return free_ < short_below_ || closed_; });
+  return !closed_;
+}
+
+void Room::set_starved(bool starved) {
+  starved_ = starved;
+}
+
+void Room::close() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  shortage_.notify_all();
+  relief_.notify_all();
+}
+
+}  // namespace spillway::pager

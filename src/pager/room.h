@@ -1,0 +1,89 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/clock.h"
+#include "container/cgroup.h"
+
+namespace spillway::pager {
+
+// How much of its limit the container has left, counting page cache as free, and what each amount
+// means. Every page that the pager puts in takes its room from here first. Thread-safe.
+//
+// The reserve is for growth that the pager does not see coming: a new mapping, a new process, a
+// copy on write. It has to last until the warden has reacted.
+class Room {
+ public:
+  static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
+
+  // In bytes free, from most to least.
+  struct Levels {
+    int64_t adopt;      // Below this, processes get a helper,
+    int64_t watch;      // and below this, their mappings are registered.
+    int64_t plenty;     // The evictor stops here,
+    int64_t reserve;    // having started here.
+    int64_t admit;      // Faults wait rather than go below this.
+    int64_t alarm;      // So something else is growing: the warden looks at once,
+    int64_t brake;      // and here holds it still.
+    int64_t exhausted;  // The kernel is refusing memory, or about to.
+  };
+
+  struct Reading {
+    int64_t limit = 0;
+    int64_t usage = 0;
+    int64_t free = 0;
+    int64_t promised = 0;  // Of that, to pages on their way in.
+    MemoryBreakdown breakdown;
+    Levels levels{};
+
+    bool replenished() const { return free - promised >= levels.plenty; }
+    // Shared memory and the kernel's own.
+    int64_t unpageable() const;
+  };
+
+  Room(const Cgroup& cgroup, uint64_t limit);
+
+  // Asks the kernel, and wakes whoever the answer concerns.
+  Reading measure();
+  void set_limit(uint64_t bytes);
+
+  // Whether pages could come in without any having to leave.
+  bool plentiful() const { return free_ > plentiful_above_; }
+  uint64_t limit() const { return limit_; }
+
+  // False if there was no room within `patience`. Call settle() once the pages are in, or are not
+  // going to be.
+  bool take(uint64_t pages, Duration patience);
+  void take_regardless(uint64_t pages);
+  void settle(uint64_t pages);
+
+  // For the evictor. False once close() has been called.
+  bool wait_for_shortage();
+  // While nothing can be evicted, the reserve is better used than kept.
+  void set_starved(bool starved);
+  bool starved() const { return starved_; }
+  void close();
+
+ private:
+  Levels levels_for(int64_t limit, int64_t unpageable) const;
+
+  const Cgroup& cgroup_;
+  std::atomic<int64_t> limit_;
+  std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
+  std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
+  std::atomic<int64_t> plentiful_above_ = 0;
+  std::atomic<int64_t> short_below_ = 0;
+  std::atomic<int64_t> admit_above_ = 0;
+  std::atomic<bool> starved_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable shortage_;
+  std::condition_variable relief_;
+  MemoryBreakdown breakdown_;
+  Instant breakdown_at_{};
+  bool closed_ = false;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "pager/address_spaces.h"
+#include "pager/backing.h"
+#include "pager/room.h"
+#include "pager/tally.h"
+
+namespace spillway::pager {
+
+// What all of a pager's threads work on. Every part is thread-safe.
+struct Services {
+  Services(const Cgroup& container, uint64_t limit, EventLoop& loop, PageStore& store)
+      : cgroup(container),
+        room(container, limit),
+        backing(loop, store),
+        spaces(container, tracer, backing.slots()) {}
+
+  const Cgroup& cgroup;
+  Tally tally;
+  Room room;
+  Backing backing;
+  Tracer tracer;
+  AddressSpaces spaces;
+  // For how long the latest victims were expected to stay out.
+  std::atomic<Duration> eviction_horizon{};
+};
+
+}  // namespace spillway::pager

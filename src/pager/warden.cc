@@ -1,0 +1,115 @@
+#include "pager/warden.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kRoundNearLimit = 5ms;
+constexpr Duration kRoundFarFromLimit = 100ms;
+
+constexpr Duration kDeadlockAfter = 20ms;
+constexpr uint64_t kOverdraft = 2 * kMiB;
+constexpr Duration kHopelessAfter = 3s;
+
+}  // namespace
+
+Warden::Warden(Services& services, std::function<void()> engage)
+    : services_(services),
+      engage_(std::move(engage)),
+      watch_(services.cgroup),
+      census_(services, [this] { watch_.interrupt(); }),
+      thread_(start_thread("warden", [this] { work(); })) {}
+
+Warden::~Warden() {
+  closed_ = true;
+  watch_.interrupt();
+  thread_.join();
+  census_.release_brakes();
+  if (overdrawn_) {
+    (void)services_.cgroup.set_limit(services_.room.limit());
+  }
+}
+
+void Warden::work() {
+  const sched_param lowest_real_time{.sched_priority = 1};
+  ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
+  Instant next_census{};
+  while (!closed_) {
+    const Room::Reading reading = services_.room.measure();
+    const Instant now = monotonic_now();
+    const bool near = reading.free < reading.levels.adopt;
+    if (near && engage_) {
+      std::exchange(engage_, nullptr)();
+    }
+    if (reading.free > reading.levels.admit || services_.room.starved()) {
+      census_.release_brakes();
+    }
+    Duration cost{};
+    if (!engage_ && (now >= next_census || reading.free < reading.levels.alarm)) {
+      census_.take(reading);
+      cost = monotonic_now() - now;
+      next_census = now + 10 * cost;
+    }
+    follow_limit(reading);
+    break_deadlock(reading, now);
+    give_up_if_hopeless(reading, now);
+    if (cost > 1ms) {
+      std::this_thread::sleep_for(cost / 2);  // A real-time thread must leave time for the others.
+    }
+    watch_.wait(reading, engage_ ? kRoundFarFromLimit : kRoundNearLimit);
+  }
+}
+
+void Warden::follow_limit(const Room::Reading& reading) {
+  if (!overdrawn_) {
+    services_.room.set_limit(services_.cgroup.limit().value_or(Room::kUnlimited));
+  }
+  const int64_t from = reading.limit - (services_.room.starved() ? 0 : reading.levels.brake);
+  if (services_.cgroup.throttles_well() && std::exchange(throttled_from_, from) != from) {
+    (void)services_.cgroup.throttle(from);
+  }
+}
+
+// Getting into a process takes a little of the container's memory, and so can evicting. If it has
+// lost the race and none is left, the only way out is to lend it some for a moment.
+void Warden::break_deadlock(const Room::Reading& reading, Instant now) {
+  if (reading.free > reading.levels.exhausted || services_.backing.congested()) {
+    had_room_at_ = now;
+  }
+  if (!overdrawn_ && now - had_room_at_ > kDeadlockAfter && !services_.room.starved()) {
+    overdrawn_ = static_cast<bool>(services_.cgroup.set_limit(reading.limit + kOverdraft));
+  } else if (overdrawn_ && reading.free > reading.levels.exhausted) {
+    overdrawn_ = !services_.cgroup.set_limit(reading.limit);
+  }
+}
+
+void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
+  const std::string limit = format_size(reading.limit);
+  const auto shared = static_cast<int64_t>(reading.breakdown.shared);
+  if (shared > reading.limit * 9 / 10 && !std::exchange(warned_of_shared_memory_, true)) {
+    spdlog::warn("shared memory cannot be paged, and already takes {} of the limit of {}",
+                 format_size(shared), limit);
+  }
+  const bool stuck = services_.room.starved() || reading.unpageable() > reading.limit * 15 / 16;
+  if (!stuck || reading.free > 2 * reading.levels.exhausted || services_.backing.congested()) {
+    had_hope_at_ = now;
+  }
+  if (now - had_hope_at_ > kHopelessAfter) {
+    spdlog::error(
+        "killing the container: its limit of {} is full of what cannot be paged: {} of shared "
+        "memory, {} of the kernel's, and {} that is locked, pinned or out of reach; raise the "
+        "limit",
+        limit, format_size(shared),
+        format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
+        format_size(reading.breakdown.anonymous));
+    census_.release_brakes();
+    services_.cgroup.kill_all();
+    had_hope_at_ = monotonic_now();
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <thread>
+
+#include "pager/census.h"
+#include "pager/limit_watch.h"
+
+namespace spillway::pager {
+
+// The thread that keeps the container under its limit when it grows in ways that do not pass
+// through the pager. It runs at real-time priority if it may, because it is in a race.
+class Warden {
+ public:
+  // `engage` is called once, on this thread, when the container first nears its limit.
+  Warden(Services& services, std::function<void()> engage);
+  ~Warden();
+
+ private:
+  void work();
+  void follow_limit(const Room::Reading& reading);
+  void break_deadlock(const Room::Reading& reading, Instant now);
+  void give_up_if_hopeless(const Room::Reading& reading, Instant now);
+
+  Services& services_;
+  std::function<void()> engage_;
+  LimitWatch watch_;
+  Census census_;
+
+  int64_t throttled_from_ = 0;
+  bool overdrawn_ = false;
+  Instant had_room_at_ = monotonic_now();
+  Instant had_hope_at_ = monotonic_now();
+  bool warned_of_shared_memory_ = false;
+
+  std::atomic<bool> closed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager
