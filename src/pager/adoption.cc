@@ -58,12 +58,9 @@ bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
   }
   const Instant now = monotonic_now();
   for (const Range range : span.unwatched) {
-    view.scan(range, [&](Range run, Residence residence) {
+    view.scan(range, [&](Range run, Residence) {
       for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
-        Region& region = space.map().find_or_add(base, now);
-        if (residence != Residence::kZeroPage) {
-          region.resident |= PageSet::within(base, run);
-        }
+        space.map().find_or_add(base, now).resident |= PageSet::within(base, run);
       }
     });
   }

@@ -121,7 +121,7 @@ void Census::finish_adoption(pid_t process, Member& member) {
   spdlog::debug("cannot adopt process {}: {}", process, space.error().message);
   const int code = space.error().code;
   const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
-                       code == EFAULT || !live_thread_of(process);
+                       code == EFAULT || code == EIO || !live_thread_of(process);
   member.adopt_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
   if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
     spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);

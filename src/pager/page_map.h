@@ -21,7 +21,7 @@ struct Region {
 
   PageSet out;       // The contents are in the slot, and nowhere else.
   PageSet arriving;  // A transfer is under way, and will wake whoever waits for the page.
-  PageSet resident;  // As far as we know. Only ever a hint.
+  PageSet resident;  // A hint. It includes the zero page, which a write replaces unseen.
   // The program has discarded these, but the kernel may not have acted yet. Evicting one now could
   // bring its old contents back later, in place of zeros.
   PageSet doomed;

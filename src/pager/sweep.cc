@@ -1,5 +1,6 @@
 #include "pager/sweep.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 namespace spillway::pager {
@@ -62,7 +63,16 @@ Sweep::Outcome Sweep::run() {
     const Status restored = foothold_.helper->protect(mapping.range, mapping.protection);
     CHECK(restored || !foothold_.helper->alive() || restored.error().code == ESRCH);
   }
-  remember((resident_ & kept_) | (chosen - evicted));
+  spdlog::trace(
+      "swept {:#x} of process {}{}: {} resident, {} shared, {} guarded, {} doomed, {} chosen, {} "
+      "evicted",
+      base_, space_.process(),
+      held        ? " (held)"
+      : thorough_ ? " (thorough)"
+                  : "",
+      resident_.size(), shared_.size(), (guarded_ & resident_).size(), doomed_.size(),
+      chosen.size(), evicted.size());
+  remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
   return {evicted.size(), !(evicted & shared_).empty()};
 }
 
@@ -73,22 +83,22 @@ bool Sweep::look() {
   if (region == nullptr) {
     return false;
   }
-  PageSet mapped;
+  mapped_ = {};
   resident_ = {};
   foothold_.view.scan(region_range(base_), [&](Range run, Residence residence) {
-    mapped |= PageSet::within(base_, run);
+    mapped_ |= PageSet::within(base_, run);
     if (residence != Residence::kZeroPage) {
       resident_ |= PageSet::within(base_, run);
     }
   });
-  region->resident = resident_;
-  doomed_ = region->doomed &= mapped;
+  region->resident = mapped_;
+  doomed_ = region->doomed &= mapped_;
   if (resident_.empty()) {
     region->awkward_pages = 0;
     region->heat.note_expected(monotonic_now());
   }
   // While a mapping is moving, its pages are not where the map has them, yet must not be forgotten.
-  if ((mapped | region->out | region->arriving).empty() && !space_.layout_is_changing()) {
+  if ((mapped_ | region->out | region->arriving).empty() && !space_.layout_is_changing()) {
     space_.map().forget(region_range(base_));
   }
   return !resident_.empty();

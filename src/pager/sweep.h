@@ -35,9 +35,10 @@ class Sweep {
   const bool thorough_;
   std::byte* const buffer_;
 
-  PageSet resident_;
-  PageSet kept_;    // Never to be evicted.
-  PageSet shared_;  // With another process, since a fork.
+  PageSet mapped_;
+  PageSet resident_;  // The same without the zero page.
+  PageSet kept_;      // Never to be evicted.
+  PageSet shared_;    // With another process, since a fork.
   PageSet doomed_;
   PageSet guarded_;  // In mappings that are not plainly readable and writable: these ones.
   std::vector<Mapping> guarded_mappings_;
