@@ -134,14 +134,14 @@ void Layout::review() {
   });
 }
 
-void Layout::free_idle(bool keep_reserve) {
+void Layout::free_idle(uint64_t reserve) {
   for_each_stripe([&](Stripe& stripe) {
     if (!stripe.is_empty() || &stripe == source_) {
       stripe.idle_ticks = 0;
       return;
     }
-    const bool is_reserve = keep_reserve && stripe.offered_pages > 0 &&
-                            room(stripe.grade()) - stripe.offered_pages < reserve();
+    const bool is_reserve =
+        stripe.offered_pages > 0 && room(stripe.grade()) - stripe.offered_pages < reserve;
     if (stripe.idle_ticks++ > 0 && !is_reserve) {
       free(stripe);
     }

@@ -31,8 +31,7 @@ class Layout {
 
   // Room in the stripes that take writes and are of grade `floor` or better, in pages.
   uint64_t room(Grade floor) const;
-  // With less room than this, a volume that is writing should lease another stripe.
-  uint64_t reserve() const { return (stripe_capacity_ + 1) / 2; }
+  uint32_t stripe_capacity() const { return stripe_capacity_; }
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
@@ -50,8 +49,9 @@ class Layout {
   void add(Protection shape, Grade grade, Stripe::Members members);
   // Takes account of changes in the members, and frees the stripes that are empty and unfit.
   void review();
-  // Frees the stripes that have stayed empty since the last call, but for one held in reserve.
-  void free_idle(bool keep_reserve);
+  // Frees the stripes that have stayed empty since the last call, unless that would leave less
+  // room than `reserve`.
+  void free_idle(uint64_t reserve);
 
   bool empty() const { return stripes_.size() == unused_indexes_.size(); }
   void add_to(VolumeStats& stats) const;

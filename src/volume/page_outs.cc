@@ -30,7 +30,7 @@ bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, 
     append(*open_, pages[i], data + i * context_.options.page_size, 0);
   }
   open_->completions.push_back(&done);
-  last_submission_ = context_.now();
+  pages_submitted_ += pages.size();
   context_.wake();
   return true;
 }

@@ -35,7 +35,7 @@ class PageOuts {
 
   // Whether a caller's pages are waiting for room.
   bool is_blocked() const { return blocked_; }
-  Instant last_submission() const { return last_submission_; }
+  uint64_t pages_submitted() const { return pages_submitted_; }
 
  private:
   struct Page {
@@ -93,7 +93,7 @@ class PageOuts {
   Batch* open_ = nullptr;  // Nothing of it has been sent, so more may join.
   size_t caller_batches_ = 0;
   bool blocked_ = false;
-  Instant last_submission_ = Instant::min();
+  uint64_t pages_submitted_ = 0;
 
   // Scratch for one attempt.
   std::vector<std::byte*> grid_;  // The page for each row of each member, member after member.

@@ -9,8 +9,6 @@ namespace spillway {
 namespace {
 
 constexpr Duration kHousekeeping = 500ms;
-// For this long after a page-out, the next stripe is kept leased ahead of need.
-constexpr Duration kWritingLull = 2s;
 
 // The parts, each of which uses only those above it.
 struct Parts {
@@ -156,19 +154,18 @@ class StripedVolume final : public Volume {
     parts.recalls.step(changed);
     parts.page_ins.step(changed);
 
-    const bool writing = parts.page_outs.last_submission() > now - kWritingLull;
     const bool tidy = now >= next_housekeeping_;
     if (tidy) {
+      submitted_before_ = {submitted_before_[1], parts.page_outs.pages_submitted()};
       parts.layout.review();
-      parts.layout.free_idle(writing);
+      parts.layout.free_idle(reserve(parts));
       parts.links.close_unused();
       next_housekeeping_ = now + kHousekeeping;
     }
 
     parts.page_outs.dispatch();
     parts.mover.step(changed || tidy);
-    if (parts.page_outs.is_blocked() ||
-        (writing && parts.layout.room(kAnyGrade) < parts.layout.reserve())) {
+    if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < reserve(parts)) {
       parts.placer.want(kAnyGrade);
     }
     parts.placer.step();
@@ -181,10 +178,17 @@ class StripedVolume final : public Volume {
     }
   }
 
+  // The room to keep leased ahead of need: as much as was written lately, up to half a stripe.
+  uint64_t reserve(const Parts& parts) const {
+    return std::min<uint64_t>(parts.page_outs.pages_submitted() - submitted_before_[0],
+                              (parts.layout.stripe_capacity() + 1) / 2);
+  }
+
   mutable Context context_;  // locate() notes that there is demand.
   ReaderKeys keys_;
   std::optional<Parts> parts_;  // None once closed.
   Instant next_housekeeping_{};
+  std::array<uint64_t, 2> submitted_before_{};  // The last two housekeepings.
 
   Duration close_patience_{};
   std::function<void()> closed_;
