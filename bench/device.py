@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from harness import MIB, Cluster, Device, process, wait_until
-from harness.device import accepts, fio_command
+from harness.device import fio_command
 from harness.program import BENCH_TOOL
 
 from .table import print_table
@@ -79,10 +79,11 @@ def compare_library(cluster, options):
 
 @contextlib.contextmanager
 def nbdkit(directory):
-    socket = directory / "nbdkit.sock"
-    with subprocess.Popen(["nbdkit", "--foreground", "--unix", socket, "memory", str(SIZE)]) as server:
+    socket, ready = directory / "nbdkit.sock", directory / "nbdkit.pid"
+    command = ["nbdkit", "--foreground", "--unix", socket, "--pidfile", ready, "memory", str(SIZE)]
+    with subprocess.Popen(command) as server:
         try:
-            wait_until(lambda: accepts(socket), "nbdkit serves")
+            wait_until(ready.exists, "nbdkit serves")
             yield f"nbd+unix:///?socket={socket}"
         finally:
             server.terminate()

@@ -16,15 +16,17 @@ SLAB = 8 * MIB
 
 
 def reclaim_storms(options):
-    def run(gib, **variation):
-        # Short of whole slabs, so that overwrites have room without leasing another.
-        slabs = max(round(gib * GIB / BORROWERS / SLAB), 1)
-        return reclaim(BORROWERS, slabs * SLAB - MIB, SLAB, **variation)
+    # A volume leases its next slab before it needs it.
+    slabs = max(round(options.reclaim_gib * GIB / BORROWERS / SLAB) - 1, 1)
+    return {"none paused": reclaim(BORROWERS, slabs * SLAB - MIB, SLAB, paused_tenths=0),
+            "a tenth paused": reclaim(BORROWERS, slabs * SLAB - MIB, SLAB)}
 
-    return {"none paused": run(options.reclaim_gib, paused_tenths=0),
-            "a tenth paused": run(options.reclaim_gib),
-            "both holders": run(1, other_holder="reclaims"),
-            "other crashed": run(1, other_holder="crashes")}
+
+def last_copy_storms(_):
+    """Past what the disk and the network can move before the deadline, pages are lost."""
+    return {f"other {fate}, {mib * BORROWERS} MiB":
+            reclaim(BORROWERS, mib * MIB, (mib + mib % 2) * MIB, other_holder=fate)
+            for mib in (1, 3, 7) for fate in ("reclaims", "crashes")}
 
 
 def herd_storms(_):
@@ -45,8 +47,8 @@ def pause_storms(_):
     return {"two minutes": pause_borrower(120)}
 
 
-STORMS = {"reclaim": reclaim_storms, "herd": herd_storms, "rack": rack_storms,
-          "stall": stall_storms, "pause": pause_storms}
+STORMS = {"reclaim": reclaim_storms, "last-copies": last_copy_storms, "herd": herd_storms,
+          "rack": rack_storms, "stall": stall_storms, "pause": pause_storms}
 
 
 def main():

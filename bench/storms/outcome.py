@@ -1,10 +1,11 @@
 """What every scenario ends with."""
 
+import math
 import time
 
 from harness.checks import CRASH
 
-REPAIR_PATIENCE_SECONDS = 120
+REPAIR_PATIENCE_SECONDS = 45
 
 
 def read_back(cluster, load):
@@ -29,6 +30,8 @@ def watch_repair(load, at_least_seconds):
         if was_degraded:
             whole_after, reads_until_whole = time.monotonic() - start, len(reads)
         was_degraded = report["degraded_bytes"] > 0
+        if load.lost_pages > 0:
+            return math.inf, reads
         if not was_degraded and elapsed > at_least_seconds:
             break
     return whole_after, reads[:reads_until_whole]

@@ -3,17 +3,19 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, Cluster, Host, process
+from harness import MIB, Cluster, Host, process, wait_until
 from harness.load import Load
 
 from .outcome import read_back, watch_repair
 
 PROCESSES = 10
+REPAIR_RATE = 512 * MIB
 
 
 def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays"):
     """Two donors hold a copy of every page. The other one "stays", "reclaims" too, or "crashes"."""
-    with (Cluster(hosts=5, lend=0, slab=slab) as cluster,
+    # One host stands for all the borrowers' hosts, so it gets all their repair bandwidth.
+    with (Cluster(hosts=5, lend=0, slab=slab, repair_rate=borrowers * REPAIR_RATE) as cluster,
           Load([cluster[0]] * borrowers, volume_size, PROCESSES) as load):
         donor, other, *spares = cluster[1:]
         idle = process.resident_bytes(donor.pid)
@@ -22,6 +24,8 @@ def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays")
         load.fill()
         for host in spares:
             host.lend("1T")
+        wait_until(lambda: process.resident_bytes(donor.pid) >= donor.lent_bytes(),
+                   "the donor's slabs are all in memory", 120, interval=0.2)
         lent, resident = donor.lent_bytes(), process.resident_bytes(donor.pid)
         for paused in load.processes[:paused_tenths]:
             load.pause(paused)
