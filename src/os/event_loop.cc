@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 namespace spillway {
 namespace {
 
 // The kernel's default timer slack: a shorter sleep would take this long anyway.
 constexpr Duration kShortestSleep = 50us;
+constexpr Duration kYield = 1ns;  // As the limit of a wait.
 constexpr Duration kLongestSleep = 1h;
 constexpr int kEventsPerTurn = 256;
 
@@ -102,14 +104,11 @@ void EventLoop::turn(Duration max_wait) {
   if (max_wait > 0s) {
     wait(prepare_to_wait(max_wait));
   }
-  const Instant start = now();
   // Descriptors come first: after a pause, replies that are waiting must beat their timeouts.
   bool worked = run_watches();
   worked |= run_posted();
   worked |= run_timers();
-  if (!worked && governor_.should_poll(start)) {
-    governor_.note_empty_poll(start, now());
-  }
+  was_idle_ = !worked;
 }
 
 Duration EventLoop::prepare_to_wait(Duration max_wait) {
@@ -118,8 +117,12 @@ Duration EventLoop::prepare_to_wait(Duration max_wait) {
   if (!timers_.empty()) {
     until = std::min(until, timers_.begin()->first);
   }
-  if (until < start + kShortestSleep || has_posted_ || governor_.should_poll(start)) {
+  if (until < start + kShortestSleep || has_posted_) {
     return 0s;
+  }
+  governor_.note_yield(start, yielded_for_.exchange(0s));
+  if (governor_.should_poll(start)) {
+    return was_idle_ ? kYield : 0s;
   }
   asleep_until_ = until;
   return until - start;
@@ -127,6 +130,13 @@ Duration EventLoop::prepare_to_wait(Duration max_wait) {
 
 void EventLoop::wait(Duration limit) {
   if (limit <= 0s) {
+    return;
+  }
+  // Whoever this loop is waiting for may be waiting for this processor.
+  if (limit == kYield) {
+    const Instant start = now();
+    std::this_thread::yield();
+    yielded_for_ = now() - start;
     return;
   }
   std::array<pollfd, 2> sources = {{{epoll_.get(), POLLIN}, {wakeup_.get(), POLLIN}}};

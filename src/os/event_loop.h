@@ -62,7 +62,7 @@ class EventLoop final : public Clock {
   // with nothing done: that is how it polls, when alert or when a timer is too near to sleep for.
   void turn(Duration max_wait);
 
-  // How long wait() may sleep: zero if there is work, or the loop wants to poll.
+  // How long wait() may sleep: zero if there is work, and next to zero if the loop is polling.
   Duration prepare_to_wait(Duration max_wait);
   // Sleeps until there is something to do, and does none of it. Thread-safe, for one thread.
   void wait(Duration limit);
@@ -89,6 +89,8 @@ class EventLoop final : public Clock {
   uint64_t next_watch_id_ = 0;
   TimerQueue timers_;
   PollGovernor governor_;
+  bool was_idle_ = false;  // In the last turn.
+  std::atomic<Duration> yielded_for_{};
   std::atomic<Instant> asleep_until_{Instant::min()};
 
   std::mutex posted_mutex_;

@@ -9,9 +9,10 @@ constexpr Duration kShortPoll = 60us;
 constexpr Duration kLongPoll = 500us;
 constexpr int kLongestStreak = 8;
 
-constexpr Duration kPreemption = 200us;
+// A shorter absence is a peer on the same core taking its turn, which is no reason to sleep.
+constexpr Duration kTimeSlice = 500us;
 constexpr Duration kWindow = 40ms;
-constexpr Duration kTolerablePreemption = kWindow / 8;
+constexpr Duration kTolerableAbsence = kWindow / 8;
 constexpr Duration kShortestRest = 20ms;
 constexpr Duration kLongestRest = 1s;
 
@@ -24,20 +25,20 @@ void PollGovernor::note_demand(Instant now) {
   poll_until_ = now + (streak_ > 0 ? kLongPoll : kShortPoll);
 }
 
-void PollGovernor::note_empty_poll(Instant start, Instant end) {
-  if (end - start < kPreemption) {
+void PollGovernor::note_yield(Instant now, Duration away) {
+  if (away < kTimeSlice) {
     return;
   }
-  if (start - window_start_ > kWindow) {
-    window_start_ = start;
-    preempted_ = {};
+  if (now - window_start_ > kWindow) {
+    window_start_ = now;
+    away_ = {};
   }
-  preempted_ += end - start;
-  if (preempted_ > kTolerablePreemption) {
-    const bool still_scarce = end - rest_until_ < kLongestRest;
-    rest_ = still_scarce ? std::clamp(2 * rest_, kShortestRest, kLongestRest) : kShortestRest;
-    rest_until_ = end + rest_;
-    preempted_ = {};
+  away_ += away;
+  if (away_ > kTolerableAbsence) {
+    const bool still_scarce = now - rest_until_ < 2 * kWindow;
+    rest_ = still_scarce ? std::min(2 * rest_, kLongestRest) : kShortestRest;
+    rest_until_ = now + rest_;
+    away_ = {};
   }
 }
 

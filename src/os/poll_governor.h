@@ -6,13 +6,13 @@ namespace spillway {
 
 // Decides when a thread that has run out of work should poll instead of sleeping. Waking a
 // sleeping core costs several round trips, so polling pays while requests come close together,
-// unless it takes the core from somebody else.
+// unless others keep the core busy: a sleeper is woken ahead of them, but a poller waits its turn.
 class PollGovernor {
  public:
   // Urgent work has just turned up.
   void note_demand(Instant now);
-  // A poll that found nothing took from `start` to `end`. A long one means that it was preempted.
-  void note_empty_poll(Instant start, Instant end);
+  // Between polls the thread offers its processor to others, and this time it was away for `away`.
+  void note_yield(Instant now, Duration away);
 
   bool should_poll(Instant now) const { return now < poll_until_ && now >= rest_until_; }
 
@@ -22,7 +22,7 @@ class PollGovernor {
   int streak_ = 0;  // Rises with each demand that a long poll would have caught.
 
   Instant window_start_{};
-  Duration preempted_{};  // Since window_start_.
+  Duration away_{};  // Since window_start_.
   Instant rest_until_{};
   Duration rest_{};
 };
