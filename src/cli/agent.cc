@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -11,6 +12,9 @@
 namespace spillway {
 namespace {
 
+// Buffers for reading parked slabs go straight back to the system, which has just asked for memory.
+constexpr int kLargeBuffer = 128 * kKiB;
+
 void reload(Agent& agent, const Path& config_file) {
   if (Result<AgentConfig> config = load_config(config_file)) {
     agent.reload(*std::move(config));
@@ -21,6 +25,7 @@ void reload(Agent& agent, const Path& config_file) {
 
 Result<int> run_agent(const Path& config_file) {
   raise_descriptor_limit();
+  ::mallopt(M_MMAP_THRESHOLD, kLargeBuffer);
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the slabs.
   TRY_ASSIGN(AgentConfig config, load_config(config_file));
   TRY_ASSIGN(const auto loop, EventLoop::create());

@@ -8,20 +8,20 @@
 namespace programs {
 namespace {
 
-constexpr size_t kThreads = 8;
-constexpr size_t kRounds = 2;
+constexpr size_t kFlooders = 8;
+constexpr size_t kFloods = 2;
 
 // Each thread's mapping is half the limit, so together they are four times as large.
 void flood(const std::function<Pages(size_t count)>& fill) {
-  for (size_t round = 0; round < kRounds; ++round) {
-    std::vector<std::optional<Pages>> filled(kThreads);
-    in_threads(kThreads, [&](size_t thread) { filled[thread] = fill(limit_pages() / 2); });
+  for (size_t round = 0; round < kFloods; ++round) {
+    std::vector<std::optional<Pages>> filled(kFlooders);
+    in_threads(kFlooders, [&](size_t thread) { filled[thread] = fill(limit_pages() / 2); });
     size_t out = 0;
     for (const auto& pages : filled) {
       out += pages->pages_out();
     }
     expect_were_out(out, 2 * limit_pages());
-    in_threads(kThreads, [&](size_t thread) {
+    in_threads(kFlooders, [&](size_t thread) {
       filled[thread]->check_all();
       SYS(munmap(filled[thread]->at(0), filled[thread]->bytes()));
     });
@@ -74,7 +74,7 @@ HAZARD(flood_by_read) {
 
 HAZARD(flood_of_new_processes) {
   std::vector<pid_t> children;
-  for (size_t i = 0; i < kThreads / 2; ++i) {
+  for (size_t i = 0; i < kFlooders / 2; ++i) {
     children.push_back(in_child([] { exec_hazard("write_then_read"); }));
   }
   for (const pid_t child : children) {
