@@ -35,6 +35,8 @@ class Helper {
 
   // Setting up, in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
+  // For an Anchor.
+  Result<Fd> map_new_ring();
   Result<Fd> new_userfaultfd();
   Status keep(const Fd& userfaultfd);
   // Gives up user, groups, capabilities, and every system call but those behind the methods below.

@@ -5,6 +5,7 @@
 #include <linux/capability.h>
 #include <linux/close_range.h>
 #include <linux/filter.h>
+#include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/eventfd.h>
@@ -173,7 +174,10 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
   int number = descriptor.get();
   std::memcpy(CMSG_DATA(header), &number, sizeof number);
   if (!list.send(lists_) || ::sendmsg(lists_.get(), &message, MSG_NOSIGNAL) < 0) {
-    return errno_failure("pass a descriptor to the helper");
+    const Error error = errno_failure("pass a descriptor to the helper");
+    ::send(lists_.get(), &byte, 1, MSG_NOSIGNAL);  // It is waiting for something.
+    TRY(await_done());
+    return error;
   }
   TRY(await_done());
   TRY(read_memory(id_, control_address, control));
@@ -182,6 +186,21 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
     return failure("the helper did not get a descriptor");
   }
   return number;
+}
+
+Result<Fd> Helper::map_new_ring() {
+  TRY_ASSIGN(const uint64_t filtered, run_one({SYS_prctl, {PR_GET_SECCOMP}}));
+  if (filtered != 0) {
+    return failure("the program's seccomp filter might kill it for asking");
+  }
+  List list(*this);
+  TRY_ASSIGN(const uint64_t ring,
+             run_one(list, {SYS_io_uring_setup, {1, list.attach(io_uring_params{})}}));
+  const auto mapped = run_one({SYS_mmap, {0, kPageSize, PROT_NONE, MAP_SHARED, ring}});
+  auto ours = borrow_descriptor(id_, static_cast<int>(ring));
+  TRY(run_one({SYS_close, {ring}}));
+  TRY(mapped);
+  return ours;
 }
 
 // Through the device if there is one: the system call needs a privilege that the program may lack,

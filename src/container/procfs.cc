@@ -4,6 +4,7 @@
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <charconv>
 
 #include "base/size.h"
@@ -12,31 +13,6 @@ namespace spillway {
 namespace {
 
 constexpr int kPidfdOfThread = O_EXCL;
-
-std::optional<TaskStat> parse_stat(const Path& path) {
-  const auto text = read_file(path);
-  if (!text) {
-    return std::nullopt;
-  }
-  // The name, which is the second field, may hold anything.
-  const auto fields = split(std::string_view(*text).substr(text->rfind(')') + 1), ' ');
-  constexpr size_t kFirst = 3;
-  constexpr size_t kLast = 52;
-  if (fields.size() <= kLast - kFirst) {
-    return std::nullopt;
-  }
-  const auto field = [&](size_t number_in_manual) {
-    return to_number(fields[number_in_manual - kFirst]);
-  };
-  return TaskStat{.state = fields[0][0],
-                  .parent = static_cast<pid_t>(field(4)),
-                  .page_faults = field(10),
-                  .threads = static_cast<uint32_t>(field(20)),
-                  .virtual_bytes = field(23),
-                  .resident_bytes = field(24) * kPageSize,
-                  .cpu = static_cast<int>(field(39)),
-                  .wait_status = static_cast<int>(field(kLast))};
-}
 
 }  // namespace
 
@@ -62,12 +38,40 @@ Path proc_path(pid_t thread, std::string_view file) {
   return fmt::format("/proc/{}/{}", thread, file);
 }
 
+std::optional<TaskStat> read_stat(const Fd& file) {
+  std::array<char, 1024> buffer;
+  const ssize_t length = ::pread(file.get(), buffer.data(), buffer.size(), 0);
+  const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
+  // The name, which is the second field, may hold anything.
+  const auto fields = split(text.substr(text.rfind(')') + 1), ' ');
+  constexpr size_t kFirst = 3;
+  constexpr size_t kLast = 52;
+  if (fields.size() <= kLast - kFirst) {
+    return std::nullopt;
+  }
+  const auto field = [&](size_t number_in_manual) {
+    return to_number(fields[number_in_manual - kFirst]);
+  };
+  return TaskStat{.state = fields[0][0],
+                  .parent = static_cast<pid_t>(field(4)),
+                  .page_faults = field(10),
+                  .threads = static_cast<uint32_t>(field(20)),
+                  .virtual_bytes = field(23),
+                  .resident_bytes = field(24) * kPageSize,
+                  .cpu = static_cast<int>(field(39)),
+                  .wait_status = static_cast<int>(field(kLast))};
+}
+
 std::optional<TaskStat> process_stat(pid_t process) {
-  return parse_stat(proc_path(process, "stat"));
+  return read_stat(Fd(::open(proc_path(process, "stat").c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
 std::optional<TaskStat> thread_stat(pid_t thread) {
-  return parse_stat(fmt::format("/proc/{0}/task/{0}/stat", thread));
+  return read_stat(open_thread_stat(thread));
+}
+
+Fd open_thread_stat(pid_t thread) {
+  return Fd(::open(fmt::format("/proc/{0}/task/{0}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
 std::vector<pid_t> threads_of(pid_t process) {

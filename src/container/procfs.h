@@ -34,6 +34,9 @@ struct TaskStat {
 // Counts faults over all threads.
 std::optional<TaskStat> process_stat(pid_t process);
 std::optional<TaskStat> thread_stat(pid_t thread);
+// The same in two steps, to read it again and again.
+Fd open_thread_stat(pid_t thread);
+std::optional<TaskStat> read_stat(const Fd& file);
 
 std::vector<pid_t> threads_of(pid_t process);
 // A thread through which to see the process's memory: the first may have exited.

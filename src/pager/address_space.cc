@@ -30,6 +30,11 @@ AddressSpace::AddressSpace(AddressSpaces& family, Ties ties, PageMap map)
   write_name();
 }
 
+AddressSpace::~AddressSpace() {
+  ties_.anchor->release(ties_.faults.fd());
+  ties_.anchor->release(ties_.doorbell.fd());
+}
+
 void AddressSpace::write_name() const {
   std::array<std::byte, kPageSize> page{};
   std::ranges::copy(name_, page.begin());
@@ -123,6 +128,7 @@ void AddressSpace::apply(Userfaultfd::Message change) {
 }
 
 void AddressSpace::apply_fork(Fd child_faults) {
+  ties_.anchor->hold(child_faults);  // Before the child can run.
   PageMap inherited = map_.copy(kUserAddresses, 0);
   if (inherited.has_slots(kUserAddresses)) {
     const auto thread = any_thread();
@@ -132,18 +138,19 @@ void AddressSpace::apply_fork(Fd child_faults) {
       inherited.forget(range);
     }
   }
-  Ties ties{Userfaultfd(std::move(child_faults)), Userfaultfd(answer_doorbell()), name_page()};
+  Ties ties{Userfaultfd(std::move(child_faults)), Userfaultfd(answer_doorbell()), name_page(),
+            ties_.anchor};
+  ties_.anchor->hold(ties.doorbell.fd());
   family_.add(std::make_shared<AddressSpace>(family_, std::move(ties), std::move(inherited)));
 }
 
 // The bell stays silent only if the fork has been killed, or the program has unmapped its page.
 Fd AddressSpace::answer_doorbell() {
-  const Userfaultfd& doorbell = ties_.doorbell;
   const Range page = Range::of_pages(name_page() + kPageSize, 1);
-  while (doorbell.fd() && doorbell.state_of(page) == Userfaultfd::State::kChanging) {
-    pollfd ring{doorbell.fd().get(), POLLIN};
+  while (ties_.doorbell.fd() && ties_.doorbell.state_of(page) == Userfaultfd::State::kChanging) {
+    pollfd ring{ties_.doorbell.fd().get(), POLLIN};
     ::poll(&ring, 1, 1);
-    auto message = doorbell.read();
+    auto message = ties_.doorbell.read();
     if (auto* fork = message ? std::get_if<Forked>(&*message) : nullptr) {
       return std::move(fork->child);
     }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/spin_mutex.h"
+#include "container/anchor.h"
 #include "container/helper.h"
 #include "container/memory_view.h"
 #include "container/tracer.h"
@@ -25,6 +26,8 @@ struct Ties {
   // Holds the space's name, since a fork event does not say which process it has made. The
   // doorbell's page comes next.
   uintptr_t name_page = 0;
+  // Holds both userfaultfds, and those of all relatives.
+  std::shared_ptr<Anchor> anchor;
 
   Range pages() const { return Range::of_pages(name_page, 2); }
 };
@@ -53,6 +56,7 @@ class AddressSpace {
   };
 
   AddressSpace(AddressSpaces& family, Ties ties, PageMap map);
+  ~AddressSpace();
 
   // These need no lock.
   const Userfaultfd& faults() const { return ties_.faults; }

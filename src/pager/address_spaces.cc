@@ -109,6 +109,15 @@ AddressSpaces::Pointer AddressSpaces::wait_for_message() {
   }
 }
 
+void AddressSpaces::set_listening(const AddressSpace& space, Listening listening) {
+  const int source = space.faults().fd().get();
+  epoll_event interest{.events = listening == Listening::kNever  ? 0
+                                 : listening == Listening::kOnce ? EPOLLIN | EPOLLONESHOT
+                                                                 : EPOLLIN,
+                       .data = {.fd = source}};
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, source, &interest);
+}
+
 void AddressSpaces::close() {
   ::eventfd_write(closed_.get(), 1);
 }

@@ -35,6 +35,10 @@ class AddressSpaces {
   Pointer wait_for_message();
   void close();
 
+  // Whether wait_for_message() concerns itself with a space. At first it always does.
+  enum class Listening : uint8_t { kAlways, kOnce, kNever };
+  void set_listening(const AddressSpace& space, Listening listening);
+
  private:
   const Cgroup& cgroup_;
   Tracer& tracer_;

@@ -18,7 +18,11 @@ Result<Ties> make_ties(Helper& helper) {
   // last.
   TRY(faults.watch(Range::of_pages(pages.start, 1)));
   TRY(doorbell.watch(Range::of_pages(pages.start + kPageSize, 1)));
-  return Ties{std::move(faults), std::move(doorbell), pages.start};
+  auto ring = helper.map_new_ring();
+  auto anchor = std::make_shared<Anchor>(ring ? *std::move(ring) : Fd());
+  anchor->hold(faults.fd());
+  anchor->hold(doorbell.fd());
+  return Ties{std::move(faults), std::move(doorbell), pages.start, std::move(anchor)};
 }
 
 Result<AddressSpaces::Pointer> settle_in(pid_t process, std::unique_ptr<Helper>& helper,

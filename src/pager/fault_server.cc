@@ -1,12 +1,14 @@
 #include "pager/fault_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include "os/threads.h"
-#include "pager/policy/fault_plan.h"
 
 namespace spillway::pager {
 namespace {
 
-constexpr size_t kFaultThreads = 10;
+constexpr size_t kMostShadows = 12;
+constexpr size_t kFaultThreads = kMostShadows + 4;
 constexpr size_t kReadAheadThreads = 3;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
 // some thread is always there to read events.
@@ -33,7 +35,9 @@ void note_waiter(AddressSpace& space, const Userfaultfd::Fault& fault, Instant n
 }  // namespace
 
 FaultServer::FaultServer(Services& services)
-    : services_(services), read_ahead_(services, kReadAheadThreads) {
+    : services_(services),
+      read_ahead_(services, kReadAheadThreads),
+      shadows_(services.spaces, kMostShadows) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { work(); }));
   }
@@ -48,32 +52,51 @@ FaultServer::~FaultServer() {
 
 void FaultServer::work() {
   PageInstaller installer(services_);
+  std::optional<FaultPlan> served;
+  const std::function<void()> wake = [&] {
+    if (served && served->demand) {
+      PageInstaller::wake(*served->demand);
+    }
+  };
   while (const AddressSpaces::Pointer space = services_.spaces.wait_for_message()) {
-    serve_next(space, installer);
+    served = serve_next(space, installer);
+    if (Shadows::Shadow* shadow =
+            served ? shadows_.consider(space, served->fault.thread) : nullptr) {
+      while (shadow->step_aside(wake)) {
+        served = serve_next(space, installer);
+      }
+      shadows_.end(shadow);
+    } else {
+      wake();
+    }
+    served.reset();
   }
 }
 
-void FaultServer::serve_next(const AddressSpaces::Pointer& space, PageInstaller& installer) {
-  FaultPlan plan;
-  {
-    const std::lock_guard lock(*space);
-    const auto fault = space->next_fault();
-    if (!fault) {
-      return;
-    }
-    const Outlook outlook = outlook_of(services_);
-    plan = plan_for_fault(space, *fault, outlook, services_.backing.slots());
-    if (space->map().find(fault->page)->out.has(index_in_region(fault->page))) {
-      note_waiter(*space, *fault, outlook.now);
-    } else {
-      ++services_.tally.first_touch_faults;
-    }
+std::optional<FaultPlan> FaultServer::serve_next(const AddressSpaces::Pointer& space,
+                                                 PageInstaller& installer) {
+  std::unique_lock lock(*space);
+  const auto fault = space->next_fault();
+  if (!fault) {
+    return std::nullopt;
   }
+  const Outlook outlook = outlook_of(services_);
+  FaultPlan plan = plan_for_fault(space, *fault, outlook, services_.backing.slots());
+  const bool paged_out = space->map().find(fault->page)->out.has(index_in_region(fault->page));
+  if (paged_out) {
+    note_waiter(*space, *fault, outlook.now);
+  } else {
+    ++services_.tally.first_touch_faults;
+  }
+  lock.unlock();
+  spdlog::trace("{} at {:#x} in thread {}: {} pages now, {} batches ahead",
+                paged_out ? "fault" : "first touch", fault->page, fault->thread,
+                plan.demand ? plan.demand->pages.size() : 0, plan.ahead.size());
   read_ahead_.submit(std::move(plan.ahead));
   if (plan.demand) {
     installer.install(*plan.demand, kPatienceForRoom);
-    PageInstaller::wake(*plan.demand);
   }
+  return plan;
 }
 
 }  // namespace spillway::pager

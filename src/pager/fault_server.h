@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "pager/page_installer.h"
+#include "pager/policy/fault_plan.h"
 #include "pager/read_ahead.h"
+#include "pager/shadows.h"
 
 namespace spillway::pager {
 
@@ -15,10 +17,13 @@ class FaultServer {
 
  private:
   void work();
-  void serve_next(const AddressSpaces::Pointer& space, PageInstaller& installer);
+  // Leaves it to the caller to wake the plan's demand.
+  std::optional<FaultPlan> serve_next(const AddressSpaces::Pointer& space,
+                                      PageInstaller& installer);
 
   Services& services_;
   ReadAhead read_ahead_;
+  Shadows shadows_;
   std::vector<std::thread> threads_;
 };
 

@@ -151,7 +151,7 @@ class Planner {
   const size_t index_ = index_in_region(fault_.page);
   bool paged_out_ = false;
   Range mapping_;
-  FaultPlan plan_;
+  FaultPlan plan_{fault_};
 };
 
 }  // namespace

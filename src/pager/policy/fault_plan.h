@@ -6,6 +6,7 @@ namespace spillway::pager {
 
 // What to bring in because of one fault.
 struct FaultPlan {
+  Userfaultfd::Fault fault;
   std::optional<Transfer> demand;  // None if the page is on its way already.
   std::vector<Transfer> ahead;     // Most urgent first.
 };
