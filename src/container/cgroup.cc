@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "container/delegation.h"
 #include "container/procfs.h"
 
 namespace spillway {
@@ -65,26 +66,6 @@ Result<Path> own_cgroup() {
   return mounted_path(unified, true);
 }
 
-// Version 2 lets a cgroup pass a controller down only while it holds no process itself.
-Status delegate_memory_controller(const Path& parent) {
-  const Path control = parent / "cgroup.subtree_control";
-  if (!fs::exists(control) || has_word(read_file(control).value_or(""), ' ', "memory")) {
-    return {};
-  }
-  Status enabled = write_file(control, "+memory");
-  if (!enabled && split(read_file(parent / "cgroup.procs").value_or(""), '\n').size() == 1) {
-    const Path leaf = parent / "spillway-pager";
-    ::mkdir(leaf.c_str(), 0755);
-    TRY(write_file(leaf / "cgroup.procs", "0"));
-    enabled = write_file(control, "+memory");
-  }
-  if (!enabled) {
-    return failure("{}; give Spillway a cgroup of its own: systemd-run --scope -p Delegate=yes ...",
-                   enabled.error().message);
-  }
-  return {};
-}
-
 // Children before their parents.
 void for_each_cgroup(const Path& path, const std::function<void(const Path&)>& visit) {
   struct stat status {};
@@ -122,9 +103,9 @@ Result<Cgroup> Cgroup::open(const Path& path) {
 }
 
 Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
-  TRY_ASSIGN(const Path parent, own_cgroup());
-  TRY(delegate_memory_controller(parent));
-  const Path path = parent / name;
+  TRY_ASSIGN(const Path own, own_cgroup());
+  TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
+  const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its guardian.
   if (::mkdir(path.c_str(), 0755) < 0) {
     return failure("{}; run as root, with the cgroup file system writable",
@@ -243,6 +224,7 @@ Status Cgroup::remove() const {
     for_each_cgroup(path_,
                     [&](const Path& path) { error = ::rmdir(path.c_str()) < 0 ? errno : 0; });
     if (error == 0 || error == ENOENT) {
+      Delegation::end_if_unused(path_.parent_path());
       return {};
     }
     if (error != EBUSY || monotonic_now() > deadline) {

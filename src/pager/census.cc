@@ -11,6 +11,7 @@ namespace {
 // Most processes that exit or exec at all soon do so within this.
 constexpr Duration kYouth = 5ms;
 constexpr Duration kRetryAfter = 1s;
+constexpr Duration kAdoptionPatience = 10s;
 // A mapping can be replaced by another of the same size, so size alone is not trusted for long.
 constexpr Duration kWatchLifetime = 50ms;
 constexpr size_t kMostAdoptionsAtOnce = 16;
@@ -61,6 +62,7 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
     return;
   }
 
+  consider_braking(process, member, *stat, adopted ? foothold->helper->id() : 0, reading);
   const Instant now = monotonic_now();
   if (!adopted) {
     consider_adopting(process, member, *stat, reading);
@@ -70,14 +72,22 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
     member.watched_size = watch_new_mappings(*space) ? stat->virtual_bytes : 0;
     member.watched_at = now;
   }
-  const bool growing = std::exchange(member.page_faults, stat->page_faults) != stat->page_faults;
-  if (growing && !member.brake && reading.free < reading.levels.brake &&
-      !services_.room.starved() && !services_.cgroup.throttles_well()) {
-    member.brake.emplace(services_.tracer.hold(process, adopted ? foothold->helper->id() : 0));
-    ++services_.tally.brakings;
-  }
   if (adopted) {
     dismiss_if_alone(process, *stat, *foothold->helper);
+  }
+}
+
+void Census::consider_braking(pid_t process, Member& member, const TaskStat& stat, pid_t helper,
+                              const Room::Reading& reading) {
+  // A process that waits in the kernel for memory shows no new faults, yet would take the first
+  // that it could get.
+  const bool growing = std::exchange(member.page_faults, stat.page_faults) != stat.page_faults ||
+                       reading.free <= reading.levels.exhausted;
+  // An adoption holds the process already, and makes a helper that this hold would not spare.
+  if (growing && !member.brake && !member.adoption.valid() && reading.free < reading.levels.brake &&
+      !starved() && !services_.cgroup.throttles_well()) {
+    member.brake.emplace(services_.tracer.hold(process, helper));
+    ++services_.tally.brakings;
   }
 }
 
@@ -98,6 +108,7 @@ void Census::consider_adopting(pid_t process, Member& member, const TaskStat& st
   }
   // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.
   if (needed || services_.spaces.identify(process)) {
+    member.helper_due = member.helper_due.value_or(now + kAdoptionPatience);
     member.adoption = std::async(std::launch::async,
                                  [this, process, watch = reading.free < reading.levels.watch] {
                                    auto space = adopt(process, services_.spaces, watch);
@@ -114,6 +125,7 @@ void Census::finish_adoption(pid_t process, Member& member) {
   const auto space = member.adoption.get();
   if (space) {
     member.space = *space;
+    member.helper_due.reset();
     member.watched_size = 0;
     ++services_.tally.adoptions;
     return;
@@ -123,9 +135,17 @@ void Census::finish_adoption(pid_t process, Member& member) {
   const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
                        code == EFAULT || code == EIO || !live_thread_of(process);
   member.adopt_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
+  member.helper_due = passing ? member.helper_due : Instant();
   if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
     spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);
   }
+}
+
+bool Census::starved() const {
+  return services_.room.starved() &&
+         std::ranges::none_of(members_, [now = monotonic_now()](const auto& entry) {
+           return entry.second.helper_due > now;
+         });
 }
 
 void Census::release_brakes() {

@@ -19,10 +19,14 @@ class Census {
   void take(const Room::Reading& reading);
   void release_brakes();
 
+  // Whether nothing can be evicted, and no process is about to get a helper and change that.
+  bool starved() const;
+
  private:
   struct Member {
     std::weak_ptr<AddressSpace> space;
     std::future<Result<AddressSpaces::Pointer>> adoption;
+    std::optional<Instant> helper_due;  // From the first attempt at adoption until one succeeds.
     Instant adopt_after{};
     int failures = 0;
     uint64_t watched_size = 0;  // Its virtual size when all its mappings were last watched.
@@ -32,6 +36,8 @@ class Census {
   };
 
   void visit(pid_t process, Member& member, const Room::Reading& reading);
+  void consider_braking(pid_t process, Member& member, const TaskStat& stat, pid_t helper,
+                        const Room::Reading& reading);
   void consider_adopting(pid_t process, Member& member, const TaskStat& stat,
                          const Room::Reading& reading);
   void finish_adoption(pid_t process, Member& member);

@@ -12,7 +12,8 @@ constexpr Duration kRoundNearLimit = 5ms;
 constexpr Duration kRoundFarFromLimit = 100ms;
 
 constexpr Duration kDeadlockAfter = 20ms;
-constexpr uint64_t kOverdraft = 2 * kMiB;
+constexpr int64_t kOverdraftStep = 2 * kMiB;
+constexpr int64_t kLargestOverdraft = 8 * kMiB;
 constexpr Duration kHopelessAfter = 3s;
 
 }  // namespace
@@ -29,7 +30,7 @@ Warden::~Warden() {
   watch_.interrupt();
   thread_.join();
   census_.release_brakes();
-  if (overdrawn_) {
+  if (overdraft_ > 0) {
     (void)services_.cgroup.set_limit(services_.room.limit());
   }
 }
@@ -45,7 +46,7 @@ void Warden::work() {
     if (near && engage_) {
       std::exchange(engage_, nullptr)();
     }
-    if (reading.free > reading.levels.admit || services_.room.starved()) {
+    if (reading.free > reading.levels.admit || census_.starved()) {
       census_.release_brakes();
     }
     Duration cost{};
@@ -65,10 +66,10 @@ void Warden::work() {
 }
 
 void Warden::follow_limit(const Room::Reading& reading) {
-  if (!overdrawn_) {
+  if (overdraft_ == 0) {
     services_.room.set_limit(services_.cgroup.limit().value_or(Room::kUnlimited));
   }
-  const int64_t from = reading.limit - (services_.room.starved() ? 0 : reading.levels.brake);
+  const int64_t from = reading.limit - (census_.starved() ? 0 : reading.levels.brake);
   if (services_.cgroup.throttles_well() && std::exchange(throttled_from_, from) != from) {
     (void)services_.cgroup.throttle(from);
   }
@@ -77,13 +78,16 @@ void Warden::follow_limit(const Room::Reading& reading) {
 // Getting into a process takes a little of the container's memory, and so can evicting. If it has
 // lost the race and none is left, the only way out is to lend it some for a moment.
 void Warden::break_deadlock(const Room::Reading& reading, Instant now) {
-  if (reading.free > reading.levels.exhausted || services_.backing.congested()) {
+  if (reading.free + overdraft_ > reading.levels.exhausted || services_.backing.congested()) {
     had_room_at_ = now;
   }
-  if (!overdrawn_ && now - had_room_at_ > kDeadlockAfter && !services_.room.starved()) {
-    overdrawn_ = static_cast<bool>(services_.cgroup.set_limit(reading.limit + kOverdraft));
-  } else if (overdrawn_ && reading.free > reading.levels.exhausted) {
-    overdrawn_ = !services_.cgroup.set_limit(reading.limit);
+  int64_t wanted = reading.free > reading.levels.exhausted ? 0 : overdraft_;
+  if (now - had_room_at_ > kDeadlockAfter && !census_.starved()) {
+    wanted = std::min(overdraft_ + kOverdraftStep, kLargestOverdraft);
+    had_room_at_ = now;
+  }
+  if (wanted != overdraft_ && services_.cgroup.set_limit(reading.limit + wanted)) {
+    overdraft_ = wanted;
   }
 }
 
@@ -94,7 +98,7 @@ void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
     spdlog::warn("shared memory cannot be paged, and already takes {} of the limit of {}",
                  format_size(shared), limit);
   }
-  const bool stuck = services_.room.starved() || reading.unpageable() > reading.limit * 15 / 16;
+  const bool stuck = census_.starved() || reading.unpageable() > reading.limit * 15 / 16;
   if (!stuck || reading.free > 2 * reading.levels.exhausted || services_.backing.congested()) {
     had_hope_at_ = now;
   }

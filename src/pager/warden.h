@@ -27,7 +27,7 @@ class Warden {
   Census census_;
 
   int64_t throttled_from_ = 0;
-  bool overdrawn_ = false;
+  int64_t overdraft_ = 0;
   Instant had_room_at_ = monotonic_now();
   Instant had_hope_at_ = monotonic_now();
   bool warned_of_shared_memory_ = false;

@@ -1,6 +1,7 @@
 """Memory cgroups, v1 or v2."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import tempfile
@@ -10,6 +11,22 @@ from .program import wait_until
 
 MOUNT = Path("/sys/fs/cgroup")
 V2 = (MOUNT / "cgroup.controllers").exists()
+CALLERS = "spillway-callers"
+
+
+@contextlib.contextmanager
+def _delegation(parent):
+    """Lets a v2 cgroup have memory cgroups inside it, as src/container/delegation.h describes."""
+    control = parent / "cgroup.subtree_control"
+    with control.open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if "memory" not in lock.read().split():
+            (parent / CALLERS).mkdir(exist_ok=True)
+            for pid in (parent / "cgroup.procs").read_text().split():
+                with contextlib.suppress(OSError):
+                    (parent / CALLERS / "cgroup.procs").write_text(pid)
+            control.write_text("+memory")
+        yield
 
 
 class Cgroup:
@@ -25,17 +42,17 @@ class Cgroup:
         raise RuntimeError("this machine has no memory controller")
 
     @classmethod
+    def own(cls):
+        path = cls.of("self").path
+        return cls(path.parent if path.name == CALLERS else path)
+
+    @classmethod
     @contextlib.contextmanager
     def create(cls, limit=None):
         """A new cgroup beneath the caller's. Leaving removes it."""
-        parent = cls.of("self").path
-        if V2:
-            try:
-                (parent / "cgroup.subtree_control").write_text("+memory")
-            except OSError as error:
-                raise RuntimeError(f"cannot nest a memory cgroup in {parent}: with cgroup v2, "
-                                   "run this from the root cgroup") from error
-        cgroup = cls(Path(tempfile.mkdtemp(prefix="harness-", dir=parent)))
+        parent = cls.own().path
+        with _delegation(parent) if V2 else contextlib.nullcontext():
+            cgroup = cls(Path(tempfile.mkdtemp(prefix="harness-", dir=parent)))
         try:
             if limit:
                 cgroup.limit_file.write_text(str(limit))

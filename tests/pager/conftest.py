@@ -8,7 +8,7 @@ from harness import MIB
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
-OLDEST_KERNEL = (6, 8)
+OLDEST_KERNEL = (6, 11)
 
 
 @pytest.fixture(autouse=True)
@@ -16,7 +16,7 @@ def machine_can_page():
     release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     if os.geteuid() != 0 or release < OLDEST_KERNEL:
         give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
-        give_up("PAGING IS UNTESTED: it needs root and Linux 6.8 or later")
+        give_up("PAGING IS UNTESTED: it needs root and Linux 6.11 or later")
 
 
 @pytest.fixture

@@ -12,7 +12,7 @@ LIMIT = 64 * MIB
 def test_the_kernel_enforces_the_limit(cluster, spilling):
     _, puppet = spilling
     puppet.do("check", "write")
-    assert Cgroup.of("self").path in puppet.cgroup.path.parents
+    assert Cgroup.own().path in puppet.cgroup.path.parents
     assert int(puppet.cgroup.limit_file.read_text()) == LIMIT
     assert puppet.cgroup.peak_bytes() <= LIMIT
     assert puppet.cgroup.oom_kills() == 0

@@ -106,4 +106,4 @@ def test_a_missing_privilege_is_reported_first(cluster):
 
 
 def test_a_missing_kernel_feature_is_reported_first(cluster):
-    expect_refusal(cluster[0].socket, remedy=r"Linux 6\.8", wrapper=[PROGRAMS / "old_kernel"])
+    expect_refusal(cluster[0].socket, remedy=r"Linux 6\.11", wrapper=[PROGRAMS / "old_kernel"])
