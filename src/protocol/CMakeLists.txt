@@ -1,1 +1,2 @@
-spillway_library(protocol spillway_env OpenSSL::Crypto)
+find_library(GCRYPT gcrypt REQUIRED)
+spillway_library(protocol spillway_env ${GCRYPT})

@@ -1,62 +1,73 @@
 #include "protocol/crypto.h"
 
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
+#include <gcrypt.h>
 
-#include <vector>
+#include <mutex>
 
 namespace spillway {
-namespace {
 
-constexpr size_t kSipHashKeySize = 16;
-
-const unsigned char* unsigned_chars(Bytes bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
+void start_crypto() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    CHECK(gcry_check_version(GCRYPT_VERSION) != nullptr);
+    gcry_control(GCRYCTL_DISABLE_SECMEM, 0);
+    gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0);
+  });
 }
-
-EVP_MAC* siphash() {
-  static EVP_MAC* const algorithm = EVP_MAC_fetch(nullptr, "SIPHASH", nullptr);
-  CHECK(algorithm != nullptr);
-  return algorithm;
-}
-
-}  // namespace
 
 Digest derive(Bytes key, std::string_view label, std::initializer_list<Bytes> parts) {
-  std::vector<unsigned char> message(label.begin(), label.end());
-  message.push_back(0);
+  Mac mac(GCRY_MAC_HMAC_SHA256, key);
+  mac.add(std::as_bytes(std::span(label)));
+  mac.add(bytes_of('\0'));
   for (const Bytes part : parts) {
-    message.insert(message.end(), unsigned_chars(part), unsigned_chars(part) + part.size());
+    mac.add(part);
   }
   Digest digest;
-  CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), message.data(), message.size(),
-             reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  mac.finish(digest);
   return digest;
 }
 
 bool same_secret(Bytes a, Bytes b) {
-  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+  if (a.size() != b.size()) {
+    return false;
+  }
+  volatile std::byte difference{};
+  for (size_t i = 0; i < a.size(); ++i) {
+    difference = difference | (a[i] ^ b[i]);
+  }
+  return difference == std::byte{};
 }
 
-void FrameSigner::Free::operator()(EVP_MAC_CTX* context) const {
-  EVP_MAC_CTX_free(context);
+void Mac::Close::operator()(gcry_mac_hd_t handle) const {
+  gcry_mac_close(handle);
 }
 
-FrameSigner::FrameSigner(const Digest& key) : key_(key), context_(EVP_MAC_CTX_new(siphash())) {
-  CHECK(context_ != nullptr);
+Mac::Mac(int algorithm, Bytes key) {
+  start_crypto();
+  gcry_mac_hd_t handle = nullptr;
+  CHECK(gcry_mac_open(&handle, algorithm, 0, nullptr) == 0);
+  handle_.reset(handle);
+  CHECK(gcry_mac_setkey(handle, key.data(), key.size()) == 0);
 }
+
+void Mac::add(Bytes bytes) {
+  CHECK(bytes.empty() || gcry_mac_write(handle_.get(), bytes.data(), bytes.size()) == 0);
+}
+
+void Mac::finish(MutableBytes result) {
+  size_t size = result.size();
+  CHECK(gcry_mac_read(handle_.get(), result.data(), &size) == 0 && size == result.size());
+  CHECK(gcry_mac_reset(handle_.get()) == 0);
+}
+
+FrameSigner::FrameSigner(const Digest& key) : mac_(GCRY_MAC_CMAC_AES, key) {}
 
 FrameSigner::Signature FrameSigner::sign_next(Bytes header, Bytes body) {
-  const uint64_t position = position_++;
-  CHECK(EVP_MAC_init(context_.get(), unsigned_chars(key_), kSipHashKeySize, nullptr) == 1);
-  for (const Bytes part : {bytes_of(position), header, body}) {
-    CHECK(EVP_MAC_update(context_.get(), unsigned_chars(part), part.size()) == 1);
-  }
+  mac_.add(bytes_of(position_++));
+  mac_.add(header);
+  mac_.add(body);
   Signature signature;
-  size_t size = 0;
-  CHECK(EVP_MAC_final(context_.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
-                      signature.size()) == 1);
+  mac_.finish(signature);
   return signature;
 }
 

@@ -7,9 +7,12 @@
 
 #include "base/bytes.h"
 
-struct evp_mac_ctx_st;
+struct gcry_mac_handle;
 
 namespace spillway {
+
+// Must come before any other use of libgcrypt. Any thread may call it, any number of times.
+void start_crypto();
 
 using Digest = std::array<std::byte, 32>;
 
@@ -19,8 +22,25 @@ Digest derive(Bytes key, std::string_view label, std::initializer_list<Bytes> pa
 // Takes the same time wherever the two differ.
 bool same_secret(Bytes a, Bytes b);
 
-// Signs the frames that go one way over one connection, with SipHash-2-4. Each signature covers
-// the frame's position, so none can be replayed, dropped or reordered unnoticed.
+// One libgcrypt MAC, with its key.
+class Mac {
+ public:
+  Mac(int algorithm, Bytes key);
+
+  void add(Bytes bytes);
+  // Also readies it for the next message.
+  void finish(MutableBytes result);
+
+ private:
+  struct Close {
+    void operator()(gcry_mac_handle* handle) const;
+  };
+
+  std::unique_ptr<gcry_mac_handle, Close> handle_;
+};
+
+// Signs the frames that go one way over one connection, with AES-CMAC. Each signature covers the
+// frame's position, so none can be replayed, dropped or reordered unnoticed.
 class FrameSigner {
  public:
   using Signature = std::array<std::byte, 16>;
@@ -30,12 +50,7 @@ class FrameSigner {
   Signature sign_next(Bytes header, Bytes body);
 
  private:
-  struct Free {
-    void operator()(evp_mac_ctx_st* context) const;
-  };
-
-  Digest key_;
-  std::unique_ptr<evp_mac_ctx_st, Free> context_;
+  Mac mac_;
   uint64_t position_ = 0;
 };
 

@@ -1,56 +1,54 @@
 #include "volume/seal.h"
 
-#include <openssl/evp.h>
+#include <gcrypt.h>
 
 #include "base/bits.h"
+#include "protocol/crypto.h"
 
 namespace spillway {
 namespace {
 
 constexpr uint64_t kMaxWriteNumber = low_bits(48);
 
-struct [[gnu::packed]] GcmNonce {
+struct [[gnu::packed]] SealNonce {
   PageNumber page;
   uint64_t write_number;
 };
 
 }  // namespace
 
-void Sealer::Free::operator()(EVP_CIPHER_CTX* cipher) const {
-  EVP_CIPHER_CTX_free(cipher);
+void Sealer::Close::operator()(gcry_cipher_hd_t cipher) const {
+  gcry_cipher_close(cipher);
 }
 
 Seal Sealer::seal(PageNumber page, const std::byte* plain, std::byte* sealed) {
   CHECK(last_write_number_ < kMaxWriteNumber);
   Seal seal{.write_number = ++last_write_number_};
-  transform(true, page, seal.write_number, plain, sealed);
-  int size = 0;
-  CHECK(EVP_CipherFinal_ex(cipher_.get(), nullptr, &size) == 1);
-  CHECK(EVP_CIPHER_CTX_ctrl(cipher_.get(), EVP_CTRL_AEAD_GET_TAG, sizeof seal.tag, &seal.tag) == 1);
+  begin(page, seal.write_number);
+  CHECK(gcry_cipher_encrypt(cipher_.get(), sealed, page_size_, plain, page_size_) == 0);
+  CHECK(gcry_cipher_gettag(cipher_.get(), &seal.tag, sizeof seal.tag) == 0);
   return seal;
 }
 
 bool Sealer::unseal(PageNumber page, Seal seal, const std::byte* sealed, std::byte* plain) {
-  transform(false, page, seal.write_number, sealed, plain);
-  CHECK(EVP_CIPHER_CTX_ctrl(cipher_.get(), EVP_CTRL_AEAD_SET_TAG, sizeof seal.tag, &seal.tag) == 1);
-  int size = 0;
-  return EVP_CipherFinal_ex(cipher_.get(), nullptr, &size) == 1;
+  begin(page, seal.write_number);
+  CHECK(gcry_cipher_decrypt(cipher_.get(), plain, page_size_, sealed, page_size_) == 0);
+  return gcry_cipher_checktag(cipher_.get(), &seal.tag, sizeof seal.tag) == 0;
 }
 
-void Sealer::transform(bool encrypt, PageNumber page, uint64_t write_number, const std::byte* from,
-                       std::byte* to) {
+void Sealer::begin(PageNumber page, uint64_t write_number) {
   if (!cipher_) {
-    cipher_.reset(EVP_CIPHER_CTX_new());
-    CHECK(EVP_CipherInit_ex(cipher_.get(), EVP_aes_128_gcm(), nullptr,
-                            reinterpret_cast<const unsigned char*>(key_.data()), nullptr, 1) == 1);
+    start_crypto();
+    gcry_cipher_hd_t cipher = nullptr;
+    CHECK(gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0) == 0);
+    cipher_.reset(cipher);
+    int tag_size = sizeof(Seal::tag);
+    CHECK(gcry_cipher_ctl(cipher, GCRYCTL_SET_TAGLEN, &tag_size, sizeof tag_size) == 0);
+    CHECK(gcry_cipher_setkey(cipher, key_.data(), key_.size()) == 0);
   }
-  const GcmNonce nonce{page, write_number};
-  CHECK(EVP_CipherInit_ex(cipher_.get(), nullptr, nullptr, nullptr,
-                          reinterpret_cast<const unsigned char*>(&nonce), encrypt ? 1 : 0) == 1);
-  int size = 0;
-  CHECK(EVP_CipherUpdate(cipher_.get(), reinterpret_cast<unsigned char*>(to), &size,
-                         reinterpret_cast<const unsigned char*>(from),
-                         static_cast<int>(page_size_)) == 1);
+  const SealNonce nonce{page, write_number};
+  CHECK(gcry_cipher_setiv(cipher_.get(), &nonce, sizeof nonce) == 0);
+  CHECK(gcry_cipher_final(cipher_.get()) == 0);
 }
 
 }  // namespace spillway

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "volume/page_store.h"
 
-struct evp_cipher_ctx_st;
+struct gcry_cipher_handle;
 
 namespace spillway {
 
@@ -19,7 +19,7 @@ struct [[gnu::packed]] Seal {
   std::array<std::byte, 12> tag;
 };
 
-// Encrypts and authenticates pages with AES-128-GCM, whose nonce is the page number and the write
+// Encrypts and authenticates pages with AES-128-OCB, whose nonce is the page number and the write
 // number. A page that is stale, another's or damaged fails the one check. Not thread-safe.
 class Sealer {
  public:
@@ -31,18 +31,17 @@ class Sealer {
   [[nodiscard]] bool unseal(PageNumber page, Seal seal, const std::byte* sealed, std::byte* plain);
 
  private:
-  struct Free {
-    void operator()(evp_cipher_ctx_st* cipher) const;
+  struct Close {
+    void operator()(gcry_cipher_handle* cipher) const;
   };
 
-  void transform(bool encrypt, PageNumber page, uint64_t write_number, const std::byte* from,
-                 std::byte* to);
+  void begin(PageNumber page, uint64_t write_number);
 
   SealKey key_;
   size_t page_size_;
   uint64_t last_write_number_ = 0;
-  // Made on first use: starting OpenSSL takes milliseconds, and most volumes never store a page.
-  std::unique_ptr<evp_cipher_ctx_st, Free> cipher_;
+  // Made on first use, since most volumes never store a page.
+  std::unique_ptr<gcry_cipher_handle, Close> cipher_;
 };
 
 }  // namespace spillway

@@ -1,0 +1,62 @@
+#include "volume/seal.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/crypto.h"
+
+namespace spillway {
+namespace {
+
+class Sealing : public testing::Test {
+ protected:
+  using Page = std::array<std::byte, kPageSize>;
+  static constexpr PageNumber kPage{7};
+
+  const Page plain_{std::byte{1}};
+  Page sealed_{};
+  Page result_{};
+  Sealer sealer_{SealKey{std::byte{1}}, kPageSize};
+  const Seal seal_ = sealer_.seal(kPage, plain_.data(), sealed_.data());
+};
+
+TEST_F(Sealing, OpensInPlace) {
+  EXPECT_TRUE(sealer_.unseal(kPage, seal_, sealed_.data(), sealed_.data()));
+  EXPECT_EQ(sealed_, plain_);
+}
+
+TEST_F(Sealing, RejectsAnyFlippedByte) {
+  for (std::byte& byte : sealed_) {
+    byte ^= std::byte{1};
+    ASSERT_FALSE(sealer_.unseal(kPage, seal_, sealed_.data(), result_.data()));
+    byte ^= std::byte{1};
+  }
+  EXPECT_TRUE(sealer_.unseal(kPage, seal_, sealed_.data(), result_.data()));
+}
+
+TEST_F(Sealing, RejectsAnEarlierWriteOfTheSameBytes) {
+  const Seal later = sealer_.seal(kPage, plain_.data(), result_.data());
+  EXPECT_NE(result_, sealed_);
+  EXPECT_FALSE(sealer_.unseal(kPage, later, sealed_.data(), result_.data()));
+}
+
+TEST_F(Sealing, RejectsAnotherPageOrVolume) {
+  EXPECT_FALSE(sealer_.unseal(PageNumber{8}, seal_, sealed_.data(), result_.data()));
+  Sealer other(SealKey{std::byte{2}}, kPageSize);
+  EXPECT_FALSE(other.unseal(kPage, seal_, sealed_.data(), result_.data()));
+}
+
+TEST(FrameSigner, DependsOnKeyPositionHeaderAndBody) {
+  const auto first = [](std::byte key, char header, char body) {
+    return FrameSigner(Digest{key}).sign_next(bytes_of(header), bytes_of(body));
+  };
+  FrameSigner signer(Digest{});
+  const auto signature = signer.sign_next(bytes_of('h'), bytes_of('b'));
+  EXPECT_EQ(signature, first({}, 'h', 'b'));
+  EXPECT_NE(signature, signer.sign_next(bytes_of('h'), bytes_of('b')));
+  EXPECT_NE(signature, first(std::byte{1}, 'h', 'b'));
+  EXPECT_NE(signature, first({}, 'x', 'b'));
+  EXPECT_NE(signature, first({}, 'h', 'x'));
+}
+
+}  // namespace
+}  // namespace spillway
