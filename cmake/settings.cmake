@@ -23,7 +23,6 @@ endif()
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
-find_package(OpenSSL REQUIRED)
 
 add_library(spillway_precompiled STATIC cmake/precompiled.cc)
 target_precompile_headers(spillway_precompiled PRIVATE cmake/precompiled.h)

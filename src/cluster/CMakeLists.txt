@@ -1,1 +1,1 @@
-spillway_library(cluster spillway_os OpenSSL::Crypto)
+spillway_library(cluster spillway_os)

@@ -1,11 +1,11 @@
 #include "cluster/layout.h"
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
 #include <array>
 #include <random>
 
+#include "os/system_random.h"
 namespace spillway {
 namespace {
 
@@ -46,10 +46,7 @@ Status check_plan(const ClusterPlan& plan) {
 }
 
 Status write_secret(const Path& path) {
-  std::array<unsigned char, kSecretBytes> secret;
-  if (RAND_bytes(secret.data(), secret.size()) != 1) {
-    return failure("the system has no randomness for a secret");
-  }
+  const auto secret = SystemRandom().draw<std::array<unsigned char, kSecretBytes>>();
   return write_file(path, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
 }
 

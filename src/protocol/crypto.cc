@@ -50,6 +50,10 @@ Mac::Mac(int algorithm, Bytes key) {
   CHECK(gcry_mac_setkey(handle, key.data(), key.size()) == 0);
 }
 
+void Mac::set_nonce(Bytes nonce) {
+  CHECK(gcry_mac_setiv(handle_.get(), nonce.data(), nonce.size()) == 0);
+}
+
 void Mac::add(Bytes bytes) {
   CHECK(bytes.empty() || gcry_mac_write(handle_.get(), bytes.data(), bytes.size()) == 0);
 }

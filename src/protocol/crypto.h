@@ -27,6 +27,8 @@ class Mac {
  public:
   Mac(int algorithm, Bytes key);
 
+  // Before each message, for the algorithms that take one.
+  void set_nonce(Bytes nonce);
   void add(Bytes bytes);
   // Also readies it for the next message.
   void finish(MutableBytes result);
