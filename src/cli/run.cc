@@ -14,6 +14,9 @@ using pager::Job;
 using pager::Pager;
 
 constexpr uint64_t kSmallestLimit = 8 * kMiB;
+// Each thread takes a whole huge page before version 2 can slow it down. A limit below this leaves
+// too small a reserve for that, and the kernel would kill the command.
+constexpr uint64_t kSmallestLimitForHugePages = 256 * kMiB;
 
 struct RunOptions {
   uint64_t memory = 0;
@@ -28,6 +31,9 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   TRY(cgroup.throttle(options.memory - options.memory / 64));
   TRY_ASSIGN(const Guardian guardian, Guardian::start(cgroup, Guardian::Afterwards::kRemoveCgroup));
+  if (cgroup.version() == 2 && options.memory < kSmallestLimitForHugePages) {
+    ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // The command inherits it.
+  }
   const Instant start = monotonic_now();
   TRY_ASSIGN(const Job job, Job::start(options.command, cgroup));
   Pager pager(cgroup, options.memory, loop, store);

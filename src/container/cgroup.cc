@@ -181,6 +181,10 @@ Status Cgroup::notify_of_reclaim(const Fd& event) const {
   return listen(event, "memory.pressure_level", "low");
 }
 
+Result<Fd> Cgroup::open_events() const {
+  return open_file(path_ / "memory.events", O_RDONLY);
+}
+
 Result<Fd> Cgroup::claim() const {
   TRY_ASSIGN(Fd folder, open_file(path_, O_RDONLY | O_DIRECTORY));
   if (::flock(folder.get(), LOCK_EX | LOCK_NB) < 0) {

@@ -27,6 +27,7 @@ class Cgroup {
   static Result<Cgroup> create(std::string_view name, uint64_t limit);
 
   const Path& path() const { return path_; }
+  int version() const { return version_; }
 
   // Zero once the cgroup has been removed.
   uint64_t usage() const;
@@ -35,17 +36,18 @@ class Cgroup {
   Status set_limit(uint64_t bytes) const;
 
   // Has the kernel slow the processes down near the limit instead of killing them: version 2 from
-  // `from_bytes` on, version 1 only at the limit and only for faults outside system calls.
+  // `from_bytes` on, but hardly at all until they are 2% past that, and it still kills at the
+  // limit; version 1 only at the limit, and only for faults outside system calls.
   Status throttle(uint64_t from_bytes) const;
   // Puts back what throttle() found.
   void unthrottle() const;
-  // Whether throttle() alone keeps system calls from failing for lack of memory.
-  bool throttles_well() const { return version_ == 2; }
 
   // Signals the eventfd whenever usage crosses `bytes`. Version 1 only; takes some milliseconds.
   Status notify_at(uint64_t bytes, const Fd& event) const;
   // Signals the eventfd whenever the kernel has to drop page cache. Version 1 only.
   Status notify_of_reclaim(const Fd& event) const;
+  // Polls with POLLPRI once throttling has begun, until it is read again. Version 2 only.
+  Result<Fd> open_events() const;
 
   // Fails if another pager has claimed the cgroup. The claim lasts as long as the descriptor.
   Result<Fd> claim() const;

@@ -85,7 +85,7 @@ void Census::consider_braking(pid_t process, Member& member, const TaskStat& sta
                        reading.free <= reading.levels.exhausted;
   // An adoption holds the process already, and makes a helper that this hold would not spare.
   if (growing && !member.brake && !member.adoption.valid() && reading.free < reading.levels.brake &&
-      !starved() && !services_.cgroup.throttles_well()) {
+      !starved()) {
     member.brake.emplace(services_.tracer.hold(process, helper));
     ++services_.tally.brakings;
   }

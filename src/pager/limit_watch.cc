@@ -12,7 +12,6 @@ namespace {
 
 constexpr int64_t kFastestBytesPerMicrosecond = 16'000;
 constexpr Duration kShortestSleep = 500us;
-constexpr Duration kThrottledSleep = 2ms;
 constexpr Duration kIdleAfter = 1s;
 constexpr Duration kIdleSleep = 50ms;
 constexpr Duration kIdleLongest = 250ms;
@@ -22,7 +21,11 @@ constexpr Duration kArmAfter = 50ms;
 }  // namespace
 
 LimitWatch::LimitWatch(const Cgroup& cgroup)
-    : cgroup_(cgroup), event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+    : cgroup_(cgroup), event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (auto events = cgroup.open_events()) {
+    throttling_ = *std::move(events);
+  }
+}
 
 LimitWatch::~LimitWatch() {
   if (arming_.joinable()) {
@@ -55,10 +58,7 @@ Duration LimitWatch::safe_sleep(const Room::Reading& reading, Instant now) const
   const int64_t next_level = reading.free > levels.adopt ? levels.adopt : levels.alarm;
   const std::chrono::microseconds to_next((reading.free - next_level) /
                                           kFastestBytesPerMicrosecond);
-  if (cgroup_.throttles_well()) {
-    return std::max<Duration>(to_next, idle ? kIdleSleep : kThrottledSleep);
-  }
-  return std::max<Duration>(to_next, kShortestSleep);
+  return std::max<Duration>(to_next, idle && throttling_ ? kIdleSleep : kShortestSleep);
 }
 
 void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
@@ -66,15 +66,19 @@ void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
   if (std::exchange(last_usage_, reading.usage) != reading.usage) {
     changed_at_ = now;
   }
-  if (!cgroup_.throttles_well() && !arming_.joinable() && now - started_at_ > kArmAfter) {
+  if (cgroup_.version() == 1 && !arming_.joinable() && now - started_at_ > kArmAfter) {
     arm(reading);
   }
   const Duration sleep =
       std::min(safe_sleep(reading, now), now - changed_at_ > kIdleAfter ? kIdleLongest : at_most);
   const timespec timeout{sleep / 1s, (sleep % 1s).count()};
-  pollfd event{event_.get(), POLLIN};
-  if (eventfd_t count = 0; ::ppoll(&event, 1, &timeout, nullptr) > 0) {
+  std::array waits = {pollfd{event_.get(), POLLIN}, pollfd{throttling_.get(), POLLPRI}};
+  ::ppoll(waits.data(), waits.size(), &timeout, nullptr);
+  if (eventfd_t count = 0; waits[0].revents != 0) {
     ::eventfd_read(event_.get(), &count);
+  }
+  if (char first = 0; waits[1].revents != 0 && ::pread(throttling_.get(), &first, 1, 0) < 0) {
+    throttling_ = Fd();  // The cgroup has been removed.
   }
 }
 

@@ -24,6 +24,7 @@ class LimitWatch {
 
   const Cgroup& cgroup_;
   Fd event_;
+  Fd throttling_;  // Version 2 has this in place of thresholds.
   const Instant started_at_ = monotonic_now();
   int64_t last_usage_ = 0;
   Instant changed_at_{};

@@ -28,7 +28,7 @@ Room::Room(const Cgroup& cgroup, uint64_t limit)
 }
 
 Room::Levels Room::levels_for(int64_t limit, int64_t unpageable) const {
-  const int64_t wanted = std::max(kUsualReserve, limit / 64) / (cgroup_.throttles_well() ? 2 : 1);
+  const int64_t wanted = std::max(kUsualReserve, limit / 64);
   // In steps of 1 MiB, or the levels would tremble with every reading.
   const auto affordable =
       static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / 4, kMiB));

@@ -69,8 +69,8 @@ void Warden::follow_limit(const Room::Reading& reading) {
   if (overdraft_ == 0) {
     services_.room.set_limit(services_.cgroup.limit().value_or(Room::kUnlimited));
   }
-  const int64_t from = reading.limit - (census_.starved() ? 0 : reading.levels.brake);
-  if (services_.cgroup.throttles_well() && std::exchange(throttled_from_, from) != from) {
+  const int64_t from = reading.limit - (census_.starved() ? 0 : reading.levels.alarm);
+  if (services_.cgroup.version() == 2 && std::exchange(throttled_from_, from) != from) {
     (void)services_.cgroup.throttle(from);
   }
 }
