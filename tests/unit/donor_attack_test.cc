@@ -27,7 +27,7 @@ class Puppet final : private Call::Caller {
 
   // Nothing if the donor hangs up.
   std::optional<Outcome> ask(Header header, Bytes body = {}, size_t payload_size = 0) {
-    const std::vector<std::byte> payload(payload_size);
+    const std::vector<std::byte> payload(payload_size, std::byte{1});
     const iovec part = to_iovec(payload);
     outcome_.reset();
     call_->channel().send(header, body, {&part, 1});
@@ -193,6 +193,25 @@ TEST_F(Attack, ANewSessionFencesTheLateWritesOfTheOld) {
   EXPECT_EQ(cluster_.donor(0).stats().written_bytes, written);
   EXPECT_FALSE(Puppet(elsewhere, donor_, own_claim(1)).is_admitted());
   EXPECT_TRUE(current.is_admitted());
+}
+
+TEST_F(Attack, ANewSessionFencesAWriteThatIsHalfWayIn) {
+  Puppet old(attacker_, donor_, own_claim(1));
+  const LeaseTerms terms{kTestSlabSize};
+  ASSERT_EQ(old.ask({.kind = Kind::kLease, .slab = kFirstSlab}, bytes_of(terms)), Outcome::kOk);
+  const std::vector<std::byte>& slab = cluster_.machine(0).memory().slabs().back();
+  world_.conditions.window = 64;  // So slow that the write is still arriving afterwards.
+  old.ask({.kind = Kind::kWrite, .slab = kFirstSlab}, bytes_of(Extent{0, kTestSlabSize}),
+          kTestSlabSize);
+  world_.cut(attacker_, cluster_.machine(0));
+  world_.conditions = {};
+  ASSERT_NE(slab.front(), slab.back());
+
+  const Puppet current(cluster_.add_machine(), donor_, own_claim(2));
+  const std::vector<std::byte> before = slab;
+  world_.heal_cuts();
+  world_.run_for(1s);
+  EXPECT_EQ(slab, before);
 }
 
 TEST_F(Attack, IdleStrangersAreBoundedAndExpire) {

@@ -261,6 +261,19 @@ TEST_F(LastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
+  volume_.discard(kAll);
+  cluster_.machine(1).pause();
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 8)));
+  cluster_.world().run_for(1ms);
+  cluster_.crash(0);  // After saying yes.
+  cluster_.world().run_for(1ms);
+  cluster_.machine(1).resume();
+  ASSERT_TRUE(volume_.settle());
+  cluster_.crash(1);
+  EXPECT_TRUE(volume_.read_all());
+}
+
 TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
   cluster_.machine(1).disk().limit = 0;
   cluster_.crash(0);
