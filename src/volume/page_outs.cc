@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kMaxCallerBatches = 12;
 // A fault may be waiting for an eviction, and must not wait 100 ms.
 constexpr Duration kRerouteAfter = 30ms;
+// When a late write still beats its replacement, the delay is on this host's side, and more
+// replacements would only feed it. So for a while, writes get twice as long as that one took.
+constexpr Duration kLongestPatience = 1s;
+constexpr Duration kCongestionTime = 1s;
 constexpr Duration kRecheck = 10ms;
 
 }  // namespace
@@ -104,7 +108,7 @@ void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
   for (unsigned member = 0; member < stripe.shape().width(); ++member) {
     send(attempt, member);
   }
-  context_.wake_by(attempt.sent_at + kRerouteAfter);
+  context_.wake_by(attempt.sent_at + patience());
 }
 
 void PageOuts::lay_out(const Attempt& attempt) {
@@ -183,17 +187,27 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
   if (attempt.rerouted || attempt.batch == nullptr) {
     return;
   }
-  const bool late = now >= attempt.sent_at + kRerouteAfter;
+  const bool late = now >= attempt.sent_at + patience();
   for (const unsigned member : SetBits(late ? attempt.unanswered : 0)) {
     if (DonorLink* link = attempt.stripe.member(member).link()) {
-      link->suspect(Reach::kStalled, kRerouteAfter);
+      link->suspect(Reach::kStalled, patience());
     }
   }
   if (attempt.failed || (late && !attempt.stripe.is_sound())) {
     reroute(attempt);
   } else {
-    context_.wake_by(late ? now + kRecheck : attempt.sent_at + kRerouteAfter);
+    context_.wake_by(late ? now + kRecheck : attempt.sent_at + patience());
   }
+}
+
+Duration PageOuts::patience() const {
+  return context_.now() < congested_until_ ? congested_patience_ : kRerouteAfter;
+}
+
+void PageOuts::note_needless_reroute(const Attempt& attempt) {
+  const Instant now = context_.now();
+  congested_patience_ = std::clamp(2 * (now - attempt.sent_at), patience(), kLongestPatience);
+  congested_until_ = now + kCongestionTime;
 }
 
 void PageOuts::reroute(Attempt& attempt) {
@@ -209,6 +223,9 @@ void PageOuts::end(Attempt& attempt) {
   if (attempt.failed || attempt.stripe.members_where(std::mem_fn(&Member::is_gone)) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
+    if (attempt.rerouted && (batch->unsaved & ~batch->unsent & attempt.pages) != 0) {
+      note_needless_reroute(attempt);
+    }
     size_t nth = 0;
     for (const unsigned i : SetBits(attempt.pages)) {
       const Slot slot = attempt.slot_of(nth++);

@@ -79,6 +79,8 @@ class PageOuts {
   void send(Attempt& attempt, unsigned member_index);
   void on_answer(Attempt& attempt, unsigned member_index, Outcome outcome);
   void watch(Attempt& attempt, Instant now);
+  Duration patience() const;
+  void note_needless_reroute(const Attempt& attempt);
   void reroute(Attempt& attempt);
   void end(Attempt& attempt);
   void complete_saved();
@@ -93,6 +95,8 @@ class PageOuts {
   Batch* open_ = nullptr;  // Nothing of it has been sent, so more may join.
   size_t caller_batches_ = 0;
   bool blocked_ = false;
+  Instant congested_until_{};
+  Duration congested_patience_{};
   uint64_t pages_submitted_ = 0;
 
   // Scratch for one attempt.
