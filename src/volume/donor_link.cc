@@ -130,7 +130,7 @@ void DonorLink::disconnect() {
   for (const Request& request : std::exchange(requests_, {})) {
     request.done(Outcome::kUnanswered, {});
   }
-  context_.note_change();
+  note_change();
   const Instant now = context_.now();
   reconnect_at_ = now + kTick * std::min(failed_calls_++, kLongestBackoff);
   tick_timer_->set_no_later_than(now + kTick);
@@ -171,9 +171,14 @@ void DonorLink::ping() {
   request({.kind = Kind::kPing}, {}, {}, 0, [](Outcome, Bytes) {});
 }
 
+// A change has every stripe looked at, which a mere probe is not worth.
+void DonorLink::note_change() {
+  members_.empty() ? context_.wake() : context_.note_change();
+}
+
 void DonorLink::note_heard() {
   if (reach() != Reach::kGood) {
-    context_.note_change();
+    note_change();
   }
   last_heard_ = context_.now();
   excused_ = true;
@@ -203,7 +208,7 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   for (const auto& [slab, member] : missing) {
     apply({slab, Standing::kGone});
   }
-  context_.note_change();
+  note_change();
   return {};
 }
 

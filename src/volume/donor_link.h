@@ -77,6 +77,7 @@ class DonorLink final : private Call::Caller {
   void tick();
   void ping();
   void send_release(SlabId slab);
+  void note_change();
   void note_heard();
   void hold(Arrival arrival);
   void let_through();
