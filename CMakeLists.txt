@@ -21,6 +21,6 @@ add_subdirectory(src/cluster)
 add_subdirectory(src/cli)
 
 add_subdirectory(bench/tools)
-add_subdirectory(sim/world)
+add_subdirectory(sim)
 add_subdirectory(tests/unit)
 add_subdirectory(tests/pager/programs)

@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test demo bench bench-faults bench-device bench-storms format clean
+.PHONY: all test demo bench bench-faults bench-device bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -31,6 +31,10 @@ bench-faults: all
 bench-device bench-storms: bench-%: all
 	@$(INSTALL) bench
 	@ninja -C build spillway_bench
+	@$(PYTHON) -m bench.$* $(OPTIONS)
+
+sim-chaos sim-fleet: sim-%: all
+	@ninja -C build spillway_sim
 	@$(PYTHON) -m bench.$* $(OPTIONS)
 
 format:

@@ -119,9 +119,11 @@ size_t Connection::shorten(size_t size) {
 
 void Connection::transmit(Side to, std::vector<std::byte> bytes) {
   const NetworkConditions& conditions = world_.conditions;
-  const Instant due =
-      world_.now() + conditions.latency + world_.random().between({}, conditions.jitter);
   End& end = ends_[to];
+  Instant due = world_.now() + conditions.latency + world_.random().between({}, conditions.jitter);
+  if (world_.hold_up) {
+    due += world_.hold_up(*ends_[other(to)].machine, *end.machine, bytes);
+  }
   end.unreceived += bytes.size();
   end.segments.push_back({due, std::move(bytes)});
   if (!std::exchange(end.delivering, true)) {

@@ -6,6 +6,7 @@ namespace spillway::sim {
 namespace {
 
 constexpr uint16_t kFirstChosenPort = 40000;
+constexpr int64_t kMillion = 1'000'000;
 
 class MachineTimer final : public Timer {
  public:
@@ -17,7 +18,7 @@ class MachineTimer final : public Timer {
     cancel();
     when_ = when;
     if (when != Instant::max()) {
-      event_ = machine_.world().at(when, [this] { come_due(); });
+      event_ = machine_.world().at(machine_.world_time_of(when), [this] { come_due(); });
     }
   }
 
@@ -94,6 +95,24 @@ void Machine::reset_connections() {
       connection->fail(StreamState::kBroken);
     }
   }
+}
+
+Instant Machine::local_time_of(Instant time) const {
+  return time + time.time_since_epoch() / kMillion * drift_ +
+         time.time_since_epoch() % kMillion * drift_ / kMillion;
+}
+
+Instant Machine::world_time_of(Instant local) const {
+  if (local <= now()) {
+    return world_.now();
+  }
+  const Duration wait = local - now();
+  const int64_t rate = kMillion + drift_;
+  Instant time = world_.now() + wait / rate * kMillion + wait % rate * kMillion / rate;
+  while (local_time_of(time) < local) {
+    time += 1ns;
+  }
+  return time;
 }
 
 std::unique_ptr<Timer> Machine::new_timer(std::function<void()> action) {

@@ -46,8 +46,8 @@ class SimulatedDisk::Slab final : public DiskSlab {
 
   void report(uint64_t bytes, std::function<void()> done) {
     Machine& machine = disk_.machine_;
-    disk_.free_at_ =
-        std::max(disk_.free_at_, machine.now()) + disk_.latency + Duration(1s) * bytes / disk_.rate;
+    disk_.free_at_ = std::max(disk_.free_at_, machine.world().now()) + disk_.latency +
+                     Duration(1s) * bytes / disk_.rate;
     const auto if_wanted = [alive = std::weak_ptr(alive_), done = std::move(done)] {
       if (!alive.expired()) {
         done();

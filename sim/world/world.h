@@ -62,6 +62,8 @@ class World {
   NetworkConditions conditions;
   // Sees, and may change, everything that is sent.
   std::function<void(const Machine& from, const Machine& to, MutableBytes bytes)> wiretap;
+  // How much longer than the latency these bytes take. No delay reorders a connection.
+  std::function<Duration(const Machine& from, const Machine& to, Bytes bytes)> hold_up;
 
   // For Machine.
   std::map<std::array<uint8_t, 16>, Machine*> machines;

@@ -24,6 +24,8 @@ struct DonorOptions {
   Duration park_grace = 1h;
   // When a reclaim drops whatever it has been unable to hand back or to park.
   Duration reclaim_deadline = 1600ms;
+  // How much to have on its way to disk at once, if that is more than a few slabs.
+  uint64_t parking_window = 64 * kMiB;
 };
 
 struct ReclaimReport {

@@ -9,7 +9,6 @@ namespace {
 
 // Enough to keep the disk busy, and little enough that a last copy never queues for long.
 constexpr uint64_t kMaxParkingSlabs = 8;
-constexpr uint64_t kMaxParkingBytes = 64 * kMiB;
 constexpr Duration kDiskRetry = 200ms;
 
 uint64_t left_of(uint64_t limit, uint64_t used) {
@@ -74,7 +73,7 @@ void Ledger::release_all(Tenant& tenant) {
 
 bool Ledger::can_park() const {
   return !disk_is_failing() &&
-         parking_bytes_ < std::max(kMaxParkingBytes, kMaxParkingSlabs * options_.slab_size);
+         parking_bytes_ < std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
 }
 
 void Ledger::park(Slab& slab) {

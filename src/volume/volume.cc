@@ -119,6 +119,19 @@ class StripedVolume final : public Volume {
     return stats;
   }
 
+  std::vector<StripePlacement> placement() const override {
+    std::vector<StripePlacement> list;
+    parts_->layout.for_each_stripe([&](const Stripe& stripe) {
+      list.push_back({stripe.shape(), {}, stripe.live_pages() * context_.options.page_size});
+      for (unsigned i = 0; i < stripe.shape().width(); ++i) {
+        if (const DonorLink* link = stripe.member(i).link()) {
+          list.back().donors.push_back(link->address());
+        }
+      }
+    });
+    return list;
+  }
+
   const VolumeCredential& credential() const override { return context_.credential; }
   std::vector<Address> donors() const override {
     return parts_ ? parts_->links.holders() : std::vector<Address>();

@@ -72,6 +72,13 @@ struct VolumeStats {
   uint64_t received_bytes = 0;
 };
 
+// Where some of a volume's pages lie.
+struct StripePlacement {
+  Protection shape;
+  std::vector<Address> donors;  // Fewer than the shape's width if local disk holds a copy.
+  uint64_t stored_bytes;
+};
+
 // One container's pages, sealed and protected, in slabs leased from other hosts. Until its first
 // page-out it has no connections, buffers or timers. No callback may destroy it.
 //
@@ -87,6 +94,7 @@ class Volume : public PageStore {
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
 
   virtual VolumeStats stats() const = 0;
+  virtual std::vector<StripePlacement> placement() const = 0;
 
   // What the borrower's agent needs for an Obituary: the donors that may hold slabs.
   virtual const VolumeCredential& credential() const = 0;

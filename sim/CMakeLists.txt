@@ -1,0 +1,27 @@
+add_subdirectory(world)
+
+file(GLOB sources CONFIGURE_DEPENDS main.cc cluster/*.cc chaos/*.cc fleet/*.cc)
+add_library(spillway_simulator OBJECT ${sources})
+target_link_libraries(spillway_simulator
+                      PUBLIC spillway_world spillway_donor spillway_volume spillway_command)
+use_precompiled_header(spillway_simulator)
+
+add_executable(spillway_sim)
+target_link_libraries(spillway_sim PRIVATE spillway_simulator)
+
+# Each patch in planted/ makes one more simulator. The patched copy of the file is linked first, so
+# the linker never takes the original from its library, and src/ needs no switches.
+add_custom_target(planted_bugs)
+file(GLOB patches CONFIGURE_DEPENDS planted/*.patch)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
+foreach(patch ${patches})
+  get_filename_component(bug ${patch} NAME_WE)
+  file(STRINGS ${patch} original REGEX "^--- ")
+  string(REPLACE "--- a" ${PROJECT_SOURCE_DIR} original ${original})
+  add_custom_command(OUTPUT ${bug}.cc COMMAND patch --quiet --output ${bug}.cc ${original} ${patch}
+                     DEPENDS ${original} ${patch})
+  add_executable(planted_${bug} EXCLUDE_FROM_ALL ${bug}.cc)
+  target_link_libraries(planted_${bug} PRIVATE spillway_simulator)
+  use_precompiled_header(planted_${bug})
+  add_dependencies(planted_bugs planted_${bug})
+endforeach()

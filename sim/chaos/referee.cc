@@ -1,0 +1,199 @@
+#include "sim/chaos/referee.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace spillway::sim {
+namespace {
+
+constexpr Duration kReclaimPromise = 2s;
+constexpr Duration kFreeingPromise = 30s;
+
+TenantStats holdings_of(const std::vector<TenantStats>& tenants, const Resident& container) {
+  const auto found = std::ranges::find(tenants, container.name(), &TenantStats::name);
+  return found == tenants.end() ? TenantStats() : *found;
+}
+
+}  // namespace
+
+void Referee::note_destroyed(const Host& host) {
+  reclaims_.remove_if([&](const Reclaim& reclaim) { return &reclaim.host == &host; });
+  lying_.erase(&host);
+  harmed_.insert(&host);
+  excuse_the_unprotected();
+}
+
+void Referee::note_lying(const Host& host) {
+  anyone_has_lied_ = true;
+  lying_.insert(&host);
+  harmed_.insert(&host);
+  excuse_the_unprotected();
+}
+
+void Referee::note_paused(const Resident& container) {
+  paused_at_.emplace(&container, now());
+}
+
+void Referee::note_healed() {
+  for (HostState& host : hosts_) {
+    host.calm_since = std::min(host.calm_since, now());
+    host.thawed_at = std::min(host.thawed_at, now());
+  }
+  paused_at_.clear();
+}
+
+void Referee::note_recovered() {
+  check();
+  harmed_ = lying_;
+  excused_.clear();
+  excuse_the_unprotected();
+}
+
+// A reclaim uses up a spare copy but never the last, so by itself it excuses no loss. Unless a
+// donor lies: the copy that is left may then be a bad one.
+void Referee::reclaim(Host& host, uint64_t bytes) {
+  harmed_.insert(&host);
+  if (!lying_.empty()) {
+    excuse_the_unprotected();
+  }
+  const uint64_t used = host.machine.memory().used();
+  const auto entry = reclaims_.insert(reclaims_.end(), {host, now(), used - std::min(used, bytes)});
+  host.donor->reclaim(bytes, [this, entry](const ReclaimReport& report) {
+    finish(*entry, report);
+    reclaims_.erase(entry);
+  });
+}
+
+void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
+  Host& host = reclaim.host;
+  check_deadline(reclaim);
+  demand(host.machine.memory().used() <= std::max(reclaim.target, host.donor->stats().offer_bytes),
+         "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
+  reclaimed_.parked_bytes += report.parked_bytes;
+  reclaimed_.dropped_bytes += report.dropped_bytes;
+}
+
+void Referee::check_deadline(const Reclaim& reclaim) {
+  const Instant start = std::max(reclaim.start, hosts_[reclaim.host.index].thawed_at);
+  demand(start >= now() - kReclaimPromise, "P3",
+         reclaim.host.options.site.host + " took over 2 s to reclaim");
+}
+
+void Referee::excuse_the_unprotected() {
+  for (const Resident& container : cluster_.containers()) {
+    if (!survives_harm(container)) {
+      excused_.insert(&container);
+    }
+  }
+}
+
+bool Referee::survives_harm(const Resident& container) const {
+  std::set<size_t> racks;
+  size_t hosts = 0;
+  for (const Host* host : harmed_) {
+    if (host != &container.host) {
+      racks.insert(host->rack);
+      ++hosts;
+    }
+  }
+  return hosts <= container.protection().spare ||
+         (racks.size() == 1 && has_enough_racks(container) && !cornered_.contains(&container));
+}
+
+bool Referee::has_enough_racks(const Resident& container) const {
+  std::set<size_t> racks;
+  for (const Host& host : cluster_.hosts()) {
+    if (&host != &container.host) {
+      racks.insert(host.rack);
+    }
+  }
+  return racks.size() * container.protection().spare >= container.protection().width();
+}
+
+bool Referee::may_lose_pages(const Resident& container) const {
+  return excused_.contains(&container) || impatient_.contains(&container);
+}
+
+void Referee::check() {
+  for (const Reclaim& reclaim : reclaims_) {
+    check_deadline(reclaim);
+    // With nowhere to park, a reclaim may have to destroy whatever the donor holds.
+    if (const SimulatedDisk& disk = reclaim.host.machine.disk();
+        disk.writes_fail || disk.limit != UINT64_MAX) {
+      excuse_the_unprotected();
+    }
+  }
+  for (const Resident& container : cluster_.containers()) {
+    check_pages(container);
+  }
+  for (const Host& host : cluster_.hosts()) {
+    if (host.donor && hosts_[host.index].calm_since < now() - kFreeingPromise) {
+      check_leases(host);
+    }
+  }
+}
+
+void Referee::check_pages(const Resident& container) {
+  const Container::Record& record = container.record();
+  uint64_t& forgiven = forgiven_pages_[&container];
+  forgiven = may_lose_pages(container) ? record.lost_pages : forgiven;
+  demand(record.wrong_pages == 0, "P2", container.name() + " read a wrong page");
+  demand(record.lost_pages == forgiven, "P1", container.name() + " lost a page");
+  demand(record.failed_page_outs == 0, "P4", container.name() + " had a page-out dropped");
+  if (container.is_running()) {
+    // These notice at once what a read might never come to, before it is overwritten.
+    const VolumeStats stats = container.volume().stats();
+    demand(stats.lost_bytes == 0 || may_lose_pages(container), "P1",
+           container.name() + " has pages with too few copies left");
+    demand(stats.pages_damaged == 0 || anyone_has_lied_, "P1",
+           container.name() + " counted on a copy that an honest donor does not have");
+  }
+}
+
+void Referee::check_leases(const Host& host) {
+  const std::vector<TenantStats> tenants = host.donor->tenants();
+  for (const Resident& container : cluster_.containers()) {
+    const auto paused = paused_at_.find(&container);
+    const Instant silent_since = paused != paused_at_.end() ? paused->second : container.ended_at;
+    if (silent_since < now() - kFreeingPromise && holdings_of(tenants, container).lent_bytes > 0) {
+      demand(false, "P5",
+             fmt::format("{} still lends to {}, which has been silent for 30 s",
+                         host.options.site.host, container.name()));
+    }
+  }
+}
+
+void Referee::check_accounts() {
+  std::map<const Resident*, uint64_t> held;
+  for (const Host& host : cluster_.hosts()) {
+    const std::vector<TenantStats> tenants = host.donor->tenants();
+    uint64_t lent = 0;
+    for (const Resident& container : cluster_.containers()) {
+      const TenantStats here = holdings_of(tenants, container);
+      held[&container] += here.lent_bytes + here.parked_bytes;
+      lent += here.lent_bytes;
+      demand(&container.host != &host || here.lent_bytes == 0, "P1",
+             container.name() + " has slabs on its own host");
+    }
+    demand(lent == host.machine.memory().used(), "P5",
+           host.options.site.host + " uses memory that is lent to nobody");
+  }
+  for (const Resident& container : cluster_.containers()) {
+    if (container.is_running()) {
+      demand(held[&container] == container.volume().stats().leased_bytes, "P5",
+             container.name() + " and its donors disagree on what it has leased");
+    } else if (container.announced_at != Instant::max()) {
+      demand(held[&container] == 0, "P5", container.name() + " has slabs after its obituary");
+    }
+  }
+}
+
+void Referee::demand(bool holds, std::string_view promise, std::string_view complaint) {
+  if (!holds && !violation_) {
+    violation_ = fmt::format("{} is broken: {}", promise, complaint);
+    spdlog::critical(*violation_);
+  }
+}
+
+}  // namespace spillway::sim

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "sim/cluster/cluster.h"
+
+namespace spillway::sim {
+
+// Knows the fault model (docs/fault-model.md), is told of every fault, and says which promise was
+// broken first. It judges by what containers got back and by what hosts' memory and disks hold.
+class Referee {
+ public:
+  explicit Referee(Cluster& cluster) : cluster_(cluster), hosts_(cluster.hosts().size()) {}
+
+  // The donor has lost all it held.
+  void note_destroyed(const Host& host);
+  // The donor holds wrong bytes, which nobody may notice until they are read.
+  void note_lying(const Host& host);
+  // From now on the host is frozen, unreachable or has a bad disk, until note_healed().
+  void note_trouble(const Host& host) { hosts_[host.index].calm_since = Instant::max(); }
+  void note_frozen(const Host& host) { hosts_[host.index].thawed_at = Instant::max(); }
+  void note_paused(const Resident& container);
+  // Its pages may from now on lie in one rack, for want of anywhere else.
+  void note_disk_trouble(const Resident& container) { cornered_.insert(&container); }
+  // No loss is held against this container, whose deadlines are shorter than the faults.
+  void note_impatient(const Resident& container) { impatient_.insert(&container); }
+  void note_healed();
+  // Every volume is whole again, so earlier faults no longer count.
+  void note_recovered();
+
+  // Starts a reclaim, and times it.
+  void reclaim(Host& host, uint64_t bytes);
+
+  // Whether the faults have gone beyond what its protection promises to survive.
+  bool may_lose_pages(const Resident& container) const;
+  // Whether the other hosts' racks are enough for no rack to hold more than it can spare.
+  bool has_enough_racks(const Resident& container) const;
+  bool anyone_has_lied() const { return anyone_has_lied_; }
+
+  // What must hold at every moment.
+  void check();
+  // What must hold once the cluster has been calm for a while: donors hold what volumes lease.
+  void check_accounts();
+  void demand(bool holds, std::string_view promise, std::string_view complaint);
+
+  const std::optional<std::string>& violation() const { return violation_; }
+  const ReclaimReport& reclaimed() const { return reclaimed_; }
+
+ private:
+  struct HostState {
+    Instant calm_since{};
+    Instant thawed_at{};
+  };
+  struct Reclaim {
+    Host& host;
+    Instant start;
+    uint64_t target;
+  };
+
+  void finish(const Reclaim& reclaim, const ReclaimReport& report);
+  void check_deadline(const Reclaim& reclaim);
+  void check_pages(const Resident& container);
+  void check_leases(const Host& host);
+  void excuse_the_unprotected();
+  bool survives_harm(const Resident& container) const;
+  Instant now() const { return cluster_.world().now(); }
+
+  Cluster& cluster_;
+  std::vector<HostState> hosts_;
+  std::list<Reclaim> reclaims_;
+  ReclaimReport reclaimed_;
+
+  std::set<const Host*> harmed_;  // Destroyed, lying or reclaiming, since the last recovery.
+  std::set<const Host*> lying_;
+  bool anyone_has_lied_ = false;
+  std::set<const Resident*> excused_;
+  std::set<const Resident*> impatient_;
+  std::set<const Resident*> cornered_;
+  std::map<const Resident*, uint64_t> forgiven_pages_;
+  std::map<const Resident*, Instant> paused_at_;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace spillway::sim

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+namespace spillway::sim {
+
+struct Verdict {
+  std::optional<std::string> violation;
+  uint64_t fingerprint;  // Of every byte that was sent, and when.
+  // How often the rare paths were taken: a pass means little if these are zero.
+  std::map<std::string, uint64_t> counts;
+};
+
+// Builds a small cluster from the seed and keeps it under load through several bouts of mixed
+// faults. After each bout it demands recovery, and at the end, that nothing is left anywhere.
+// The log's clock is the simulated one while it runs.
+Verdict run_trial(uint64_t seed);
+
+}  // namespace spillway::sim

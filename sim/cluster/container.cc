@@ -1,0 +1,129 @@
+#include "sim/cluster/container.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/bits.h"
+
+namespace spillway::sim {
+namespace {
+
+constexpr Duration kClosePatience = 1s;
+
+struct Stamp {
+  uint32_t container;
+  PageNumber page;
+  uint32_t version;
+  uint32_t offset;
+};
+static_assert(sizeof(Stamp) == kStampSize);
+
+}  // namespace
+
+Container::Container(Machine& machine, VolumeOptions options, uint32_t page_count)
+    : machine_(machine),
+      name_(options.name),
+      protection_(options.protection),
+      page_size_(options.page_size),
+      versions_(page_count),
+      busy_(page_count) {
+  options.on_donors_changed = [this] { donors_ = volume_->donors(); };
+  volume_ = *Volume::create(machine.environment(), std::move(options));
+  credential_ = volume_->credential();
+}
+
+bool Container::page_out(Pages pages, std::function<void()> done) {
+  return start(std::move(pages), ++last_version_, std::move(done));
+}
+
+bool Container::page_in(Pages pages, std::function<void()> done) {
+  return start(std::move(pages), 0, std::move(done));
+}
+
+void Container::discard(const Pages& pages) {
+  for (const PageNumber page : pages) {
+    if (const auto index = static_cast<size_t>(page); !busy_[index]) {
+      versions_[index] = 0;
+      volume_->discard(page);
+    }
+  }
+}
+
+void Container::exit(std::function<void()> gone) {
+  running_ = false;
+  volume_->close(kClosePatience, [this, gone = std::move(gone)] {
+    machine_.world().after(0s, gone);  // No callback may destroy the volume.
+  });
+}
+
+void Container::kill() {
+  running_ = false;
+  volume_.reset();
+  operations_.clear();
+}
+
+bool Container::start(Pages pages, uint32_t version, std::function<void()> done) {
+  std::erase_if(pages, [this](PageNumber page) { return busy_[static_cast<size_t>(page)]; });
+  Operation& operation = operations_.emplace_back();
+  operation.owner = this;
+  operation.version = version;
+  operation.done = std::move(done);
+  operation.data.resize(pages.size() * page_size_);
+  for (size_t i = 0; version != 0 && i < pages.size(); ++i) {
+    stamp(pages[i], version, std::span(operation.data).subspan(i * page_size_, page_size_));
+  }
+  std::byte* const data = operation.data.data();
+  if (!(version != 0 ? volume_->page_out(pages, data, operation)
+                     : volume_->page_in(pages, data, Urgency::kDemand, operation))) {
+    operations_.pop_back();
+    return false;
+  }
+  for (const PageNumber page : pages) {
+    busy_[static_cast<size_t>(page)] = true;
+  }
+  operation.pages = std::move(pages);
+  return true;
+}
+
+void Container::finish(Operation& operation, PageMask lost) {
+  for (size_t i = 0; i < operation.pages.size(); ++i) {
+    const PageNumber page = operation.pages[i];
+    const bool failed = (lost & bit(i)) != 0;
+    busy_[static_cast<size_t>(page)] = false;
+    if (operation.version != 0) {
+      record_.failed_page_outs += failed || !volume_->holds(page) ? 1 : 0;
+      versions_[static_cast<size_t>(page)] = operation.version;
+    } else if (failed) {
+      record_.lost_pages += holds(page) ? 1 : 0;
+    } else if (!is_latest(page, std::span(operation.data).subspan(i * page_size_, page_size_))) {
+      ++record_.wrong_pages;
+    }
+  }
+  const std::function<void()> done = std::move(operation.done);
+  operations_.remove_if([&](const Operation& other) { return &other == &operation; });
+  if (done) {
+    done();
+  }
+}
+
+void Container::stamp(PageNumber page, uint32_t version, MutableBytes contents) const {
+  for (uint32_t offset = 0; offset < contents.size(); offset += kStampSize) {
+    const Stamp stamp{machine_.ip(), page, version, offset};
+    std::memcpy(&contents[offset], &stamp, kStampSize);
+  }
+}
+
+bool Container::is_latest(PageNumber page, Bytes contents) const {
+  std::array<std::byte, kPageSize> space;
+  const MutableBytes expected = std::span(space).first(page_size_);
+  stamp(page, versions_[static_cast<size_t>(page)], expected);
+  return holds(page) && std::ranges::equal(contents, expected);
+}
+
+Container::Pages page_range(uint32_t first, uint32_t count) {
+  Container::Pages pages(count);
+  std::ranges::generate(pages, [&first] { return PageNumber{first++}; });
+  return pages;
+}
+
+}  // namespace spillway::sim

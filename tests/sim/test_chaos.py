@@ -1,0 +1,34 @@
+"""The promises hold under mixed faults in simulation, and the checks notice when they don't."""
+
+import pytest
+
+from bench.chaos import failures, run_all, run_seeds, total_counts
+from harness import ROOT
+
+SLICE = 150
+PLANTED_BUGS = sorted((ROOT / "sim/planted").glob("*.patch"))
+RARE_PATHS = ("hedged_reads", "rerouted_writes", "pages_repaired", "pages_moved", "leases_expired",
+              "damaged_copies_caught", "slabs_parked_by_reclaims", "pages_lost_beyond_model")
+
+
+@pytest.mark.parametrize("first", range(0, 4 * SLICE, SLICE))
+def test_mixed_faults_break_no_promise(first):
+    verdicts = run_all(range(first, first + SLICE))
+    assert failures(verdicts) == []
+    counts = total_counts(verdicts)
+    assert [path for path in RARE_PATHS if counts[path] == 0] == []
+
+
+@pytest.mark.sanitized
+def test_a_seed_replays_whatever_ran_before_it():
+    verdicts = run_seeds(range(20))
+    assert failures(verdicts) == []
+    assert run_seeds(range(15, 20)) == verdicts[15:]
+    assert len({verdict["fingerprint"] for verdict in verdicts}) == len(verdicts)
+
+
+@pytest.mark.parametrize("patch", PLANTED_BUGS, ids=lambda patch: patch.stem)
+def test_a_planted_bug_is_caught(patch):
+    promise = patch.read_text().partition(":")[0]
+    caught = failures(run_seeds(range(3000), f"planted_{patch.stem}"))
+    assert caught and f"{promise} is broken" in caught[0]

@@ -1,0 +1,41 @@
+"""The fleet's storms, simulated at a size that takes seconds."""
+
+import pytest
+
+from bench.fleet import simulate
+
+SMALL = ("--hosts=120", "--racks=12", "--containers=60", "--spill=1G")
+
+
+def assert_intact(figures):
+    audit = figures["audit"]
+    assert audit["read_gb"] > 50
+    assert (audit["wrong_pages"], audit["lost_pages"], audit["failed_page_outs"]) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("protection", ["2", "3", "4+2"])
+def test_one_storm_after_another(protection):
+    figures = simulate(*SMALL, f"--protection={protection}",
+                       events="herd exposure reclaim reclaim-tenth rack audit")
+    assert_intact(figures)
+    assert figures["herd"]["most_on_disk_gb"] == 0
+    assert figures["exposure"]["one_rack"]["chance_of_loss"] == 0
+    assert (figures["exposure"]["rack_and_one_host"]["chance_of_loss"] > 0) == (protection == "2")
+    for storm in ("reclaim", "reclaim-tenth"):
+        assert figures[storm]["longest_reclaim_seconds"] < 2
+    for storm in ("reclaim", "reclaim-tenth", "rack"):
+        assert figures[storm]["most_degraded_gb"] > 0
+        assert figures[storm]["seconds_until_whole"] < 30
+
+
+def test_a_rack_lost_during_a_herd():
+    figures = simulate(*SMALL, events="herd-and-rack audit")
+    assert_intact(figures)
+    assert figures["herd-and-rack"]["rack"]["seconds_until_whole"] < 30
+
+
+def test_rerouted_writes_do_not_choke_a_saturated_uplink():
+    """Each rack's containers offer five times what its uplink carries."""
+    figures = simulate("--hosts=40", "--racks=20", "--containers=160", "--spill=1G", events="herd")
+    least_seconds = 2 * figures["herd"]["stored_gb"] / (40 * 25 / 8 / 4)
+    assert figures["herd"]["seconds"] < 4 * least_seconds
