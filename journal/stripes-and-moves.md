@@ -70,3 +70,10 @@ The same runs, with 10 µs of delay, before the cipher was changed.
 
 Two and three copies read alike; 22 against 28 is this machine's drift. Coding spreads the reads over
 at least four donors, each of which then sleeps between them (see [polling](polling.md)).
+
+## One bad page condemns the donor's slabs
+
+At first only the slab with the bad page was emptied, and its donor shunned for 30 s. The simulator
+found the flaw (one seed in 10,000): a donor that had spoiled several slabs once was caught anew
+every half minute, as each happened to be read, and in a cluster of four that kept pages on local
+disk. Worse, the unread ones were last copies in all but name. Now all of them are moved at once.

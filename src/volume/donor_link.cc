@@ -68,6 +68,13 @@ void DonorLink::distrust() {
   distrusted_until_ = context_.now() + kRememberTrouble;
 }
 
+void DonorLink::condemn() {
+  distrust();
+  for (const auto& [slab, member] : members_) {
+    member->damaged = true;
+  }
+}
+
 bool DonorLink::confirm(Instant time) {
   if (!is_up()) {
     return false;

@@ -34,6 +34,8 @@ class DonorLink final : private Call::Caller {
   // last.
   bool is_distrusted() const { return distrusted_until_ != Instant::min(); }
   void distrust();
+  // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
+  void condemn();
 
   // Whether the donor has answered a request sent at `time` or later, and so has reported all that
   // it knew then. If not, this sends one.

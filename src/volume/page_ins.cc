@@ -264,9 +264,9 @@ void PageIns::blame(Member& member, PageNumber page) {
   context_.note_change();
   DonorLink* const link = member.link();
   if (link != nullptr) {
-    link->distrust();
+    link->condemn();
   }
-  spdlog::warn("{}: {} has no good copy of page {}; moving that slab's pages elsewhere",
+  spdlog::warn("{}: {} has no good copy of page {}; moving its pages elsewhere",
                context_.options.name, link != nullptr ? link->site().host : "local disk",
                static_cast<uint32_t>(page));
 }

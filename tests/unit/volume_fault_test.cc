@@ -274,6 +274,18 @@ TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_F(LastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
+  ASSERT_TRUE(volume_.read_all());
+  const size_t home = cluster_.donor(0).stats().read_bytes > 0 ? 0 : 1;
+  for (auto& slab : cluster_.machine(home).memory().slabs()) {
+    std::ranges::fill(slab, std::byte{0});
+  }
+  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
+  ASSERT_TRUE(volume_.becomes_whole());
+  cluster_.crash(1 - home);
+  EXPECT_TRUE(volume_.read_all());
+}
+
 TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
   cluster_.machine(1).disk().limit = 0;
   cluster_.crash(0);
