@@ -118,6 +118,12 @@ void Placer::advance(Grade floor) {
 }
 
 bool Placer::may_decide(Instant now) {
+  // The last stripe's donors answer last, behind this volume's own writes. Passing them over for
+  // that would scatter it across the fleet, so they are waited for as long as no write is.
+  if (layout_.room(kAnyGrade) > 0 && now < survey_->started() + kLongestGrace &&
+      survey_->awaits_last_donors()) {
+    return false;
+  }
   const Duration grace = std::clamp(now - survey_->started(), kShortestGrace, kLongestGrace);
   decide_at_ = std::min(decide_at_, now + grace);
   return now >= decide_at_ || survey_->count_awaited(kLongestGrace) == 0;

@@ -212,6 +212,13 @@ size_t Survey::count_awaited(Duration silence) const {
   });
 }
 
+bool Survey::awaits_last_donors() const {
+  return std::ranges::any_of(offers_, [this](const auto& offer) {
+    return offer->stage < Stage::kOpen && offer->link->reach() < Reach::kStalled &&
+           std::ranges::count(history_.last_donors, offer->link->address()) > 0;
+  });
+}
+
 bool Survey::is_awaited(const Offer& offer) const {
   // A host that took long to answer a probe gets as long again for a lease.
   const Duration patience = std::max(kLeasePatience, offer.leasing_since - started_);

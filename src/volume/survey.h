@@ -48,6 +48,7 @@ class Survey {
   std::vector<Offer*> usable() const;
   // How many have yet to answer, and have been silent for less than `silence`.
   size_t count_awaited(Duration silence) const;
+  bool awaits_last_donors() const;
   // How many racks the cluster seems to have, up to the width of a stripe.
   size_t rack_count() const;
   Instant started() const { return started_; }
