@@ -3,12 +3,13 @@
 import argparse
 
 from harness import GIB, MIB, Host
+from harness.network import cut_off
 
 from ..table import print_table
 from .herd import herd
 from .rack import rack_loss
 from .reclaim import reclaim
-from .silence import lose_donor, pause_borrower
+from .silence import lose_donor, silence_borrower
 
 HOSTS = 200
 BORROWERS = 500
@@ -40,15 +41,15 @@ def rack_storms(_):
 
 
 def stall_storms(_):
-    return {fault.__name__: lose_donor(fault) for fault in (Host.kill, Host.pause, Host.restart)}
+    return {fault.__name__: lose_donor(fault) for fault in (Host.kill, Host.pause, cut_off)}
 
 
-def pause_storms(_):
-    return {"two minutes": pause_borrower(120)}
+def silence_storms(_):
+    return {fault: silence_borrower(fault, 120) for fault in ("paused", "cut off")}
 
 
 STORMS = {"reclaim": reclaim_storms, "last-copies": last_copy_storms, "herd": herd_storms,
-          "rack": rack_storms, "stall": stall_storms, "pause": pause_storms}
+          "rack": rack_storms, "stall": stall_storms, "silence": silence_storms}
 
 
 def main():

@@ -3,7 +3,7 @@
 import math
 import time
 
-from harness.checks import CRASH
+from harness.program import CRASH
 
 REPAIR_PATIENCE_SECONDS = 45
 

@@ -14,10 +14,9 @@ import pytest
 from bench.device import library
 from harness import MIB, process, spillway, wait_until
 from harness.cgroup import Cgroup
-from harness.checks import assert_same
+from harness.checks import assert_same, needs_root
 
 NOBODY = 65534
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="THIS IS UNTESTED: it needs root")
 
 
 @pytest.mark.sanitized

@@ -1,10 +1,13 @@
 """Assertions that many tests share."""
 
-import re
+import os
 
-from .program import PAGE
+import pytest
 
-CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
+from .program import CRASH, PAGE
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0 and os.environ.get("CI") != "true",
+                                reason="THIS IS UNTESTED: it needs root")
 
 
 def assert_no_crash(log):

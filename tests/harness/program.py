@@ -1,6 +1,7 @@
 """Finding and running the built program."""
 
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -14,6 +15,8 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / os.environ.get("SPILLWAY_BUILD", "build")
 SPILLWAY = BUILD / "spillway"
 BENCH_TOOL = BUILD / "spillway_bench"
+
+CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
 
 
 def spillway(*arguments, check=True, timeout=120):

@@ -5,8 +5,10 @@ import pytest
 from bench.storms.herd import herd
 from bench.storms.rack import rack_loss
 from bench.storms.reclaim import reclaim
-from bench.storms.silence import lose_donor, pause_borrower
+from bench.storms.silence import lose_donor, silence_borrower
 from harness import KIB, MIB, Host
+from harness.checks import needs_root
+from harness.network import cut_off
 
 
 def assert_intact(figures):
@@ -47,8 +49,9 @@ def test_a_lost_rack_is_repaired_within_30_seconds(fault):
     assert figures["seconds_until_whole"] < 30
 
 
+@needs_root
 @pytest.mark.alone
-@pytest.mark.parametrize("fault", [Host.kill, Host.pause])
+@pytest.mark.parametrize("fault", [Host.kill, Host.pause, cut_off])
 def test_a_failed_donor_stalls_no_read_for_100_ms(fault):
     figures = lose_donor(fault)
     assert_intact(figures)
@@ -56,9 +59,11 @@ def test_a_failed_donor_stalls_no_read_for_100_ms(fault):
     assert figures["longest_read_ms"] <= 100
 
 
+@needs_root
 @pytest.mark.idle
-def test_a_borrower_paused_for_two_minutes_frees_its_memory_and_keeps_its_pages():
-    figures = pause_borrower(120)
+@pytest.mark.parametrize("fault", ["paused", "cut off"])
+def test_a_borrower_silent_for_two_minutes_frees_its_memory_and_keeps_its_pages(fault):
+    figures = silence_borrower(fault, 120)
     assert_intact(figures)
     assert figures["seconds_until_freed"] <= 30
     assert figures["parked_mib"] >= 4 * 32
