@@ -19,7 +19,7 @@ constexpr double kLeasedBonus = 2;
 
 // A small sample seldom includes the few donors that offer far more than the rest. Unless they are
 // sought out as the others fill, the last of the room is all theirs, in too few racks to use.
-constexpr double kSampleWhenEmpty = 2;
+constexpr double kSampleWhenEmpty = 3;
 constexpr double kLargestSample = 48;
 
 // Measured against the offer, so that donors fill in proportion to what they have.
