@@ -37,6 +37,9 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
   if (terms.slab_size != options_.slab_size || load_for(tenant).room == 0) {
     return Outcome::kNoRoom;
   }
+  if (stats_.lent_bytes > terms.max_lent) {
+    return Outcome::kOutdated;
+  }
   auto memory = env_.memory.allocate(options_.slab_size);
   if (!memory) {
     spdlog::warn("cannot lend a slab: {}", memory.error().message);

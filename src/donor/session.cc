@@ -160,7 +160,7 @@ Status Session::lease(const Header& request, Bytes body) {
   }
   const Outcome outcome = ledger_.lease(*tenant_, request.slab, *terms);
   ++(outcome == Outcome::kOk ? ledger_.stats().leases_granted : ledger_.stats().leases_refused);
-  reply(request, outcome);
+  reply(request, outcome, bytes_of(ledger_.load_for(*tenant_)));
   return {};
 }
 

@@ -24,7 +24,7 @@ enum class SlabId : uint32_t {};
 enum class Kind : uint8_t {
   // Requests, each of which gets one kReply.
   kPing = 1,  // Renews the lease. The reply has a Load.
-  kLease,     // Has LeaseTerms.
+  kLease,     // Has LeaseTerms. The reply has a Load.
   kRelease,
   kKeep,      // Answers a recall: this may be a last copy.
   kWrite,     // Has Extents, and their bytes as payload.
@@ -40,6 +40,7 @@ enum class Kind : uint8_t {
 enum class Outcome : uint8_t {
   kOk,
   kNoRoom,
+  kOutdated,  // The donor has lent more than LeaseTerms::max_lent.
   kNoSuchSlab,
   kReadOnly,
   kDiskError,
@@ -99,6 +100,7 @@ struct Load {
 
 struct LeaseTerms {
   uint64_t slab_size;
+  uint64_t max_lent;
 };
 
 constexpr size_t kMaxRequestBodySize = kMaxExtents * sizeof(Extent);

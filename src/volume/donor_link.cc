@@ -46,6 +46,12 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
   requests_.push_back({header.request, last_sent_, size, reply_size, std::move(done)});
 }
 
+void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
+  request(header, body, {}, 0, [done = std::move(done)](Outcome outcome, Bytes contents) {
+    done(outcome, decode<Load>(contents).value_or(Load{}));
+  });
+}
+
 Reach DonorLink::reach() const {
   if (refused_) {
     return Reach::kGone;

@@ -14,6 +14,8 @@ namespace spillway {
 // how well the donor answers, and keeps the standing of each member there up to date.
 class DonorLink final : private Call::Caller {
  public:
+  using LoadDone = std::function<void(Outcome, const Load&)>;
+
   DonorLink(Context& context, const Address& address);
 
   const Address& address() const { return address_; }
@@ -24,6 +26,7 @@ class DonorLink final : private Call::Caller {
   bool is_up() const { return call_ && call_->is_welcome(); }
   void request(Header header, Bytes body, std::span<const iovec> payload, size_t reply_size,
                Member::Done done);
+  void ask_load(Header header, Bytes body, LoadDone done);
 
   Reach reach() const;
   // How long the donor has owed an answer and said nothing, not counting this process's pauses.

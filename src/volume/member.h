@@ -25,8 +25,8 @@ enum class Reach : uint8_t {
 // no earlier write can land on top of a later one.
 class Member {
  public:
-  // Called once, later. The payload is what the reply carried, valid during the call. It may
-  // outlive the member, and the volume's destruction silences it.
+  // Called once, later. The payload is a read's bytes, valid during the call. It may outlive the
+  // member, and the volume's destruction silences it.
   using Done = std::function<void(Outcome, Bytes payload)>;
 
   virtual ~Member() = default;

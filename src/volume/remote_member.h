@@ -10,10 +10,11 @@ namespace spillway {
 class RemoteMember final : public Member {
  public:
   // Asks for the lease. The member is of no use unless `done` reports kOk.
-  RemoteMember(std::shared_ptr<DonorLink> link, SlabId id, const LeaseTerms& terms, Done done)
+  RemoteMember(std::shared_ptr<DonorLink> link, SlabId id, const LeaseTerms& terms,
+               DonorLink::LoadDone done)
       : link_(std::move(link)), id_(id) {
     link_->adopt(*this);
-    link_->request({.kind = Kind::kLease, .slab = id_}, bytes_of(terms), {}, 0, std::move(done));
+    link_->ask_load({.kind = Kind::kLease, .slab = id_}, bytes_of(terms), std::move(done));
   }
   ~RemoteMember() override { link_->release(*this); }
 

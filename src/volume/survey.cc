@@ -22,6 +22,12 @@ constexpr Duration kUnansweredWaveGap = 250ms;
 constexpr Duration kProbePatience = 1s;
 constexpr Duration kLeasePatience = 30ms;
 
+// In a herd, a donor can fill up between its answer and the lease. It then says so instead of
+// granting, and the choice is made again; but not for ever.
+constexpr uint64_t kSlackSlabs = 2;
+constexpr uint64_t kSlackFraction = 16;
+constexpr unsigned kMaxTimesOutdated = 2;
+
 }  // namespace
 
 Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes)
@@ -138,15 +144,15 @@ void Survey::update(const std::shared_ptr<Offer>& offer) {
     return;
   }
   offer->stage = Stage::kAsking;
-  const auto done = [&context = context_, weak = std::weak_ptr(offer)](Outcome outcome,
-                                                                       Bytes body) {
-    if (const auto asked = weak.lock()) {
-      asked->stage = outcome == Outcome::kOk ? Stage::kOpen : Stage::kConnecting;
-      asked->load = decode<Load>(body).value_or(Load{});
-    }
-    context.wake();
-  };
-  offer->link->request({.kind = Kind::kPing}, {}, {}, 0, done);
+  offer->link->ask_load(
+      {.kind = Kind::kPing}, {},
+      [&context = context_, weak = std::weak_ptr(offer)](Outcome outcome, const Load& load) {
+        if (const auto asked = weak.lock()) {
+          asked->stage = outcome == Outcome::kOk ? Stage::kOpen : Stage::kConnecting;
+          asked->load = load;
+        }
+        context.wake();
+      });
 }
 
 bool Survey::is_fit(Offer& offer) {
@@ -180,10 +186,19 @@ bool Survey::is_fit(Offer& offer) {
 }
 
 void Survey::lease(Offer& offer) {
+  const uint64_t size = context_.options.slab_size;
+  const uint64_t max_lent =
+      offer.times_outdated == kMaxTimesOutdated
+          ? UINT64_MAX
+          : offer.load.lent + offer.load.lent / kSlackFraction + kSlackSlabs * size;
   const std::weak_ptr weak = *std::ranges::find(offers_, &offer, &std::shared_ptr<Offer>::get);
-  const auto done = [&context = context_, weak](Outcome outcome, Bytes) {
+  const auto done = [&context = context_, weak](Outcome outcome, const Load& load) {
     const auto asked = weak.lock();
-    if (asked && outcome == Outcome::kUnanswered) {
+    if (asked && outcome == Outcome::kOutdated && asked->times_outdated < kMaxTimesOutdated) {
+      asked->stage = Stage::kOpen;
+      asked->load = load;
+      ++asked->times_outdated;
+    } else if (asked && outcome == Outcome::kUnanswered) {
       asked->stage = Stage::kConnecting;
     } else if (asked) {
       asked->stage = outcome == Outcome::kOk ? Stage::kLeased : Stage::kOut;
@@ -193,7 +208,7 @@ void Survey::lease(Offer& offer) {
   offer.stage = Stage::kLeasing;
   offer.leasing_since = context_.now();
   offer.member = std::make_unique<RemoteMember>(offer.link, context_.new_slab_id(),
-                                                LeaseTerms{context_.options.slab_size}, done);
+                                                LeaseTerms{size, max_lent}, done);
 }
 
 std::vector<Offer*> Survey::usable() const {

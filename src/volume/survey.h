@@ -26,6 +26,7 @@ struct Offer {
   std::shared_ptr<DonorLink> link;
   Stage stage = Stage::kConnecting;
   Load load{};  // From kOpen on.
+  unsigned times_outdated = 0;
   Instant leasing_since{};
   std::unique_ptr<Member> member;
 };
