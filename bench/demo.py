@@ -42,7 +42,7 @@ def run_with_enough_memory(command):
     return output, time.monotonic() - start, usage.ru_maxrss * KIB
 
 
-def watch_and_kill_a_donor(cluster, container, overflow, halfway_seconds):
+def watch_and_kill_a_donor(cluster, container, peak, halfway_seconds):
     """Shows progress until the job ends. Returns the host that was killed, if it came to that."""
     start = time.monotonic()
     victim = None
@@ -51,8 +51,8 @@ def watch_and_kill_a_donor(cluster, container, overflow, halfway_seconds):
         remote = container.borrowed()
         donors = "  ".join(f"{host}: {host.lent_bytes() // MIB if host.serving else 'dead'}"
                            for host in cluster.hosts[1:])
-        show_progress(seconds, "on other hosts", remote, 1.5 * overflow, donors)
-        if not victim and remote > overflow / 2 and seconds > halfway_seconds:
+        show_progress(seconds, "on other hosts", remote, peak, donors)
+        if not victim and remote > 0 and seconds > halfway_seconds:
             victim = cluster.fullest_donor()
             say(f"   kill -9 of {victim}, which held {victim.lent_bytes() // MIB} MiB for the job")
             victim.kill()
@@ -76,8 +76,7 @@ def main():
     with Cluster(hosts=HOSTS, lend="1G", delay_us=10) as cluster:
         say(f"3. spillway run --memory {limit_mib}M -- {PROGRAM}")
         with Container(cluster[0], f"{limit_mib}M", command) as container:
-            victim = watch_and_kill_a_donor(cluster, container, peak - limit_mib * MIB,
-                                            base_seconds / 2)
+            victim = watch_and_kill_a_donor(cluster, container, peak, base_seconds / 2)
             outcome = container.finish()
     if outcome.status != 0:
         sys.exit(f"The job ended with status {outcome.status}:\n{outcome.log}")
