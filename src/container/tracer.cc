@@ -7,6 +7,8 @@
 #include <future>
 #include <thread>
 
+#include "os/threads.h"
+
 namespace spillway {
 namespace {
 
@@ -18,7 +20,7 @@ constexpr Duration kLongestPause = 5ms;
 // Guarded by the tracer's mutex, except `threads`, which only the session's own thread touches.
 class Tracer::Session {
  public:
-  Session(Tracer& owner, pid_t process) : tracer(owner), threads(process) {}
+  Session(Tracer& owner, pid_t traced) : tracer(owner), process(traced), threads(traced) {}
 
   // Has the session's thread do something, and waits for it.
   Status call(std::function<Status()> job) {
@@ -78,6 +80,7 @@ class Tracer::Session {
   }
 
   Tracer& tracer;
+  const pid_t process;
   TracedThreads threads;
   std::condition_variable changed;
   std::deque<std::packaged_task<Status()>> jobs;
@@ -95,23 +98,25 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
-Tracer::Hold Tracer::hold(pid_t process, pid_t spared) {
+Tracer::Hold Tracer::hold(pid_t process) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
     entry = std::make_shared<Session>(*this, process);
-    std::thread([this, process, session = entry] {
+    std::thread tracing([this, process, session = entry] {
       ::prctl(PR_SET_NAME, "tracer");
       ::prctl(PR_SET_TIMERSLACK, 1000);
       std::unique_lock held(mutex_);
       session->serve(held);
       sessions_.erase(process);
       session_ended_.notify_all();
-    }).detach();
+    });
+    run_first(tracing.native_handle());  // A hold is often in a race with the process.
+    tracing.detach();
   }
   const std::shared_ptr<Session> session = entry;
-  if (spared != 0) {
-    session->spared = spared;
+  if (const auto spared = spared_.find(process); spared != spared_.end()) {
+    session->spared = spared->second;
   }
   // Only the first hold queues a job: a later one must not wait behind a job that takes long.
   if (session->holds++ == 0) {
@@ -124,6 +129,11 @@ Tracer::Hold Tracer::hold(pid_t process, pid_t spared) {
   lock.unlock();
   session->await(interrupted);
   return Hold(session);
+}
+
+void Tracer::forget(pid_t process) {
+  const std::lock_guard lock(mutex_);
+  spared_.erase(process);
 }
 
 Tracer::Hold::~Hold() {
@@ -162,6 +172,8 @@ Status Tracer::Hold::with_stopped_thread(Duration patience,
 }
 
 void Tracer::Hold::spare(pid_t thread) const {
+  const std::lock_guard lock(session_->tracer.mutex_);
+  session_->tracer.spared_[session_->process] = thread;
   session_->spared = thread;
 }
 

@@ -26,7 +26,7 @@ class Tracer {
     bool wait_until_quiet(Duration patience) const;
     // Waits for a thread to stop, and has the tracing thread run `job` on it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
-    // Leaves a thread out of all holds that overlap with this one.
+    // Leaves a thread out of this hold and all later ones, until forget().
     void spare(pid_t thread) const;
 
    private:
@@ -39,13 +39,16 @@ class Tracer {
   // Waits until every process has been let go. No Hold may be left.
   ~Tracer();
 
-  // Does not wait for the threads to stop. `spared` is a thread to leave running, or zero.
-  Hold hold(pid_t process, pid_t spared);
+  // Does not wait for the threads to stop.
+  Hold hold(pid_t process);
+  // The process has ended.
+  void forget(pid_t process);
 
  private:
   std::mutex mutex_;
   std::condition_variable session_ended_;
   std::map<pid_t, std::shared_ptr<Session>> sessions_;
+  std::map<pid_t, pid_t> spared_;
 };
 
 }  // namespace spillway

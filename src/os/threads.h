@@ -16,4 +16,11 @@ std::thread start_thread(const char* name, Body body) {
   });
 }
 
+// Puts a thread ahead of all ordinary ones, if this process may. The threads that it starts are
+// ordinary. It must sleep often.
+inline void run_first(pthread_t thread) {
+  const sched_param lowest_real_time{.sched_priority = 1};
+  ::pthread_setschedparam(thread, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
+}
+
 }  // namespace spillway

@@ -50,8 +50,7 @@ bool AddressSpace::layout_is_changing() const {
 }
 
 Tracer::Hold AddressSpace::hold_still() const {
-  const auto known = foothold();
-  return family_.tracer().hold(process_, known ? known->helper->id() : 0);
+  return family_.tracer().hold(process_);
 }
 
 bool AddressSpace::pageable(const Mapping& mapping, const Foothold& foothold) const {

@@ -74,7 +74,7 @@ bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
 }  // namespace
 
 Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool watch) {
-  const Tracer::Hold hold = spaces.tracer().hold(process, 0);
+  const Tracer::Hold hold = spaces.tracer().hold(process);
   std::unique_ptr<Helper> helper;
   TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
     TRY_ASSIGN(helper, Helper::inject(thread));

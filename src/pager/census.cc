@@ -41,6 +41,8 @@ void Census::take(const Room::Reading& reading) {
   for (auto& [process, member] : before) {
     if (member.adoption.valid()) {
       members_.emplace(process, std::move(member));
+    } else {
+      services_.tracer.forget(process);
     }
   }
   for (auto& [process, member] : members_) {
@@ -62,7 +64,7 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
     return;
   }
 
-  consider_braking(process, member, *stat, adopted ? foothold->helper->id() : 0, reading);
+  consider_braking(process, member, *stat, reading);
   const Instant now = monotonic_now();
   if (!adopted) {
     consider_adopting(process, member, *stat, reading);
@@ -77,16 +79,14 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
   }
 }
 
-void Census::consider_braking(pid_t process, Member& member, const TaskStat& stat, pid_t helper,
+void Census::consider_braking(pid_t process, Member& member, const TaskStat& stat,
                               const Room::Reading& reading) {
   // A process that waits in the kernel for memory shows no new faults, yet would take the first
   // that it could get.
   const bool growing = std::exchange(member.page_faults, stat.page_faults) != stat.page_faults ||
                        reading.free <= reading.levels.exhausted;
-  // An adoption holds the process already, and makes a helper that this hold would not spare.
-  if (growing && !member.brake && !member.adoption.valid() && reading.free < reading.levels.brake &&
-      !starved()) {
-    member.brake.emplace(services_.tracer.hold(process, helper));
+  if (growing && !member.brake && reading.free < reading.levels.brake && !starved()) {
+    member.brake.emplace(services_.tracer.hold(process));
     ++services_.tally.brakings;
   }
 }

@@ -36,7 +36,7 @@ class Census {
   };
 
   void visit(pid_t process, Member& member, const Room::Reading& reading);
-  void consider_braking(pid_t process, Member& member, const TaskStat& stat, pid_t helper,
+  void consider_braking(pid_t process, Member& member, const TaskStat& stat,
                         const Room::Reading& reading);
   void consider_adopting(pid_t process, Member& member, const TaskStat& stat,
                          const Room::Reading& reading);

@@ -76,7 +76,7 @@ Status Pager::bring_all_home() {
   PageInstaller installer(services_);
   Instant progress_at = monotonic_now();
   // Forks and moves meanwhile can put pages behind our back, so it may take more than one round.
-  for (uint64_t out = bytes_out(), least = out; out > 0; out = bytes_out()) {
+  for (uint64_t out = bytes_out(), least = out; out > 0;) {
     services_.room.set_starved(true);  // The reserve is there to be used now.
     const int64_t free = services_.room.measure().free;
     const auto fits = [&](const auto& space) { return bring_home(space, installer); };
@@ -85,6 +85,7 @@ Status Pager::bring_all_home() {
                      format_size(bytes_out()),
                      format_size(std::max<int64_t>(services_.room.measure().free, 0)));
     }
+    out = bytes_out();
     if (out < std::exchange(least, std::min(least, out))) {
       progress_at = monotonic_now();
     } else if (monotonic_now() - progress_at > kLetGoPatience) {

@@ -1,6 +1,5 @@
 #include "pager/warden.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include "os/threads.h"
@@ -36,8 +35,7 @@ Warden::~Warden() {
 }
 
 void Warden::work() {
-  const sched_param lowest_real_time{.sched_priority = 1};
-  ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
+  run_first(::pthread_self());
   Instant next_census{};
   while (!closed_) {
     const Room::Reading reading = services_.room.measure();

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -163,6 +164,7 @@ HAZARD(many_small_processes) {
   std::vector<pid_t> children;
   for (size_t i = 0; i < count; ++i) {
     children.push_back(in_child([&] {
+      SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));  // If the parent fails, nobody would end the waits.
       Pages pages = Pages::map(kPagesEach);
       pages.write_all();
       written.post();
