@@ -6,7 +6,7 @@ Found by running the hazards on Debian's 6.12 kernel under qemu (`tests/pager/te
 
 The first design trusted `memory.high`, set a few MiB under the limit, and neither polled quickly nor
 held processes still as it does on v1. Eight threads filling fresh memory were OOM-killed under a
-32 MiB limit in three runs of three.
+32 MiB limit in every run.
 
 - The first guess was that the warden lifted the throttle too soon: it took a slow adoption for
   there being nothing to evict. That was true, and was mended, but the kill stayed.
@@ -16,10 +16,15 @@ held processes still as it does on v1. Eight threads filling fresh memory were O
   `memory.high`, and is skipped under 10 ms. So a gap of 8 MiB would do nothing at a limit of 1 GiB.
 
 Now v2 has the same reserve and the same brake as v1, `memory.events` wakes an idle warden, and
-`run` turns huge pages off under limits below 256 MiB. Floods by `read()` and by stores then survived
-at 32 MiB, and for the 25 s that they were watched at 256 MiB.
+`run` turns huge pages off under limits below 256 MiB. That helps but is not a cure: at 32 MiB, under
+emulation on an overloaded host, the flood by `read()` is still killed now and then. At 256 MiB the
+floods by `read()` and by stores survived the 25 s that they were watched, once each.
 
-**Still killed:** `MAP_POPULATE` of more than there is room for. It can't be stopped by ptrace, and
+Raising `memory.max` by 8 MiB as soon as the brake level is reached was tried and dropped: two runs
+in nine still failed, one of them before the limit had been raised at all. So the warden was probably
+blocked, perhaps in registering a mapping whose lock a throttled thread held. That is unconfirmed.
+
+**Always killed:** `MAP_POPULATE` of more than there is room for. It can't be stopped by ptrace, and
 it holds the lock that registering needs; v1 just cuts it short. Gating `mmap` would be the remedy.
 
 ## The caller's cgroup is never empty
