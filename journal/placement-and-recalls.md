@@ -1,6 +1,6 @@
 # Placing stripes, and letting go of them
 
-## Stale answers in a herd: a cure that did nothing
+## Stale answers in a herd: a cure that seemed to do nothing
 
 A volume asks a few donors how full they are and leases from the emptiest. In a herd everybody asks
 before anybody leases. So a lease at first carried the load that the volume had seen, and a donor
@@ -19,6 +19,9 @@ in the simulated world with a round trip of 25 µs. Four seeds.
 
 The refused volumes just asked again all together. Stale answers are no worse than random ones, and
 a herd is no longer simultaneous once it is spread over forty round trips. The check was removed.
+
+It is back: real processes short of cores answer in hundreds of milliseconds, not 25 µs, and there it
+does help. See [storms.md](storms.md).
 
 ## Disk before one rack
 

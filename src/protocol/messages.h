@@ -100,7 +100,7 @@ struct Load {
 
 struct LeaseTerms {
   uint64_t slab_size;
-  uint64_t max_lent;
+  uint64_t max_lent = UINT64_MAX;  // So that a choice made on a stale Load can be made again.
 };
 
 constexpr size_t kMaxRequestBodySize = kMaxExtents * sizeof(Extent);

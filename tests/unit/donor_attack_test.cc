@@ -164,7 +164,7 @@ TEST_F(Attack, MalformedRequests) {
   const auto ask = [&](Kind kind, Extent extent, size_t payload_size) {
     Puppet puppet(attacker_, donor_, own_claim());
     puppet.ask({.kind = Kind::kFarewell});
-    const LeaseTerms terms{kTestSlabSize, UINT64_MAX};
+    const LeaseTerms terms{kTestSlabSize};
     EXPECT_EQ(puppet.ask({.kind = Kind::kLease, .slab = kFirstSlab}, bytes_of(terms)),
               Outcome::kOk);
     return puppet.ask({.kind = kind, .slab = kFirstSlab}, bytes_of(extent), payload_size);
@@ -180,7 +180,7 @@ TEST_F(Attack, MalformedRequests) {
 
 TEST_F(Attack, ANewSessionFencesTheLateWritesOfTheOld) {
   Puppet old(attacker_, donor_, own_claim(1));
-  const LeaseTerms terms{kTestSlabSize, UINT64_MAX};
+  const LeaseTerms terms{kTestSlabSize};
   ASSERT_EQ(old.ask({.kind = Kind::kLease, .slab = kFirstSlab}, bytes_of(terms)), Outcome::kOk);
   const uint64_t written = cluster_.donor(0).stats().written_bytes;
   world_.cut(attacker_, cluster_.machine(0));

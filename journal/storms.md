@@ -1,0 +1,116 @@
+# The storms, with real processes
+
+`make bench-storms` runs them; `OPTIONS='--only rack'` picks one, and `--reclaim-gib` sets the size of
+the first. `tests/storm` runs the same scenarios small. Every agent is a process. The volumes live in
+a few load processes, with skewed traffic throughout, and at the end every page is read back and
+checked. No run returned a wrong page.
+
+The machine was a virtual one with 32 cores, shared with other work (load average 10 to 45). Its disk
+wrote 1 to 3.4 GB/s and is probably cached by its host, which flatters parking. Two copies, 10 µs.
+
+## Reclaim from 500 borrowers
+
+Seconds from starting `spillway reclaim` until it returns. By then the donor's resident memory was
+within 7 MiB of an idle agent's. Nothing was dropped or lost.
+
+| lent | none paused | a tenth paused | parked for them |
+|---|---|---|---|
+| 15.6 GiB | 0.20 | 0.64 | 1.6 GiB |
+| 23.4 GiB | 0.19 | 0.82 | 2.3 GiB |
+| 23.4 GiB | 0.17 | 1.05 | 2.3 GiB |
+
+40 GB was not run: it takes 80 for the two copies. Answering borrowers cost almost nothing; the time
+is the disk's, parking for those that don't answer. **So 40 GB with a tenth paused comes back in under
+a second only if the disk writes over 4 GB/s.** On a slower one it takes up to the 1.6 s deadline, and
+what is then unparked is dropped, which is harmless while the other copy stands.
+
+The longest read during a reclaim was 22 to 350 ms.
+
+## How many last copies a reclaim can save
+
+The other holder of every page reclaims at the same instant, or has just been killed. Pages lost:
+
+| pages held | both reclaim | the other crashed |
+|---|---|---|
+| 190 MiB (the test) | 0 | 0 |
+| 500 MiB | 0, in 0.70 s | 0, in 0.73 s |
+| 1,500 MiB | 12 MiB | 90 MiB |
+| 3,500 MiB | 1,020 MiB | 415 MiB |
+
+Between 500 and 1,500 MiB, parking and handing on no longer fit in the deadline on this machine. The
+donor then keeps its promise to its own host, logs the drop, and the readers fail visibly. A donor
+can save about 1.5 s of its disk and network, and no policy changes that; three copies make it rarer.
+
+Wrong guess: that punching holes for released slabs, which locks the file, was stalling the parks.
+With punching turned off the same storm lost 250,000 to 270,000 pages, against 200,000 to 640,000.
+
+## A herd of 3,000 volumes on 200 agents
+
+Five agents, all in one rack, offer ten times as much as the rest. A share is at least 38 slabs.
+
+| the volumes need, of the pool | 25% | 90% | 130% |
+|---|---|---|---|
+| fullest donor over its share | 1.49 | 1.04 | 1.00 |
+| pages with a copy on disk | 0 | 0 | 19% |
+| first acknowledgement, p50 / p99 | 0.70 / 1.20 s | 0.73 / 1.68 s | 0.92 / 1.64 s |
+
+The wait is mostly the model's: one thread connects for 250 volumes, and a profile shows it waking
+sleeping agents.
+
+**At 90% the first version put 2% on disk with a tenth of the pool free.** Four random candidates
+seldom include one of five large donors, so the small ones filled first, and the last room was all in
+one rack, where two copies can't go. Now the sample grows as the best offer gets fuller. The small
+test (40 agents, 400 volumes), runs that used the disk:
+
+| candidates asked, for a free fraction f | ordinary | on 2 cores beside 8 busy loops |
+|---|---|---|
+| 4 | 1 of 1 | |
+| 2 / f² | 3 of 5 | |
+| 2 / f³ | 0 of 8 | 5 of 5, without the check below |
+| 3 / f³ | | 1 of 5, without it |
+| 3 / f³, at most 48 (chosen) | | 0 of 8, with it |
+
+The check is that a lease names the load it was chosen on, and a donor that has since filled says so.
+The simulation had found it useless, and for a while it was gone. On two cores at 25%, twelve runs
+each, the fullest donor took 1.53 to 2.02 times its share without it and 1.26 to 1.59 with it.
+
+When donors are starved of processor time for over three seconds they count as silent, and pages do
+go to disk with room to spare: 5% of them, in a run where filling took 83 s instead of one.
+
+## A rack of 40, out of 200 agents
+
+160 volumes of 48 MiB. Links and the repair rate are both a sixteenth of the target fleet's (25 Gbit/s
+a host, racks oversubscribed four times), so that one machine can fill them. About 3 GB is repaired.
+Afterwards a second rack is killed, to prove that protection was whole. Nothing was ever lost.
+
+The first version repaired at its full rate, and the p99 read rose from 0.36 to 5.2 ms. Wrong guess:
+that the load processes were saturated. A process for each volume gave 5.5 ms. The sum tells the
+story: a repaired page crosses the network three times, so 40 hosts at full rate want twice their
+rack's uplink. An eighth of the rate gave 0.79 ms, but a fixed low rate would take a large volume past
+30 s. Now a volume goes only as fast as would clear its backlog in 3 s, between an eighth of its share
+and all of it, in moves of about a millisecond's worth.
+
+| load average | killed: whole after, p99 calm → repairing | silenced |
+|---|---|---|
+| before the change | 2.0 s, 358 → 5,217 µs (14.6x) | 6.7 s, 413 → 2,768 µs (6.7x) |
+| 11 | 7.2 s, 254 → 502 µs (2.0x) | 12.1 s, 259 → 364 µs (1.4x) |
+| 24 | 7.5 s, 294 → 2,644 µs (9.0x) | 11.7 s, 280 → 799 µs (2.9x) |
+| 31 | 8.2 s, 329 → 4,886 µs (14.9x) | 11.9 s, 287 → 2,550 µs (8.9x) |
+| 35 | 7.5 s, 340 → 1,716 µs (5.0x) | 12.1 s, 301 → 2,118 µs (7.0x) |
+| 36 | 7.3 s, 1,055 → 2,070 µs (2.0x) | 12.4 s, 1,382 → 2,914 µs (2.1x) |
+
+The 30 s holds with room. **The target of twice the calm p99 is shown only in the one run on a fairly
+quiet machine**, and there narrowly. In the others 200 hosts were short of cores, which seems the
+likely cause but is not proved.
+
+## One side falls silent
+
+Cutting off is real packet loss, in a private network namespace.
+
+| the fullest donor is | killed | paused | cut off |
+|---|---|---|---|
+| longest read, over all runs | 10.5 ms | 10.3 ms | 10.3 ms |
+| longest write | 10 ms | 62 ms | 63 ms |
+
+A borrower paused, or cut off, for two minutes: its donors' memory was free after 15.8 s both times,
+and it then read every page back.
