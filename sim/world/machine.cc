@@ -97,6 +97,13 @@ void Machine::reset_connections() {
   }
 }
 
+void Machine::set_rejecting(bool rejecting) {
+  rejecting_ = rejecting;
+  if (rejecting) {
+    reset_connections();
+  }
+}
+
 Instant Machine::local_time_of(Instant time) const {
   return time + time.time_since_epoch() / kMillion * drift_ +
          time.time_since_epoch() % kMillion * drift_ / kMillion;
@@ -143,7 +150,7 @@ void Machine::try_to_connect(const std::shared_ptr<Connection>& connection,
                  [this, connection, address] { try_to_connect(connection, address); });
     return;
   }
-  if (!server.acceptors_.contains(address.port)) {
+  if (rejecting_ || server.rejecting_ || !server.acceptors_.contains(address.port)) {
     connection->fail(StreamState::kRefused);
     return;
   }

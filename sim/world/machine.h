@@ -37,6 +37,8 @@ class Machine final : public Clock, public Network {
   bool is_isolated() const { return isolated_; }
   // Both ends of each connection see it break, and what was on its way is lost.
   void reset_connections();
+  // Like a firewall's REJECT: its connections break, and new ones are refused either way.
+  void set_rejecting(bool rejecting);
 
   // Its clock gains this many millionths on the world's. Set it before anything runs on it.
   void set_drift(int64_t parts_per_million) { drift_ = parts_per_million; }
@@ -60,6 +62,7 @@ class Machine final : public Clock, public Network {
   int64_t drift_ = 0;
   bool paused_ = false;
   bool isolated_ = false;
+  bool rejecting_ = false;
   std::deque<std::function<void()>> deferred_;
   std::map<uint16_t, Acceptor> acceptors_;
   std::vector<std::weak_ptr<Connection>> connections_;

@@ -116,6 +116,7 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   }
   in.seconds("repair_after_seconds", terms.repair_after);
   in.seconds("read_deadline_seconds", terms.read_deadline);
+  in.seconds("refusal_grace_seconds", terms.refusal_grace);
 }
 
 void read_link_model(SettingsReader& in, LinkOptions& links) {

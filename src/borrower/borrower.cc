@@ -65,6 +65,7 @@ class EnrolledBorrower final : public Borrower {
                          .repair_rate = terms.repair_rate,
                          .repair_after = terms.repair_after,
                          .read_deadline = terms.read_deadline,
+                         .refusal_grace = terms.refusal_grace,
                          .on_donors_changed = [this] { note_donors(); }};
     TRY_ASSIGN(volume_, Volume::create(system_->environment(), std::move(volume)));
     enrolment_.credential = volume_->credential();

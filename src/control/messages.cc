@@ -104,6 +104,7 @@ void describe(Terms& terms, auto&& field) {
   field("repair_rate", terms.repair_rate);
   field("repair_after_ns", terms.repair_after);
   field("read_deadline_ns", terms.read_deadline);
+  field("refusal_grace_ns", terms.refusal_grace);
 }
 
 void describe(Enrolment& enrolment, auto&& field) {

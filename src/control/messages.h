@@ -66,6 +66,7 @@ struct Terms {
   uint64_t repair_rate = VolumeOptions().repair_rate;  // For the whole host.
   Duration repair_after = VolumeOptions().repair_after;
   Duration read_deadline = VolumeOptions().read_deadline;
+  Duration refusal_grace = VolumeOptions().refusal_grace;
 };
 
 // Sent again whenever any of it changes.

@@ -14,7 +14,8 @@
 
 namespace spillway {
 
-constexpr uint32_t kProtocolVersion = 1;
+// Raise it with any change to what is sent, here or in messages.h.
+constexpr uint32_t kProtocolVersion = 2;
 
 using Nonce = std::array<std::byte, 16>;
 

@@ -14,6 +14,10 @@ constexpr Duration kRenewal = 2s;
 // After a partition, a new connection gets through long before TCP would retransmit on the old.
 constexpr Duration kCallPatience = 4s;
 constexpr unsigned kLongestBackoff = 4;  // In ticks.
+// A call that lasts no longer than this may have been ended by what was asked on it. After a few,
+// asking again at once is of no use.
+constexpr Duration kShortCall = 1s;
+constexpr unsigned kMaxHangUps = 5;
 
 // How long a link without slabs lives on: as a warning to placement, or to deliver releases.
 constexpr Duration kRememberTrouble = 30s;
@@ -54,12 +58,18 @@ void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
 
 Reach DonorLink::reach() const {
   if (refused_) {
-    return Reach::kGone;
+    return Reach::kRefused;
   }
   if (silence_ >= context_.options.repair_after) {
     return Reach::kSilent;
   }
   return is_up() ? suspicion_ : Reach::kStalled;
+}
+
+bool DonorLink::await_return() {
+  CHECK(refused_);
+  awaited_for_ = awaited_for_.value_or(Duration{});
+  return *awaited_for_ < context_.options.refusal_grace;
 }
 
 void DonorLink::suspect(Reach reach, Duration quiet) {
@@ -158,6 +168,9 @@ void DonorLink::tick() {
     const Reach before = reach();
     silence_ += kTick;
     call_silence_ += kTick;
+    if (awaited_for_) {
+      *awaited_for_ += kTick;
+    }
     suspicion_ = Reach::kStalled;
     if (reach() == Reach::kSilent && before != Reach::kSilent && !members_.empty()) {
       spdlog::warn("{} is silent; protecting its pages elsewhere", describe());
@@ -204,8 +217,9 @@ void DonorLink::note_heard() {
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   site_ = std::move(donor);
   refused_ = owes_releases_ = false;
+  awaited_for_.reset();
   note_heard();
-  last_sent_ = last_heard_;
+  welcomed_at_ = last_sent_ = last_heard_;
   std::map<SlabId, Member*> missing = members_;
   for (const SlabReport& report : slabs) {
     if (missing.erase(report.slab) > 0) {
@@ -240,7 +254,12 @@ Status DonorLink::on_reply(const Header& reply, Bytes body) {
     return failure("it sent a reply that fits no request");
   }
   note_heard();
-  failed_calls_ = 0;
+  if (last_heard_ >= welcomed_at_ + kShortCall) {
+    hang_ups_ = 0;
+  }
+  if (hang_ups_ < kMaxHangUps) {
+    failed_calls_ = 0;
+  }
   const size_t size = Channel::frame_size(reply);
   context_.totals.received_bytes += size;
   LinkModel* const model = context_.env.link_model;
@@ -270,12 +289,26 @@ void DonorLink::on_end(const Channel::Ending& ending) {
     spdlog::warn("{} is unusable: {}", describe(), ending.violation->message);
   } else if (call_->was_turned_away() && failed_calls_ == 1 && site_.host.empty()) {
     spdlog::warn("{} keeps hanging up: is the cluster secret the same on both hosts?", describe());
+  } else if (call_->is_welcome()) {
+    note_hang_up();
   }
   if (ending.state == StreamState::kRefused && !std::exchange(refused_, true) &&
       !members_.empty()) {
-    spdlog::warn("{} is gone; protecting its pages elsewhere", describe());
+    spdlog::warn("{} refuses connections; protecting its pages elsewhere", describe());
   }
   disconnect();
+}
+
+void DonorLink::note_hang_up() {
+  hang_ups_ = context_.now() < welcomed_at_ + kShortCall ? hang_ups_ + 1 : 0;
+  if (hang_ups_ < kMaxHangUps) {
+    return;
+  }
+  if (!is_distrusted()) {
+    spdlog::warn("{} keeps hanging up on requests, so it gets no new slabs; its log may say why",
+                 describe());
+  }
+  distrust();
 }
 
 void DonorLink::hold(Arrival arrival) {

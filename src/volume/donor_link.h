@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "protocol/call.h"
 #include "volume/context.h"
@@ -31,6 +32,9 @@ class DonorLink final : private Call::Caller {
   Reach reach() const;
   // How long the donor has owed an answer and said nothing, not counting this process's pauses.
   Duration silence() const { return silence_; }
+  // Whether a read with no other way should still wait for a refusal to end. The grace runs from
+  // the first such read, so that a dead donor costs it once and not for each page.
+  bool await_return();
   // Lowers the reach until the donor is next heard, if it has said nothing for `quiet`.
   void suspect(Reach reach, Duration quiet);
   // It has lately broken the protocol or failed to keep a page. It gets no new slabs, and is read
@@ -84,6 +88,7 @@ class DonorLink final : private Call::Caller {
   void send_release(SlabId slab);
   void note_change();
   void note_heard();
+  void note_hang_up();
   void hold(Arrival arrival);
   void let_through();
   void finish(const Header& reply, Bytes contents);
@@ -108,11 +113,14 @@ class DonorLink final : private Call::Caller {
 
   Reach suspicion_ = Reach::kGood;
   bool refused_ = false;
+  std::optional<Duration> awaited_for_;  // While refused. Counted like silence.
   Instant distrusted_until_ = Instant::min();
   bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.
   Duration silence_{};
   Duration call_silence_{};  // The same, since the current connection was started.
   unsigned failed_calls_ = 0;
+  unsigned hang_ups_ = 0;  // Calls in a row that were welcomed, and then soon ended.
+  Instant welcomed_at_{};
   Instant last_heard_{};
   Instant last_sent_{};
   Instant confirmed_at_ = Instant::min();

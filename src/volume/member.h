@@ -10,13 +10,13 @@ namespace spillway {
 
 class DonorLink;
 
-// How well a slab's holder answers, from best to worst. Only kGone says anything about the slab.
+// How well a slab's holder answers, from best to worst.
 enum class Reach : uint8_t {
   kGood,
   kSlow,     // A read is late. Other copies are read first.
   kStalled,  // A write is late, or the connection is being remade. Nothing new is written.
   kSilent,   // For so long that its pages are protected anew.
-  kGone,     // Nothing listens at its address.
+  kRefused,  // It has died, or a firewall is in the way.
 };
 
 // One slab of a stripe, on a donor or on local disk. Destroying it frees the slab.
@@ -41,7 +41,8 @@ class Member {
   // Null for local disk.
   virtual DonorLink* link() const = 0;
 
-  bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kGone; }
+  // Whether nothing may be staked on it. Only its standing is final: a refusal may yet end.
+  bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kRefused; }
   // Whether its stripe is less protected than it was made to be.
   bool is_impaired() const {
     return damaged || standing >= Standing::kParked || reach() >= Reach::kSilent;

@@ -23,6 +23,14 @@ uint64_t next_combination(uint64_t bits) {
   return carried | ((bits ^ carried) >> (std::countr_zero(bits) + 2));
 }
 
+// The members behind a refusal whose grace has not run out. Asking starts it.
+MemberMask awaited(const Stripe& stripe) {
+  return stripe.members_where([](const Member& member) {
+    return member.standing != Standing::kGone && member.reach() == Reach::kRefused &&
+           member.link()->await_return();
+  });
+}
+
 }  // namespace
 
 bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
@@ -130,16 +138,19 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
     return !member.is_gone() && (patient || member.reach() < Reach::kSilent);
   };
   const MemberMask usable = (stripe.members_where(may_answer) & ~page.failed) | page.gathered;
-  const bool readable = (usable & stripe.holders_of(location.slot.column)) != 0 ||
-                        (stripe.is_enough(usable) && usable != page.gathered);
-  if (!readable) {
-    give_up(batch, index, "every copy is gone or damaged");
-    return;
+  if (can_read(page, location, usable)) {
+    for (const unsigned member : SetBits(choose(page, location, usable))) {
+      page.asked |= bit(member);
+      add_request(stripe, member, index, location.slot.row);
+    }
+  } else if (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed))) {
+    give_up(batch, index, "every copy is gone, damaged, or on a donor that refuses connections");
   }
-  for (const unsigned member : SetBits(choose(page, location, usable))) {
-    page.asked |= bit(member);
-    add_request(stripe, member, index, location.slot.row);
-  }
+}
+
+bool PageIns::can_read(const Page& page, const Layout::Location& location, MemberMask from) {
+  return (from & location.stripe.holders_of(location.slot.column)) != 0 ||
+         (location.stripe.is_enough(from) && from != page.gathered);
 }
 
 // Whom to ask now.

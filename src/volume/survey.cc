@@ -158,7 +158,7 @@ void Survey::update(const std::shared_ptr<Offer>& offer) {
 bool Survey::is_fit(Offer& offer) {
   const DonorLink& link = *offer.link;
   const VolumeOptions& options = context_.options;
-  if (link.reach() == Reach::kGone || link.is_distrusted()) {
+  if (link.reach() == Reach::kRefused || link.is_distrusted()) {
     return false;
   }
   if (!link.is_up()) {

@@ -37,6 +37,9 @@ struct VolumeOptions {
   Duration repair_after = 3s;
   // How long a page-in waits for copies that are unreachable but not known to be gone.
   Duration read_deadline = 10min;
+  // How long page-ins wait for a donor that refuses connections. It has most likely died, but a
+  // firewall looks the same.
+  Duration refusal_grace = 5s;
 
   // Called, from the event loop, whenever donors() has changed.
   std::function<void()> on_donors_changed;
@@ -52,7 +55,7 @@ struct VolumeStats {
   uint64_t disk_bytes = 0;       // With a copy on local disk.
   uint64_t degraded_bytes = 0;   // With a copy that is gone, damaged, parked or long silent.
   uint64_t makeshift_bytes = 0;  // Placed otherwise than asked, for lack of hosts, racks or room.
-  uint64_t lost_bytes = 0;       // With too few copies left to be read.
+  uint64_t lost_bytes = 0;       // With too few copies left to be read, unless a donor returns.
 
   uint64_t leased_bytes = 0;    // Of slabs on donors.
   uint64_t metadata_bytes = 0;  // The page table and the maps of the slabs.

@@ -197,7 +197,7 @@ TEST_F(Attack, ANewSessionFencesTheLateWritesOfTheOld) {
 
 TEST_F(Attack, ANewSessionFencesAWriteThatIsHalfWayIn) {
   Puppet old(attacker_, donor_, own_claim(1));
-  const LeaseTerms terms{kTestSlabSize};
+  const LeaseTerms terms{kTestSlabSize, UINT64_MAX};
   ASSERT_EQ(old.ask({.kind = Kind::kLease, .slab = kFirstSlab}, bytes_of(terms)), Outcome::kOk);
   const std::vector<std::byte>& slab = cluster_.machine(0).memory().slabs().back();
   world_.conditions.window = 64;  // So slow that the write is still arriving afterwards.
@@ -230,24 +230,6 @@ TEST_F(Attack, ARotatedSecretShutsOutTheOld) {
   cluster_.donor(0).set_secrets({"new"});
   victim_.machine().reset_connections();
   EXPECT_FALSE(Puppet(attacker_, donor_, own_claim()).is_admitted());
-}
-
-TEST(Handshake, NamesBothVersionsOnAMismatch) {
-  sim::SeededRandom random(1);
-  Challenge challenge = new_challenge(random);
-  challenge.version = 99;
-  const auto answer = answer_challenge(challenge, "secret", {}, random);
-  ASSERT_FALSE(answer);
-  EXPECT_NE(answer.error().message.find("version 99"), std::string::npos);
-}
-
-TEST(Handshake, AVolumeStoresNothingOnADonorWithAnotherSecret) {
-  TestCluster cluster({.donors = 3, .racks = 3});
-  cluster.donor(0).set_secrets({"an impostor's"});
-  CheckedVolume volume(cluster);
-  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 4 * kTestSlabPages)));
-  EXPECT_EQ(cluster.donor(0).stats().leases_granted, 0);
-  EXPECT_EQ(volume.stats().disk_bytes, 0);
 }
 
 }  // namespace

@@ -1,0 +1,106 @@
+// Hosts that differ in their secret, their version, or what they make of a request.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/channel.h"
+#include "support/checked_volume.h"
+
+namespace spillway {
+namespace {
+
+using testing::HasSubstr;
+
+// Collects the warnings that are logged while it exists.
+class Warnings {
+ public:
+  Warnings() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sink_));
+    spdlog::set_level(spdlog::level::warn);
+  }
+  ~Warnings() { spdlog::set_default_logger(usual_); }
+
+  std::vector<std::string> lines() const { return sink_->last_formatted(); }
+
+ private:
+  using Sink = spdlog::sinks::ringbuffer_sink_st;
+
+  std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
+  std::shared_ptr<Sink> sink_ = std::make_shared<Sink>(100);
+};
+
+TEST(Mismatch, ADonorThatHangsUpOnEveryLeaseIsLeftAloneAndNamed) {
+  TestCluster cluster({.donors = 1, .racks = 1});
+  CheckedVolume volume(cluster);
+  cluster.world().wiretap = [&](const sim::Machine& from, const sim::Machine&, MutableBytes bytes) {
+    const size_t lease_size = Channel::frame_size({.body_size = sizeof(LeaseTerms)});
+    if (&from == &volume.machine() && bytes.size() >= lease_size) {
+      const MutableBytes last_frame = bytes.last(lease_size);
+      last_frame.back() ^=
+          last_frame.front() == std::byte(Kind::kLease) ? std::byte{1} : std::byte{};
+    }
+  };
+  const Warnings warnings;
+  EXPECT_TRUE(volume.write(CheckedVolume::range(0, 16), 2s));
+  cluster.world().run_for(20s);
+  EXPECT_THAT(cluster.donor(0).stats().rejected_connections,
+              testing::AllOf(testing::Gt(0), testing::Lt(10)));
+  EXPECT_THAT(warnings.lines(), testing::Contains(HasSubstr("keeps hanging up")).Times(1));
+
+  cluster.world().wiretap = nullptr;
+  cluster.world().run_for(20s);
+  EXPECT_EQ(volume.stats().remote_bytes, volume.stored_bytes());
+}
+
+TEST(Mismatch, AVolumeStoresNothingOnADonorWithAnotherSecret) {
+  TestCluster cluster({.donors = 3, .racks = 3});
+  cluster.donor(0).set_secrets({"an impostor's"});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 4 * kTestSlabPages)));
+  EXPECT_EQ(cluster.donor(0).stats().leases_granted, 0);
+  EXPECT_EQ(volume.stats().disk_bytes, 0);
+}
+
+TEST(Mismatch, TheHandshakeNamesBothVersions) {
+  sim::SeededRandom random(1);
+  Challenge challenge = new_challenge(random);
+  challenge.version = 99;
+  const auto answer = answer_challenge(challenge, "secret", {}, random);
+  ASSERT_FALSE(answer);
+  EXPECT_THAT(answer.error().message, HasSubstr("version 99"));
+}
+
+// Of the layouts, the numbering, the handshake and the signatures.
+uint64_t fingerprint_of_the_format() {
+  const auto number = [](auto enumerator) { return static_cast<size_t>(enumerator); };
+  const std::array shapes = {sizeof(Challenge),
+                             sizeof(Hello),
+                             sizeof(Header),
+                             sizeof(Welcome),
+                             sizeof(SlabReport),
+                             sizeof(Load),
+                             sizeof(LeaseTerms),
+                             sizeof(Extent),
+                             kMaxExtents,
+                             kMaxPayloadSize,
+                             number(Kind::kFarewell),
+                             number(Kind::kReply),
+                             number(Outcome::kUnanswered),
+                             number(Standing::kGone)};
+  sim::SeededRandom random(1);
+  const Answer answer = *answer_challenge(new_challenge(random), "secret", {}, random);
+  const auto signature =
+      FrameSigner(answer.keys.sending).sign_next(bytes_of(shapes), bytes_of(answer.hello));
+  return *decode<uint64_t>(Bytes(signature).first(sizeof(uint64_t)));
+}
+
+TEST(Mismatch, TheFormatChangesOnlyWithTheVersion) {
+  EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format()),
+            std::pair(2U, 18380818484650272172UL))
+      << "raise kProtocolVersion, bring docs/wire-format.md up to date, and then change this line";
+}
+
+}  // namespace
+}  // namespace spillway
