@@ -28,7 +28,7 @@ class Trial:
     protection: str
 
     def start_cluster(self):
-        return Cluster(hosts=HOSTS, lend="2G", delay_us=self.delay_us)
+        return Cluster(hosts=HOSTS, lend="8G", delay_us=self.delay_us)
 
     def verdict(self, status, output):
         if status != 0:

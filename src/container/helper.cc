@@ -31,8 +31,9 @@ bool Helper::List::send(const Fd& socket) const {
   return ::sendmsg(socket.get(), &message, MSG_NOSIGNAL) > 0;
 }
 
-Range Helper::staging() const {
-  const uintptr_t start = round_up(territory_.start + kHugePageSize / 2, kHugePageSize);
+Range Helper::staging(size_t lane) const {
+  const uintptr_t start =
+      round_up(territory_.start + kHugePageSize / 2, kHugePageSize) + lane * kHugePageSize;
   return {start, start + kHugePageSize};
 }
 
@@ -113,9 +114,9 @@ Status Helper::advise(std::span<const Range> ranges, int advice) {
   return {};
 }
 
-Status Helper::empty_staging() {
+Status Helper::empty_staging(size_t lane) {
   // In halves, so that the kernel keeps the page table: at the limit it could not get another.
-  const Range all = staging();
+  const Range all = staging(lane);
   List list(*this);
   list.add({SYS_madvise, {all.start, all.bytes() / 2, MADV_DONTNEED}});
   list.add({SYS_madvise, {all.start + all.bytes() / 2, all.bytes() / 2, MADV_DONTNEED}});
@@ -124,7 +125,7 @@ Status Helper::empty_staging() {
 
 Status Helper::unlock_staging() {
   TRY(run_one({SYS_munlock, {territory_.start, territory_.bytes()}}));
-  return empty_staging();
+  return {};
 }
 
 Status Helper::protect(Range range, int protection) {

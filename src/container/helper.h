@@ -17,6 +17,8 @@ namespace spillway {
 // dismiss() kills the process. Thread-safe; calls block until the helper has done the work.
 class Helper {
  public:
+  static constexpr size_t kStagingLanes = 3;
+
   struct Move {
     Range from;
     uintptr_t to;
@@ -31,7 +33,7 @@ class Helper {
   // All the memory that it added to the process. Forked children do not inherit it.
   Range territory() const { return territory_; }
   // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
-  Range staging() const;
+  Range staging(size_t lane) const;
 
   // Setting up, in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
@@ -45,11 +47,15 @@ class Helper {
   // These succeed if the helper was there to try; look at the memory to see what happened.
   Status move(std::span<const Move> moves);
   Status advise(std::span<const Range> ranges, int advice);
-  Status empty_staging();
-  // Also undoes what mlockall() did to it.
+  Status empty_staging(size_t lane);
+  // Undoes what mlockall() did to it.
   Status unlock_staging();
 
   Status protect(Range range, int protection);
+
+  // Reserves the helper, so that this thread's calls wait for nobody else's.
+  void lock() { mutex_.lock(); }
+  void unlock() { mutex_.unlock(); }
 
   bool alive() const;
   // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.

@@ -24,7 +24,7 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kTerritoryBytes = 6 * kMiB;
+constexpr uint64_t kTerritoryBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
 constexpr uint64_t kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr uint64_t kNoFile = ~uint64_t{0};
 constexpr uint64_t kThreadFlags =
@@ -140,9 +140,13 @@ Status Helper::start(Puppet& thread) {
   first.add({SYS_prctl, {PR_SET_NAME, first.attach("spillway-helper")}});
   first.add({SYS_madvise, {territory_.start, territory_.bytes(), MADV_DONTFORK}});
   first.add({SYS_madvise, {territory_.start, territory_.bytes(), MADV_NOHUGEPAGE}});
-  first.add({SYS_madvise, {staging().start, kPageSize, MADV_POPULATE_WRITE}});
-  TRY(run(first));
-  return unlock_staging();
+  first.add({SYS_munlock, {territory_.start, territory_.bytes()}});
+  for (size_t lane = 0; lane < kStagingLanes; ++lane) {
+    // Leaves a page table behind, which at the limit there would be no memory for.
+    first.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_POPULATE_WRITE}});
+    first.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_DONTNEED}});
+  }
+  return run(first);
 }
 
 Result<Range> Helper::map_inherited_pages(uintptr_t hint, uint64_t pages) {

@@ -36,6 +36,7 @@ constexpr uint32_t kMapQueryIoctl = _IOWR('f', 17, MapQuery);
 
 struct PageRun {
   static constexpr uint64_t kPresent = 1 << 3;
+  static constexpr uint64_t kSwapped = 1 << 4;  // Also what a page is while it migrates.
   static constexpr uint64_t kZero = 1 << 5;
   static constexpr uint64_t kHuge = 1 << 6;
 
@@ -52,8 +53,8 @@ struct PageScan {
   uint64_t max_runs = 0;
   uint64_t max_pages = 0;
   uint64_t inverted = 0;
-  uint64_t required = PageRun::kPresent;
-  uint64_t any_of = 0;
+  uint64_t required = 0;
+  uint64_t any_of = PageRun::kPresent | PageRun::kSwapped;
   uint64_t reported = PageRun::kZero | PageRun::kHuge;
 };
 constexpr uint32_t kPageScanIoctl = _IOWR('f', 16, PageScan);

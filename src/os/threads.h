@@ -1,11 +1,18 @@
 #pragma once
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <thread>
 #include <utility>
 
 namespace spillway {
+
+// How many processors this thread may run on.
+inline size_t usable_cpus() {
+  cpu_set_t allowed;
+  return ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
 
 // A thread with a name of at most 15 characters, as top and perf show it.
 template <typename Body>

@@ -13,13 +13,17 @@ namespace spillway::pager {
 namespace {
 
 using Fault = Userfaultfd::Fault;
-using Forked = Userfaultfd::Forked;
-using Remapped = Userfaultfd::Remapped;
-using Removed = Userfaultfd::Removed;
-using Unmapped = Userfaultfd::Unmapped;
 
-Range destination(const Remapped& move) {
-  return {move.to, move.to + move.from.bytes()};
+constexpr uint64_t kLongestLockedCopy = 4;
+
+// For a wait that is nearly always a matter of microseconds.
+void back_off(int tries) {
+  constexpr int kEagerTries = 300;
+  if (tries < kEagerTries) {
+    std::this_thread::yield();
+  } else {
+    std::this_thread::sleep_for(50us);
+  }
 }
 
 }  // namespace
@@ -65,20 +69,61 @@ std::optional<pid_t> AddressSpace::any_thread() {
   return family_.find_process_of(*this) ? live_thread_of(process_) : std::nullopt;
 }
 
+Userfaultfd::Progress AddressSpace::copy(Range to, const std::byte* from,
+                                         const std::function<void(uint64_t)>& record) {
+  Copy copy{record};
+  if (to.pages() <= kLongestLockedCopy) {
+    copy.progress = faults().copy(to, from);
+    record(copy.progress.pages);
+    return copy.progress;
+  }
+  copies_.push_back(&copy);
+  unlock();
+  copy.progress = faults().copy(to, from);
+  copy.done = true;
+  lock();
+  if (std::erase(copies_, &copy) > 0) {
+    record(copy.progress.pages);
+  }
+  return copy.progress;
+}
+
+std::optional<Userfaultfd::Message> AddressSpace::read() {
+  for (const Copy* copy : copies_) {
+    for (int tries = 0; !copy->done; ++tries) {
+      back_off(tries);
+    }
+    copy->record(copy->progress.pages);
+  }
+  copies_.clear();
+  const bool forking = fork_is_under_way();
+  if (!forking) {
+    fork_race_.reset();
+  }
+  auto message = faults().read();
+  if (message && !std::holds_alternative<Fault>(*message)) {
+    note_fork_race(*message, forking);
+  }
+  return message;
+}
+
 void AddressSpace::begin_departure(uintptr_t region, std::function<void()> finish) {
-  CHECK(!finish_departure_);
-  departing_region_ = region;
-  finish_departure_ = std::move(finish);
+  fork_race_.reset();  // Pages have moved, so that fork has failed.
+  departures_.emplace_back(region, std::move(finish));
 }
 
 void AddressSpace::finish_departure(Range concerning) {
-  if (finish_departure_ && concerning.overlaps(region_range(departing_region_))) {
-    std::exchange(finish_departure_, nullptr)();
-  }
+  std::erase_if(departures_, [&](const auto& departure) {
+    const bool concerned = concerning.overlaps(region_range(departure.first));
+    if (concerned) {
+      departure.second();
+    }
+    return concerned;
+  });
 }
 
 std::optional<Fault> AddressSpace::next_fault() {
-  while (auto message = faults().read()) {
+  while (auto message = read()) {
     if (const auto* fault = std::get_if<Fault>(&*message)) {
       return *fault;
     }
@@ -93,11 +138,10 @@ void AddressSpace::settle_layout() {
 
 void AddressSpace::read_until_settled(
     const std::function<void(Userfaultfd::Message)>& take_change) {
-  constexpr int kEagerTries = 200;
   std::vector<uintptr_t> faulted;
   for (int tries = 0; layout_is_changing(); ++tries) {
-    if (auto message = faults().read(); !message) {
-      tries < kEagerTries ? std::this_thread::yield() : std::this_thread::sleep_for(50us);
+    if (auto message = read(); !message) {
+      back_off(tries);
     } else if (const auto* fault = std::get_if<Fault>(&*message)) {
       faulted.push_back(fault->page);
     } else {
@@ -106,112 +150,6 @@ void AddressSpace::read_until_settled(
   }
   for (const uintptr_t page : faulted) {
     faults().wake(Range::of_pages(page, 1));
-  }
-}
-
-void AddressSpace::apply(Userfaultfd::Message change) {
-  if (auto* fork = std::get_if<Forked>(&change)) {
-    finish_departure();
-    apply_fork(std::move(fork->child));
-  } else if (const auto* move = std::get_if<Remapped>(&change)) {
-    finish_departure();
-    apply_remap(*move);
-  } else if (const auto* removal = std::get_if<Removed>(&change)) {
-    finish_departure(removal->range);
-    map_.discard(removal->range);
-  } else {
-    const Range range = std::get<Unmapped>(change).range;
-    finish_departure(range);
-    map_.forget(range);
-  }
-}
-
-void AddressSpace::apply_fork(Fd child_faults) {
-  ties_.anchor->hold(child_faults);  // Before the child can run.
-  PageMap inherited = map_.copy(kUserAddresses, 0);
-  if (inherited.has_slots(kUserAddresses)) {
-    const auto thread = any_thread();
-    // If nobody is left to ask, the forking thread has been killed and its child will never run.
-    for (const Range range :
-         thread ? ranges_not_inherited(*thread).value_or({}) : std::vector<Range>()) {
-      inherited.forget(range);
-    }
-  }
-  Ties ties{Userfaultfd(std::move(child_faults)), Userfaultfd(answer_doorbell()), name_page(),
-            ties_.anchor};
-  ties_.anchor->hold(ties.doorbell.fd());
-  family_.add(std::make_shared<AddressSpace>(family_, std::move(ties), std::move(inherited)));
-}
-
-// The bell stays silent only if the fork has been killed, or the program has unmapped its page.
-Fd AddressSpace::answer_doorbell() {
-  const Range page = Range::of_pages(name_page() + kPageSize, 1);
-  while (ties_.doorbell.fd() && ties_.doorbell.state_of(page) == Userfaultfd::State::kChanging) {
-    pollfd ring{ties_.doorbell.fd().get(), POLLIN};
-    ::poll(&ring, 1, 1);
-    auto message = ties_.doorbell.read();
-    if (auto* fork = message ? std::get_if<Forked>(&*message) : nullptr) {
-      return std::move(fork->child);
-    }
-    if (gone()) {
-      break;
-    }
-  }
-  return {};
-}
-
-// Threads queue their events after dropping the kernel's lock, so not always in the order of their
-// changes: we may hear that a mapping has moved to an address before we hear that the last one left
-// it, and would then forget the wrong one's pages. The mover is still waiting, for us to read that
-// its old range is unmapped. If all threads are stopped before we do, no event that follows can be
-// about anything that these moves have put in place.
-void AddressSpace::apply_remap(const Remapped& first) {
-  Changes changes;
-  changes.emplace_back(first);
-  if (map_.has_slots(first.from) || map_.has_slots(destination(first))) {
-    const auto thread = any_thread();
-    const auto stat = thread ? thread_stat(*thread) : std::nullopt;
-    if (stat && stat->threads > (foothold() ? 2 : 1)) {
-      const Tracer::Hold hold = hold_still();
-      read_until_settled([&](Userfaultfd::Message change) {
-        if (std::holds_alternative<Forked>(change)) {
-          apply(std::move(change));  // It is waiting at the doorbell.
-        } else {
-          changes.push_back(std::move(change));
-        }
-      });
-    }
-  }
-  apply_together(std::move(changes));
-}
-
-// Everything leaves before anything arrives.
-void AddressSpace::apply_together(Changes changes) {
-  const auto source_was_unmapped = [&](const Remapped& move) {
-    return std::ranges::any_of(changes, [&](const Userfaultfd::Message& other) {
-      return std::holds_alternative<Unmapped>(other) &&
-             std::get<Unmapped>(other).range == move.from;
-    });
-  };
-  std::vector<std::pair<Range, PageMap>> arrivals;
-  for (const Userfaultfd::Message& change : changes) {
-    if (const auto* move = std::get_if<Remapped>(&change)) {
-      PageMap pages = map_.copy(move->from, move->to);
-      map_.forget(move->from);
-      if (source_was_unmapped(*move)) {
-        arrivals.emplace_back(destination(*move), std::move(pages));
-      } else {
-        // With MREMAP_DONTUNMAP the mover did not wait, so later events do come after.
-        map_.paste(destination(*move), std::move(pages));
-      }
-    } else if (const auto* removal = std::get_if<Removed>(&change)) {
-      map_.discard(removal->range);
-    } else {
-      map_.forget(std::get<Unmapped>(change).range);
-    }
-  }
-  for (auto& [range, pages] : arrivals) {
-    map_.paste(range, std::move(pages));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "container/tracer.h"
 #include "container/userfaultfd.h"
 #include "pager/page_map.h"
+#include "pager/policy/spans.h"
 #include "pager/policy/streams.h"
 
 namespace spillway::pager {
@@ -29,6 +30,7 @@ struct Ties {
   // Holds both userfaultfds, and those of all relatives.
   std::shared_ptr<Anchor> anchor;
 
+  Range doorbell_page() const { return Range::of_pages(name_page + kPageSize, 1); }
   Range pages() const { return Range::of_pages(name_page, 2); }
 };
 
@@ -86,6 +88,14 @@ class AddressSpace {
   // Applies changes until none is on its way. Threads whose faults it meets fault again.
   void settle_layout();
 
+  // For mappings that went without an event, as under shmat(SHM_REMAP).
+  void forget_unregistered(Range range);
+
+  // Fills missing pages, and has `record` called with how many, before anything more is read. A
+  // long copy lets go of the lock meanwhile, so that several can run at once.
+  Userfaultfd::Progress copy(Range to, const std::byte* from,
+                             const std::function<void(uint64_t)>& record);
+
   // Pages of `region` have been moved out, and `finish` will tell the map what became of them. It
   // runs once, with the lock held, as soon as anybody needs the map to be right about them.
   void begin_departure(uintptr_t region, std::function<void()> finish);
@@ -93,16 +103,32 @@ class AddressSpace {
 
   Streams page_in_streams{4};
   Streams first_touch_streams{2};
+  Spans spans;
   std::vector<Waiter> waiters;
 
  private:
+  struct Copy {
+    const std::function<void(uint64_t)>& record;
+    Userfaultfd::Progress progress;
+    std::atomic<bool> done = false;
+  };
   using Changes = std::vector<Userfaultfd::Message>;
+  // The map as a fork that is under way may have found it, and the changes heard of since.
+  struct ForkRace {
+    PageMap before;
+    Changes since;
+  };
 
+  std::optional<Userfaultfd::Message> read();
   void apply(Userfaultfd::Message change);
-  void apply_fork(Fd child_faults);
+  bool fork_is_under_way();
+  PageMap snapshot();
+  void note_fork_race(const Userfaultfd::Message& change, bool was_forking);
+  Userfaultfd receive_child(Fd child_faults);
+  void release_child(Userfaultfd child);
   Fd answer_doorbell();
-  void apply_remap(const Userfaultfd::Remapped& first);
-  void apply_together(Changes changes);
+  bool wait_for_doorbell() const;
+  void gather_concurrent_changes(std::optional<Userfaultfd>& child);
   void read_until_settled(const std::function<void(Userfaultfd::Message)>& take_change);
   std::optional<pid_t> any_thread();
 
@@ -114,8 +140,11 @@ class AddressSpace {
 
   SpinMutex mutex_;
   PageMap map_;
-  uintptr_t departing_region_ = 0;
-  std::function<void()> finish_departure_;
+  std::vector<std::pair<uintptr_t, std::function<void()>>> departures_;
+  std::vector<Copy*> copies_;
+  Changes concurrent_changes_;  // Read, but not applied yet.
+  std::optional<ForkRace> fork_race_;
+  bool doorbell_echoing_ = false;
 };
 
 }  // namespace spillway::pager

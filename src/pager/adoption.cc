@@ -53,6 +53,9 @@ struct Span {
 bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
   // The program may be resizing a mapping this very moment. Registering only the part that we saw
   // would split it, and mremap() refuses a split mapping; so the holes around it go in too.
+  for (const Range range : span.unwatched) {
+    space.forget_unregistered(range);
+  }
   bool complete = true;
   const bool all_at_once = span.unwatched.empty() || space.faults().watch(span.with_holes);
   for (const Range range : span.unwatched) {
@@ -85,33 +88,38 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool 
   if (!space) {
     helper->dismiss(0);
   } else if (watch) {
-    watch_new_mappings(**space);
+    watch_new_mappings(**space, 0);
   }
   return space;
 }
 
-bool watch_new_mappings(AddressSpace& space) {
+bool watch_new_mappings(AddressSpace& space, uint64_t negligible_bytes) {
   const auto foothold = space.foothold();
   const std::lock_guard lock(space);
-  bool complete = true;
-  Span span;
+  std::vector<Span> spans(1);
+  uint64_t unwatched_bytes = 0;
   uintptr_t next = 0;
   while (const auto mapping = foothold->view.mapping_from(next)) {
-    const bool first = next == 0;
+    Span& span = spans.back();
+    span.with_holes.start = next == 0 ? mapping->range.start : span.with_holes.start;
     next = mapping->range.end;
     if (!space.pageable(*mapping, *foothold)) {
       span.with_holes.end = mapping->range.start;
-      complete &= watch_span(space, foothold->view, span);
-      span = {.with_holes = {next, next}};
+      spans.push_back({.with_holes = {next, next}});
       continue;
     }
-    span.with_holes = {first ? mapping->range.start : span.with_holes.start, next};
+    span.with_holes.end = next;
     // While the layout is changing there is no telling, and registering twice does no harm.
     if (space.faults().state_of(mapping->range) != Userfaultfd::State::kRegistered) {
       span.unwatched.push_back(mapping->range);
+      unwatched_bytes += mapping->range.bytes();
     }
   }
-  return watch_span(space, foothold->view, span) && complete;
+  bool complete = true;
+  for (const Span& span : spans) {
+    complete &= unwatched_bytes <= negligible_bytes || watch_span(space, foothold->view, span);
+  }
+  return complete;
 }
 
 }  // namespace spillway::pager

@@ -10,7 +10,9 @@ namespace spillway::pager {
 Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool watch);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map.
+// It leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in
+// small steps becomes a separate mapping for each time that it is registered.
 // Takes the space's lock. False if the layout was changing, so that some may have been missed.
-bool watch_new_mappings(AddressSpace& space);
+bool watch_new_mappings(AddressSpace& space, uint64_t negligible_bytes);
 
 }  // namespace spillway::pager

@@ -71,7 +71,8 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
   } else if (reading.free < reading.levels.watch &&
              (stat->virtual_bytes != member.watched_size || reading.free < reading.levels.alarm ||
               now - member.watched_at > kWatchLifetime)) {
-    member.watched_size = watch_new_mappings(*space) ? stat->virtual_bytes : 0;
+    const int64_t negligible = reading.free < reading.levels.admit ? 0 : reading.levels.reserve / 8;
+    member.watched_size = watch_new_mappings(*space, negligible) ? stat->virtual_bytes : 0;
     member.watched_at = now;
   }
   if (adopted) {

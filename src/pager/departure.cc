@@ -6,6 +6,7 @@ namespace spillway::pager {
 
 PageSet Departure::run(const PageSet& pages, Grain grain) {
   {
+    const std::lock_guard reservation(*foothold_.helper);
     const std::lock_guard lock(space_);
     move_to_staging(safe_to_move(pages), grain);
     if (moved_.empty()) {
@@ -16,10 +17,10 @@ PageSet Departure::run(const PageSet& pages, Grain grain) {
   // Faults are served meanwhile. One that needs these pages waits for this, and records them
   // itself.
   std::call_once(read_, [this] { read_staging(); });
-  (void)foothold_.helper->empty_staging();
+  (void)foothold_.helper->empty_staging(lane_);
   {
     const std::lock_guard lock(space_);
-    space_.finish_departure();
+    space_.finish_departure(region_range(base_));
   }
   services_.room.measure();
   page_out();
@@ -54,7 +55,7 @@ std::vector<Range> Departure::safe_to_move(const PageSet& pages) {
 }
 
 void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
-  const Range staging = foothold_.helper->staging();
+  const Range staging = foothold_.helper->staging(lane_);
   std::vector<Helper::Move> moves;
   for (const Range run : runs) {
     const uint64_t step = grain == Grain::kRuns ? run.bytes() : kPageSize;
@@ -66,15 +67,16 @@ void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
   if (moves.empty() || !space_.faults().watch(staging)) {
     return;
   }
-  const auto staged = [&] {
-    PageSet found;
-    foothold_.view.scan(
-        staging, [&](Range run, Residence) { found |= PageSet::within(staging.start, run); });
-    return found;
+  const auto find_staged = [&] {
+    return foothold_.view.scan(
+        staging, [&](Range run, Residence) { moved_ |= PageSet::within(staging.start, run); });
   };
-  if (staged().empty()) {
+  const bool looked = find_staged();
+  if (std::exchange(moved_, {}).empty() && looked) {
     (void)foothold_.helper->move(moves);
-    moved_ = staged();
+    // What has moved is what is there now. A look fails only for lack of kernel memory.
+    while (!find_staged() && !space_.gone()) {
+    }
   }
   (void)space_.faults().unwatch(staging);
 
@@ -89,8 +91,8 @@ void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
 
 void Departure::read_staging() {
   const Helper& helper = *foothold_.helper;
-  readable_ =
-      static_cast<bool>(gather_memory(helper.id(), moved_.runs(helper.staging().start), buffer_));
+  readable_ = static_cast<bool>(
+      gather_memory(helper.id(), moved_.runs(helper.staging(lane_).start), buffer_));
   if (!readable_) {
     return;
   }

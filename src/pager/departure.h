@@ -6,6 +6,12 @@
 
 namespace spillway::pager {
 
+// What one evicting thread has to itself.
+struct Lane {
+  size_t number;  // Of the staging area that it uses in every process.
+  std::unique_ptr<std::byte[]> buffer = std::make_unique_for_overwrite<std::byte[]>(kRegionBytes);
+};
+
 // The way out, for some pages of one region: the helper moves them into its staging area, which no
 // thread of the program can reach, and only then are they read, judged and paged out. A page that
 // the kernel will not move stays where it is.
@@ -16,10 +22,14 @@ class Departure {
     kSinglePages
   };
 
-  // `buffer` has room for a region.
   Departure(Services& services, AddressSpace& space, const Foothold& foothold, uintptr_t base,
-            std::byte* buffer)
-      : services_(services), space_(space), foothold_(foothold), base_(base), buffer_(buffer) {}
+            const Lane& lane)
+      : services_(services),
+        space_(space),
+        foothold_(foothold),
+        base_(base),
+        lane_(lane.number),
+        buffer_(lane.buffer.get()) {}
 
   // Evicts what it can of `pages`, and returns those. Takes the space's lock. Call it once.
   PageSet run(const PageSet& pages, Grain grain);
@@ -35,6 +45,7 @@ class Departure {
   AddressSpace& space_;
   const Foothold& foothold_;
   const uintptr_t base_;
+  const size_t lane_;
   std::byte* const buffer_;  // The moved pages, one after another.
 
   PageSet moved_;

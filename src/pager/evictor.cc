@@ -13,75 +13,86 @@ constexpr Duration kThreadRecordLifetime = 10ms;
 
 }  // namespace
 
-Evictor::Evictor(Services& services)
-    : services_(services),
-      victims_(services.spaces),
-      buffer_(std::make_unique_for_overwrite<std::byte[]>(kRegionBytes)),
-      thread_(start_thread("evictor", [this] { work(); })) {}
+Evictor::Evictor(Services& services, size_t threads)
+    : services_(services), victims_(services.spaces) {
+  for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
+    threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
+  }
+}
 
 Evictor::~Evictor() {
   closed_ = true;
   services_.room.close();
-  thread_.join();
+  for (std::thread& thread : threads_) {
+    thread.join();
+  }
 }
 
-std::unique_lock<std::timed_mutex> Evictor::pause(Duration patience) {
+std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
   pause_wanted_ = true;
   std::unique_lock lock(sweeping_, std::chrono::system_clock::now() + patience);
   pause_wanted_ = false;
   return lock;
 }
 
-void Evictor::work() {
+// The first thread does it all as long as it keeps up.
+void Evictor::work(const Lane& lane) {
   Room& room = services_.room;
-  while (!closed_ && room.wait_for_shortage()) {
-    Instant progress_at = monotonic_now();
-    while (!closed_ && !room.measure().replenished()) {
-      if (sweep_one()) {
-        progress_at = monotonic_now();
+  const bool first = lane.number == 0;
+  while (!closed_ && room.wait_for(first ? Room::Need::kShortage : Room::Need::kFallingBehind)) {
+    const Instant woke_at = monotonic_now();
+    while (!closed_) {
+      const Room::Reading reading = room.measure();
+      if (reading.unpromised() >= (first ? reading.levels.plenty : reading.levels.reserve)) {
+        break;
       }
-      const Duration fruitless = monotonic_now() - progress_at;
-      room.set_starved(fruitless > kStarvedAfter);
-      if (room.starved() || pause_wanted_ || victims_.exhausted()) {
-        std::this_thread::sleep_for(room.starved() ? 5ms : 200us);
+      sweep_one(lane);
+      const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
+      if (first) {
+        room.set_starved(fruitless > kStarvedAfter);
+      }
+      if (room.starved() || pause_wanted_) {
+        std::this_thread::sleep_for(first ? 5ms : 50ms);
       }
     }
     room.set_starved(false);
-    victims_.clear();
-    thread_records_.clear();
   }
 }
 
-bool Evictor::sweep_one() {
-  const std::lock_guard lock(sweeping_);
+void Evictor::sweep_one(const Lane& lane) {
+  const std::shared_lock lock(sweeping_);
   const auto victim = closed_ ? std::nullopt : victims_.next();
   if (!victim) {
-    return false;
+    std::this_thread::sleep_for(500us);
+    return;
   }
+  const auto alone =
+      victim->thorough ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
   const auto foothold = victim->space->foothold();
   const auto records = thread_records_of(victim->space->process());
-  const Sweep::Outcome outcome = Sweep(services_, *victim, *foothold, records, buffer_.get()).run();
-  if (outcome.some_were_shared && !victim->relative) {
-    victims_.add_relatives_of(*victim);
-  }
+  const Sweep::Outcome outcome = Sweep(services_, *victim, *foothold, records, lane).run();
+  victims_.finish(*victim, outcome.some_were_shared);
   if (outcome.evicted > 0) {
-    const Duration horizon = services_.eviction_horizon;
-    services_.eviction_horizon = horizon + (victim->worth - horizon) / 4;
+    progress_at_ = monotonic_now();
   }
-  return outcome.evicted > 0;
+  services_.eviction_payoff = victims_.recent_payoff();
 }
 
-std::span<const uintptr_t> Evictor::thread_records_of(pid_t process) {
-  ThreadRecords& records = thread_records_[process];
-  if (const Instant now = monotonic_now(); now - records.read_at > kThreadRecordLifetime) {
-    records = {.read_at = now};
+std::vector<uintptr_t> Evictor::thread_records_of(pid_t process) {
+  const std::lock_guard lock(records_mutex_);
+  const Instant now = monotonic_now();
+  std::erase_if(thread_records_, [&](const auto& entry) {
+    return now - entry.second.read_at > kThreadRecordLifetime;
+  });
+  const auto [records, unread] = thread_records_.try_emplace(process, ThreadRecords{now});
+  if (unread) {
     for (const pid_t thread : threads_of(process)) {
       if (const auto address = thread_record_of(thread)) {
-        records.addresses.push_back(*address);
+        records->second.addresses.push_back(*address);
       }
     }
   }
-  return records.addresses;
+  return records->second.addresses;
 }
 
 }  // namespace spillway::pager

@@ -1,21 +1,23 @@
 #pragma once
 
 #include <mutex>
+#include <shared_mutex>
 #include <thread>
 
+#include "pager/departure.h"
 #include "pager/policy/victims.h"
 #include "pager/services.h"
 
 namespace spillway::pager {
 
-// The thread that keeps room free, so that no fault has to wait for a page to leave.
+// The threads that keep room free, so that no fault has to wait for a page to leave.
 class Evictor {
  public:
-  explicit Evictor(Services& services);
+  Evictor(Services& services, size_t threads);
   ~Evictor();
 
   // Nothing is evicted while the lock is held. It is not, if the evictor stayed busy for too long.
-  std::unique_lock<std::timed_mutex> pause(Duration patience);
+  std::unique_lock<std::shared_timed_mutex> pause(Duration patience);
   // Nothing is evicted ever again.
   void retire() { closed_ = true; }
 
@@ -25,18 +27,20 @@ class Evictor {
     std::vector<uintptr_t> addresses;
   };
 
-  void work();
-  bool sweep_one();
-  std::span<const uintptr_t> thread_records_of(pid_t process);
+  void work(const Lane& lane);
+  void sweep_one(const Lane& lane);
+  std::vector<uintptr_t> thread_records_of(pid_t process);
 
   Services& services_;
   Victims victims_;
-  std::unique_ptr<std::byte[]> buffer_;
+  std::mutex thorough_;  // Unsharing takes memory before it frees any, so one sweep at a time does.
+  std::mutex records_mutex_;
   std::map<pid_t, ThreadRecords> thread_records_;
-  std::timed_mutex sweeping_;
+  std::shared_timed_mutex sweeping_;
+  std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
   std::atomic<bool> closed_ = false;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace spillway::pager

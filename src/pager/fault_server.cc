@@ -9,15 +9,17 @@ namespace {
 
 constexpr size_t kMostShadows = 12;
 constexpr size_t kFaultThreads = kMostShadows + 4;
-constexpr size_t kReadAheadThreads = 3;
+constexpr size_t kMostReadAheadThreads = 6;
+constexpr size_t kLargestWindow = 1024;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
 // some thread is always there to read events.
 constexpr Duration kPatienceForRoom = 2ms;
-constexpr Duration kEndlessHorizon = 1h;
 
 Outlook outlook_of(const Services& services) {
-  return {.horizon = services.room.plentiful() ? kEndlessHorizon : services.eviction_horizon.load(),
-          .largest_window = std::clamp<size_t>(services.room.limit() / kPageSize / 128, 64, 2048),
+  return {.exchange = services.room.plentiful() ? std::numeric_limits<Payoff>::infinity()
+                                                : services.eviction_payoff.load(),
+          .largest_window = std::clamp<size_t>(services.room.limit() / kPageSize / 128,
+                                               kMaxBatchPages, kLargestWindow),
           .now = monotonic_now()};
 }
 
@@ -36,7 +38,7 @@ void note_waiter(AddressSpace& space, const Userfaultfd::Fault& fault, Instant n
 
 FaultServer::FaultServer(Services& services)
     : services_(services),
-      read_ahead_(services, kReadAheadThreads),
+      read_ahead_(services, std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
       shadows_(services.spaces, kMostShadows) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { work(); }));

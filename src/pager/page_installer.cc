@@ -5,6 +5,9 @@
 namespace spillway::pager {
 namespace {
 
+// Faults cannot be read while a copy is running.
+constexpr size_t kLongestCopy = 32;
+
 // Never written, so all of it is the kernel's one page of zeros.
 std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
 
@@ -97,40 +100,45 @@ PageSet PageInstaller::fetch(const Transfer& transfer) {
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
   const std::byte* data = transfer.zeros() ? zeros.data() : buffer_.get();
-  size_t longest = kMaxBatchPages;
-  for (pages &= still_wanted(transfer); !pages.empty();) {
+  size_t longest = kLongestCopy;
+  while (!(pages &= still_wanted(transfer)).empty()) {
     const size_t first = pages.next(0);
     const size_t length = std::min((~pages).next(first) - first, longest);
     const uintptr_t start = transfer.base + first * kPageSize;
-    const auto [copied, error] = space.faults().copy(Range::of_pages(start, length),
-                                                     data + rank_of(transfer, first) * kPageSize);
-    Region& region = *space.map().find(transfer.base);
-    if (copied > 0) {
-      const PageSet arrived = PageSet::within(transfer.base, Range::of_pages(start, copied));
-      note_arrival(transfer, region, arrived);
-      pages -= arrived;
-    } else if (error == EAGAIN) {
+    const auto [copied, error] = space.copy(
+        Range::of_pages(start, length), data + rank_of(transfer, first) * kPageSize,
+        [&](uint64_t count) {
+          note_arrival(transfer, PageSet::within(transfer.base, Range::of_pages(start, count)));
+        });
+    if (error == EAGAIN) {
       space.settle_layout();
-      pages &= still_wanted(transfer);
     } else if (error == ENOENT && length > 1) {
       longest = length / 2;  // One call cannot span two mappings.
     } else if (error == EEXIST || error == ENOENT) {
-      if (error == EEXIST && transfer.zeros()) {
-        region.resident.add(first);
+      if (Region* region = space.map().find(start); region != nullptr && error == EEXIST) {
+        region->resident.add(first);
       }
       pages.remove(first);
-    } else {
+    } else if (copied == 0) {
       return;  // The memory is gone, or the kernel has none to give just now.
     }
   }
 }
 
-void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const PageSet& pages) {
+void PageInstaller::note_arrival(const Transfer& transfer, const PageSet& pages) {
+  if (pages.empty()) {
+    return;
+  }
   PageMap& map = transfer.space->map();
+  Region& region = *map.find(transfer.base);
+  const Instant now = monotonic_now();
   region.arriving -= pages;
   region.doomed -= pages;
   region.resident |= pages;
   region.out -= pages;
+  if (!transfer.zeros()) {
+    region.heat.note_arrived(pages.size(), region.out.size(), now);
+  }
   size_t rank = rank_of(transfer, pages.next(0));
   PageSet not_kept;
   pages.for_each([&](size_t page) {
@@ -147,7 +155,7 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
     const uintptr_t page = waiter.fault.page;
     const bool served = region_of(page) == transfer.base && pages.has(index_in_region(page));
     if (served) {
-      services_.tally.record_wait(monotonic_now() - waiter.since);
+      services_.tally.record_wait(now - waiter.since);
     }
     return served;
   });

@@ -20,7 +20,7 @@ class PageInstaller {
   bool find_room(const Transfer& transfer, Duration patience);
   PageSet fetch(const Transfer& transfer);
   void copy_in(const Transfer& transfer, PageSet pages);
-  void note_arrival(const Transfer& transfer, Region& region, const PageSet& pages);
+  void note_arrival(const Transfer& transfer, const PageSet& pages);
   void report_lost(const Transfer& transfer);
 
   Services& services_;

@@ -1,6 +1,7 @@
 #include "pager/pager.h"
 
 #include "os/limits.h"
+#include "os/threads.h"
 
 namespace spillway::pager {
 namespace {
@@ -31,7 +32,7 @@ Pager::~Pager() {
 void Pager::engage() {
   std::call_once(engaged_, [this] {
     fault_server_.emplace(services_);
-    evictor_.emplace(services_);
+    evictor_.emplace(services_, std::max<size_t>(usable_cpus() / 2, 1));
   });
 }
 

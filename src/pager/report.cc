@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "container/procfs.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -47,7 +49,7 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
       {"adoptions", tally.adoptions.load()},
       {"brakings", tally.brakings.load()},
       {"pager_cpu_seconds", cpu_seconds(own)},
-      {"pager_peak_rss_bytes", own.ru_maxrss * kKiB},
+      {"pager_peak_rss_bytes", peak_resident_bytes()},
       {"job_cpu_seconds", cpu_seconds(outcome.usage)}};
   return report.dump(2) + "\n";
 }

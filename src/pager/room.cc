@@ -66,9 +66,8 @@ Room::Reading Room::measure() {
   plentiful_above_ = reading.levels.plenty + reading.levels.reserve / 2;
   short_below_ = reading.levels.reserve;
   admit_above_ = starved_ ? reading.levels.exhausted / 2 : reading.levels.admit;
-  if (free_ < short_below_) {
-    shortage_.notify_one();
-  }
+  behind_below_ = (reading.levels.reserve + reading.levels.admit) / 2;
+  call_for_eviction();
   if (free_ > admit_above_) {
     relief_.notify_all();
   }
@@ -95,9 +94,21 @@ bool Room::take(uint64_t pages, Duration patience) {
 void Room::take_regardless(uint64_t pages) {
   unsettled_ += bytes_of(pages);
   const int64_t before = free_.fetch_sub(bytes_of(pages));
-  if (before >= short_below_ && before - bytes_of(pages) < short_below_) {
+  const auto crossed = [&](int64_t level) {
+    return before >= level && before - bytes_of(pages) < level;
+  };
+  if (crossed(short_below_) || crossed(behind_below_)) {
     const std::lock_guard lock(mutex_);
+    call_for_eviction();
+  }
+}
+
+void Room::call_for_eviction() {
+  if (free_ < short_below_) {
     shortage_.notify_one();
+  }
+  if (free_ < behind_below_) {
+    falling_behind_.notify_all();
   }
 }
 
@@ -105,9 +116,13 @@ void Room::settle(uint64_t pages) {
   unsettled_ -= bytes_of(pages);
 }
 
-bool Room::wait_for_shortage() {
+bool Room::wait_for(Need need) {
   std::unique_lock lock(mutex_);
-  shortage_.wait(lock, [&] { return free_ < short_below_ || closed_; });
+  if (need == Need::kShortage) {
+    shortage_.wait(lock, [&] { return free_ < short_below_ || closed_; });
+  } else {
+    falling_behind_.wait(lock, [&] { return free_ < behind_below_ || closed_; });
+  }
   return !closed_;
 }
 
@@ -119,6 +134,7 @@ void Room::close() {
   const std::lock_guard lock(mutex_);
   closed_ = true;
   shortage_.notify_all();
+  falling_behind_.notify_all();
   relief_.notify_all();
 }
 

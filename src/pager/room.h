@@ -38,7 +38,7 @@ class Room {
     MemoryBreakdown breakdown;
     Levels levels{};
 
-    bool replenished() const { return free - promised >= levels.plenty; }
+    int64_t unpromised() const { return free - promised; }
     // Shared memory and the kernel's own.
     int64_t unpageable() const;
   };
@@ -60,13 +60,15 @@ class Room {
   void settle(uint64_t pages);
 
   // For the evictor. False once close() has been called.
-  bool wait_for_shortage();
+  enum class Need : uint8_t { kShortage, kFallingBehind };
+  bool wait_for(Need need);
   // While nothing can be evicted, the reserve is better used than kept.
   void set_starved(bool starved);
   bool starved() const { return starved_; }
   void close();
 
  private:
+  void call_for_eviction();
   Levels levels_for(int64_t limit, int64_t unpageable) const;
 
   const Cgroup& cgroup_;
@@ -75,11 +77,13 @@ class Room {
   std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
   std::atomic<int64_t> plentiful_above_ = 0;
   std::atomic<int64_t> short_below_ = 0;
+  std::atomic<int64_t> behind_below_ = 0;
   std::atomic<int64_t> admit_above_ = 0;
   std::atomic<bool> starved_ = false;
 
   std::mutex mutex_;
   std::condition_variable shortage_;
+  std::condition_variable falling_behind_;
   std::condition_variable relief_;
   MemoryBreakdown breakdown_;
   Instant breakdown_at_{};

@@ -21,8 +21,8 @@ struct Services {
   Backing backing;
   Tracer tracer;
   AddressSpaces spaces;
-  // For how long the latest victims were expected to stay out.
-  std::atomic<Duration> eviction_horizon{};
+  // What the latest evictions have achieved, and so what making room for a page is likely to cost.
+  std::atomic<Payoff> eviction_payoff = 0;
 };
 
 }  // namespace spillway::pager

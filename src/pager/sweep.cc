@@ -26,13 +26,13 @@ bool is_thread_stack(const Mapping& mapping, const MemoryView& view) {
 // write does not wait for a pager. So those pages stay, as does the top of each stack, which is
 // where the record of a thread too new to be known lies.
 Sweep::Sweep(Services& services, const Victim& victim, const Foothold& foothold,
-             std::span<const uintptr_t> thread_records, std::byte* buffer)
+             std::span<const uintptr_t> thread_records, const Lane& lane)
     : services_(services),
       space_(*victim.space),
       foothold_(foothold),
       base_(victim.base),
       thorough_(victim.thorough),
-      buffer_(buffer) {
+      lane_(lane) {
   for (const uintptr_t record : thread_records) {
     kept_ |= PageSet::within(base_, {round_down(record - kThreadRecordReach, kPageSize),
                                      round_up(record + kThreadRecordReach, kPageSize)});
@@ -163,7 +163,7 @@ PageSet Sweep::choose() {
 
 PageSet Sweep::evict(const PageSet& pages) {
   const auto depart = [&](const PageSet& some, Departure::Grain grain) {
-    return Departure(services_, space_, foothold_, base_, buffer_).run(some, grain);
+    return Departure(services_, space_, foothold_, base_, lane_).run(some, grain);
   };
   PageSet left = pages;
   if (!(left - shared_).empty()) {
@@ -176,6 +176,7 @@ PageSet Sweep::evict(const PageSet& pages) {
   // refuses after that is locked, or pinned for I/O.
   const PageSet stubborn = left & (look() ? resident_ - doomed_ : PageSet());
   (void)foothold_.helper->unlock_staging();
+  (void)foothold_.helper->empty_staging(lane_.number);
   (void)foothold_.helper->advise(stubborn.runs(base_), MADV_POPULATE_WRITE);
   for (const auto grain : {Departure::Grain::kRuns, Departure::Grain::kSinglePages}) {
     if (!(left & stubborn).empty()) {

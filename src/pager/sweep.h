@@ -14,9 +14,9 @@ class Sweep {
     bool some_were_shared = false;
   };
 
-  // `thread_records` are addresses whose pages must stay. `buffer` has room for a region.
+  // `thread_records` are addresses whose pages must stay.
   Sweep(Services& services, const Victim& victim, const Foothold& foothold,
-        std::span<const uintptr_t> thread_records, std::byte* buffer);
+        std::span<const uintptr_t> thread_records, const Lane& lane);
 
   Outcome run();
 
@@ -33,7 +33,7 @@ class Sweep {
   const Foothold& foothold_;
   const uintptr_t base_;
   const bool thorough_;
-  std::byte* const buffer_;
+  const Lane& lane_;
 
   PageSet mapped_;
   PageSet resident_;  // The same without the zero page.

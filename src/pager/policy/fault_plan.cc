@@ -19,6 +19,9 @@ class Planner {
     Region& region = space_->map().find_or_add(base_, outlook_.now);
     paged_out_ = region.out.has(index_);
     const bool on_its_way = region.arriving.has(index_);
+    if (paged_out_) {
+      space_->spans.note_fault(fault_.page);
+    }
     Streams& streams = paged_out_ ? space_->page_in_streams : space_->first_touch_streams;
     const Streams::Advice advice =
         streams.note_fault(fault_.page, on_its_way, outlook_.largest_window);
@@ -71,6 +74,10 @@ class Planner {
           ++count;
         }
       }
+    }
+    if (advice.stream == nullptr && paged_out_ && index_ + 1 < kRegionPages &&
+        missing(base_).has(index_ + 1) && space_->spans.should_fetch_next(fault_.page)) {
+      pages.add(index_ + 1);
     }
     plan_.demand = Transfer::claim(space_, base_, pages, slots_);
     plan_.demand->demand = fault_;
@@ -127,9 +134,9 @@ class Planner {
   }
 
   void fetch_around(Region& region) {
-    const size_t pages = paged_out_ ? region.heat.note_fault(index_, region.out.size(),
-                                                             outlook_.horizon, outlook_.now)
-                                    : region.heat.note_first_touch();
+    const size_t pages = paged_out_
+                             ? region.heat.note_fault(index_, outlook_.exchange, outlook_.now)
+                             : region.heat.note_first_touch();
     if (pages > 1) {
       const Range block = Range::of_pages(round_down(fault_.page, pages * kPageSize), pages);
       send(base_, missing(base_) & PageSet::within(base_, block), false);

@@ -13,7 +13,7 @@ struct FaultPlan {
 
 // What bringing in more than the faulting page would cost just now.
 struct Outlook {
-  Duration horizon;       // For how long the pages evicted in exchange are expected to stay out.
+  Payoff exchange;        // Of the pages that would be evicted to make room.
   size_t largest_window;  // In pages.
   Instant now;
 };

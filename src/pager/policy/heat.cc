@@ -5,18 +5,20 @@
 namespace spillway::pager {
 namespace {
 
-// A page that returns by a fault of its own costs this many that return in a stream.
-constexpr float kFaultCost = 20;
+constexpr float kStreamedPagesPerFault = 8;
 // A program often turns back over what it has just passed, so that becomes a victim gradually.
 constexpr int kCoolingRate = 50;
-// If more of a region returns than this, no page in it is much hotter than another.
-constexpr float kUniformShare = 0.75F;
+constexpr Duration kLately = 2s;
 
 constexpr size_t kBlockPages = 16;
-constexpr uint16_t kFaultsForBlock = 4;
-constexpr uint16_t kFaultsForRegion = 12;
-// A fetch beyond the faulting page must be needed this many times sooner than what it displaces.
-constexpr int kExchangeMargin = 4;
+constexpr size_t kFaultsForBlock = 3;
+constexpr float kMarginForBlock = 8;
+constexpr float kMarginForRegion = 2.5;
+constexpr uint16_t kFirstTouchesForRegion = 12;
+
+float seconds(Duration duration) {
+  return std::chrono::duration<float>(duration).count();
+}
 
 // Between 1/4 and 1. It scatters victims among regions of like age, so that a later scan finds its
 // missing pages spread thin: they are fetched while it computes, and they show where it has got to.
@@ -28,59 +30,89 @@ float jitter_of(uintptr_t base) {
 
 }  // namespace
 
-Heat::Heat(uintptr_t base, Instant now) : jitter_(jitter_of(base)), due_(now), passed_at_(now) {}
+Heat::Heat(uintptr_t base, Instant now)
+    : jitter_(jitter_of(base)), alive_at_(now), passed_at_(now) {}
+
+double Heat::exposure(Instant now) const {
+  return exposure_ +
+         out_ * std::max(0.0, std::chrono::duration<double>(now - exposure_at_).count());
+}
+
+void Heat::set_out(size_t pages, Instant now) {
+  exposure_ = exposure(now);
+  exposure_at_ = now;
+  out_ = pages;
+}
+
+Payoff Heat::payoff_over_last(size_t faults, Instant now) const {
+  const double since = faults_ < faults ? 0 : fault_exposures_[(faults_ - faults) % kFaultsKept];
+  return static_cast<Payoff>(exposure(now) - since) /
+         static_cast<float>(std::min<size_t>(faults_ + 1, faults));
+}
 
 void Heat::note_passed(Instant now) {
   const Duration period = now - std::exchange(passed_at_, now);
   due_ = now + std::min(period, std::exchange(last_period_, period));
+  alive_at_ = due_;
 }
 
 void Heat::note_expected(Instant now) {
-  due_ = now;
+  alive_at_ = now;
+  due_ = {};
 }
 
-size_t Heat::note_fault(size_t page, size_t out, Duration horizon, Instant now) {
+void Heat::note_arrived(size_t pages, size_t still_out, Instant now) {
+  arrived_ += pages;
+  set_out(still_out, now);
+}
+
+size_t Heat::note_fault(size_t page, Payoff exchange, Instant now) {
+  note_expected(now);
   pages_.resize(kRegionPages);
   PageHistory& history = pages_[page];
   history.returns = std::min(history.returns + 1, 3);
   history.sweeps_spared = (1U << history.returns) - 1;
 
-  // A burst lasts while, at its rate, a missing page would be wanted well within the horizon.
-  const auto faults = std::max<int64_t>(burst_faults_ + 1, kFaultsForBlock);
-  const auto missing = static_cast<int64_t>(std::max(out, kRegionPages / 8));
-  if (burst_faults_ == 0 || (now - burst_start_) * missing / faults > horizon / kExchangeMargin) {
-    burst_start_ = now;
-    burst_faults_ = 0;
-  }
-  ++burst_faults_;
-  const size_t around = burst_faults_ >= kFaultsForRegion  ? kRegionPages
-                        : burst_faults_ >= kFaultsForBlock ? kBlockPages
-                                                           : 1;
-  returned_ = std::min(returned_ + std::min(around, out), kRegionPages);
+  // The fewer the faults that an estimate rests on, the wider the margin it needs against chance.
+  const auto beats = [&](size_t faults, float margin) {
+    return faults_ - faults_at_sweep_ >= faults &&
+           payoff_over_last(faults, now) * margin < exchange;
+  };
+  const size_t around = beats(kFaultsKept, kMarginForRegion)      ? kRegionPages
+                        : beats(kFaultsForBlock, kMarginForBlock) ? kBlockPages
+                                                                  : 1;
+  fault_exposures_[faults_++ % kFaultsKept] = exposure(now);
   return around;
 }
 
 size_t Heat::note_first_touch() {
-  first_touches_ = std::min<uint16_t>(first_touches_ + 1, kFaultsForRegion);
-  return first_touches_ == kFaultsForRegion ? kRegionPages : 1;
+  first_touches_ = std::min<uint16_t>(first_touches_ + 1, kFirstTouchesForRegion);
+  return first_touches_ == kFirstTouchesForRegion ? kRegionPages : 1;
 }
 
-float Heat::share_returned() const {
-  return std::min(1.0F, static_cast<float>(returned_) /
-                            static_cast<float>(std::max<size_t>(out_after_sweep_, kBlockPages)));
-}
-
-Duration Heat::worth_evicting(Instant now) const {
-  // What is overdue is taken to stay unused for as long again.
-  const Duration absence =
-      now < due_ ? std::min(due_ - now, (now - passed_at_) * kCoolingRate) : now - due_;
-  return std::chrono::duration_cast<Duration>(absence * jitter_ /
-                                              (1 + kFaultCost * share_returned()));
+Payoff Heat::payoff(const Experience& experience, Instant now) const {
+  const bool measured = faults_ >= kFaultsKept;
+  const Payoff by_rate = payoff_over_last(kFaultsKept, now);
+  if (now < due_) {
+    const Duration absence = std::min(due_ - now, (now - passed_at_) * kCoolingRate);
+    // Whatever else touches the region meanwhile spoils the prediction.
+    const Outcome& like_it = experience.behind_streams;
+    const float spoiling =
+        std::max(measured ? 1 / by_rate : 0, like_it.faults / (like_it.page_seconds + 1));
+    return 1 / (1 / (seconds(absence) * kStreamedPagesPerFault * jitter_) + spoiling);
+  }
+  const Payoff by_age = seconds(now - alive_at_) * jitter_;
+  if (!measured) {
+    return by_age;
+  }
+  // Pages that have just come back are likelier to be hot than those that set the rate.
+  return std::max(by_age, std::min(by_rate, seconds(now - std::max(swept_at_, passed_at_))));
 }
 
 PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
-  if (share_returned() > kUniformShare && out_after_sweep_ > kRegionPages / 2) {
-    pages_ = {};
+  // If most of a region comes back page by page, no page in it is much hotter than another.
+  if (faults_ - faults_at_sweep_ > kRegionPages / 2) {
+    pages_ = std::vector<PageHistory>();
   }
   PageSet victims = resident;
   for (size_t page = 0; page < pages_.size(); ++page) {
@@ -92,12 +124,30 @@ PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
       victims.remove(page);
     }
   }
-  out_after_sweep_ = (out | victims).size();
-  returned_ = 0;
-  burst_faults_ = 0;
+  set_out((out | victims).size(), now);
+  swept_at_ = now;
+  exposure_at_sweep_ = exposure_;
+  faults_at_sweep_ = faults_;
+  arrived_ = 0;
   first_touches_ = 0;
-  due_ = now;
+  swept_behind_stream_ = now < due_;
+  note_expected(now);
   return victims;
+}
+
+void Heat::contribute(Experience& experience, Instant now) const {
+  if (now - swept_at_ > kLately) {
+    return;
+  }
+  const auto page_seconds = static_cast<float>(exposure(now) - exposure_at_sweep_);
+  const auto faults = static_cast<float>(faults_ - faults_at_sweep_);
+  experience.all.page_seconds += page_seconds;
+  experience.all.faults +=
+      faults + std::max(0.0F, static_cast<float>(arrived_) - faults) / kStreamedPagesPerFault;
+  if (swept_behind_stream_) {
+    experience.behind_streams.page_seconds += page_seconds;
+    experience.behind_streams.faults += faults;
+  }
 }
 
 }  // namespace spillway::pager

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/clock.h"
@@ -7,49 +8,86 @@
 
 namespace spillway::pager {
 
+// The measure of every choice here: for how many seconds a page stays out for each fault that this
+// costs. A page that comes back in a stream costs a fraction of a fault.
+using Payoff = float;
+
+// What evictions have gained and cost.
+struct Outcome {
+  float page_seconds = 0;
+  float faults = 0;
+
+  Payoff payoff() const { return page_seconds / (faults + 1); }
+};
+
+// How the latest evictions have turned out, over the whole container.
+struct Experience {
+  Outcome all;
+  // Of those made on the strength of a stream's having just passed, counting only lone faults.
+  Outcome behind_streams;
+};
+
 // What is known of how one region is used, and from it, how good a victim it is.
 //
-// There are no accessed bits to read, so everything is learned from faults. A stream that fetches
-// pages on both sides of a region has passed through it, which dates the region's use and, the
-// second time, predicts the next. Pages that come back one by one show random access, which costs
-// ten times as much to serve, and each such page is spared for a while.
+// There are no accessed bits to read, so everything is learned from faults, and there are three
+// things to go on. Lone faults give the rate of random access. A stream that fetches pages on both
+// sides of the region has passed through it, which predicts when one will again. Failing those,
+// what has shown no sign of life for long is taken to stay unused for as long again.
 class Heat {
  public:
   Heat(uintptr_t base, Instant now);
 
   // A stream has gone through the region and out the other side.
   void note_passed(Instant now);
-  // Pages have been brought in that are about to be used.
+  // Pages have been sent for that are about to be used.
   void note_expected(Instant now);
+  void note_arrived(size_t pages, size_t still_out, Instant now);
   // A fault that belongs to no stream. Returns how many aligned pages around it are worth fetching,
-  // given that `out` are missing and that a page evicted in exchange would stay out for `horizon`.
-  size_t note_fault(size_t page, size_t out, Duration horizon, Instant now);
+  // if those evicted in exchange would have the given payoff.
+  size_t note_fault(size_t page, Payoff exchange, Instant now);
   // The same for a page that has never been touched.
   size_t note_first_touch();
 
-  // How long pages evicted now would probably stay out, less for what they would cost to get back.
-  Duration worth_evicting(Instant now) const;
+  Payoff payoff(const Experience& experience, Instant now) const;
   // Which of the resident pages to evict.
   PageSet sweep(const PageSet& resident, const PageSet& out, Instant now);
+  // Adds how the last sweep has turned out, if it was recent.
+  void contribute(Experience& experience, Instant now) const;
 
  private:
+  static constexpr size_t kFaultsKept = 12;
+
   struct PageHistory {
-    uint8_t returns : 2;  // How many evictions in a row it came back from by itself.
+    uint8_t returns : 2;  // How many evictions in a row it came back from by a fault of its own.
     uint8_t sweeps_spared : 6;
   };
 
-  float share_returned() const;
+  double exposure(Instant now) const;
+  void set_out(size_t pages, Instant now);
+  Payoff payoff_over_last(size_t faults, Instant now) const;
 
   float jitter_;
-  Instant due_;  // When the region is expected to be used, or else when it last was.
+  Instant alive_at_;  // The last sign of life.
+
   Instant passed_at_;
+  Instant due_{};  // When a stream is expected again.
   Duration last_period_ = Duration::max();
 
-  uint16_t out_after_sweep_ = 0;
-  uint16_t returned_ = 0;  // Since that sweep, and not by a stream.
-  Instant burst_start_{};
-  uint16_t burst_faults_ = 0;
+  // A clock that runs in page-seconds out, and what it read at each of the latest lone faults.
+  double exposure_ = 0;
+  Instant exposure_at_{};
+  uint16_t out_ = 0;
+  std::array<double, kFaultsKept> fault_exposures_{};
+  uint32_t faults_ = 0;
+
+  // Since the last sweep.
+  Instant swept_at_{};
+  double exposure_at_sweep_ = 0;
+  uint32_t faults_at_sweep_ = 0;
+  uint32_t arrived_ = 0;
   uint16_t first_touches_ = 0;
+  bool swept_behind_stream_ = false;
+
   std::vector<PageHistory> pages_;  // Empty until the first fault.
 };
 

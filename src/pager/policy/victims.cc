@@ -1,6 +1,7 @@
 #include "pager/policy/victims.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace spillway::pager {
 namespace {
@@ -8,55 +9,62 @@ namespace {
 constexpr Duration kRankingLifetime = 10ms;
 constexpr size_t kLeastRanked = 4;
 constexpr size_t kRegionsPerRanked = 128;
-constexpr int kAwkwardCost = 16;
-// A sweep has a fixed cost, so a region with fewer pages than this is worth less.
-constexpr int64_t kWorthwhilePages = 64;
+constexpr float kAwkwardCost = 16;
 
-Duration for_pages(Duration worth, int64_t pages) {
-  return worth * std::clamp<int64_t>(pages, 0, kWorthwhilePages) / kWorthwhilePages;
+// A sweep has a fixed cost, and scattered pages are dearer to move, so a full region is worth more.
+Payoff for_pages(Payoff payoff, int64_t pages) {
+  const float share = static_cast<float>(std::max<int64_t>(pages, 0)) / kRegionPages;
+  return payoff * std::min(std::sqrt(share), share * 4);
 }
 
 struct Appraisal {
-  Duration worth;
+  Payoff payoff;
   uintptr_t base;
   uint32_t space;
   bool thorough;
 };
 
-Appraisal appraise(const Region& region, uintptr_t base, uint32_t space, Instant now) {
+Appraisal appraise(const Region& region, const Experience& experience, Instant now) {
   const auto easy =
       static_cast<int64_t>((region.resident | region.doomed).size()) - region.awkward_pages;
-  const Duration by_heat = region.heat.worth_evicting(now);
-  const Duration quick = for_pages(by_heat, easy);
+  const Payoff by_heat = region.heat.payoff(experience, now);
+  const Payoff quick = for_pages(by_heat, easy);
   // Sweeps of the easy pages say nothing of how cold the others are.
-  const Duration awkward_idle = easy > 0 ? now - region.awkward_since : by_heat;
-  const Duration thorough = for_pages(awkward_idle / kAwkwardCost, region.awkward_pages);
-  return {std::max(quick, thorough), base, space, thorough > quick};
+  const Payoff awkward =
+      easy > 0 ? std::chrono::duration<float>(now - region.awkward_since).count() : by_heat;
+  const Payoff thorough = for_pages(awkward / kAwkwardCost, region.awkward_pages);
+  return {.payoff = std::max(quick, thorough), .thorough = thorough > quick};
 }
 
 }  // namespace
 
 std::optional<Victim> Victims::next() {
-  if (const Instant now = monotonic_now();
-      best_last_.empty() || now - ranked_at_ > kRankingLifetime) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = monotonic_now();
+  if (best_last_.empty() || (now - ranked_at_ > kRankingLifetime && !best_last_.back().relative)) {
     rank(now);
   }
-  exhausted_ = best_last_.empty();
-  if (exhausted_) {
-    return std::nullopt;
-  }
-  Victim best = std::move(best_last_.back());
-  best_last_.pop_back();
-  return best;
-}
-
-void Victims::add_relatives_of(const Victim& victim) {
-  for (const AddressSpaces::Pointer& space : spaces_.all()) {
-    if (space != victim.space && space->foothold()) {
-      best_last_.push_back({space, victim.base, victim.worth, true, true});
+  while (!best_last_.empty()) {
+    Victim best = std::move(best_last_.back());
+    best_last_.pop_back();
+    if (being_swept_.emplace(best.space.get(), best.base).second) {
+      return best;
     }
   }
-  ranked_at_ = monotonic_now() + kRankingLifetime * best_last_.size();
+  return std::nullopt;
+}
+
+void Victims::finish(const Victim& victim, bool some_were_shared) {
+  const std::lock_guard lock(mutex_);
+  being_swept_.erase({victim.space.get(), victim.base});
+  if (!some_were_shared || victim.relative) {
+    return;
+  }
+  for (const AddressSpaces::Pointer& space : spaces_.all()) {
+    if (space != victim.space && space->foothold()) {
+      best_last_.push_back({space, victim.base, true, true});
+    }
+  }
 }
 
 void Victims::rank(Instant now) {
@@ -64,24 +72,29 @@ void Victims::rank(Instant now) {
   const bool one_has_gone = std::exchange(spaces_dropped_, spaces_.dropped()) != spaces_.dropped();
   const std::vector<AddressSpaces::Pointer> spaces = spaces_.all();
   std::vector<Appraisal> all;
+  Experience lately;
   for (uint32_t i = 0; i < spaces.size(); ++i) {
     if (!spaces[i]->foothold()) {
       continue;
     }
     const std::lock_guard lock(*spaces[i]);
     spaces[i]->map().for_each(kUserAddresses, [&](uintptr_t base, Region& region) {
+      region.heat.contribute(lately, now);
       region.awkward_pages = one_has_gone ? 0 : region.awkward_pages;
-      if (const Appraisal appraisal = appraise(region, base, i, now); appraisal.worth > 0s) {
-        all.push_back(appraisal);
+      const Appraisal appraisal = appraise(region, experience_, now);
+      if (appraisal.payoff > 0 && !being_swept_.contains({spaces[i].get(), base})) {
+        all.push_back({appraisal.payoff, base, i, appraisal.thorough});
       }
     });
   }
+  experience_ = lately;
+  recent_payoff_ = lately.all.payoff();
   const size_t count = std::min(all.size(), std::max(kLeastRanked, all.size() / kRegionsPerRanked));
   std::ranges::partial_sort(all, all.begin() + static_cast<ptrdiff_t>(count), std::greater(),
-                            &Appraisal::worth);
+                            &Appraisal::payoff);
   best_last_.clear();
   for (size_t i = count; i-- > 0;) {
-    best_last_.push_back({spaces[all[i].space], all[i].base, all[i].worth, all[i].thorough});
+    best_last_.push_back({spaces[all[i].space], all[i].base, all[i].thorough});
   }
   ranked_at_ = now;
 }
