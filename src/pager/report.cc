@@ -14,6 +14,15 @@ double cpu_seconds(const rusage& usage) {
          static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
+// getrusage() would count the process that started us as well.
+uint64_t peak_resident_bytes() {
+  const std::string status = read_file("/proc/self/status").value_or("");
+  const size_t line = status.find("VmHWM:");
+  return line == status.npos
+             ? 0
+             : to_number(status.substr(status.find_first_of("0123456789", line))) * kKiB;
+}
+
 double microseconds(Duration duration) {
   return std::chrono::duration<double, std::micro>(duration).count();
 }
