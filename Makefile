@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test demo bench bench-faults bench-device bench-storms sim-chaos sim-fleet format clean
+.PHONY: all test audit demo bench bench-faults bench-device bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -14,6 +14,11 @@ all:
 test:
 	@$(INSTALL) build workloads test
 	@scripts/run-tests
+
+audit: all
+	@$(INSTALL) test
+	@ninja -C build model puppet
+	@$(PYTHON) -m audit $(OPTIONS)
 
 demo: all
 	@$(INSTALL) demo

@@ -9,8 +9,9 @@ use_precompiled_header(spillway_simulator)
 add_executable(spillway_sim)
 target_link_libraries(spillway_sim PRIVATE spillway_simulator)
 
-# Each patch in planted/ makes one more simulator. The patched copy of the file is linked first, so
-# the linker never takes the original from its library, and src/ needs no switches.
+# Each patch in planted/ makes one more simulator, and one more spillway for tests/audit. The patched
+# copy of the file is linked first, so the linker never takes the original from its library, and
+# src/ needs no switches.
 add_custom_target(planted_bugs)
 file(GLOB patches CONFIGURE_DEPENDS planted/*.patch)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
@@ -20,8 +21,12 @@ foreach(patch ${patches})
   string(REPLACE "--- a" ${PROJECT_SOURCE_DIR} original ${original})
   add_custom_command(OUTPUT ${bug}.cc COMMAND patch --quiet --output ${bug}.cc ${original} ${patch}
                      DEPENDS ${original} ${patch})
-  add_executable(planted_${bug} EXCLUDE_FROM_ALL ${bug}.cc)
-  target_link_libraries(planted_${bug} PRIVATE spillway_simulator)
-  use_precompiled_header(planted_${bug})
-  add_dependencies(planted_bugs planted_${bug})
+  add_library(bug_${bug} OBJECT EXCLUDE_FROM_ALL ${bug}.cc)
+  target_link_libraries(bug_${bug} PRIVATE spillway_donor spillway_volume)
+  use_precompiled_header(bug_${bug})
+  add_executable(planted_${bug} EXCLUDE_FROM_ALL)
+  target_link_libraries(planted_${bug} PRIVATE bug_${bug} spillway_simulator)
+  add_executable(spillway_with_${bug} EXCLUDE_FROM_ALL)
+  target_link_libraries(spillway_with_${bug} PRIVATE bug_${bug} spillway_cli)
+  add_dependencies(planted_bugs planted_${bug} spillway_with_${bug})
 endforeach()

@@ -8,6 +8,9 @@ target_compile_definitions(spillway_command PRIVATE SPILLWAY_VERSION="${PROJECT_
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(REMOVE_ITEM sources ${CMAKE_CURRENT_SOURCE_DIR}/command.cc)
 get_property(libraries GLOBAL PROPERTY SPILLWAY_LIBRARIES)
-add_executable(spillway ${sources})
-target_link_libraries(spillway PRIVATE ${libraries} spillway_command)
-use_precompiled_header(spillway)
+add_library(spillway_cli OBJECT ${sources})
+target_link_libraries(spillway_cli PUBLIC ${libraries} spillway_command)
+use_precompiled_header(spillway_cli)
+
+add_executable(spillway)
+target_link_libraries(spillway PRIVATE spillway_cli)

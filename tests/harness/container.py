@@ -20,7 +20,7 @@ class Outcome:
 class Container:
     """Starts at once, with pipes for stdin and stdout. As a context manager, it is killed on exit."""
 
-    def __init__(self, host, limit, command, protection=None):
+    def __init__(self, host, limit, command, protection=None, wrapper=()):
         self.host = host
         self._folder = tempfile.TemporaryDirectory(prefix="spillway-run-")
         self._report = Path(self._folder.name, "report.json")
@@ -28,10 +28,11 @@ class Container:
         options = ["--agent", host.socket, "--memory", limit, "--report", self._report]
         if protection:
             options += ["--protection", protection]
+        words = (*wrapper, SPILLWAY, "run", *options, "--", *command)
         with self._log.open("w") as log:
             self.pager = subprocess.Popen(
-                [str(word) for word in (SPILLWAY, "run", *options, "--", *command)], text=True,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, start_new_session=True)
+                [str(word) for word in words], text=True, stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE, stderr=log, start_new_session=True)
 
     def __enter__(self):
         return self

@@ -13,7 +13,7 @@ PAGE = 4 * KIB
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / os.environ.get("SPILLWAY_BUILD", "build")
-SPILLWAY = BUILD / "spillway"
+SPILLWAY = BUILD / os.environ.get("SPILLWAY_PROGRAM", "spillway")
 BENCH_TOOL = BUILD / "spillway_bench"
 
 CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")

@@ -1,0 +1,97 @@
+"""Runs trials, each in a network namespace of its own, and says which promises they broke.
+
+Odd seeds stay within the fault model, where nothing may be lost. Even seeds go beyond it, where
+reads may fail but never be wrong. Needs root.
+"""
+
+import argparse
+import collections
+import pickle
+import random
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BUILD, MIB, SPILLWAY
+
+from .checker import violations
+from .episodes import BEYOND_MODEL, WITHIN_MODEL
+from .trial import run_trial
+
+EPISODES = {episode.__name__: episode for episode in WITHIN_MODEL + BEYOND_MODEL}
+EXAMPLES_PER_PROMISE = 3
+TRIAL_SECONDS = 900
+
+
+def schedule(seed):
+    episodes = WITHIN_MODEL if seed % 2 else WITHIN_MODEL + BEYOND_MODEL
+    return random.Random(seed).sample(episodes, len(episodes))
+
+
+def summary(record):
+    requests = [request for requests in record.requests.values() for request in requests]
+    reads = [request for request in requests if request.kind == "read"]
+
+    def longest(waits):
+        return f"{max((wait.seconds for wait in waits), default=0):.2f} s"
+
+    kept = max((reclaim.kept_bytes for reclaim in record.reclaims), default=0)
+    return (f"{len(record.recoveries)} episodes, {len(requests)} requests, "
+            f"{sum(len(read.values) for read in reads if read.ok)} pages checked, "
+            f"{sum(not read.ok for read in reads)} reads failed; {len(record.runs)} programs, "
+            f"{sum(run.status != 0 for run in record.runs)} failed; {len(record.reclaims)} reclaims, "
+            f"longest {longest(record.reclaims)}, most kept {kept / MIB:.1f} MiB; "
+            f"longest recovery {longest(record.recoveries)}, release {longest(record.releases)}")
+
+
+def report(seed, record):
+    """Prints the verdict, and keeps the evidence of a bad one. Returns whether it was good."""
+    found = violations(record)
+    print(f"seed {seed}: {'BROKEN' if found else 'ok'}: {summary(record)}")
+    if not found:
+        return True
+    counts = collections.Counter()
+    story = list(record.faults)
+    for time, promise, evidence in found:
+        counts[promise] += 1
+        if counts[promise] <= EXAMPLES_PER_PROMISE:
+            story.append((time, f"{promise} is broken: {evidence}"))
+    for time, line in sorted(story):
+        print(f"  {time - record.began:7.2f} {line}")
+    path = BUILD / f"audit-{SPILLWAY.name}-{seed}.pickle"
+    path.write_bytes(pickle.dumps(record))
+    print(f"  violations: {dict(counts)}; the record, with all logs, is in {path}")
+    return False
+
+
+def run_in_namespace(seed):
+    command = ["timeout", "--signal=INT", str(TRIAL_SECONDS), "unshare", "--net", sys.executable,
+               "-m", "audit", *sys.argv[1:], f"--inside={seed}"]
+    trial = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    print(trial.stdout, end="", flush=True)
+    return trial.returncode == 0
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="the first trial's")
+    parser.add_argument("--trials", type=int, default=40, help="each takes about 100 s")
+    parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
+    parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
+                        help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
+    parser.add_argument("--no-programs", action="store_true", help="NBD clients only")
+    parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+
+    if (seed := options.inside) is not None:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        episodes = [EPISODES[name] for name in options.episodes or ()] or schedule(seed)
+        return report(seed, run_trial(seed, episodes, not options.no_programs))
+    with ThreadPoolExecutor(options.parallel) as pool:
+        kept = list(pool.map(run_in_namespace, range(options.seed, options.seed + options.trials)))
+    print(f"{sum(kept)} of {len(kept)} trials kept every promise")
+    return all(kept)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)

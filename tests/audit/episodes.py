@@ -1,0 +1,127 @@
+"""Ways to strike a cluster. Each returns with its faults in force, and `undo` ends them.
+
+Within the fault model, an episode destroys the memory of one rack at most, and never after a
+reclaim, which may rightly have left a page with one copy. Anything may be paused or cut off, and
+anybody may reclaim. Protection is whole again before the next episode.
+"""
+
+import time
+
+from .stage import at_once
+
+PAST_RECONNECTING = 5  # Seconds after which a volume has given up on a silent connection.
+PAST_THE_LEASE = 18
+
+
+class Striker:
+    def __init__(self, stage, random, undo):
+        self.stage = stage
+        self.random = random
+        self.undo = undo
+
+    def inflict(self, fault, hosts, **options):
+        self.undo.callback(fault(hosts, **options))
+
+    def linger(self, least=0, most=PAST_RECONNECTING):
+        time.sleep(self.random.uniform(least, most))
+
+    def some_hosts(self):
+        return self.random.sample(self.stage.hosts, self.random.choice((1, 2, 4, 8)))
+
+    def busiest_rack(self, device=None):
+        """The rack of the donor that holds the most for one device."""
+        device = device or self.random.choice(self.stage.devices)
+        hosts = [host for host in self.stage.hosts if host.serving]
+        held = at_once(lambda host: self.stage.held_for(device, host), hosts)
+        return self.stage.rack(hosts[held.index(max(held))])
+
+    def cut_power(self, hosts):
+        self.inflict(self.stage.cut, hosts)
+        self.inflict(self.stage.kill, hosts)
+
+
+def kill_rack(striker):
+    striker.inflict(striker.stage.kill, striker.busiest_rack())
+    striker.linger()
+
+
+def restart_rack_at_once(striker):
+    striker.inflict(striker.stage.kill, striker.busiest_rack())
+
+
+def pause_hosts(striker):
+    striker.inflict(striker.stage.pause, striker.busiest_rack() + striker.some_hosts())
+    striker.linger(0.05)
+
+
+def cut_off_one_way(striker):
+    direction = striker.random.choice(("sending", "receiving"))
+    striker.inflict(striker.stage.cut, striker.some_hosts(), **{direction: False})
+    striker.linger(0.05)
+
+
+def flap(striker):
+    """Short silences, so that late answers and late writes race with what replaced them."""
+    for _ in range(12):
+        fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
+        end = fault(striker.some_hosts())
+        striker.linger(0.01, 0.3)
+        end()
+
+
+def all_reclaim(striker):
+    """Which also leaves no remote room at all."""
+    striker.inflict(striker.stage.reclaim, striker.stage.hosts)
+    striker.linger(1, 3)
+
+
+def reclaim_from_the_silent(striker):
+    fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
+    striker.inflict(fault, [borrower.host for borrower in striker.stage.devices + striker.stage.loops])
+    striker.inflict(striker.stage.reclaim, striker.stage.hosts)
+    striker.linger()
+
+
+def reclaim_after_power_cut(striker):
+    """The other holders reclaim before anybody can know that theirs are last copies."""
+    striker.cut_power(striker.busiest_rack())
+    striker.inflict(striker.stage.reclaim, striker.stage.hosts)
+    striker.linger(PAST_RECONNECTING)
+
+
+def kill_the_only_rack_in_reach(striker):
+    """A write that was acknowledged by that rack alone is then gone."""
+    device = striker.random.choice(striker.stage.devices[:2])
+    rack = striker.busiest_rack(device)
+    striker.inflict(striker.stage.cut, [device.host, *rack])
+    striker.linger(0.2, 0.5)
+    striker.inflict(striker.stage.kill, rack)
+    striker.linger(PAST_RECONNECTING)
+
+
+def outlast_the_lease(striker):
+    """Borrowers come back to slabs that were parked, and a rack has died meanwhile."""
+    rack = striker.busiest_rack()
+    borrowers = [borrower.host for borrower in striker.stage.devices + striker.stage.loops]
+    fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
+    striker.inflict(fault, [host for host in borrowers if host not in rack])
+    time.sleep(PAST_THE_LEASE)
+    striker.inflict(striker.stage.kill, rack)
+
+
+def kill_many(striker):
+    hosts = striker.busiest_rack() + striker.random.sample(striker.stage.hosts, 9)
+    striker.inflict(striker.stage.kill, list(dict.fromkeys(hosts)))
+    striker.linger(0, 2)
+
+
+def kill_during_repair(striker):
+    for _ in range(4):
+        striker.stage.reclaim(striker.some_hosts())()
+        striker.stage.kill(striker.busiest_rack())()
+
+
+WITHIN_MODEL = (kill_rack, restart_rack_at_once, pause_hosts, cut_off_one_way, flap, all_reclaim,
+                reclaim_from_the_silent, reclaim_after_power_cut, kill_the_only_rack_in_reach,
+                outlast_the_lease)
+BEYOND_MODEL = (kill_many, kill_during_repair)

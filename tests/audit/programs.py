@@ -1,0 +1,57 @@
+"""Keeps a self-checking program running under `spillway run`, and notes how each run ends."""
+
+import contextlib
+import subprocess
+import threading
+import time
+
+from harness import MIB
+from harness.container import Container
+from harness.puppet import PROGRAMS, PUPPET
+
+from .record import Run
+
+LIMIT_MIB = 64
+PATIENCE_SECONDS = 180
+
+
+def puppet(_seed):
+    """A command and its input: pages that stay out for long, and a SIGBUS that is owned up to."""
+    return [PUPPET], f"pin grow {2 * LIMIT_MIB} " + "check check write " * 15 + "check\n"
+
+
+def model(seed):
+    """A command and its input: threads that fork, remap and discard while they are paged."""
+    return [PROGRAMS / "model", seed, 3 * LIMIT_MIB, 4, 1250], ""
+
+
+class ProgramLoop:
+    def __init__(self, program, host, wrapper, seed, record):
+        self.host = host
+        self.container = None
+        self._record = record
+        self._stopping = False
+        self._thread = threading.Thread(target=self._loop, args=(program, wrapper, seed), daemon=True)
+        self._thread.start()
+
+    def finish(self):
+        """Lets the current run end."""
+        self._stopping = True
+        self._thread.join()
+
+    def _loop(self, program, wrapper, seed):
+        while not self._stopping:
+            seed += 1
+            self._run(*program(seed), wrapper)
+
+    def _run(self, command, script, wrapper):
+        with Container(self.host, LIMIT_MIB * MIB, command, wrapper=wrapper) as self.container:
+            status, output = None, ""
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                output, _ = self.container.pager.communicate(script, PATIENCE_SECONDS)
+                status = self.container.pager.returncode
+            log = self.container.log()
+        if "Start one with" in log and not output:
+            return time.sleep(0.1)  # Its agent was down, so it was rightly refused.
+        self._record.runs.append(
+            Run(" ".join(map(str, command)), time.monotonic(), status, output[-100:] + log))

@@ -1,0 +1,147 @@
+"""The cluster of a trial and its borrowers, with the means to harm and to watch them."""
+
+import contextlib
+import math
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import MIB, Cluster, Device, process
+
+from .network import Network
+from .record import Reclaim, Recovery, Release
+
+RACKS = 8
+OFFER = "256M"
+DEVICE_SIZE = 48 * MIB
+PROTECTIONS = ("2", "2", "3", "4+2")
+AGENT_OVERHEAD = 8 * MIB  # Buffers and heap that an agent may keep when it lends nothing.
+GIVE_UP_SECONDS = 31
+TIME_TO_NOTICE = 1
+
+
+def at_once(action, hosts):
+    with ThreadPoolExecutor(len(hosts) or 1) as pool:
+        return list(pool.map(action, hosts))
+
+
+def seconds_until(condition):
+    """Infinite if it is still false after every promised deadline."""
+    began = time.monotonic()
+    while (waited := time.monotonic() - began) < GIVE_UP_SECONDS:
+        if condition():
+            return waited
+        time.sleep(0.2)
+    return math.inf
+
+
+class Stage:
+    """Two hosts a rack. One more lends nothing, so that it may die without harming other volumes."""
+
+    def __init__(self, cleanup, record):
+        self.record = record
+        self.cluster = cleanup.enter_context(
+            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab="2M"))
+        *self.hosts, self.outsider = self.cluster.hosts
+        self.outsider.configure(lend=0)
+        self.network = Network(self.cluster.hosts)
+        self._idle_bytes = {}
+        at_once(self.start, self.cluster.hosts)
+        self.devices = [cleanup.enter_context(self.device(host, protection))
+                        for host, protection in zip(self.hosts, PROTECTIONS)]
+        self.loops = []
+
+    def device(self, host, protection):
+        return Device(host, DEVICE_SIZE, protection, self.network.wrapper(host))
+
+    def rack(self, host):
+        return [other for other in self.hosts if other.rack == host.rack]
+
+    def note(self, fault, hosts):
+        self.record.faults.append((time.monotonic(), f"{fault} {hosts}"))
+
+    def start(self, host):
+        host.restart(self.network.wrapper(host))
+        self._idle_bytes[host] = process.resident_bytes(host.pid)
+
+    def kill(self, hosts):
+        """Kills the agents; their hosts' borrowers run on. Returns what restarts them, empty."""
+        self.note("kill", hosts)
+        at_once(lambda host: host.kill(), hosts)
+        return lambda: at_once(self.start, hosts)
+
+    def pause(self, hosts):
+        """Stops the agents and their hosts' borrowers. Returns what resumes them."""
+        self.note("pause", hosts)
+        pids = [host.pid for host in hosts]
+        pids += [device.process.pid for device in self.devices if device.host in hosts]
+        pids += [-loop.container.pager.pid for loop in self.loops
+                 if loop.host in hosts and loop.container.running]  # The whole process group.
+
+        def send(number):
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+        send(signal.SIGSTOP)
+        return lambda: send(signal.SIGCONT)
+
+    def cut(self, hosts, **directions):
+        self.note(f"cut off {directions or 'both ways'}", hosts)
+        return self.network.cut(hosts, **directions)
+
+    def reclaim(self, hosts):
+        """Those that can, take back all they lend. Returns what makes them offer it again."""
+        hosts = [host for host in hosts if host.serving]
+        self.note("reclaim", hosts)
+        self.record.reclaims += at_once(self._reclaim, hosts)
+        return lambda: at_once(lambda host: host.lend(OFFER), hosts)
+
+    def held_for(self, device, host):
+        """The memory that `host` says it lends to `device`."""
+        return sum(tenant["lent_bytes"] for tenant in host.status()["tenants"]
+                   if tenant["name"].endswith(f"device-{device.process.pid}"))
+
+    def await_recovery(self, episode):
+        volumes = []
+
+        def is_whole():
+            hosts = [borrower.host for borrower in self.devices + self.loops]
+            statuses = at_once(lambda host: host.status()["borrowers"], hosts)
+            volumes[:] = [volume for status in statuses for volume in status]
+            return all(statuses[:len(self.devices)]) and all(
+                volume["responsive"] and volume["degraded_bytes"] <= volume["lost_bytes"]
+                for volume in volumes)
+
+        began = time.monotonic()
+        time.sleep(TIME_TO_NOTICE)
+        seconds = TIME_TO_NOTICE + seconds_until(is_whole)
+        lost = sum(volume["lost_bytes"] for volume in volumes)
+        self.record.recoveries.append(Recovery(episode, began, seconds, lost))
+
+    def await_release_of(self, device, cause):
+        def is_held(host):
+            try:
+                return host.serving and self.held_for(device, host) > 0
+            except (RuntimeError, subprocess.TimeoutExpired):
+                return False  # It was struck while it was being asked.
+
+        self._await_release(cause, lambda: not any(map(is_held, self.hosts)))
+
+    def await_release_of_all(self, cause):
+        self._await_release(cause, lambda: all(
+            self._kept_bytes(host) <= AGENT_OVERHEAD and host.lent_bytes() == 0
+            for host in self.hosts))
+
+    def _await_release(self, cause, condition):
+        self.record.releases.append(Release(cause, time.monotonic(), seconds_until(condition)))
+
+    def _kept_bytes(self, host):
+        return process.resident_bytes(host.pid) - self._idle_bytes[host]
+
+    def _reclaim(self, host):
+        began = time.monotonic()
+        host.reclaim()
+        return Reclaim(host.name, began, time.monotonic() - began, self._kept_bytes(host))

@@ -1,0 +1,68 @@
+"""The promises hold for real processes under faults, and the checker notices when they don't."""
+
+import math
+import os
+import subprocess
+import sys
+
+import pytest
+
+from audit.checker import wrong_reads
+from audit.record import GARBAGE, ZEROS, Request
+from harness import ROOT
+
+# For each of sim/planted's bugs that is tried here: what it breaks, and the episodes that show it.
+PLANTED_BUGS = {
+    "early_acknowledgement": ("P1", ["kill_the_only_rack_in_reach"] * 4),
+    "last_copy_dropped": ("P1", ["reclaim_after_power_cut"] * 2),
+    "lease_never_freed": ("P5", ["restart_rack_at_once"]),
+    "stale_copy_served": ("P2", ["restart_rack_at_once", "all_reclaim", "flap"] * 2),
+}
+
+
+def audit(*options, program="spillway"):
+    if os.geteuid() != 0:
+        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        give_up("THE AUDIT DID NOT RUN: it needs root, for network namespaces and paging")
+    environment = {**os.environ, "PYTHONPATH": str(ROOT / "tests"), "SPILLWAY_PROGRAM": program}
+    result = subprocess.run([sys.executable, "-m", "audit", "--trials=1", *options], text=True,
+                            env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    print(result.stdout)
+    return result
+
+
+@pytest.mark.alone
+def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
+    assert audit("--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
+                 "kill_the_only_rack_in_reach", "reclaim_after_power_cut").returncode == 0
+    assert audit("--episodes", "kill_many").returncode == 0
+
+
+@pytest.mark.parametrize("bug", PLANTED_BUGS)
+def test_a_planted_bug_is_caught(bug):
+    promise, episodes = PLANTED_BUGS[bug]
+    result = audit("--no-programs", "--episodes", *episodes, program=f"spillway_with_{bug}")
+    assert result.returncode != 0 and f"{promise} is broken" in result.stdout
+
+
+def write(value, sent, answered):
+    return Request("trim" if value == ZEROS else "write", 0, [value], sent, answered,
+                   answered < math.inf)
+
+
+def read(value, sent, answered):
+    return Request("read", 0, [value], sent, answered, True)
+
+
+@pytest.mark.parametrize("requests, wrong", [
+    ([read(ZEROS, 0, 1)], 0),
+    ([read(GARBAGE, 0, 1)], 1),
+    ([read(1, 0, 1), write(1, 2, 3)], 1),
+    ([write(1, 0, 1), read(ZEROS, 2, 3)], 1),
+    ([write(1, 0, 1), write(2, 2, 3), read(1, 4, 5)], 1),
+    ([write(1, 0, 1), write(2, 2, 5), read(1, 3, 6)], 0),
+    ([write(1, 0, 1), write(2, 2, math.inf), read(2, 3, 4), read(1, 5, 6)], 1),
+    ([write(1, 0, 1), write(ZEROS, 2, 3), read(ZEROS, 4, 5), read(1, 6, 7)], 1),
+])
+def test_the_checker_knows_which_reads_are_wrong(requests, wrong):
+    assert len(list(wrong_reads("a device", requests))) == wrong

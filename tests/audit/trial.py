@@ -1,0 +1,86 @@
+"""One cluster's life under load and faults. The seed fixes the schedule, though not the races."""
+
+import contextlib
+import math
+import random
+import threading
+import time
+
+from harness.checks import CRASH
+
+from . import programs
+from .client import Client
+from .episodes import BEYOND_MODEL, Striker
+from .record import Record
+from .stage import Stage
+
+
+def cut_power_to_a_borrower(stage):
+    """Returns the thread that waits for its slabs to be freed, while the trial goes on."""
+    with stage.device(stage.outsider, "4+2") as device:
+        device.fill()
+        stage.cut([stage.outsider])
+        stage.kill([stage.outsider])
+        device.kill()
+    assert sum(stage.held_for(device, host) for host in stage.hosts) >= device.size
+    watcher = threading.Thread(target=stage.await_release_of, args=(device, "a power cut"))
+    watcher.start()
+    return watcher
+
+
+def start_programs(stage, seed, beyond_model):
+    # The model can't tell a child's rightful SIGBUS from a wrong one.
+    chosen = [programs.puppet] if beyond_model else [programs.puppet, programs.model]
+    for program, host in zip(chosen, stage.hosts[len(stage.devices):]):
+        stage.loops.append(
+            programs.ProgramLoop(program, host, stage.network.wrapper(host), 1000 * seed, stage.record))
+
+
+def strike(stage, episode, seed):
+    if episode in BEYOND_MODEL:
+        stage.record.beyond_model_since = min(stage.record.beyond_model_since, time.monotonic())
+    stage.note("---", episode.__name__)
+    with contextlib.ExitStack() as undo:
+        episode(Striker(stage, random.Random(seed), undo))
+    stage.note("faults end", "")
+    stage.await_recovery(episode.__name__)
+
+
+def note_crashes(stage):
+    record = stage.record
+    record.logs = stage.cluster.logs() + "".join(
+        f"--- device on {device.host}\n{device.log.read_text()}" for device in stage.devices)
+    found = [line for line in record.logs.splitlines() if CRASH.search(line)]
+    found += [f"{host}'s agent ended" for host in stage.hosts if not host.serving]
+    found += [f"the device on {device.host} ended" for device in stage.devices
+              if device.process.poll() is not None]
+    record.crashes += [(time.monotonic(), crash) for crash in found]
+
+
+def run_trial(seed, episodes, with_programs):
+    """Returns the Record. The caller must be alone in a network namespace."""
+    record = Record(time.monotonic())
+    with contextlib.ExitStack() as cleanup:
+        stage = Stage(cleanup, record)
+        clients = [Client(device, f"{seed} {device.host}") for device in stage.devices]
+        if with_programs:
+            start_programs(stage, seed, any(episode in BEYOND_MODEL for episode in episodes))
+        for client in clients:
+            client.wait_until_filled()
+        watcher = cut_power_to_a_borrower(stage)
+
+        for number, episode in enumerate(episodes):
+            strike(stage, episode, f"{seed} {number}")
+            if record.recoveries[-1].seconds == math.inf:
+                break  # With protection not whole, no further fault is within the model.
+
+        for device, client in zip(stage.devices, clients):
+            record.requests[f"the device on {device.host}"] = client.finish()
+        for loop in stage.loops:
+            loop.finish()
+        note_crashes(stage)
+        for device in stage.devices:
+            device.kill()
+        stage.await_release_of_all("exits and crashes")
+        watcher.join()
+    return record
