@@ -35,6 +35,13 @@ class Striker:
         held = at_once(lambda host: self.stage.held_for(device, host), hosts)
         return self.stage.rack(hosts[held.index(max(held))])
 
+    def busiest_rack_and(self, others):
+        hosts = self.busiest_rack() + self.random.sample(self.stage.hosts, others)
+        return list(dict.fromkeys(hosts))
+
+    def borrowing_hosts(self):
+        return [borrower.host for borrower in self.stage.devices + self.stage.loops]
+
     def cut_power(self, hosts):
         self.inflict(self.stage.cut, hosts)
         self.inflict(self.stage.kill, hosts)
@@ -50,7 +57,7 @@ def restart_rack_at_once(striker):
 
 
 def pause_hosts(striker):
-    striker.inflict(striker.stage.pause, striker.busiest_rack() + striker.some_hosts())
+    striker.inflict(striker.stage.pause, striker.busiest_rack_and(4))
     striker.linger(0.05)
 
 
@@ -77,7 +84,7 @@ def all_reclaim(striker):
 
 def reclaim_from_the_silent(striker):
     fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
-    striker.inflict(fault, [borrower.host for borrower in striker.stage.devices + striker.stage.loops])
+    striker.inflict(fault, striker.borrowing_hosts())
     striker.inflict(striker.stage.reclaim, striker.stage.hosts)
     striker.linger()
 
@@ -102,16 +109,39 @@ def kill_the_only_rack_in_reach(striker):
 def outlast_the_lease(striker):
     """Borrowers come back to slabs that were parked, and a rack has died meanwhile."""
     rack = striker.busiest_rack()
-    borrowers = [borrower.host for borrower in striker.stage.devices + striker.stage.loops]
     fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
-    striker.inflict(fault, [host for host in borrowers if host not in rack])
+    striker.inflict(fault, [host for host in striker.borrowing_hosts() if host not in rack])
     time.sleep(PAST_THE_LEASE)
     striker.inflict(striker.stage.kill, rack)
 
 
+def pile_up(striker):
+    """Silences overlap a rack's death, and reclaims follow it, all at random."""
+    stage, rack = striker.stage, striker.busiest_rack()
+
+    def strike_some(faults):
+        for _ in range(striker.random.randrange(4)):
+            fault = striker.random.choice(faults)
+            hosts = [host for host in striker.some_hosts() if host not in rack]
+            if hosts:
+                striker.inflict(fault, hosts)
+            striker.linger(0, striker.random.choice((0.05, 1.5)))
+
+    strike_some((stage.pause, stage.cut))
+    striker.inflict(stage.kill, rack)
+    strike_some((stage.pause, stage.cut, stage.reclaim, stage.reclaim))
+
+
+def reclaims_in_a_row(striker):
+    """Each strikes while the repair after the last is under way, and some hosts are cut off."""
+    for _ in range(8):
+        heal = striker.stage.cut(striker.some_hosts()[:2])
+        striker.stage.reclaim(striker.busiest_rack_and(4))()
+        heal()
+
+
 def kill_many(striker):
-    hosts = striker.busiest_rack() + striker.random.sample(striker.stage.hosts, 9)
-    striker.inflict(striker.stage.kill, list(dict.fromkeys(hosts)))
+    striker.inflict(striker.stage.kill, striker.busiest_rack_and(9))
     striker.linger(0, 2)
 
 
@@ -123,5 +153,5 @@ def kill_during_repair(striker):
 
 WITHIN_MODEL = (kill_rack, restart_rack_at_once, pause_hosts, cut_off_one_way, flap, all_reclaim,
                 reclaim_from_the_silent, reclaim_after_power_cut, kill_the_only_rack_in_reach,
-                outlast_the_lease)
+                outlast_the_lease, pile_up, reclaims_in_a_row)
 BEYOND_MODEL = (kill_many, kill_during_repair)
