@@ -44,6 +44,11 @@ can save about 1.5 s of its disk and network, and no policy changes that; three 
 Wrong guess: that punching holes for released slabs, which locks the file, was stalling the parks.
 With punching turned off the same storm lost 250,000 to 270,000 pages, against 200,000 to 640,000.
 
+The test then caught a donor that was still 43 MiB larger than an idle one after such a reclaim, and
+the benchmark one at 220. It was heap: buffers for 500 sessions handing pages on. Shrinking idle
+outboxes was not enough (8 to 35 MiB in the test, eight runs). Trimming the heap before the reclaim
+returns made it 4 to 10.
+
 ## A herd of 3,000 volumes on 200 agents
 
 Five agents, all in one rack, offer ten times as much as the rest. A share is at least 38 slabs.

@@ -8,6 +8,8 @@ namespace {
 // A borrower that does not take its replies, or floods the disk, is made to wait.
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxDiskReads = 8;
+// Hundreds of sessions are busiest during a reclaim, and must not keep what it frees.
+constexpr size_t kLargestIdleOutbox = 16 * kKiB;
 constexpr Duration kOrphanCheck = 10ms;
 
 }  // namespace
@@ -18,7 +20,7 @@ Session::Session(Ledger& ledger, Host& host, uint64_t id, std::unique_ptr<Stream
       id_(id),
       challenge_(new_challenge(ledger.env().random)),
       disk_timer_(ledger.env().clock.new_timer([this] { fail_orphaned_reads(); })),
-      channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize}) {
+      channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize, kLargestIdleOutbox}) {
   channel_.greet(bytes_of(challenge_));
 }
 

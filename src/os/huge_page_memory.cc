@@ -1,5 +1,6 @@
 #include "os/huge_page_memory.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -39,7 +40,10 @@ Result<std::unique_ptr<MemorySlab>> HugePageMemory::allocate(uint64_t size) {
 }
 
 void HugePageMemory::after_returns(std::function<void()> done) {
-  worker_.add_task([this, done = std::move(done)]() mutable { loop_.post(std::move(done)); });
+  worker_.add_task([this, done = std::move(done)]() mutable {
+    ::malloc_trim(0);  // Handing pages on takes buffers, which are the system's memory too.
+    loop_.post(std::move(done));
+  });
 }
 
 Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {

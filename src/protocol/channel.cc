@@ -11,7 +11,6 @@ constexpr size_t kInboxSize = kPageSize + 512;
 constexpr size_t kSmallPayload = 2 * kPageSize;
 // One busy peer must not keep the others waiting.
 constexpr int kReceivesPerPump = 4;
-constexpr size_t kLargestIdleOutbox = 512 * kKiB;
 
 size_t size_of(std::span<const iovec> parts) {
   return std::accumulate(parts.begin(), parts.end(), size_t{0},
@@ -90,7 +89,7 @@ void Channel::transmit(std::span<const iovec> payload) {
     outbox_sent_ = 0;
   }
   for_each_piece(payload, taken - from_outbox, SIZE_MAX, [this](Bytes piece) { enqueue(piece); });
-  if (outbox_.empty() && outbox_.capacity() > kLargestIdleOutbox) {
+  if (outbox_.empty() && outbox_.capacity() > limits_.largest_idle_outbox) {
     outbox_.shrink_to_fit();
   }
   update_wants();

@@ -45,6 +45,7 @@ class Channel {
   struct Limits {
     size_t greeting_size;
     size_t max_body_size;
+    size_t largest_idle_outbox = 512 * kKiB;
   };
 
   Channel(std::unique_ptr<Stream> stream, Receiver& receiver, Limits limits);

@@ -27,6 +27,7 @@ def test_reclaim_from_500_borrowers_a_tenth_of_them_paused(other_holder):
     assert figures["seconds_until_whole"] < 30
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("fullness", [0.25, 0.9, 1.3])
 def test_a_herd_spreads_by_free_memory_and_uses_the_disk_only_when_it_must(fullness):
     figures = herd(hosts=40, racks=10, volumes=400, fullness=fullness, processes=2)
