@@ -1,6 +1,7 @@
 #include "pager/slots.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
