@@ -7,13 +7,16 @@ namespace spillway {
 namespace {
 
 // A donor that is polling answers several times faster than one that sleeps, and it polls only if
-// it gets most of a volume's reads. So one copy stays on a home donor, even if that is much fuller
-// than the others; the other copies even out the load. But a home's loss must be quick to repair.
-constexpr double kHomeBonus = 0.5;
+// it gets most of a volume's reads. So one copy stays on a home donor, even if that makes it much
+// fuller than the others: only what other volumes have there counts against it. But a home's loss
+// must be quick to repair.
 constexpr double kMaxHomeFullness = 0.75;
 constexpr size_t kMaxHomeSlabs = 64;
-// Fewer donors for each volume mean fewer connections, and fewer pairs of losses that hurt it.
+// Fewer donors for each volume mean fewer connections, and fewer pairs of losses that hurt it. But
+// two donors that reclaim together must be able to save all the stripes that they share.
 constexpr double kIncumbentBonus = 1.0 / 64;
+constexpr size_t kMaxIncumbentSlabs = 8;
+constexpr double kOverstayPenalty = 1.0 / 16;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 2;
 
@@ -28,16 +31,27 @@ double fullness_of(const Offer& offer) {
          static_cast<double>(offer.load.offer);
 }
 
-double cost_of(const Offer& offer, const PlacementHistory& history, Protection shape) {
-  const double fullness = fullness_of(offer);
-  double bonus = offer.stage >= Offer::Stage::kLeasing ? kLeasedBonus : 0;
+double own_part_of(const Offer& offer) {
+  return static_cast<double>((offer.link->slab_count() + 1) * offer.load.slab_size) /
+         static_cast<double>(offer.load.offer);
+}
+
+double bonus_for_staying(const Offer& offer, const PlacementHistory& history, Protection shape) {
   const auto last = std::ranges::find(history.last_donors, offer.link->address());
-  if (last != history.last_donors.end()) {
-    const bool home = last == history.last_donors.begin() && !shape.is_coded() &&
-                      fullness <= kMaxHomeFullness && offer.link->slab_count() < kMaxHomeSlabs;
-    bonus += home ? kHomeBonus : kIncumbentBonus;
+  if (last == history.last_donors.end()) {
+    return 0;
   }
-  return fullness - bonus;
+  const size_t slabs = offer.link->slab_count();
+  if (last == history.last_donors.begin() && !shape.is_coded() && slabs < kMaxHomeSlabs &&
+      fullness_of(offer) <= kMaxHomeFullness) {
+    return 2 * kIncumbentBonus + own_part_of(offer);
+  }
+  return slabs < kMaxIncumbentSlabs ? kIncumbentBonus : -kOverstayPenalty;
+}
+
+double cost_of(const Offer& offer, const PlacementHistory& history, Protection shape) {
+  const double leased = offer.stage >= Offer::Stage::kLeasing ? kLeasedBonus : 0;
+  return fullness_of(offer) - leased - bonus_for_staying(offer, history, shape);
 }
 
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
