@@ -14,7 +14,8 @@ constexpr size_t kMaxCallerBatches = 12;
 constexpr Duration kRerouteAfter = 30ms;
 // When a late write still beats its replacement, the delay is on this host's side, and more
 // replacements would only feed it. So for a while, writes get twice as long as that one took.
-constexpr Duration kLongestPatience = 1s;
+constexpr Duration kLongestPatience = 4s;
+constexpr unsigned kMaxDoublings = 8;
 constexpr Duration kCongestionTime = 1s;
 constexpr Duration kRecheck = 10ms;
 
@@ -102,13 +103,13 @@ void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
   if (open_ == &batch) {
     open_ = nullptr;
   }
-  Attempt& attempt =
-      attempts_.emplace_back(Attempt{&batch, pages, stripe, std::move(rows), context_.now()});
+  Attempt& attempt = attempts_.emplace_back(
+      Attempt{&batch, pages, stripe, std::move(rows), context_.now(), patience_for(batch)});
   lay_out(attempt);
   for (unsigned member = 0; member < stripe.shape().width(); ++member) {
     send(attempt, member);
   }
-  context_.wake_by(attempt.sent_at + patience());
+  context_.wake_by(attempt.sent_at + attempt.patience);
 }
 
 void PageOuts::lay_out(const Attempt& attempt) {
@@ -187,27 +188,31 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
   if (attempt.rerouted || attempt.batch == nullptr) {
     return;
   }
-  const bool late = now >= attempt.sent_at + patience();
+  const bool late = now >= attempt.sent_at + attempt.patience;
   for (const unsigned member : SetBits(late ? attempt.unanswered : 0)) {
     if (DonorLink* link = attempt.stripe.member(member).link()) {
-      link->suspect(Reach::kStalled, patience());
+      link->suspect(Reach::kStalled, attempt.patience);
     }
   }
   if (attempt.failed || (late && !attempt.stripe.is_sound())) {
+    attempt.batch->stalls += attempt.failed ? 0 : 1;
     reroute(attempt);
   } else {
-    context_.wake_by(late ? now + kRecheck : attempt.sent_at + patience());
+    context_.wake_by(late ? now + kRecheck : attempt.sent_at + attempt.patience);
   }
 }
 
-Duration PageOuts::patience() const {
-  return context_.now() < congested_until_ ? congested_patience_ : kRerouteAfter;
+// Two stalls in a row may be one dead rack. Each one after that doubles the wait.
+Duration PageOuts::patience_for(const Batch& batch) const {
+  const Duration least = context_.now() < congested_until_ ? congested_patience_ : kRerouteAfter;
+  const unsigned doublings = std::clamp(batch.stalls, 1U, kMaxDoublings) - 1;
+  return std::clamp<Duration>(kRerouteAfter * bit(doublings), least, kLongestPatience);
 }
 
 void PageOuts::note_needless_reroute(const Attempt& attempt) {
   const Instant now = context_.now();
-  congested_patience_ = std::clamp(2 * (now - attempt.sent_at), patience(), kLongestPatience);
-  congested_until_ = now + kCongestionTime;
+  congested_patience_ = std::clamp(2 * (now - attempt.sent_at), kRerouteAfter, kLongestPatience);
+  congested_until_ = now + kCongestionTime + congested_patience_;
 }
 
 void PageOuts::reroute(Attempt& attempt) {
@@ -223,7 +228,7 @@ void PageOuts::end(Attempt& attempt) {
   if (attempt.failed || attempt.stripe.members_where(std::mem_fn(&Member::is_gone)) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
-    if (attempt.rerouted && (batch->unsaved & ~batch->unsent & attempt.pages) != 0) {
+    if (attempt.rerouted && (batch->unsaved & attempt.pages) != 0) {
       note_needless_reroute(attempt);
     }
     size_t nth = 0;

@@ -54,6 +54,7 @@ class PageOuts {
     std::vector<Completion*> completions;
     PageMask unsaved = 0;
     PageMask unsent = 0;
+    unsigned stalls = 0;
   };
 
   // Some pages of a batch on their way to rows of one stripe.
@@ -63,6 +64,7 @@ class PageOuts {
     Stripe& stripe;
     std::vector<uint32_t> rows;
     Instant sent_at;
+    Duration patience;
     MemberMask unanswered = 0;
     bool failed = false;
     bool rerouted = false;
@@ -79,7 +81,7 @@ class PageOuts {
   void send(Attempt& attempt, unsigned member_index);
   void on_answer(Attempt& attempt, unsigned member_index, Outcome outcome);
   void watch(Attempt& attempt, Instant now);
-  Duration patience() const;
+  Duration patience_for(const Batch& batch) const;
   void note_needless_reroute(const Attempt& attempt);
   void reroute(Attempt& attempt);
   void end(Attempt& attempt);
