@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStep = 2ms;
 // How long a volume has to answer a recall before the donor looks elsewhere.
 constexpr Duration kAnswerTime = 100ms;
+// Most answers take less than this, and are not worth a write to disk.
+constexpr Duration kHeadStart = 10ms;
 // After this, the rest of the time is the disk's.
 constexpr Duration kAskingTime = 250ms;
 // A gap this long between steps is no mere overload: the process was stopped.
@@ -22,6 +24,11 @@ bool is_unanswered(const Slab& slab) {
 // Nobody will miss a slab that was never written, and few the copy that is never read.
 bool is_colder(const Slab* a, const Slab* b) {
   return std::pair(a->written_end > 0, a->reads) < std::pair(b->written_end > 0, b->reads);
+}
+
+// Only what was written is parked, so these give the most memory for the disk's time.
+bool is_mostly_blank(const Slab* slab) {
+  return slab->written_end <= slab->memory->bytes().size() / 2;
 }
 
 }  // namespace
@@ -103,7 +110,7 @@ Reclaimer::Survey Reclaimer::survey(Instant now) {
       } else if (silent) {
         found.silent.push_back(&slab);
       } else if (is_unanswered(slab)) {
-        found.awaited_bytes += ledger_.options().slab_size;
+        found.awaited.push_back(&slab);
       } else {
         found.askable.push_back(&slab);
       }
@@ -116,7 +123,7 @@ void Reclaimer::advance(Instant now) {
   Survey found = survey(now);
   const uint64_t size = ledger_.options().slab_size;
   const uint64_t excess = ledger_.stats().lent_bytes - requests_.back().target;
-  const uint64_t in_hand = found.awaited_bytes + ledger_.parking_bytes();
+  const uint64_t in_hand = found.awaited.size() * size + ledger_.parking_bytes();
   size_t needed = (excess - std::min(excess, in_hand)) / size;
 
   const bool time_to_ask = now < requests_.back().start + kAskingTime || ledger_.disk_is_failing();
@@ -130,13 +137,32 @@ void Reclaimer::advance(Instant now) {
     needed -= to_ask;
   }
 
-  // In random order: when both holders of a stripe reclaim, whichever parks it spares the other.
-  for (std::vector<Slab*>* slabs : {&found.kept, &found.silent}) {
-    for (; needed > 0 && !slabs->empty() && ledger_.can_park(); --needed) {
-      std::swap(slabs->back(), (*slabs)[ledger_.env().random.below(slabs->size())]);
-      recall(*slabs->back(), now);
-      ledger_.park(*slabs->back());
-      slabs->pop_back();
+  park_some(std::move(found.kept), needed, now);
+  park_some(std::move(found.silent), needed, now);
+  if (found.askable.empty()) {
+    park_ahead(found.awaited, excess, now);
+  }
+}
+
+// In random order: when both holders of a stripe reclaim, whichever parks it spares the other.
+void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now) {
+  const auto first_full = std::ranges::partition(slabs, is_mostly_blank).begin();
+  for (auto next = slabs.begin(); next != slabs.end() && needed > 0 && ledger_.can_park(); ++next) {
+    const size_t alike = (next < first_full ? first_full : slabs.end()) - next;
+    std::iter_swap(next, next + static_cast<ptrdiff_t>(ledger_.env().random.below(alike)));
+    recall(**next, now);
+    ledger_.park(**next);
+    --needed;
+  }
+}
+
+// Only a little at a time, since a slab that turns out to be a last copy would queue behind it.
+void Reclaimer::park_ahead(const std::vector<Slab*>& awaited, uint64_t excess, Instant now) {
+  const uint64_t most = std::min(excess, ledger_.options().parking_window);
+  for (Slab* slab : awaited) {
+    if (ledger_.parking_bytes() < most && now >= slab->recalled_at + kHeadStart &&
+        ledger_.can_park()) {
+      ledger_.park(*slab);
     }
   }
 }

@@ -14,7 +14,8 @@ namespace spillway {
 //   1. It recalls slabs. A volume releases those it can lose and answers "keep" for the rest.
 //   2. In place of those that are kept, or not answered for, it recalls others.
 //   3. It parks what is still needed, known last copies first. Meanwhile the volumes move their
-//      pages out of recalled slabs and release them.
+//      pages out of recalled slabs and release them. With no others to recall, an idle disk starts
+//      on slabs whose answer may yet come.
 //   4. At the deadline it drops what is left, known last copies last.
 class Reclaimer {
  public:
@@ -41,12 +42,14 @@ class Reclaimer {
     std::vector<Slab*> askable;
     std::vector<Slab*> kept;
     std::vector<Slab*> silent;
-    uint64_t awaited_bytes = 0;
+    std::vector<Slab*> awaited;
   };
 
   void step();
   Survey survey(Instant now);
   void advance(Instant now);
+  void park_some(std::vector<Slab*> slabs, size_t& needed, Instant now);
+  void park_ahead(const std::vector<Slab*>& awaited, uint64_t excess, Instant now);
   void recall(Slab& slab, Instant now);
   void drop_excess(Request& request);
   void finish(Request request);

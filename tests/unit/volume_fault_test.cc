@@ -332,6 +332,34 @@ TEST_F(LastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
   EXPECT_EQ(volume_.lost_pages(), kPages);
 }
 
+TEST_F(LastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
+  const Duration disk_time = DonorOptions().reclaim_deadline - 50ms;
+  cluster_.machine(1).disk().rate = volume_.stored_bytes() * 1000 / (disk_time / 1ms);
+  cluster_.crash(0);
+  volume_.machine().pause();
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, ThatIsMostlyBlankIsParkedFirst) {
+  cluster_.donor(2).set_offer(0);
+  cluster_.donor(3).set_offer(0);
+  cluster_.world().run_for(3s);  // The reserve goes back.
+  std::list<CheckedVolume> small;
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_TRUE(small.emplace_back(cluster_).write(CheckedVolume::range(0, 1)));
+    small.back().machine().set_rejecting(true);
+  }
+  volume_.machine().set_rejecting(true);
+  cluster_.world().run_for(1ms);
+  cluster_.machine(1).disk().rate = 4 * kPageSize * 2 / 3;  // Just enough for a block of each.
+  std::optional<ReclaimReport> report;
+  cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
+  ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_EQ(report->dropped_bytes, 0);
+}
+
 TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
   cluster_.donor(0).set_offer(0);
   cluster_.donor(3).set_offer(0);
