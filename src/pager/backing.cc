@@ -59,9 +59,27 @@ void Backing::Write::complete(PageMask) {
 }
 
 void Backing::write(std::span<const Slot> slots, const std::byte* data) {
+  std::unique_ptr<PageWriter> writer = take_writer();
+  writer->prepare(slots, data);
+  submit(*writer, slots);
+  const std::lock_guard lock(writers_mutex_);
+  idle_writers_.push_back(std::move(writer));
+}
+
+std::unique_ptr<PageWriter> Backing::take_writer() {
+  const std::lock_guard lock(writers_mutex_);
+  if (idle_writers_.empty()) {
+    return store_.new_writer();
+  }
+  std::unique_ptr<PageWriter> writer = std::move(idle_writers_.back());
+  idle_writers_.pop_back();
+  return writer;
+}
+
+void Backing::submit(PageWriter& writer, std::span<const Slot> slots) {
   std::unique_lock lock(mutex_);
   while (!abandoned_) {
-    if (!idle_writes_.empty() && store_.page_out(slots, data, *idle_writes_.back())) {
+    if (!idle_writes_.empty() && writer.submit(*idle_writes_.back())) {
       idle_writes_.back()->slots.assign(slots.begin(), slots.end());
       idle_writes_.pop_back();
       break;
@@ -91,10 +109,8 @@ PageMask Backing::read_through_volume(std::span<const Slot> slots, std::byte* da
   return read.lost.value_or(~PageMask{0});
 }
 
-Backing::Reader::Reader(Backing& backing) : backing_(backing) {
-  const std::lock_guard lock(backing.mutex_);
-  shortcut_ = backing.store_.new_reader();
-}
+Backing::Reader::Reader(Backing& backing)
+    : backing_(backing), shortcut_(backing.store_.new_reader()) {}
 
 PageMask Backing::Reader::read(std::span<const Slot> slots, std::byte* data, Urgency urgency) {
   if (!backing_.slots_.wait_until_written(slots)) {
@@ -102,11 +118,8 @@ PageMask Backing::Reader::read(std::span<const Slot> slots, std::byte* data, Urg
   }
   std::array<Ticket, kMaxBatchPages> tickets;
   size_t located = 0;
-  {
-    const std::lock_guard lock(backing_.mutex_);
-    while (located < slots.size() && backing_.store_.locate(slots[located], tickets[located])) {
-      ++located;
-    }
+  while (located < slots.size() && backing_.store_.locate(slots[located], tickets[located])) {
+    ++located;
   }
   if (located == slots.size() &&
       shortcut_->fetch(std::span(tickets).first(located), data, urgency, kShortcutPatience) == 0) {

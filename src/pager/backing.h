@@ -47,11 +47,17 @@ class Backing {
   };
 
   void turn_loop();
+  std::unique_ptr<PageWriter> take_writer();
+  void submit(PageWriter& writer, std::span<const Slot> slots);
   PageMask read_through_volume(std::span<const Slot> slots, std::byte* data, Urgency urgency);
 
   EventLoop& loop_;
   Slots slots_;
 
+  SpinMutex writers_mutex_;
+  std::vector<std::unique_ptr<PageWriter>> idle_writers_;
+
+  // Held while the loop sends, which can take long. So neither a fault nor sealing needs it.
   SpinMutex mutex_;  // Guards the loop, the store and everything below.
   std::condition_variable_any progress_;
   PageStore& store_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -55,8 +56,8 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
-  bool demand_seen = false;  // A program has been waiting for a page.
-  bool closed = false;       // The callers' buffers and completions may no longer be touched.
+  std::atomic<bool> demand_seen = false;  // A program has been waiting for a page.
+  bool closed = false;  // The callers' buffers and completions may no longer be touched.
 
  private:
   static constexpr size_t kMaxSpareBuffers = 16;

@@ -4,27 +4,10 @@
 #include <mutex>
 #include <string>
 
-#include "protocol/messages.h"
-#include "volume/seal.h"
+#include "volume/directory.h"
 #include "volume/volume.h"
 
 namespace spillway {
-
-// What a Ticket holds.
-struct Whereabouts {
-  Address donor;
-  SlabId slab;
-  uint32_t offset;
-  PageNumber page;
-  Seal seal;
-
-  static Whereabouts from(const Ticket& ticket) {
-    Whereabouts result;
-    std::memcpy(static_cast<void*>(&result), &ticket, sizeof result);
-    return result;
-  }
-};
-static_assert(sizeof(Whereabouts) <= sizeof(Ticket));
 
 // What a volume shares with its readers' threads.
 class ReaderKeys {

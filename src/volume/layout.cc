@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "volume/donor_link.h"
+
 namespace spillway {
 namespace {
 
@@ -22,7 +24,8 @@ Layout::Layout(Context& context)
     : context_(context),
       page_size_(context.options.page_size),
       rows_(context.options.slab_size / page_size_),
-      stripe_capacity_(rows_ * context.options.protection.data) {}
+      stripe_capacity_(rows_ * context.options.protection.data),
+      directory_(rows_, page_size_) {}
 
 Layout::Location Layout::find(Place place) const {
   const auto number = static_cast<uint32_t>(place);
@@ -30,19 +33,22 @@ Layout::Location Layout::find(Place place) const {
   return {*stripes_[number / stripe_capacity_], {position / rows_, position % rows_}};
 }
 
+Place Layout::place_of(const Stripe& stripe, Slot slot) const {
+  return Place{stripe.index() * stripe_capacity_ + slot.column * rows_ + slot.row};
+}
+
 void Layout::commit(PageNumber page, const Seal& seal, Stripe& stripe, Slot slot) {
   stripe.fill(slot, page);
-  if (const PageEntry* old = pages_.find(page)) {
+  if (const PageEntry* old = pages().find(page)) {
     vacate(old->place);
   }
-  const Place place{stripe.index() * stripe_capacity_ + slot.column * rows_ + slot.row};
-  pages_.set(page, {place, seal});
+  directory_.set(page, {place_of(stripe, slot), seal});
 }
 
 void Layout::discard(PageNumber page) {
-  if (const PageEntry* old = pages_.find(page)) {
+  if (const PageEntry* old = pages().find(page)) {
     vacate(old->place);
-    pages_.erase(page);
+    directory_.erase(page);
   }
 }
 
@@ -50,6 +56,21 @@ void Layout::vacate(Place place) {
   const auto [stripe, slot] = find(place);
   stripe.vacate(slot);
   recount(stripe);
+}
+
+void Layout::publish(const Stripe& stripe) {
+  const MemberMask good = stripe.members_where([](const Member& member) {
+    return member.link() != nullptr && member.reach() == Reach::kGood && !member.damaged &&
+           member.standing != Standing::kGone;
+  });
+  for (uint32_t column = 0; column < stripe.shape().data; ++column) {
+    std::optional<Directory::Signpost> signpost;
+    if (const MemberMask holders = good & stripe.holders_of(column)) {
+      const Member& best = stripe.member(stripe.best_to_read(holders));
+      signpost = {best.link()->address(), best.slab()};
+    }
+    directory_.set_signpost(place_of(stripe, {column, 0}), signpost);
+  }
 }
 
 uint64_t Layout::room(Grade floor) const {
@@ -119,12 +140,14 @@ void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   unused_indexes_.pop_back();
   stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows_);
   recount(*stripes_[index]);
+  publish(*stripes_[index]);
   context_.note_change();
 }
 
 void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
     recount(stripe);
+    publish(stripe);
     const auto is_unfit = [](const Member& member) {
       return member.standing != Standing::kLent || member.is_impaired();
     };
@@ -169,7 +192,7 @@ void Layout::free(Stripe& stripe) {
 }
 
 void Layout::add_to(VolumeStats& stats) const {
-  stats.metadata_bytes += pages_.memory_bytes();
+  stats.metadata_bytes += pages().memory_bytes();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });

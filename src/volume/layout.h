@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "volume/context.h"
-#include "volume/page_table.h"
+#include "volume/directory.h"
 #include "volume/stripe.h"
 
 namespace spillway {
@@ -21,7 +21,8 @@ class Layout {
 
   explicit Layout(Context& context);
 
-  const PageTable& pages() const { return pages_; }
+  const Directory& directory() const { return directory_; }
+  const PageTable& pages() const { return directory_.pages(); }
   Location find(Place place) const;
   Extent extent_of(uint32_t row) const { return {row * page_size_, page_size_}; }
 
@@ -67,7 +68,10 @@ class Layout {
   }
 
  private:
+  Place place_of(const Stripe& stripe, Slot slot) const;
   void vacate(Place place);
+  // Tells the directory which members to read.
+  void publish(const Stripe& stripe);
   // Keeps room_ right. Call it whenever a stripe may have changed.
   void recount(Stripe& stripe);
   void set_offer(Stripe& stripe, uint32_t pages);
@@ -78,7 +82,7 @@ class Layout {
   uint32_t rows_;
   uint32_t stripe_capacity_;  // Of the widest: the stride of places.
 
-  PageTable pages_;
+  Directory directory_;
   std::vector<std::unique_ptr<Stripe>> stripes_;
   std::vector<uint32_t> unused_indexes_;
   std::array<uint64_t, kGrades> room_{};

@@ -149,7 +149,7 @@ void Mover::begin(std::optional<Job> job) {
 
 void Mover::work(Instant now) {
   const Job& job = *job_;
-  if (std::exchange(context_.demand_seen, false)) {
+  if (context_.demand_seen.exchange(false)) {
     yield_until_ = now + kYield;
   }
   const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction;

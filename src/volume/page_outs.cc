@@ -21,40 +21,99 @@ constexpr Duration kRecheck = 10ms;
 
 }  // namespace
 
+class PageOuts::Writer final : public PageWriter {
+ public:
+  explicit Writer(PageOuts& page_outs)
+      : page_outs_(page_outs),
+        page_size_(page_outs.context_.options.page_size),
+        sealer_(page_outs.sealer_.sibling()),
+        sealed_(kMaxBatchPages * page_size_) {}
+
+  void prepare(std::span<const PageNumber> pages, const std::byte* data) override {
+    CHECK(pages.size() <= kMaxBatchPages);
+    pages_.clear();
+    for (const PageNumber page : pages) {
+      const size_t at = pages_.size() * page_size_;
+      pages_.push_back({page, sealer_.seal(page, data + at, sealed_.data() + at)});
+    }
+  }
+
+  bool submit(Completion& done) override {
+    Batch* const batch = page_outs_.admit(pages_.size(), done);
+    if (batch == nullptr) {
+      return false;
+    }
+    if (batch->count == 0) {
+      std::swap(batch->sealed, sealed_);
+    } else {
+      std::copy_n(sealed_.data(), pages_.size() * page_size_,
+                  batch->sealed.data() + batch->count * page_size_);
+    }
+    for (const Page& page : pages_) {
+      batch->add(page);
+    }
+    pages_.clear();
+    return true;
+  }
+
+ private:
+  PageOuts& page_outs_;
+  const size_t page_size_;
+  Sealer sealer_;
+  Buffer sealed_;
+  std::vector<Page> pages_;
+};
+
+std::unique_ptr<PageWriter> PageOuts::new_writer() {
+  return std::make_unique<Writer>(*this);
+}
+
 bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, Completion& done) {
-  CHECK(pages.size() <= kMaxBatchPages);
-  if (open_ == nullptr || open_->count + pages.size() > kMaxBatchPages ||
+  Batch* const batch = admit(pages.size(), done);
+  if (batch == nullptr) {
+    return false;
+  }
+  for (size_t i = 0; i < pages.size(); ++i) {
+    seal_into(*batch, pages[i], data + i * context_.options.page_size, 0);
+  }
+  return true;
+}
+
+// The batch to which a caller must now add `count` pages. Null if the queue is full.
+PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
+  CHECK(count <= kMaxBatchPages);
+  if (open_ == nullptr || open_->count + count > kMaxBatchPages ||
       open_->completions.size() == kMaxBatchPages) {
     if (caller_batches_ == kMaxCallerBatches) {
-      return false;
+      return nullptr;
     }
     open_ = &batches_.emplace_back(Batch{false, kAnyGrade, context_.take_buffer()});
     ++caller_batches_;
   }
-  for (size_t i = 0; i < pages.size(); ++i) {
-    append(*open_, pages[i], data + i * context_.options.page_size, 0);
-  }
   open_->completions.push_back(&done);
-  pages_submitted_ += pages.size();
+  pages_submitted_ += count;
   context_.wake();
-  return true;
+  return open_;
 }
 
 void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Completion& done) {
   Batch& batch = batches_.emplace_back(Batch{true, floor, context_.take_buffer()});
   for (const Version& version : pages) {
-    append(batch, version.page, version.data, version.write_number);
+    seal_into(batch, version.page, version.data, version.write_number);
   }
   batch.completions.push_back(&done);
   context_.wake();
 }
 
-void PageOuts::append(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces) {
-  const size_t index = batch.count++;
-  std::byte* const sealed = batch.sealed.data() + index * context_.options.page_size;
-  batch.pages[index] = {page, sealer_.seal(page, data, sealed), replaces};
-  batch.unsaved |= bit(index);
-  batch.unsent |= bit(index);
+void PageOuts::seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces) {
+  std::byte* const sealed = batch.sealed.data() + batch.count * context_.options.page_size;
+  batch.add({page, sealer_.seal(page, data, sealed), replaces});
+}
+
+void PageOuts::Batch::add(const Page& page) {
+  unsaved |= bit(count);
+  unsent |= bit(count);
+  pages[count++] = page;
 }
 
 void PageOuts::collect() {

@@ -19,6 +19,7 @@ class PageOuts {
 
   [[nodiscard]] bool submit(std::span<const PageNumber> pages, const std::byte* data,
                             Completion& done);
+  std::unique_ptr<PageWriter> new_writer();
 
   struct Version {
     PageNumber page;
@@ -38,6 +39,8 @@ class PageOuts {
   uint64_t pages_submitted() const { return pages_submitted_; }
 
  private:
+  class Writer;
+
   struct Page {
     PageNumber number;
     Seal seal;
@@ -55,6 +58,8 @@ class PageOuts {
     PageMask unsaved = 0;
     PageMask unsent = 0;
     unsigned stalls = 0;
+
+    void add(const Page& page);
   };
 
   // Some pages of a batch on their way to rows of one stripe.
@@ -75,7 +80,8 @@ class PageOuts {
     }
   };
 
-  void append(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
+  Batch* admit(size_t count, Completion& done);
+  void seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
   void start_attempt(Batch& batch, Stripe& stripe);
   void lay_out(const Attempt& attempt);
   void send(Attempt& attempt, unsigned member_index);

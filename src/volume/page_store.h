@@ -52,11 +52,25 @@ class PageReader {
                          Duration patience) = 0;
 };
 
+// A page-out in two halves, so that the costly one can be done on another thread without a lock.
+// One thread at a time may use it. It must not outlive its store.
+class PageWriter {
+ public:
+  virtual ~PageWriter() = default;
+
+  // Seals a copy of the pages. It may overlap with anything that the store does.
+  virtual void prepare(std::span<const PageNumber> pages, const std::byte* data) = 0;
+  // PageStore::page_out() of what was prepared, under the same rules. After false, it may be
+  // retried.
+  [[nodiscard]] virtual bool submit(Completion& done) = 0;
+};
+
 // What the front ends see of a volume: numbered 4 KiB pages, moved in batches of at most
 // kMaxBatchPages distinct pages. Nothing here blocks, and nothing allocates for each page.
 //
-// Calls must not overlap with one another or with the turns of the store's event loop. Requests
-// leave when that loop next turns, so that many share a system call.
+// Calls must not overlap with one another or with the turns of the store's event loop, except
+// those marked thread-safe. Requests leave when that loop next turns, so that many share a system
+// call.
 //
 // The caller must not submit or discard a page while a page-out of that page is in flight, nor
 // page out or discard one that is being paged in.
@@ -84,8 +98,10 @@ class PageStore {
   virtual bool holds(PageNumber page) const = 0;
 
   // Fills in a ticket for a PageReader. False if the page has no copy on a responsive donor.
+  // Thread-safe, as are the two below.
   virtual bool locate(PageNumber page, Ticket& ticket) const = 0;
   virtual std::unique_ptr<PageReader> new_reader() = 0;
+  virtual std::unique_ptr<PageWriter> new_writer() = 0;
 };
 
 }  // namespace spillway

@@ -9,6 +9,7 @@ namespace spillway {
 namespace {
 
 constexpr uint64_t kMaxWriteNumber = low_bits(48);
+constexpr uint64_t kWriteNumberBlock = 1024;
 
 struct [[gnu::packed]] SealNonce {
   PageNumber page;
@@ -21,7 +22,16 @@ void Sealer::Close::operator()(gcry_cipher_hd_t cipher) const {
   gcry_cipher_close(cipher);
 }
 
+Sealer Sealer::sibling() const {
+  Sealer other(key_, page_size_);
+  other.blocks_taken_ = blocks_taken_;
+  return other;
+}
+
 Seal Sealer::seal(PageNumber page, const std::byte* plain, std::byte* sealed) {
+  if (last_write_number_ % kWriteNumberBlock == 0) {
+    last_write_number_ = blocks_taken_->fetch_add(1) * kWriteNumberBlock;
+  }
   CHECK(last_write_number_ < kMaxWriteNumber);
   Seal seal{.write_number = ++last_write_number_};
   begin(page, seal.write_number);

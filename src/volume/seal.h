@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 
 #include "base/bytes.h"
@@ -15,7 +16,7 @@ using SealKey = std::array<std::byte, 16>;
 // All that is needed to tell one write of a page from anything else. It stays with the volume, so
 // a sealed page is no larger than a plain one.
 struct [[gnu::packed]] Seal {
-  uint64_t write_number : 48;  // Counts from 1, and never repeats within a volume.
+  uint64_t write_number : 48;  // Never zero, and never repeats within a volume.
   std::array<std::byte, 12> tag;
 };
 
@@ -25,7 +26,10 @@ class Sealer {
  public:
   Sealer(const SealKey& key, size_t page_size) : key_(key), page_size_(page_size) {}
 
-  // Only one sealer for each key may seal, since it hands out the write numbers.
+  // Another sealer, for another thread, that never uses the same write number. Thread-safe.
+  Sealer sibling() const;
+
+  // Of the sealers with one key, only one and its siblings may seal.
   Seal seal(PageNumber page, const std::byte* plain, std::byte* sealed);
   // The two may be the same. On failure `plain` holds garbage.
   [[nodiscard]] bool unseal(PageNumber page, Seal seal, const std::byte* sealed, std::byte* plain);
@@ -39,6 +43,8 @@ class Sealer {
 
   SealKey key_;
   size_t page_size_;
+  // Siblings take write numbers in blocks, so that they seldom touch the same cache line.
+  std::shared_ptr<std::atomic<uint64_t>> blocks_taken_ = std::make_shared<std::atomic<uint64_t>>();
   uint64_t last_write_number_ = 0;
   // Made on first use, since most volumes never store a page.
   std::unique_ptr<gcry_cipher_handle, Close> cipher_;

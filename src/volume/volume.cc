@@ -67,26 +67,15 @@ class StripedVolume final : public Volume {
   }
 
   bool locate(PageNumber page, Ticket& ticket) const override {
-    const PageEntry* entry = parts_->layout.pages().find(page);
-    if (entry == nullptr) {
-      return false;
+    const std::optional<Whereabouts> found = parts_->layout.directory().locate(page);
+    if (found) {
+      std::memcpy(&ticket, &*found, sizeof *found);
+      context_.demand_seen.store(true, std::memory_order_relaxed);
     }
-    const auto [stripe, slot] = parts_->layout.find(entry->place);
-    const MemberMask good =
-        stripe.holders_of(slot.column) & stripe.members_where([](Member& member) {
-          return member.link() != nullptr && member.reach() == Reach::kGood && !member.damaged &&
-                 member.standing != Standing::kGone;
-        });
-    if (good == 0) {
-      return false;
-    }
-    const Member& member = stripe.member(stripe.best_to_read(good));
-    const Whereabouts found{member.link()->address(), member.slab(),
-                            parts_->layout.extent_of(slot.row).offset, page, entry->seal};
-    std::memcpy(&ticket, &found, sizeof found);
-    context_.demand_seen = true;
-    return true;
+    return found.has_value();
   }
+
+  std::unique_ptr<PageWriter> new_writer() override { return parts_->page_outs.new_writer(); }
 
   std::unique_ptr<PageReader> new_reader() override {
     CHECK(context_.options.page_size == kPageSize);

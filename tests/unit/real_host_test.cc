@@ -82,7 +82,7 @@ class DonorThread {
   std::thread thread_;
 };
 
-class DirectReader : public testing::Test, private Completion {
+class DirectReader : public testing::Test, protected Completion {
  protected:
   static constexpr Duration kDelay = 2ms;
 
@@ -170,6 +170,37 @@ TEST_F(DirectReader, FailsAtOnceWhenTheDonorsAreGone) {
   EXPECT_NE(fetch(), 0);
   EXPECT_NE(fetch(), 0);
   EXPECT_LT(monotonic_now() - start, kLongEnough);
+}
+
+TEST_F(DirectReader, FindsWhatAWriterAddsMeanwhile) {
+  constexpr uint32_t kPages = 4 * kSlabSize / kPageSize;
+  constexpr uint32_t kHalfBatch = kMaxBatchPages / 2;
+  auto faulting = std::async(std::launch::async, [&] {
+    const Instant end = monotonic_now() + kLongEnough;
+    for (uint32_t page = 0; page < kPages && monotonic_now() < end;) {
+      if (volume_->locate(PageNumber{page}, tickets_[page % kMaxBatchPages]) &&
+          ++page % kMaxBatchPages == 0 && (fetch() != 0 || fetched_ != written_)) {
+        return false;
+      }
+    }
+    return monotonic_now() < end;
+  });
+  // The second half of each batch joins the first.
+  const std::unique_ptr<PageWriter> writer = volume_->new_writer();
+  for (uint32_t next = kMaxBatchPages; next < kPages;) {
+    for (const size_t offset : {size_t{0}, kHalfBatch * kPageSize}) {
+      std::array<PageNumber, kHalfBatch> pages;
+      std::ranges::generate(pages, [&] { return PageNumber{next++}; });
+      writer->prepare(pages, written_.data() + offset);
+      ASSERT_TRUE(writer->submit(*this));
+    }
+    done_ = false;
+    host_.run_until(done_);
+  }
+  while (faulting.wait_for(0s) != std::future_status::ready) {
+    host_.loop->turn(1ms);
+  }
+  EXPECT_TRUE(faulting.get());
 }
 
 TEST_F(DirectReader, ReadsParkedSlabs) {

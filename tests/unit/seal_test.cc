@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "protocol/crypto.h"
 
 namespace spillway {
@@ -22,6 +24,16 @@ class Sealing : public testing::Test {
 TEST_F(Sealing, OpensInPlace) {
   EXPECT_TRUE(sealer_.unseal(kPage, seal_, sealed_.data(), sealed_.data()));
   EXPECT_EQ(sealed_, plain_);
+}
+
+TEST_F(Sealing, SiblingsNeverShareAWriteNumber) {
+  Sealer sibling = sealer_.sibling();
+  std::set<uint64_t> used = {0, uint64_t{seal_.write_number}};
+  for (int i = 0; i < 10'000; ++i) {
+    const Seal seal = (i % 3 == 0 ? sealer_ : sibling).seal(kPage, plain_.data(), sealed_.data());
+    ASSERT_TRUE(used.insert(uint64_t{seal.write_number}).second);
+    ASSERT_TRUE(sealer_.unseal(kPage, seal, sealed_.data(), result_.data()));
+  }
 }
 
 TEST_F(Sealing, RejectsAnyFlippedByte) {

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/spin_mutex.h"
+#include "env/address.h"
+#include "protocol/messages.h"
+#include "volume/page_table.h"
+
+namespace spillway {
+
+// What a Ticket holds.
+struct Whereabouts {
+  Address donor;
+  SlabId slab;
+  uint32_t offset;
+  PageNumber page;
+  Seal seal;
+
+  static Whereabouts from(const Ticket& ticket) {
+    Whereabouts result;
+    std::memcpy(static_cast<void*>(&result), &ticket, sizeof result);
+    return result;
+  }
+};
+static_assert(sizeof(Whereabouts) <= sizeof(Ticket));
+
+// The page table, and for each column of each stripe a signpost to the slab to read it from: all
+// that a reader's thread needs. Only the volume's thread changes it, so that one reads it without
+// the lock, and nobody holds the lock for more than one page.
+class Directory {
+ public:
+  struct Signpost {
+    Address donor;
+    SlabId slab;
+  };
+
+  Directory(uint32_t rows, uint32_t page_size) : rows_(rows), page_size_(page_size) {}
+
+  const PageTable& pages() const { return pages_; }
+
+  void set(PageNumber page, const PageEntry& entry) {
+    const std::lock_guard lock(mutex_);
+    pages_.set(page, entry);
+  }
+
+  void erase(PageNumber page) {
+    const std::lock_guard lock(mutex_);
+    pages_.erase(page);
+  }
+
+  // For the column in which `place` lies.
+  void set_signpost(Place place, const std::optional<Signpost>& signpost) {
+    const std::lock_guard lock(mutex_);
+    signposts_.resize(std::max(signposts_.size(), column_of(place) + 1));
+    signposts_[column_of(place)] = signpost;
+  }
+
+  // Thread-safe.
+  std::optional<Whereabouts> locate(PageNumber page) const {
+    const std::lock_guard lock(mutex_);
+    const PageEntry* entry = pages_.find(page);
+    if (entry == nullptr || !signposts_[column_of(entry->place)]) {
+      return std::nullopt;
+    }
+    const Signpost& signpost = *signposts_[column_of(entry->place)];
+    const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
+    return Whereabouts{signpost.donor, signpost.slab, row * page_size_, page, entry->seal};
+  }
+
+ private:
+  size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
+
+  const uint32_t rows_;
+  const uint32_t page_size_;
+
+  mutable SpinMutex mutex_;
+  PageTable pages_;
+  std::vector<std::optional<Signpost>> signposts_;
+};
+
+}  // namespace spillway
