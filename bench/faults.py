@@ -1,6 +1,7 @@
 """The cost of paging itself: one fault, a scan, and a container that never spills. Needs root."""
 
 import argparse
+import itertools
 import json
 import statistics
 import subprocess
@@ -17,6 +18,7 @@ from .table import print_table
 
 LIMIT_MIB = 256
 THREADS = (1, 8)
+RANDOM_MODES = {"random": "reading", "dirty": "writing"}
 STARTS = 40
 UNSPILLED_RUNS = 5
 UNSPILLED_PERCENT = 20
@@ -35,10 +37,10 @@ def time_faults(cluster, protection, *mode):
 def random_faults(cluster, options, raw):
     percentiles = ("p50", "p99", "p999")
     rows = [["raw polled TCP", *(f"{raw[f'{name}_us']:.1f}" for name in percentiles), "", ""]]
-    for threads in THREADS:
-        felt, _ = time_faults(cluster, options.protection, "random", threads)
+    for (mode, verb), threads in itertools.product(RANDOM_MODES.items(), THREADS):
+        felt, _ = time_faults(cluster, options.protection, mode, threads)
         waits = [f"{felt[name]:.1f} ({felt[name] / raw[f'{name}_us']:.1f}x)" for name in percentiles]
-        rows.append([f"{threads} faulting", *waits, f"{felt['max']:.0f}",
+        rows.append([f"{threads} {verb}", *waits, f"{felt['max']:.0f}",
                      f"{felt['per_second']:.0f}"])
     print_table(["random 4 KiB, µs", "p50", "p99", "p99.9", "max", "a second"], rows)
 

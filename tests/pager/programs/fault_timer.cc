@@ -1,6 +1,7 @@
 // Times page faults as a program feels them, for bench/faults.py. Prints one JSON object.
 //
 //   fault_timer MIB random THREADS     reads pages that are out, in random order
+//   fault_timer MIB dirty THREADS      writes them instead, so each fault costs a page-out too
 //   fault_timer MIB scan read|write    goes through all pages in order, again and again
 
 #include <algorithm>
@@ -31,24 +32,24 @@ void touch(const Pages& pages, size_t index, bool dirty) {
   }
 }
 
-std::vector<double> time_random_faults(const Pages& pages, uint64_t seed) {
+std::vector<double> time_random_faults(const Pages& pages, uint64_t seed, bool dirty) {
   std::mt19937_64 random(seed);
   std::vector<double> waits;
   for (const auto start = Clock::now(); seconds_since(start) < kSeconds;) {
     if (const size_t index = random() % pages.count(); pages.is_out(index)) {
       const auto before = Clock::now();
-      touch(pages, index, /*dirty=*/false);
+      touch(pages, index, dirty);
       waits.push_back(seconds_since(before));
     }
   }
   return waits;
 }
 
-void report_random_faults(const Pages& pages, size_t threads) {
+void report_random_faults(const Pages& pages, size_t threads, bool dirty) {
   std::mutex mutex;
   std::vector<double> waits;
   in_threads(threads, [&](size_t thread) {
-    const auto own = time_random_faults(pages, thread);
+    const auto own = time_random_faults(pages, thread, dirty);
     const std::scoped_lock lock(mutex);
     waits.insert(waits.end(), own.begin(), own.end());
   });
@@ -76,11 +77,12 @@ void report_scans(const Pages& pages, bool dirty) {
 
 int main(int argc, char** argv) {
   using namespace programs;
-  EXPECT(argc == 4, "usage: fault_timer MIB random THREADS | fault_timer MIB scan read|write");
+  EXPECT(argc == 4,
+         "usage: fault_timer MIB random|dirty THREADS | fault_timer MIB scan read|write");
   Pages pages = Pages::map(std::stoul(argv[1]) * kPagesPerMiB);
   pages.write_all();
-  if (argv[2] == std::string("random")) {
-    report_random_faults(pages, std::stoul(argv[3]));
+  if (const std::string mode = argv[2]; mode != "scan") {
+    report_random_faults(pages, std::stoul(argv[3]), mode == "dirty");
   } else {
     report_scans(pages, argv[3] == std::string("write"));
   }
