@@ -11,9 +11,10 @@ namespace spillway {
 
 using Registers = user_regs_struct;
 
-// Makes a call that failed with EINTR start again, unless a signal handler is about to run.
-// Returns whether it changed the registers.
-bool restart_if_interrupted(Registers& stopped);
+// Makes a call that failed with EINTR start again, unless a signal handler is about to run. A
+// wait that stops have already stretched past its timeout times out instead. Returns whether it
+// changed the registers.
+bool restart_if_interrupted(pid_t thread, Registers& stopped);
 
 // If the thread has just returned from a transfer that would have gone on but for the stop, the
 // registers with which it would make the call for the remainder.

@@ -280,7 +280,7 @@ void TracedThreads::release() {
       trace(PTRACE_SYSCALL, id);
       ++next;
     } else {
-      if (restart_if_interrupted(registers)) {
+      if (restart_if_interrupted(id, registers)) {
         trace(PTRACE_SETREGS, id, 0, &registers);
       }
       next = trace(PTRACE_DETACH, id) ? threads_.erase(next) : std::next(next);

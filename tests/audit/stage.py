@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, Cluster, Device, process
+from harness import MIB, Cluster, Device, process, wait_until
 
 from .network import Network
 from .record import Reclaim, Recovery, Release
@@ -86,6 +86,7 @@ class Stage:
                     os.kill(pid, number)
 
         send(signal.SIGSTOP)
+        wait_until(lambda: not any(host.serving for host in hosts), "they are paused", interval=0.002)
         return lambda: send(signal.SIGCONT)
 
     def cut(self, hosts, **directions):
@@ -143,5 +144,6 @@ class Stage:
 
     def _reclaim(self, host):
         began = time.monotonic()
-        host.reclaim()
-        return Reclaim(host.name, began, time.monotonic() - began, self._kept_bytes(host))
+        done = host.command("reclaim", OFFER, check=False).returncode == 0
+        seconds = time.monotonic() - began if done else math.inf
+        return Reclaim(host.name, began, seconds, self._kept_bytes(host))

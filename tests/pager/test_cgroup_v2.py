@@ -36,9 +36,7 @@ def test_pages_survive_the_kernel_compacting_memory():
     """Here because compacting is for the whole machine, which no test may do to its own."""
     assert run_in_vm("""
         while :; do echo 1 >/proc/sys/vm/compact_memory; done &
-        until=$(($(date +%s) + 20))
-        while [ "$(date +%s)" -lt $until ]; do
-          echo grow 40 check | spillway run --memory 24M -- puppet || exit
-        done
-        grep -E 'pgmigrate_success [0-9]{4}' /proc/vmstat
+        spillway run --memory 32M -- rounds 64 20 & other=$!
+        spillway run --memory 32M -- rounds 64 20 && wait $other &&
+          grep -E 'pgmigrate_success [0-9]{4}' /proc/vmstat
         """) == 0

@@ -161,5 +161,34 @@ HAZARD(waits_are_not_interrupted) {
   SYS(epoll_wait(poller, &event, 1, -1));
 }
 
+// Moving cold pages makes a pager stop every thread, here far more often than the waits are long.
+HAZARD(timed_waits_end) {
+  using namespace std::chrono_literals;
+  constexpr auto kTimeout = 300ms;
+  const Pages pages = spilled();
+  const std::jthread mover([&](const std::stop_token& token) {
+    void* here = pages.at(0);
+    void* there = Pages::map(pages.count()).at(0);
+    while (!token.stop_requested()) {
+      constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+      EXPECT(mremap(here, pages.bytes(), pages.bytes(), kFlags, there) == there, "mremap failed");
+      std::swap(here, there);
+      std::this_thread::sleep_for(kTimeout / 30);
+    }
+  });
+  const auto expect_timeout = [&](const char* name, const std::function<bool()>& wait) {
+    const auto start = std::chrono::steady_clock::now();
+    EXPECT(wait(), "{} did not time out: errno {}", name, errno);
+    EXPECT(std::chrono::steady_clock::now() - start >= kTimeout, "{} timed out early", name);
+  };
+  const int poller = SYS(epoll_create1(0));
+  epoll_event event{};
+  expect_timeout("epoll_wait", [&] { return epoll_wait(poller, &event, 1, kTimeout / 1ms) == 0; });
+  const sigset_t none{};
+  const timespec timeout{.tv_nsec = kTimeout / 1ns};
+  expect_timeout("sigtimedwait",
+                 [&] { return sigtimedwait(&none, nullptr, &timeout) < 0 && errno == EAGAIN; });
+}
+
 }  // namespace
 }  // namespace programs
