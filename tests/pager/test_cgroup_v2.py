@@ -32,11 +32,13 @@ def test_hazards(hazards):
     assert run_in_vm(CHECKS + "".join(f"hazard {name}\n" for name in hazards)) == 0
 
 
+@pytest.mark.skipif("SPILLWAY_TEST_EXHAUSTIVE" not in os.environ,
+                    reason="it takes minutes to meet the race; set SPILLWAY_TEST_EXHAUSTIVE=1")
 def test_pages_survive_the_kernel_compacting_memory():
     """Here because compacting is for the whole machine, which no test may do to its own."""
     assert run_in_vm("""
         while :; do echo 1 >/proc/sys/vm/compact_memory; done &
-        spillway run --memory 32M -- rounds 64 20 & other=$!
-        spillway run --memory 32M -- rounds 64 20 && wait $other &&
+        spillway run --memory 32M -- rounds 64 150 & other=$!
+        spillway run --memory 32M -- rounds 64 150 && wait $other &&
           grep -E 'pgmigrate_success [0-9]{4}' /proc/vmstat
         """) == 0

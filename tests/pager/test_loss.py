@@ -14,7 +14,9 @@ from harness.puppet import PUPPET, Puppet
 
 def guardians(container, puppet):
     """The pager's own processes, which clean up after it."""
-    return set(process.children(container.pager.pid)) - set(puppet.cgroup.pids())
+    found = set(process.children(container.pager.pid)) - set(puppet.cgroup.pids())
+    assert found, "the pager has no guardian"
+    return found
 
 
 def expect_stopped_without_a_wrong_byte(container, puppet):
