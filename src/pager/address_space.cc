@@ -14,8 +14,6 @@ namespace {
 
 using Fault = Userfaultfd::Fault;
 
-constexpr uint64_t kLongestLockedCopy = 4;
-
 // For a wait that is nearly always a matter of microseconds.
 void back_off(int tries) {
   constexpr int kEagerTries = 300;
@@ -69,33 +67,44 @@ std::optional<pid_t> AddressSpace::any_thread() {
   return family_.find_process_of(*this) ? live_thread_of(process_) : std::nullopt;
 }
 
-Userfaultfd::Progress AddressSpace::copy(Range to, const std::byte* from,
-                                         const std::function<void(uint64_t)>& record) {
-  Copy copy{record};
-  if (to.pages() <= kLongestLockedCopy) {
-    copy.progress = faults().copy(to, from);
-    record(copy.progress.pages);
-    return copy.progress;
+void AddressSpace::give_way() {
+  if (reader_is_waiting_) {
+    unlock();
+    for (int tries = 0; reader_is_waiting_; ++tries) {
+      back_off(tries);
+    }
+    lock();
   }
-  copies_.push_back(&copy);
+}
+
+void AddressSpace::run(Operation& operation, const std::function<void()>& work) {
+  operations_.push_back(&operation);
+  ++running_operations_;
   unlock();
-  copy.progress = faults().copy(to, from);
-  copy.done = true;
+  work();
+  --running_operations_;
+  operation.done = true;
   lock();
-  if (std::erase(copies_, &copy) > 0) {
-    record(copy.progress.pages);
+  if (std::erase(operations_, &operation) > 0) {
+    operation.record();
   }
-  return copy.progress;
+}
+
+void AddressSpace::finish_operations(Range concerning) {
+  std::erase_if(operations_, [&](const Operation* operation) {
+    if (!concerning.contains(operation->region)) {
+      return false;
+    }
+    for (int tries = 0; !operation->done; ++tries) {
+      back_off(tries);
+    }
+    operation->record();
+    return true;
+  });
 }
 
 std::optional<Userfaultfd::Message> AddressSpace::read() {
-  for (const Copy* copy : copies_) {
-    for (int tries = 0; !copy->done; ++tries) {
-      back_off(tries);
-    }
-    copy->record(copy->progress.pages);
-  }
-  copies_.clear();
+  finish_operations(kUserAddresses);
   const bool forking = fork_is_under_way();
   if (!forking) {
     fork_race_.reset();
@@ -122,14 +131,59 @@ void AddressSpace::finish_departure(Range concerning) {
   });
 }
 
-std::optional<Fault> AddressSpace::next_fault() {
-  while (auto message = read()) {
-    if (const auto* fault = std::get_if<Fault>(&*message)) {
-      return *fault;
-    }
-    apply(std::move(*message));
+std::optional<Fault> AddressSpace::next_fault(pid_t preferred) {
+  Request request{preferred};
+  {
+    const std::lock_guard lock(requests_mutex_);
+    requests_.push_back(&request);
   }
-  return std::nullopt;
+  const std::lock_guard turn(reading_);
+  if (!request.answered) {
+    // Waiting without the lock lets the faults that have been read already come to an end.
+    reader_is_waiting_ = true;
+    for (int tries = 0; running_operations_ > 0; ++tries) {
+      back_off(tries);
+    }
+    const std::lock_guard lock(mutex_);
+    reader_is_waiting_ = false;
+    answer_requests();
+  }
+  return request.fault;
+}
+
+// One thread reads for all who are waiting to, since each would have to wait for operations again.
+void AddressSpace::answer_requests() {
+  thread_local std::vector<Request*> asking;
+  thread_local std::vector<Fault> unclaimed;
+  {
+    const std::lock_guard lock(requests_mutex_);
+    asking.swap(requests_);
+  }
+  for (size_t found = 0; found < asking.size();) {
+    auto message = read();
+    if (!message) {
+      break;
+    }
+    if (const auto* fault = std::get_if<Fault>(&*message)) {
+      ++found;
+      const auto own = std::ranges::find(asking, fault->thread, &Request::preferred);
+      if (own != asking.end() && !(*own)->fault) {
+        (*own)->fault = *fault;
+      } else {
+        unclaimed.push_back(*fault);
+      }
+    } else {
+      apply(std::move(*message));
+    }
+  }
+  for (Request* request : asking) {
+    request->answered = true;
+    if (!request->fault && !unclaimed.empty()) {
+      request->fault = unclaimed.back();
+      unclaimed.pop_back();
+    }
+  }
+  asking.clear();
 }
 
 void AddressSpace::settle_layout() {

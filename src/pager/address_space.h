@@ -43,10 +43,10 @@ struct Foothold {
 // The memory of one process, as the pager knows it.
 //
 // One rule keeps the page map true. The kernel refuses to copy or move a page while a change to the
-// layout lies unread, and the thread that made the change waits just as long. So whoever reads the
-// userfaultfd applies what it reads, and whoever copies or moves a page records that, before
-// letting go of this object's lock. With the lock held, a copy or move that succeeds has therefore
-// met the layout that the map describes.
+// layout lies unread, and the thread that made the change waits just as long. So the userfaultfd is
+// never read between the decision to copy or move a page and the recording of it, and what is read
+// is applied at once. A copy or move that succeeds has therefore met the layout that the map
+// described.
 class AddressSpace {
  public:
   using Name = std::array<std::byte, 16>;
@@ -55,6 +55,13 @@ class AddressSpace {
   struct Waiter {
     Userfaultfd::Fault fault;
     Instant since;
+  };
+
+  // A copy or move that takes long enough to be worth letting go of the lock for.
+  struct Operation {
+    uintptr_t region;
+    std::function<void()> record;  // Tells the map. Runs once, with the lock held.
+    std::atomic<bool> done = false;
   };
 
   AddressSpace(AddressSpaces& family, Ties ties, PageMap map);
@@ -77,26 +84,31 @@ class AddressSpace {
   void set_foothold(std::shared_ptr<const Foothold> foothold) { foothold_ = std::move(foothold); }
   Tracer::Hold hold_still() const;
 
+  // Applies any changes to the layout that come first. If several threads ask at once, each gets
+  // the fault of its preferred thread, if there is one. Call it without the lock.
+  std::optional<Userfaultfd::Fault> next_fault(pid_t preferred);
+
   void lock() { mutex_.lock(); }
   void unlock() { mutex_.unlock(); }
 
   // The rest need the lock.
   PageMap& map() { return map_; }
 
-  // Applies any changes to the layout that come first.
-  std::optional<Userfaultfd::Fault> next_fault();
   // Applies changes until none is on its way. Threads whose faults it meets fault again.
   void settle_layout();
 
   // For mappings that went without an event, as under shmat(SHM_REMAP).
   void forget_unregistered(Range range);
 
-  // Fills missing pages, and has `record` called with how many, before anything more is read. A
-  // long copy lets go of the lock meanwhile, so that several can run at once.
-  Userfaultfd::Progress copy(Range to, const std::byte* from,
-                             const std::function<void(uint64_t)>& record);
+  // Lets go of the lock for a moment if a fault is waiting to be read. Call it before deciding on an
+  // operation.
+  void give_way();
+  // Runs `work` without the lock. Nothing is read until it has ended and been recorded.
+  void run(Operation& operation, const std::function<void()>& work);
+  // Waits for those that other threads are running, and records them.
+  void finish_operations(Range concerning);
 
-  // Pages of `region` have been moved out, and `finish` will tell the map what became of them. It
+  // Pages of `region` are being moved out, and `finish` will tell the map what became of them. It
   // runs once, with the lock held, as soon as anybody needs the map to be right about them.
   void begin_departure(uintptr_t region, std::function<void()> finish);
   void finish_departure(Range concerning = kUserAddresses);
@@ -107,10 +119,10 @@ class AddressSpace {
   std::vector<Waiter> waiters;
 
  private:
-  struct Copy {
-    const std::function<void(uint64_t)>& record;
-    Userfaultfd::Progress progress;
-    std::atomic<bool> done = false;
+  struct Request {
+    pid_t preferred;
+    bool answered = false;
+    std::optional<Userfaultfd::Fault> fault;
   };
   using Changes = std::vector<Userfaultfd::Message>;
   // The map as a fork that is under way may have found it, and the changes heard of since.
@@ -119,6 +131,7 @@ class AddressSpace {
     Changes since;
   };
 
+  void answer_requests();
   std::optional<Userfaultfd::Message> read();
   void apply(Userfaultfd::Message change);
   bool fork_is_under_way();
@@ -138,10 +151,16 @@ class AddressSpace {
   std::atomic<pid_t> process_ = 0;
   std::atomic<std::shared_ptr<const Foothold>> foothold_;
 
+  SpinMutex reading_;  // Taken before the others.
+  std::atomic<bool> reader_is_waiting_ = false;
+  std::atomic<int> running_operations_ = 0;
+  SpinMutex requests_mutex_;
+  std::vector<Request*> requests_;
+
   SpinMutex mutex_;
   PageMap map_;
   std::vector<std::pair<uintptr_t, std::function<void()>>> departures_;
-  std::vector<Copy*> copies_;
+  std::vector<Operation*> operations_;
   Changes concurrent_changes_;  // Read, but not applied yet.
   std::optional<ForkRace> fork_race_;
   bool doorbell_echoing_ = false;

@@ -8,11 +8,12 @@ PageSet Departure::run(const PageSet& pages, Grain grain) {
   {
     const std::lock_guard reservation(*foothold_.helper);
     const std::lock_guard lock(space_);
+    space_.give_way();
     move_to_staging(safe_to_move(pages), grain);
     if (moved_.empty()) {
+      space_.finish_departure(region_range(base_));
       return {};
     }
-    space_.begin_departure(base_, [this] { record(); });
   }
   // Faults are served meanwhile. One that needs these pages waits for this, and records them
   // itself.
@@ -28,10 +29,11 @@ PageSet Departure::run(const PageSet& pages, Grain grain) {
 }
 
 // The kernel would move a page out of any anonymous mapping. If that were not registered, the
-// program would read zeros there. What is registered now stays so until the lock is let go, or else
+// program would read zeros there. What is registered now stays so until the move has ended, or else
 // the move is refused.
 std::vector<Range> Departure::safe_to_move(const PageSet& pages) {
   space_.settle_layout();
+  space_.finish_operations(region_range(base_));
   const Region* region = space_.map().find(base_);
   if (region == nullptr) {
     return {};
@@ -67,19 +69,27 @@ void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
   if (moves.empty() || !space_.faults().watch(staging)) {
     return;
   }
-  const auto find_staged = [&] {
+  const auto look_at_staging = [&] {
+    moved_ = {};
     return foothold_.view.scan(
         staging, [&](Range run, Residence) { moved_ |= PageSet::within(staging.start, run); });
   };
-  const bool looked = find_staged();
-  if (std::exchange(moved_, {}).empty() && looked) {
-    (void)foothold_.helper->move(moves);
-    // What has moved is what is there now. A look fails only for lack of kernel memory.
-    while (!find_staged() && !space_.gone()) {
+  space_.begin_departure(base_, [this] { record(); });
+  AddressSpace::Operation operation{base_, [this] { note_moved(); }};
+  space_.run(operation, [&] {
+    if (look_at_staging() && moved_.empty()) {
+      (void)foothold_.helper->move(moves);
+      // What has moved is what is there now. A look fails only for lack of kernel memory.
+      while (!look_at_staging() && !space_.gone()) {
+      }
+    } else {
+      moved_ = {};
     }
-  }
-  (void)space_.faults().unwatch(staging);
+    (void)space_.faults().unwatch(staging);
+  });
+}
 
+void Departure::note_moved() {
   Region& region = *space_.map().find(base_);
   region.resident -= moved_;
   moved_.for_each([&](size_t page) {
@@ -111,6 +121,10 @@ void Departure::read_staging() {
 }
 
 void Departure::record() {
+  space_.finish_operations(region_range(base_));
+  if (moved_.empty()) {
+    return;
+  }
   std::call_once(read_, [this] { read_staging(); });
   const PageSet changed = moved_ - zeros_ - unchanged_;
   new_slots_.resize(changed.size());

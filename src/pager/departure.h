@@ -37,6 +37,7 @@ class Departure {
  private:
   std::vector<Range> safe_to_move(const PageSet& pages);
   void move_to_staging(std::span<const Range> runs, Grain grain);
+  void note_moved();
   void read_staging();
   void record();
   void page_out();

@@ -61,11 +61,12 @@ void FaultServer::work() {
     }
   };
   while (const AddressSpaces::Pointer space = services_.spaces.wait_for_message()) {
-    served = serve_next(space, installer);
+    served = serve_next(space, 0, installer);
     if (Shadows::Shadow* shadow =
             served ? shadows_.consider(space, served->fault.thread) : nullptr) {
+      const pid_t thread = served->fault.thread;
       while (shadow->step_aside(wake)) {
-        served = serve_next(space, installer);
+        served = serve_next(space, thread, installer);
       }
       shadows_.end(shadow);
     } else {
@@ -76,12 +77,12 @@ void FaultServer::work() {
 }
 
 std::optional<FaultPlan> FaultServer::serve_next(const AddressSpaces::Pointer& space,
-                                                 PageInstaller& installer) {
-  std::unique_lock lock(*space);
-  const auto fault = space->next_fault();
+                                                 pid_t preferred, PageInstaller& installer) {
+  const auto fault = space->next_fault(preferred);
   if (!fault) {
     return std::nullopt;
   }
+  std::unique_lock lock(*space);
   const Outlook outlook = outlook_of(services_);
   FaultPlan plan = plan_for_fault(space, *fault, outlook, services_.backing.slots());
   const bool paged_out = space->map().find(fault->page)->out.has(index_in_region(fault->page));

@@ -19,7 +19,7 @@ class FaultServer {
   void work();
   // Leaves it to the caller to wake the plan's demand.
   std::optional<FaultPlan> serve_next(const AddressSpaces::Pointer& space,
-                                      PageInstaller& installer);
+                                      pid_t preferred, PageInstaller& installer);
 
   Services& services_;
   ReadAhead read_ahead_;

@@ -6,7 +6,8 @@ namespace spillway::pager {
 namespace {
 
 // Faults cannot be read while a copy is running.
-constexpr size_t kLongestCopy = 32;
+constexpr size_t kLongestCopy = 16;
+constexpr size_t kLongestLockedCopy = 4;
 
 // Never written, so all of it is the kernel's one page of zeros.
 std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
@@ -99,17 +100,19 @@ PageSet PageInstaller::fetch(const Transfer& transfer) {
 
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
-  const std::byte* data = transfer.zeros() ? zeros.data() : buffer_.get();
   size_t longest = kLongestCopy;
-  while (!(pages &= still_wanted(transfer)).empty()) {
+  while (!pages.empty()) {
+    if (pages.size() > kLongestLockedCopy) {
+      space.give_way();
+    }
+    if ((pages &= still_wanted(transfer)).empty()) {
+      return;
+    }
     const size_t first = pages.next(0);
     const size_t length = std::min((~pages).next(first) - first, longest);
     const uintptr_t start = transfer.base + first * kPageSize;
-    const auto [copied, error] = space.copy(
-        Range::of_pages(start, length), data + rank_of(transfer, first) * kPageSize,
-        [&](uint64_t count) {
-          note_arrival(transfer, PageSet::within(transfer.base, Range::of_pages(start, count)));
-        });
+    const auto [copied, error] = copy_run(transfer, Range::of_pages(start, length));
+    pages -= PageSet::within(transfer.base, Range::of_pages(start, copied));
     if (error == EAGAIN) {
       space.settle_layout();
     } else if (error == ENOENT && length > 1) {
@@ -123,6 +126,24 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       return;  // The memory is gone, or the kernel has none to give just now.
     }
   }
+}
+
+Userfaultfd::Progress PageInstaller::copy_run(const Transfer& transfer, Range run) {
+  const size_t offset = rank_of(transfer, index_in_region(run.start)) * kPageSize;
+  const std::byte* data = transfer.zeros() ? zeros.data() : &buffer_[offset];
+  Userfaultfd::Progress progress;
+  const auto copy = [&] { progress = transfer.space->faults().copy(run, data); };
+  const auto record = [&] {
+    note_arrival(transfer, PageSet::within(transfer.base, Range::of_pages(run.start, progress.pages)));
+  };
+  if (run.pages() <= kLongestLockedCopy) {
+    copy();
+    record();
+  } else {
+    AddressSpace::Operation operation{transfer.base, std::ref(record)};
+    transfer.space->run(operation, std::ref(copy));
+  }
+  return progress;
 }
 
 void PageInstaller::note_arrival(const Transfer& transfer, const PageSet& pages) {

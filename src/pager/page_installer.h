@@ -20,6 +20,7 @@ class PageInstaller {
   bool find_room(const Transfer& transfer, Duration patience);
   PageSet fetch(const Transfer& transfer);
   void copy_in(const Transfer& transfer, PageSet pages);
+  Userfaultfd::Progress copy_run(const Transfer& transfer, Range run);
   void note_arrival(const Transfer& transfer, const PageSet& pages);
   void report_lost(const Transfer& transfer);
 
