@@ -100,8 +100,8 @@ class AddressSpace {
   // For mappings that went without an event, as under shmat(SHM_REMAP).
   void forget_unregistered(Range range);
 
-  // Lets go of the lock for a moment if a fault is waiting to be read. Call it before deciding on an
-  // operation.
+  // Lets go of the lock for a moment if a fault is waiting to be read. Call it before deciding on
+  // an operation.
   void give_way();
   // Runs `work` without the lock. Nothing is read until it has ended and been recorded.
   void run(Operation& operation, const std::function<void()>& work);

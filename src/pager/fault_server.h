@@ -18,8 +18,8 @@ class FaultServer {
  private:
   void work();
   // Leaves it to the caller to wake the plan's demand.
-  std::optional<FaultPlan> serve_next(const AddressSpaces::Pointer& space,
-                                      pid_t preferred, PageInstaller& installer);
+  std::optional<FaultPlan> serve_next(const AddressSpaces::Pointer& space, pid_t preferred,
+                                      PageInstaller& installer);
 
   Services& services_;
   ReadAhead read_ahead_;

@@ -134,7 +134,8 @@ Userfaultfd::Progress PageInstaller::copy_run(const Transfer& transfer, Range ru
   Userfaultfd::Progress progress;
   const auto copy = [&] { progress = transfer.space->faults().copy(run, data); };
   const auto record = [&] {
-    note_arrival(transfer, PageSet::within(transfer.base, Range::of_pages(run.start, progress.pages)));
+    note_arrival(transfer,
+                 PageSet::within(transfer.base, Range::of_pages(run.start, progress.pages)));
   };
   if (run.pages() <= kLongestLockedCopy) {
     copy();

@@ -75,9 +75,11 @@ class Planner {
         }
       }
     }
-    if (advice.stream == nullptr && paged_out_ && index_ + 1 < kRegionPages &&
-        missing(base_).has(index_ + 1) && space_->spans.should_fetch_next(fault_.page)) {
-      pages.add(index_ + 1);
+    if (advice.stream == nullptr && paged_out_) {
+      const size_t out = (~missing(base_)).next(index_) - index_;
+      const Range span = Range::of_pages(fault_.page, space_->spans.choose(fault_.page, out));
+      space_->page_in_streams.note_fetched_alone(span);
+      pages |= PageSet::within(base_, span);
     }
     plan_.demand = Transfer::claim(space_, base_, pages, slots_);
     plan_.demand->demand = fault_;

@@ -1,44 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <cstdint>
 
-#include "base/size.h"
+#include "container/range.h"
 
 namespace spillway::pager {
 
-// Learns whether a program's records tend to run over into the next page. If they do, that page
-// had better come along with the one that faulted: it adds a tenth to the wait, not a second one.
+// Learns how many pages a program's records span, and so how many should come with a lone fault.
+// Each extra page adds a sixteenth to the wait; leaving out one that is needed doubles it.
 class Spans {
  public:
   // Every fault on a page that is out.
-  void note_fault(uintptr_t page) {
-    if (auto* trial = std::ranges::find(left_out_, page); trial != left_out_.end()) {
-      *trial = 0;
-      credit_ = std::min(credit_ + kPagesPerFault, kMostCredit);
-    }
-  }
+  void note_fault(uintptr_t page);
 
-  // For a lone fault whose next page is out too. Now and then the answer is no even so, or there
-  // would be no learning that the habit has ended.
-  bool should_fetch_next(uintptr_t page) {
-    if (credit_ > kMostCredit / 2 && ++answers_ % kAnswersPerTrial != 0) {
-      return true;
-    }
-    left_out_[trials_++ % left_out_.size()] = page + kPageSize;
-    credit_ = std::max(credit_ - 1, 0);
-    return false;
-  }
+  // How many pages to fetch for a lone fault, of the `out` that are missing from there on.
+  size_t choose(uintptr_t page, size_t out);
 
  private:
-  static constexpr int kPagesPerFault = 6;
-  static constexpr int kMostCredit = 64;
-  static constexpr unsigned kAnswersPerTrial = 16;
+  // How often the program has run off the end of fetches of one length.
+  struct Overruns {
+    unsigned trials = 0;
+    unsigned hits = 0;
+  };
+  struct Trial {
+    uintptr_t end = 0;
+    Overruns* of = nullptr;
+  };
 
-  std::array<uintptr_t, 8> left_out_{};
-  unsigned trials_ = 0;
-  unsigned answers_ = 0;
-  int credit_ = 0;
+  void adapt();
+
+  size_t length_ = 1;
+  unsigned choices_ = 0;
+  Overruns at_length_;
+  Overruns at_half_;  // Tried now and then, or there would be no learning that less would do.
+  std::array<Trial, 8> trials_{};
 };
 
 }  // namespace spillway::pager

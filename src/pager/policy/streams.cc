@@ -33,6 +33,10 @@ bool Streams::continues(const Stream& stream, uintptr_t page, bool on_its_way) c
          (on_its_way && beyond < 0 && ahead(stream, stream.position, page) >= 0);
 }
 
+void Streams::note_fetched_alone(Range pages) {
+  recent_[(next_recent_ - 1) % recent_.size()] = pages;
+}
+
 Streams::Advice Streams::note_fault(uintptr_t page, bool on_its_way, size_t largest_window) {
   ++faults_;
   auto* stream = std::ranges::find_if(
@@ -41,17 +45,20 @@ Streams::Advice Streams::note_fault(uintptr_t page, bool on_its_way, size_t larg
     if (on_its_way) {
       return {};
     }
-    auto* start = std::ranges::find_if(recent_, [&](uintptr_t other) {
-      return other != page && std::max(other, page) - std::min(other, page) <= reach_;
+    auto* start = std::ranges::find_if(recent_, [&](Range other) {
+      return !other.contains(page) && page + reach_ >= other.start && page < other.end + reach_;
     });
     if (start == recent_.end()) {
-      recent_[next_recent_++ % recent_.size()] = page;
+      recent_[next_recent_++ % recent_.size()] = Range::of_pages(page, 1);
       return {};
     }
     stream = std::ranges::min_element(streams_, {}, &Stream::last_fault);
     const auto step = static_cast<intptr_t>(kPageSize);
-    *stream = {.position = *start, .frontier = page, .step = *start < page ? step : -step};
-    *start = 0;
+    *stream = {.position = start->start,
+               .frontier = page,
+               .step = start->start < page ? step : -step,
+               .window = start->pages() / 4};
+    *start = {};
   }
 
   const bool overran = ahead(*stream, stream->frontier, page) >= 0;

@@ -37,6 +37,8 @@ class Streams {
 
   // `on_its_way` says that the page had been sent for already.
   Advice note_fault(uintptr_t page, bool on_its_way, size_t largest_window);
+  // The last fault stood alone, and these pages came with it.
+  void note_fetched_alone(Range pages);
 
  private:
   bool continues(const Stream& stream, uintptr_t page, bool on_its_way) const;
@@ -45,7 +47,7 @@ class Streams {
   uint64_t faults_ = 0;
   std::array<Stream, 64> streams_{};
   // Lone faults, each perhaps the start of a stream. Kept apart so that they push no stream out.
-  std::array<uintptr_t, 32> recent_{};
+  std::array<Range, 32> recent_{};
   size_t next_recent_ = 0;
 };
 
