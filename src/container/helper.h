@@ -30,6 +30,9 @@ class Helper {
   pid_t id() const { return id_; }
   // As faults name it.
   pid_t inner_id() const { return inner_id_; }
+  // The word that the kernel clears when the thread that it was made from exits, or zero. Under
+  // musl, that is one word for all threads.
+  uintptr_t exit_word() const { return exit_word_; }
   // All the memory that it added to the process. Forked children do not inherit it.
   Range territory() const { return territory_; }
   // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
@@ -76,6 +79,7 @@ class Helper {
 
   pid_t id_ = 0;
   pid_t inner_id_ = 0;
+  uintptr_t exit_word_ = 0;
   Range territory_;
   Fd lists_;
   Fd done_;

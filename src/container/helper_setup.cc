@@ -27,8 +27,9 @@ namespace {
 constexpr uint64_t kTerritoryBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
 constexpr uint64_t kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr uint64_t kNoFile = ~uint64_t{0};
+// Without CLONE_FS: a program that shares that cannot enter a mount namespace.
 constexpr uint64_t kThreadFlags =
-    CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
+    CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
 // Not "nobody": whoever shares the helper's user could trace it, and so reach the program's memory.
 constexpr uint64_t kUnusedId = 4'294'967'293;
 
@@ -102,6 +103,13 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
                                kAnonymous, kNoFile}}));
     helper->territory_ = {start, start + kTerritoryBytes};
     TRY(borrowed.write_code(start, helper_code::bytes()));
+    const uintptr_t list = start + helper_code::kListOffset;
+    TRY(borrowed.call(
+        {SYS_mprotect, {list, helper->territory_.end - list, PROT_READ | PROT_WRITE}}));
+    if (borrowed.call({SYS_prctl, {PR_GET_TID_ADDRESS, list}})) {
+      TRY(read_memory(stopped_thread, list,
+                      std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
+    }
     TRY_ASSIGN(helper->inner_id_, borrowed.call({SYS_clone, {kThreadFlags}}));
     return {};
   }();
@@ -124,7 +132,8 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
 
 Status Helper::start(Puppet& thread) {
   const uintptr_t list = territory_.start + helper_code::kListOffset;
-  TRY(thread.call({SYS_mprotect, {list, territory_.end - list, PROT_READ | PROT_WRITE}}));
+  TRY(write_memory(id_, list, std::as_bytes(std::span("/"))));
+  (void)thread.call({SYS_chdir, {list}});  // Or it would keep the program's old directory busy.
   TRY(thread.call({SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}));
   // With no descriptor left, the next ones are 0 and 1, and after the close, 1 again.
   TRY(thread.call({SYS_socketpair, {AF_UNIX, SOCK_SEQPACKET, 0, list}}));

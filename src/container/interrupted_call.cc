@@ -4,37 +4,26 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/time.h>
 
-#include "base/bytes.h"
-#include "base/clock.h"
+#include <algorithm>
+#include <climits>
+#include <vector>
+
 #include "container/memory_view.h"
 #include "container/procfs.h"
+#include "container/timed_wait.h"
 
 namespace spillway {
 namespace {
 
 constexpr long kRestartUnlessHandled = -514;  // The kernel's ERESTARTNOHAND.
+constexpr long kRestartAlways = -513;         // Its ERESTARTNOINTR.
 constexpr uint64_t kCodeSegment64 = 0x33;
 constexpr uint64_t kSyscallInstructionBytes = 2;
 constexpr unsigned kMemoryDevices = 1;  // The major number of /dev/zero and /dev/urandom.
 
-// The kernel takes a call's number from the lower half of its register, and keeps the upper half
-// through every restart. So that is where a call remembers when it was first interrupted.
-constexpr int kStampShift = 32;
-constexpr uint64_t kStampMask = (uint64_t{1} << 31) - 1;
-
-int number_of(const Registers& call) {
-  return static_cast<int>(call.orig_rax);
-}
-
-// Odd, since zero means that there is none.
-uint64_t stamp_now() {
-  return (monotonic_now().time_since_epoch() / 1ms & kStampMask) | 1;
-}
-
 bool in_system_call(const Registers& registers) {
-  return registers.cs == kCodeSegment64 && static_cast<long>(registers.orig_rax) >= 0;
+  return registers.cs == kCodeSegment64 && call_number(registers) >= 0;
 }
 
 // A pipe, socket or terminal returns what it has; asking for more would change the answer.
@@ -54,113 +43,136 @@ bool is_stream_socket(pid_t thread, int descriptor) {
          type == SOCK_STREAM;
 }
 
+// These change nothing when they fail, and at the limit of cgroup v1 they fail at once.
+bool failed_for_want_of_memory(const Registers& call) {
+  const auto result = static_cast<long>(call.rax);
+  constexpr std::array kCalls = {SYS_mmap,   SYS_mprotect, SYS_madvise, SYS_clone,
+                                 SYS_clone3, SYS_fork,     SYS_vfork,   SYS_write};
+  return (result == -ENOMEM && std::ranges::find(kCalls, call_number(call)) != kCalls.end()) ||
+         (result == -EAGAIN && call_number(call) == SYS_madvise);
+}
+
 bool would_have_gone_on(pid_t thread, const Registers& call) {
   const int descriptor = static_cast<int>(call.rdi);
   const auto result = static_cast<long>(call.rax);
-  const bool partial = result > 0 && call.rax < call.rdx;
-  switch (number_of(call)) {
+  switch (call_number(call)) {
     case SYS_read:
     case SYS_pread64:
+    case SYS_readv:
+    case SYS_preadv:
       // EFAULT is how a read ends that met the memory limit before the pager had a way in.
-      return (partial || result == -EFAULT) && fills_every_read(thread, descriptor);
+      return (result > 0 || result == -EFAULT) && fills_every_read(thread, descriptor);
     case SYS_write:
+    case SYS_writev:
     case SYS_sendto:
-      return partial;
+    case SYS_sendmsg:
+    case SYS_sendfile:
+    case SYS_getrandom:
+      return result > 0;
     case SYS_recvfrom:
-      return partial && (call.r10 & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL &&
+      return result > 0 && (call.r10 & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL &&
              is_stream_socket(thread, descriptor);
     default:
       return false;
   }
 }
 
-std::optional<Duration> timespec_at(pid_t thread, uintptr_t address) {
-  timespec time{};
-  if (!peek_memory(thread, address, mutable_bytes_of(time)) || time.tv_sec > INT32_MAX) {
-    return std::nullopt;
+// What is left, after `done` bytes, of the first buffer that is not used up.
+Range rest_of_vector(pid_t thread, uintptr_t address, uint64_t count, uint64_t done) {
+  std::vector<iovec> buffers(std::min<uint64_t>(count, IOV_MAX));
+  if (peek_memory(thread, address, std::as_writable_bytes(std::span(buffers)))) {
+    for (const iovec& buffer : buffers) {
+      const auto start = reinterpret_cast<uintptr_t>(buffer.iov_base);
+      if (done < buffer.iov_len) {
+        return {start + done, start + buffer.iov_len};
+      }
+      done -= buffer.iov_len;
+    }
   }
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  return {};
 }
 
-std::optional<Duration> receive_timeout(pid_t thread, int descriptor) {
-  const auto socket = borrow_descriptor(thread, descriptor);
-  timeval time{};
-  socklen_t size = sizeof time;
-  if (!socket || ::getsockopt(socket->get(), SOL_SOCKET, SO_RCVTIMEO, &time, &size) < 0 ||
-      !timerisset(&time) || time.tv_sec > INT32_MAX) {
-    return std::nullopt;
-  }
-  return time.tv_sec * 1s + time.tv_usec * 1us;
-}
-
-struct Timeout {
-  std::optional<Duration> length;
-  long result = -EAGAIN;
-};
-
-// Of the waits that a restart begins afresh. The kernel resumes the others where they left off.
-Timeout timeout_of(pid_t thread, const Registers& call) {
-  switch (number_of(call)) {
-    case SYS_epoll_wait:
-    case SYS_epoll_pwait:
-      return static_cast<int>(call.r10) < 0 ? Timeout{}
-                                            : Timeout{static_cast<int>(call.r10) * 1ms, 0};
-    case SYS_epoll_pwait2:
-      return {timespec_at(thread, call.r10), 0};
-    case SYS_io_getevents:
-      return {timespec_at(thread, call.r8), 0};
-    case SYS_semtimedop:
-      return {timespec_at(thread, call.r10)};
-    case SYS_rt_sigtimedwait:
-      return {timespec_at(thread, call.rdx)};
-    case SYS_read:
+Range rest_of_buffers(pid_t thread, const Registers& call, uint64_t done) {
+  msghdr message{};
+  switch (call_number(call)) {
     case SYS_readv:
-    case SYS_recvfrom:
-    case SYS_recvmsg:
-    case SYS_accept:
-    case SYS_accept4:
-      return {receive_timeout(thread, static_cast<int>(call.rdi))};
+    case SYS_preadv:
+    case SYS_writev:
+      return rest_of_vector(thread, call.rsi, call.rdx, done);
+    case SYS_sendmsg:
+      (void)peek_memory(thread, call.rsi, std::as_writable_bytes(std::span(&message, 1)));
+      return rest_of_vector(thread, reinterpret_cast<uintptr_t>(message.msg_iov),
+                            message.msg_iovlen, done);
+    case SYS_getrandom:
+      return {call.rdi + done, call.rdi + call.rsi};
+    case SYS_sendfile:
+      return {done, call.r10};
     default:
-      return {};
+      return {call.rsi + done, call.rsi + call.rdx};
   }
 }
 
 }  // namespace
 
 bool restart_if_interrupted(pid_t thread, Registers& stopped) {
-  // An interrupted close() has closed the descriptor all the same.
-  if (!in_system_call(stopped) || static_cast<long>(stopped.rax) != -EINTR ||
-      number_of(stopped) == SYS_close) {
+  if (!in_system_call(stopped)) {
     return false;
   }
-  stopped.rax = kRestartUnlessHandled;
-  if (const Timeout timeout = timeout_of(thread, stopped); timeout.length) {
-    const uint64_t stamp = stopped.orig_rax >> kStampShift;
-    if (stamp == 0) {
-      stopped.orig_rax |= stamp_now() << kStampShift;
-    } else if (static_cast<int64_t>((stamp_now() - stamp) & kStampMask) * 1ms >
-               *timeout.length + 1ms) {
-      stopped.rax = timeout.result;
-    }
+  if (failed_for_want_of_memory(stopped)) {
+    stopped.rax = kRestartAlways;
+    return true;
   }
+  // An interrupted close() has closed the descriptor all the same.
+  if (static_cast<long>(stopped.rax) != -EINTR || call_number(stopped) == SYS_close) {
+    return false;
+  }
+  stopped.rax = result_if_timed_out(thread, stopped).value_or(kRestartUnlessHandled);
   return true;
 }
 
-std::optional<Registers> remainder_of_transfer(pid_t thread, const Registers& stopped) {
+std::optional<Remainder> remainder_of_transfer(pid_t thread, const Registers& stopped) {
   if (!in_system_call(stopped) || !would_have_gone_on(thread, stopped)) {
     return std::nullopt;
   }
   const uint64_t done = std::max(static_cast<long>(stopped.rax), 0L);
+  const Range rest = rest_of_buffers(thread, stopped, done);
+  if (rest.end <= rest.start) {
+    return std::nullopt;
+  }
   Registers call = stopped;
   call.rip -= kSyscallInstructionBytes;
-  call.rax = stopped.orig_rax;
   call.orig_rax = -1;
-  call.rsi += done;
-  call.rdx -= done;
-  if (number_of(stopped) == SYS_pread64) {
-    call.r10 += done;
+  const auto transfer_by = [&](int number) {
+    call.rax = number;
+    call.rsi = rest.start;
+    call.rdx = rest.bytes();
+  };
+  switch (const int number = call_number(stopped)) {
+    case SYS_readv:
+      transfer_by(SYS_read);
+      break;
+    case SYS_writev:
+      transfer_by(SYS_write);
+      break;
+    case SYS_pread64:
+    case SYS_preadv:
+      transfer_by(SYS_pread64);
+      call.r10 += done;
+      break;
+    case SYS_sendmsg:
+      transfer_by(SYS_sendto);
+      std::tie(call.r10, call.r8, call.r9) = std::tuple(stopped.rdx, 0, 0);
+      break;
+    case SYS_getrandom:
+      std::tie(call.rax, call.rdi, call.rsi) = std::tuple(number, rest.start, rest.bytes());
+      break;
+    case SYS_sendfile:
+      std::tie(call.rax, call.r10) = std::tuple(number, rest.bytes());
+      break;
+    default:
+      transfer_by(number);
   }
-  return call;
+  return Remainder{call, rest.bytes()};
 }
 
 void add_remainder(Registers& stopped, long result) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 #include <sys/user.h>
 
+#include <cstdint>
 #include <optional>
 
 // Stopping a thread disturbs the system call that it is in. Most calls restart by themselves, but
@@ -11,14 +12,25 @@ namespace spillway {
 
 using Registers = user_regs_struct;
 
-// Makes a call that failed with EINTR start again, unless a signal handler is about to run. A
-// wait that stops have already stretched past its timeout times out instead. Returns whether it
-// changed the registers.
+// The kernel heeds only the lower half of the register.
+inline int call_number(const Registers& registers) {
+  return static_cast<int>(registers.orig_rax);
+}
+
+// Makes a call start again that failed with EINTR, unless a signal handler is about to run or its
+// timeout has passed; or that failed for want of memory, which the stop may have been made to find.
+// Returns whether it changed the registers.
 bool restart_if_interrupted(pid_t thread, Registers& stopped);
 
-// If the thread has just returned from a transfer that would have gone on but for the stop, the
-// registers with which it would make the call for the remainder.
-std::optional<Registers> remainder_of_transfer(pid_t thread, const Registers& stopped);
+// A call that carries on a transfer, with the next of its buffers.
+struct Remainder {
+  Registers call;
+  uint64_t bytes = 0;
+};
+
+// Something if the thread has just returned from a transfer that would have gone on but for the
+// stop.
+std::optional<Remainder> remainder_of_transfer(pid_t thread, const Registers& stopped);
 
 // Adds the outcome of that call to the original's.
 void add_remainder(Registers& stopped, long result);

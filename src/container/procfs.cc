@@ -103,6 +103,11 @@ std::optional<pid_t> inner_id_of(pid_t thread) {
   return std::nullopt;
 }
 
+bool has_seccomp_filter(pid_t thread) {
+  return read_file(proc_path(thread, "status")).value_or("").find("\nSeccomp:\t2") !=
+         std::string::npos;
+}
+
 std::optional<long> sleeping_in(pid_t thread) {
   const std::string text = read_file(proc_path(thread, "syscall")).value_or("-1");
   long number = 0;

@@ -239,6 +239,7 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     if (Registers now{};
         thread.state == State::kInRemainder && trace(PTRACE_GETREGS, id, 0, &now)) {
       add_remainder(thread.original, static_cast<long>(now.rax));
+      thread.unfinished = now.rax == thread.remainder_bytes;  // There may be more buffers.
     }
     trace(PTRACE_SETREGS, id, 0, &thread.original);
   }
@@ -273,10 +274,14 @@ void TracedThreads::release() {
     if (thread.state != State::kStopped || !trace(PTRACE_GETREGS, id, 0, &registers)) {
       thread.state = thread.state == State::kStopped ? State::kStopping : thread.state;  // Killed.
       ++next;
-    } else if (auto remainder =
-                   thread.interrupted ? remainder_of_transfer(id, registers) : std::nullopt) {
-      thread = {.state = State::kEnteringRemainder, .interrupted = false, .original = registers};
-      trace(PTRACE_SETREGS, id, 0, &*remainder);
+    } else if (auto remainder = thread.interrupted || thread.unfinished
+                                    ? remainder_of_transfer(id, registers)
+                                    : std::nullopt) {
+      thread = {.state = State::kEnteringRemainder,
+                .interrupted = false,
+                .original = registers,
+                .remainder_bytes = remainder->bytes};
+      trace(PTRACE_SETREGS, id, 0, &remainder->call);
       trace(PTRACE_SYSCALL, id);
       ++next;
     } else {

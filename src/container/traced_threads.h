@@ -81,7 +81,9 @@ class TracedThreads {
   struct Thread {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
-    Registers original{};     // While it runs that remainder.
+    bool unfinished = false;  // The last remainder went well, so there may be another.
+    Registers original{};     // While it runs a remainder.
+    uint64_t remainder_bytes = 0;
   };
 
   bool advance(pid_t id, Thread& thread);

@@ -98,8 +98,8 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
-Tracer::Hold Tracer::hold(pid_t process) {
-  std::unique_lock lock(mutex_);
+Tracer::Hold Tracer::begin_hold(pid_t process) {
+  const std::lock_guard lock(mutex_);
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
     entry = std::make_shared<Session>(*this, process);
@@ -125,10 +125,13 @@ Tracer::Hold Tracer::hold(pid_t process) {
             .get_future();
     session->changed.notify_one();
   }
-  const std::shared_future<Status> interrupted = session->interrupted;
-  lock.unlock();
-  session->await(interrupted);
   return Hold(session);
+}
+
+Tracer::Hold Tracer::hold(pid_t process) {
+  Hold hold = begin_hold(process);
+  hold.wait_until_begun();
+  return hold;
 }
 
 void Tracer::forget(pid_t process) {
@@ -142,6 +145,13 @@ Tracer::Hold::~Hold() {
     --session_->holds;
     session_->changed.notify_one();
   }
+}
+
+void Tracer::Hold::wait_until_begun() const {
+  std::unique_lock lock(session_->tracer.mutex_);
+  const std::shared_future<Status> interrupted = session_->interrupted;
+  lock.unlock();
+  session_->await(interrupted);
 }
 
 bool Tracer::Hold::wait_until_quiet(Duration patience) const {

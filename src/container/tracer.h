@@ -22,6 +22,8 @@ class Tracer {
     Hold(Hold&&) = default;
     ~Hold();
 
+    // Waits until no thread will begin another system call, but not for them to stop.
+    void wait_until_begun() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
     // Waits for a thread to stop, and has the tracing thread run `job` on it.
@@ -39,7 +41,9 @@ class Tracer {
   // Waits until every process has been let go. No Hold may be left.
   ~Tracer();
 
-  // Does not wait for the threads to stop.
+  // Does not wait at all. The holder must soon call wait_until_begun().
+  Hold begin_hold(pid_t process);
+  // Both at once.
   Hold hold(pid_t process);
   // The process has ended.
   void forget(pid_t process);

@@ -1,5 +1,9 @@
 #include "pager/adoption.h"
 
+#include <spdlog/spdlog.h>
+
+#include "container/procfs.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -76,19 +80,29 @@ bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
 
 }  // namespace
 
-Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool watch) {
-  const Tracer::Hold hold = spaces.tracer().hold(process);
+Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
+                                     bool watch) {
+  hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
-  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+  bool filtered = false;
+  const Status injected = hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+    filtered = has_seccomp_filter(thread);
     TRY_ASSIGN(helper, Helper::inject(thread));
     hold.spare(helper->id());
     return {};
-  }));
-  auto space = settle_in(process, helper, spaces);
-  if (!space) {
-    helper->dismiss(0);
-  } else if (watch) {
+  });
+  auto space = injected ? settle_in(process, helper, spaces) : injected.error();
+  if (space && watch) {
     watch_new_mappings(**space, 0);
+  }
+  if (!space && helper) {
+    helper->dismiss(0);
+  }
+  if (!space && filtered && (space.error().code == ESRCH || space.error().code == EPIPE)) {
+    spdlog::warn(
+        "process {} died while it was being adopted; if of SIGSYS, its seccomp filter kills on a "
+        "call that paging needs (see docs/limits.md)",
+        process);
   }
   return space;
 }

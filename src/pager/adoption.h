@@ -4,10 +4,11 @@
 
 namespace spillway::pager {
 
-// Gives a running process a helper, and ties too unless it was born with them, and if asked,
-// watches its mappings. The process stands still meanwhile, for a millisecond or two. An error's
+// Gives a held process a helper, and ties too unless it was born with them, and if asked,
+// watches its mappings. That takes a millisecond or two. An error's
 // code is ESRCH if it has exited, and ENOMEM or ETIMEDOUT if another try may succeed.
-Result<AddressSpaces::Pointer> adopt(pid_t process, AddressSpaces& spaces, bool watch);
+Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
+                                     bool watch);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map.
 // It leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in

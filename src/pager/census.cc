@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include "os/threads.h"
 #include "pager/adoption.h"
 
 namespace spillway::pager {
@@ -14,6 +15,7 @@ constexpr Duration kRetryAfter = 1s;
 constexpr Duration kAdoptionPatience = 10s;
 // A mapping can be replaced by another of the same size, so size alone is not trusted for long.
 constexpr Duration kWatchLifetime = 50ms;
+constexpr Duration kLongestRest = 100ms;
 constexpr size_t kMostAdoptionsAtOnce = 16;
 
 // A process whose own threads have all exited must not be kept alive by ours.
@@ -27,8 +29,66 @@ void dismiss_if_alone(pid_t process, const TaskStat& stat, Helper& helper) {
 
 }  // namespace
 
+Census::Census(Services& services, std::function<void()> engage, std::function<void()> on_news)
+    : services_(services),
+      on_news_(std::move(on_news)),
+      thread_(start_thread("census", [this, engage = std::move(engage)] { work(engage); })) {
+  run_first(thread_.native_handle());
+}
+
+Census::~Census() {
+  request(Call::kClose);
+  thread_.join();
+}
+
+void Census::request(Call call) {
+  if (call == Call::kRoutine && monotonic_now() < routine_due_.load()) {
+    return;
+  }
+  for (Call earlier = call_; earlier < call && !call_.compare_exchange_weak(earlier, call);) {
+  }
+  call_.notify_one();
+}
+
+void Census::work(const std::function<void()>& engage) {
+  while (true) {
+    call_.wait(Call::kNone);
+    const Call call = call_.exchange(Call::kNone);
+    if (call == Call::kClose) {
+      return;
+    }
+    if (begun_ == 0) {
+      engage();
+    }
+    pressing_ = call == Call::kPressing;
+    const Instant start = monotonic_now();
+    take(services_.room.measure());
+    const Duration cost = monotonic_now() - start;
+    routine_due_ = start + std::min(10 * cost, kLongestRest);
+    // A real-time thread must leave time for the others.
+    std::this_thread::sleep_for(std::min(cost / 2, kYouth));
+  }
+}
+
 void Census::take(const Room::Reading& reading) {
+  const uint64_t number = ++begun_;
   services_.spaces.drop_gone();
+  update_members();
+  Instant last_helper_due{};
+  for (auto& [process, member] : members_) {
+    visit(process, member, reading);
+    last_helper_due = std::max(last_helper_due, member.helper_due.value_or(Instant()));
+  }
+  last_helper_due_ = last_helper_due;
+  adopted_ = std::ranges::count_if(members_,
+                                   [](const auto& entry) { return !entry.second.space.expired(); });
+  finished_ = number;
+  if (adoptions_under_way() == 0) {
+    settled_ = number;
+  }
+}
+
+void Census::update_members() {
   std::map<pid_t, Member> before = std::exchange(members_, {});
   for (const pid_t process : services_.cgroup.processes()) {
     if (auto known = before.extract(process)) {
@@ -37,16 +97,13 @@ void Census::take(const Room::Reading& reading) {
       members_[process].adopt_after = monotonic_now() + kYouth;
     }
   }
-  // An adoption is waited for when it is destroyed, and the warden must not wait.
+  // An adoption is waited for when it is destroyed, and the census must not wait.
   for (auto& [process, member] : before) {
     if (member.adoption.valid()) {
       members_.emplace(process, std::move(member));
     } else {
       services_.tracer.forget(process);
     }
-  }
-  for (auto& [process, member] : members_) {
-    visit(process, member, reading);
   }
 }
 
@@ -60,17 +117,15 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
     stat = process_stat(live_thread_of(process).value_or(0));
   }
   if (!stat) {
-    member.brake.reset();
     return;
   }
 
-  consider_braking(process, member, *stat, reading);
   const Instant now = monotonic_now();
   if (!adopted) {
     consider_adopting(process, member, *stat, reading);
-  } else if (reading.free < reading.levels.watch &&
-             (stat->virtual_bytes != member.watched_size || reading.free < reading.levels.alarm ||
-              now - member.watched_at > kWatchLifetime)) {
+  } else if (pressing_ ||
+             (reading.free < reading.levels.watch && (stat->virtual_bytes != member.watched_size ||
+                                                      now - member.watched_at > kWatchLifetime))) {
     const int64_t negligible = reading.free < reading.levels.admit ? 0 : reading.levels.reserve / 8;
     member.watched_size = watch_new_mappings(*space, negligible) ? stat->virtual_bytes : 0;
     member.watched_at = now;
@@ -80,43 +135,39 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
   }
 }
 
-void Census::consider_braking(pid_t process, Member& member, const TaskStat& stat,
-                              const Room::Reading& reading) {
-  // A process that waits in the kernel for memory shows no new faults, yet would take the first
-  // that it could get.
-  const bool growing = std::exchange(member.page_faults, stat.page_faults) != stat.page_faults ||
-                       reading.free <= reading.levels.exhausted;
-  if (growing && !member.brake && reading.free < reading.levels.brake && !starved()) {
-    member.brake.emplace(services_.tracer.hold(process));
-    ++services_.tally.brakings;
-  }
-}
-
 void Census::consider_adopting(pid_t process, Member& member, const TaskStat& stat,
                                const Room::Reading& reading) {
   const Instant now = monotonic_now();
-  const bool needed = reading.free < reading.levels.adopt &&
-                      (reading.free < reading.levels.watch ||
-                       static_cast<int64_t>(stat.resident_bytes) > reading.levels.reserve / 4);
-  const bool urgent = needed && static_cast<int64_t>(stat.resident_bytes) > reading.levels.brake &&
-                      now + kYouth >= member.adopt_after;
-  const auto under_way = std::ranges::count_if(
-      members_, [](const auto& other) { return other.second.adoption.valid(); });
-  if (member.adoption.valid() || (now < member.adopt_after && !urgent) ||
-      (static_cast<size_t>(under_way) >= kMostAdoptionsAtOnce && !urgent) ||
+  const auto resident = static_cast<int64_t>(stat.resident_bytes);
+  const bool watch = pressing_ || reading.free < reading.levels.watch;
+  const bool needed =
+      watch || (reading.free < reading.levels.adopt && resident > reading.levels.reserve / 4);
+  const bool large = needed && resident > reading.levels.brake;
+  const bool too_soon = now < member.adopt_after && (member.attempts > 0 || !(large || pressing_));
+  if (member.adoption.valid() || too_soon ||
+      (adoptions_under_way() >= kMostAdoptionsAtOnce && !large) ||
       share_memory(process, stat.parent)) {
     return;
   }
   // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.
   if (needed || services_.spaces.identify(process)) {
+    ++member.attempts;
     member.helper_due = member.helper_due.value_or(now + kAdoptionPatience);
-    member.adoption = std::async(std::launch::async,
-                                 [this, process, watch = reading.free < reading.levels.watch] {
-                                   auto space = adopt(process, services_.spaces, watch);
-                                   on_news_();
-                                   return space;
-                                 });
+    // The hold begins here, for an ordinary thread may have to wait its turn.
+    member.adoption = std::async(
+        std::launch::async,
+        [this, process, watch](Tracer::Hold hold) {
+          auto space = adopt(process, hold, services_.spaces, watch);
+          on_news_();
+          return space;
+        },
+        services_.tracer.begin_hold(process));
   }
+}
+
+size_t Census::adoptions_under_way() const {
+  return std::ranges::count_if(members_,
+                               [](const auto& entry) { return entry.second.adoption.valid(); });
 }
 
 void Census::finish_adoption(pid_t process, Member& member) {
@@ -143,16 +194,7 @@ void Census::finish_adoption(pid_t process, Member& member) {
 }
 
 bool Census::starved() const {
-  return services_.room.starved() &&
-         std::ranges::none_of(members_, [now = monotonic_now()](const auto& entry) {
-           return entry.second.helper_due > now;
-         });
-}
-
-void Census::release_brakes() {
-  for (auto& [process, member] : members_) {
-    member.brake.reset();
-  }
+  return services_.room.starved() && last_helper_due_.load() < monotonic_now();
 }
 
 }  // namespace spillway::pager

@@ -2,22 +2,35 @@
 
 #include <future>
 #include <map>
+#include <thread>
 
 #include "container/procfs.h"
 #include "pager/services.h"
 
 namespace spillway::pager {
 
-// Keeps track of the container's processes for the warden: adopts them, watches their new mappings,
-// and holds still those that grow faster than pages can leave. Not thread-safe.
+// The thread that keeps track of the container's processes: it adopts them, and watches their new
+// mappings. That can mean waiting for a program's locks, which is why the warden does not do it.
+// Thread-safe.
 class Census {
  public:
-  // `on_news` is called, from any thread, when an adoption has ended.
-  Census(Services& services, std::function<void()> on_news)
-      : services_(services), on_news_(std::move(on_news)) {}
+  // `engage` is called before the first census, and `on_news`, from any thread, when an adoption
+  // has ended.
+  Census(Services& services, std::function<void()> engage, std::function<void()> on_news);
+  ~Census();
 
-  void take(const Room::Reading& reading);
-  void release_brakes();
+  // Asks for a census. A routine one is skipped if the last was too recent for what it cost; a
+  // pressing one overlooks no process for being young, or mapping for seeming unchanged.
+  enum class Call : uint8_t { kNone, kRoutine, kPrompt, kPressing, kClose };
+  void request(Call call);
+
+  // Censuses are numbered from one. A settled census is one that left no adoption under way.
+  uint64_t begun() const { return begun_; }
+  uint64_t finished() const { return finished_; }
+  uint64_t settled() const { return settled_; }
+
+  // How many processes had a helper at the last one.
+  int64_t adopted() const { return adopted_; }
 
   // Whether nothing can be evicted, and no process is about to get a helper and change that.
   bool starved() const;
@@ -28,23 +41,36 @@ class Census {
     std::future<Result<AddressSpaces::Pointer>> adoption;
     std::optional<Instant> helper_due;  // From the first attempt at adoption until one succeeds.
     Instant adopt_after{};
+    int attempts = 0;
     int failures = 0;
     uint64_t watched_size = 0;  // Its virtual size when all its mappings were last watched.
     Instant watched_at{};
-    uint64_t page_faults = 0;
-    std::optional<Tracer::Hold> brake;
   };
 
+  void work(const std::function<void()>& engage);
+  void take(const Room::Reading& reading);
+  void update_members();
   void visit(pid_t process, Member& member, const Room::Reading& reading);
-  void consider_braking(pid_t process, Member& member, const TaskStat& stat,
-                        const Room::Reading& reading);
   void consider_adopting(pid_t process, Member& member, const TaskStat& stat,
                          const Room::Reading& reading);
   void finish_adoption(pid_t process, Member& member);
+  size_t adoptions_under_way() const;
 
   Services& services_;
   const std::function<void()> on_news_;
+  std::atomic<Call> call_ = Call::kNone;
+  std::atomic<uint64_t> begun_ = 0;
+  std::atomic<uint64_t> finished_ = 0;
+  std::atomic<uint64_t> settled_ = 0;
+  std::atomic<int64_t> adopted_ = 0;
+  std::atomic<Instant> routine_due_{};
+  std::atomic<Instant> last_helper_due_{};
+
+  // Only the census's own thread touches these.
   std::map<pid_t, Member> members_;
+  bool pressing_ = false;
+
+  std::thread thread_;
 };
 
 }  // namespace spillway::pager

@@ -69,7 +69,10 @@ void Evictor::sweep_one(const Lane& lane) {
   const auto alone =
       victim->thorough ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
   const auto foothold = victim->space->foothold();
-  const auto records = thread_records_of(victim->space->process());
+  auto records = thread_records_of(victim->space->process());
+  if (const uintptr_t word = foothold->helper->exit_word(); word != 0) {
+    records.push_back(word);
+  }
   const Sweep::Outcome outcome = Sweep(services_, *victim, *foothold, records, lane).run();
   victims_.finish(*victim, outcome.some_were_shared);
   if (outcome.evicted > 0) {

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
@@ -22,7 +23,7 @@ sigset_t signals_to_pass_on() {
   return signals;
 }
 
-[[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance,
+[[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
                          const sigset_t& mask) {
   std::vector<char*> words;
   words.reserve(command.size() + 1);
@@ -31,7 +32,7 @@ sigset_t signals_to_pass_on() {
   }
   words.push_back(nullptr);
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
-  if (entered) {
+  if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);
     ::execvp(words[0], words.data());
   }
@@ -48,6 +49,7 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   sigset_t original;
   ::sigprocmask(SIG_BLOCK, &passed_on, &original);
   Fd signals(::signalfd(-1, &passed_on, SFD_CLOEXEC | SFD_NONBLOCK));
+  Fd go(::eventfd(0, EFD_CLOEXEC));
   // If our caller ignores SIGCHLD, the kernel would throw the command's status away.
   const auto on_child = std::signal(SIGCHLD, SIG_DFL);
   const pid_t process = ::fork();
@@ -56,10 +58,10 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    become(command, entrance, original);
+    become(command, entrance, go, original);
   }
   TRY_ASSIGN(Fd handle, open_pidfd(process));
-  return Job(cgroup, process, std::move(handle), std::move(signals));
+  return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go));
 }
 
 // Zero if there is none to pass on. What the terminal sends, the command has had already.
@@ -73,6 +75,7 @@ int Job::next_signal() const {
 }
 
 Job::Outcome Job::wait() const {
+  ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
   while (::poll(waits.data(), waits.size(), -1) < 0 || waits[0].revents == 0) {
     (void)send_signal(handle_, next_signal());

@@ -22,15 +22,17 @@ class Job {
   // that cannot be run exits with 126 or 127, as in a shell.
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup);
 
-  // Passes signals on until the command and everything that it started have exited.
+  // Lets the command begin, which until now it has not. Passes signals on until the command and
+  // everything that it started have exited.
   Outcome wait() const;
 
  private:
-  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals)
+  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go)
       : cgroup_(cgroup),
         process_(process),
         handle_(std::move(handle)),
-        signals_(std::move(signals)) {}
+        signals_(std::move(signals)),
+        go_(std::move(go)) {}
 
   int next_signal() const;
   void wait_for_orphans() const;
@@ -39,6 +41,7 @@ class Job {
   pid_t process_;
   Fd handle_;
   Fd signals_;
+  Fd go_;
 };
 
 }  // namespace spillway::pager

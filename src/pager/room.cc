@@ -10,6 +10,7 @@ namespace {
 // Eight threads fill this in about two milliseconds, a few times what the warden needs.
 constexpr int64_t kUsualReserve = 32 * kMiB;
 constexpr int64_t kLeastReserve = 2 * kMiB;
+constexpr Duration kWaryFor = 1s;
 constexpr Duration kBreakdownLifetime = 1ms;
 
 int64_t bytes_of(uint64_t pages) {
@@ -29,12 +30,14 @@ Room::Room(const Cgroup& cgroup, uint64_t limit)
 
 Room::Levels Room::levels_for(int64_t limit, int64_t unpageable) const {
   const int64_t wanted = std::max(kUsualReserve, limit / 64);
+  const int64_t parts = wary() ? 2 : 4;
   // In steps of 1 MiB, or the levels would tremble with every reading.
   const auto affordable =
-      static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / 4, kMiB));
+      static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / parts, kMiB));
   const int64_t reserve = std::max(std::min(wanted, affordable), kLeastReserve);
-  return {.adopt = std::min(4 * wanted, limit * 3 / 4),
-          .watch = std::min(2 * wanted, limit / 2),
+  return {.far = 4 * wanted,
+          .adopt = std::min(4 * wanted, limit * 3 / 4),
+          .watch = std::min(2 * wanted, wary() ? limit * 3 / 4 : limit / 2),
           .plenty = reserve + reserve / 8,
           .reserve = reserve,
           .admit = reserve * 3 / 4,
@@ -43,26 +46,43 @@ Room::Levels Room::levels_for(int64_t limit, int64_t unpageable) const {
           .exhausted = kLeastReserve / 4};
 }
 
+Room::Reading Room::read(const MemoryBreakdown& breakdown) const {
+  Reading reading{
+      .limit = limit_, .promised = unsettled_, .admitted = admitted_, .breakdown = breakdown};
+  reading.usage = static_cast<int64_t>(cgroup_.usage());
+  // The programs' own code is cache too, but they would stall on it if it went.
+  const auto cache = static_cast<int64_t>(breakdown.page_cache);
+  const auto mapped =
+      static_cast<int64_t>(breakdown.mapped_cache) - static_cast<int64_t>(breakdown.shared);
+  const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
+  reading.free = reading.limit - reading.usage + droppable;
+  reading.levels = levels_for(reading.limit, static_cast<int64_t>(breakdown.shared));
+  return reading;
+}
+
+Room::Reading Room::glance() {
+  const Reading reading = read(cgroup_.breakdown());
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    breakdown_ = reading.breakdown;
+    breakdown_at_ = monotonic_now();
+    announce(read(breakdown_));
+  }
+  return reading;
+}
+
 Room::Reading Room::measure() {
   const std::lock_guard lock(mutex_);
   if (const Instant now = monotonic_now(); now - breakdown_at_ > kBreakdownLifetime) {
     breakdown_ = cgroup_.breakdown();
     breakdown_at_ = now;
   }
-  const int64_t promised = unsettled_;
-  Reading reading{.limit = limit_,
-                  .usage = static_cast<int64_t>(cgroup_.usage()),
-                  .promised = promised,
-                  .breakdown = breakdown_};
-  // The programs' own code is cache too, but they would stall on it if it went.
-  const auto cache = static_cast<int64_t>(breakdown_.page_cache);
-  const auto mapped =
-      static_cast<int64_t>(breakdown_.mapped_cache) - static_cast<int64_t>(breakdown_.shared);
-  const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
-  reading.free = reading.limit - reading.usage + droppable;
-  reading.levels = levels_for(reading.limit, static_cast<int64_t>(breakdown_.shared));
+  const Reading reading = read(breakdown_);
+  announce(reading);
+  return reading;
+}
 
-  free_ = reading.free - promised;
+void Room::announce(const Reading& reading) {
+  free_ = reading.unpromised();
   plentiful_above_ = reading.levels.plenty + reading.levels.reserve / 2;
   short_below_ = reading.levels.reserve;
   admit_above_ = starved_ ? reading.levels.exhausted / 2 : reading.levels.admit;
@@ -71,7 +91,6 @@ Room::Reading Room::measure() {
   if (free_ > admit_above_) {
     relief_.notify_all();
   }
-  return reading;
 }
 
 void Room::set_limit(uint64_t bytes) {
@@ -93,6 +112,7 @@ bool Room::take(uint64_t pages, Duration patience) {
 
 void Room::take_regardless(uint64_t pages) {
   unsettled_ += bytes_of(pages);
+  admitted_ += bytes_of(pages);
   const int64_t before = free_.fetch_sub(bytes_of(pages));
   const auto crossed = [&](int64_t level) {
     return before >= level && before - bytes_of(pages) < level;
@@ -127,7 +147,15 @@ bool Room::wait_for(Need need) {
 }
 
 void Room::set_starved(bool starved) {
-  starved_ = starved;
+  if (starved && wary()) {
+    wary_until_ = Instant();  // It may only be the larger reserve that cannot be had.
+  } else {
+    starved_ = starved;
+  }
+}
+
+void Room::be_wary() {
+  wary_until_ = monotonic_now() + kWaryFor;
 }
 
 void Room::close() {

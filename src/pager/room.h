@@ -20,6 +20,7 @@ class Room {
 
   // In bytes free, from most to least.
   struct Levels {
+    int64_t far;        // Above this, no growth is fast enough to matter.
     int64_t adopt;      // Below this, processes get a helper,
     int64_t watch;      // and below this, their mappings are registered.
     int64_t plenty;     // The evictor stops here,
@@ -35,6 +36,7 @@ class Room {
     int64_t usage = 0;
     int64_t free = 0;
     int64_t promised = 0;  // Of that, to pages on their way in.
+    int64_t admitted = 0;  // All the room that has ever been taken.
     MemoryBreakdown breakdown;
     Levels levels{};
 
@@ -47,7 +49,11 @@ class Room {
 
   // Asks the kernel, and wakes whoever the answer concerns.
   Reading measure();
+  // The same, but it never waits for another thread, and then leaves the waking to that one.
+  Reading glance();
   void set_limit(uint64_t bytes);
+  // For a while, lets the reserve take half of a small limit rather than a quarter.
+  void be_wary();
 
   // Whether pages could come in without any having to leave.
   bool plentiful() const { return free_ > plentiful_above_; }
@@ -68,17 +74,22 @@ class Room {
   void close();
 
  private:
+  Reading read(const MemoryBreakdown& breakdown) const;
+  void announce(const Reading& reading);
   void call_for_eviction();
+  bool wary() const { return monotonic_now() < wary_until_.load(); }
   Levels levels_for(int64_t limit, int64_t unpageable) const;
 
   const Cgroup& cgroup_;
   std::atomic<int64_t> limit_;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
   std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
+  std::atomic<int64_t> admitted_ = 0;
   std::atomic<int64_t> plentiful_above_ = 0;
   std::atomic<int64_t> short_below_ = 0;
   std::atomic<int64_t> behind_below_ = 0;
   std::atomic<int64_t> admit_above_ = 0;
+  std::atomic<Instant> wary_until_{};
   std::atomic<bool> starved_ = false;
 
   std::mutex mutex_;

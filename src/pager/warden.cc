@@ -7,6 +7,7 @@
 namespace spillway::pager {
 namespace {
 
+constexpr Duration kRoundInARace = 250us;
 constexpr Duration kRoundNearLimit = 5ms;
 constexpr Duration kRoundFarFromLimit = 100ms;
 
@@ -19,48 +20,45 @@ constexpr Duration kHopelessAfter = 3s;
 
 Warden::Warden(Services& services, std::function<void()> engage)
     : services_(services),
-      engage_(std::move(engage)),
       watch_(services.cgroup),
-      census_(services, [this] { watch_.interrupt(); }),
-      thread_(start_thread("warden", [this] { work(); })) {}
+      census_(services, std::move(engage), [this] { watch_.interrupt(); }),
+      brake_(services, census_),
+      thread_(start_thread("warden", [this] { work(); })) {
+  run_first(thread_.native_handle());
+}
 
 Warden::~Warden() {
   closed_ = true;
   watch_.interrupt();
   thread_.join();
-  census_.release_brakes();
   if (overdraft_ > 0) {
     (void)services_.cgroup.set_limit(services_.room.limit());
   }
 }
 
 void Warden::work() {
-  run_first(::pthread_self());
-  Instant next_census{};
+  bool engaged = false;
   while (!closed_) {
-    const Room::Reading reading = services_.room.measure();
+    const Room::Reading reading = services_.room.glance();
     const Instant now = monotonic_now();
-    const bool near = reading.free < reading.levels.adopt;
-    if (near && engage_) {
-      std::exchange(engage_, nullptr)();
-    }
-    if (reading.free > reading.levels.admit || census_.starved()) {
-      census_.release_brakes();
-    }
-    Duration cost{};
-    if (!engage_ && (now >= next_census || reading.free < reading.levels.alarm)) {
-      census_.take(reading);
-      cost = monotonic_now() - now;
-      next_census = now + 10 * cost;
+    brake_.consider(reading, now);
+    engaged |= brake_.applied() || reading.free < reading.levels.adopt;
+    if (engaged) {
+      census_.request(census_called_for(reading));
     }
     follow_limit(reading);
     break_deadlock(reading, now);
     give_up_if_hopeless(reading, now);
-    if (cost > 1ms) {
-      std::this_thread::sleep_for(cost / 2);  // A real-time thread must leave time for the others.
-    }
-    watch_.wait(reading, engage_ ? kRoundFarFromLimit : kRoundNearLimit);
+    const bool racing = engaged && brake_.census_overdue(reading);
+    watch_.wait(reading, racing ? kRoundInARace : engaged ? kRoundNearLimit : kRoundFarFromLimit);
   }
+}
+
+Census::Call Warden::census_called_for(const Room::Reading& reading) const {
+  if (brake_.applied() || reading.free < reading.levels.alarm) {
+    return Census::Call::kPressing;
+  }
+  return brake_.census_overdue(reading) ? Census::Call::kPrompt : Census::Call::kRoutine;
 }
 
 void Warden::follow_limit(const Room::Reading& reading) {
@@ -108,7 +106,7 @@ void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
         limit, format_size(shared),
         format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
         format_size(reading.breakdown.anonymous));
-    census_.release_brakes();
+    brake_.release();
     services_.cgroup.kill_all();
     had_hope_at_ = monotonic_now();
   }

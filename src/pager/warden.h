@@ -2,29 +2,31 @@
 
 #include <thread>
 
-#include "pager/census.h"
+#include "pager/brake.h"
 #include "pager/limit_watch.h"
 
 namespace spillway::pager {
 
 // The thread that keeps the container under its limit when it grows in ways that do not pass
-// through the pager. It runs at real-time priority if it may, because it is in a race.
+// through the pager. It runs at real-time priority if it may, because it is in a race, and
+// it waits for nothing that a program or an ordinary thread can hold up.
 class Warden {
  public:
-  // `engage` is called once, on this thread, when the container first nears its limit.
+  // `engage` is called once, when the container first nears its limit.
   Warden(Services& services, std::function<void()> engage);
   ~Warden();
 
  private:
   void work();
+  Census::Call census_called_for(const Room::Reading& reading) const;
   void follow_limit(const Room::Reading& reading);
   void break_deadlock(const Room::Reading& reading, Instant now);
   void give_up_if_hopeless(const Room::Reading& reading, Instant now);
 
   Services& services_;
-  std::function<void()> engage_;
   LimitWatch watch_;
   Census census_;
+  Brake brake_;
 
   int64_t throttled_from_ = 0;
   int64_t overdraft_ = 0;
