@@ -4,13 +4,32 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "base/clock.h"
+#include "container/procfs.h"
 #include "os/pidfd.h"
 
 namespace spillway::pager {
 namespace {
+
+constexpr Duration kForksFinishWithin = 5s;
+constexpr int kForkCheckMilliseconds = 20;
+
+// A fork that spans a SIGSTOP to the process group and the SIGCONT after it makes a child that gets
+// only the first. A fork waits for us, and we stop with the group, so here that is no rare thing.
+void resume_those_born_stopped(const Cgroup& cgroup) {
+  for (const pid_t process : cgroup.processes()) {
+    const auto stat = thread_stat(process);
+    if (stat && stat->state == 'T' && ::getpgid(process) == ::getpgrp()) {
+      const long call = sleeping_in(process).value_or(-1);
+      if (call == SYS_clone || call == SYS_clone3 || call == SYS_fork) {
+        ::kill(process, SIGCONT);
+      }
+    }
+  }
+}
 
 // All but those that are about this process itself, and those of job control.
 sigset_t signals_to_pass_on() {
@@ -77,8 +96,16 @@ int Job::next_signal() const {
 Job::Outcome Job::wait() const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
-  while (::poll(waits.data(), waits.size(), -1) < 0 || waits[0].revents == 0) {
-    (void)send_signal(handle_, next_signal());
+  for (Instant wary_until{}; waits[0].revents == 0;) {
+    const bool wary = monotonic_now() < wary_until;
+    ::poll(waits.data(), waits.size(), wary ? kForkCheckMilliseconds : -1);
+    const int signal = next_signal();
+    (void)send_signal(handle_, signal);
+    if (signal == SIGCONT) {
+      wary_until = monotonic_now() + kForksFinishWithin;
+    } else if (wary) {
+      resume_those_born_stopped(cgroup_);
+    }
   }
   Outcome outcome;
   ::wait4(process_, &outcome.wait_status, 0, &outcome.usage);

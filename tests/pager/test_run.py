@@ -5,10 +5,11 @@ import pty
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import MIB, SPILLWAY
+from harness import MIB, SPILLWAY, process, wait_until
 from harness.puppet import PROGRAMS
 
 NOBODY = 65534
@@ -107,3 +108,15 @@ def test_a_missing_privilege_is_reported_first(cluster):
 
 def test_a_missing_kernel_feature_is_reported_first(cluster):
     expect_refusal(cluster[0].socket, remedy=r"Linux 6\.11", wrapper=[PROGRAMS / "old_kernel"])
+
+
+def test_a_job_that_is_suspended_in_the_middle_of_a_fork_resumes(spilling):
+    container, puppet = spilling
+    container.pager.send_signal(signal.SIGSTOP)  # So that the first fork is still under way.
+    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager is stopped")
+    puppet.do("churn")
+    for number in (signal.SIGSTOP, signal.SIGCONT):
+        time.sleep(0.2)
+        os.killpg(container.pager.pid, number)
+    children = set()
+    wait_until(lambda: children.update(puppet.cgroup.pids()) or len(children) > 4, "it forks on", 10)
