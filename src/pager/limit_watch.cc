@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "os/threads.h"
-
 namespace spillway::pager {
 namespace {
 
@@ -17,6 +15,7 @@ constexpr Duration kIdleSleep = 50ms;
 constexpr Duration kIdleLongest = 250ms;
 // Each threshold takes the kernel some milliseconds to set, which a short command should not pay.
 constexpr Duration kArmAfter = 50ms;
+constexpr size_t kMostSettings = 64;
 
 }  // namespace
 
@@ -27,27 +26,33 @@ LimitWatch::LimitWatch(const Cgroup& cgroup)
   }
 }
 
-LimitWatch::~LimitWatch() {
-  if (arming_.joinable()) {
-    arming_.join();
-  }
-}
-
+// Thresholds cannot be taken back, but a stale one only wakes the warden for nothing.
 void LimitWatch::arm(const Room::Reading& reading) {
-  armed_reserve_ = reading.levels.reserve;
-  arming_ = start_thread("arming", [this, reading] {
-    const Room::Levels& levels = reading.levels;
-    bool armed = static_cast<bool>(cgroup_.notify_of_reclaim(event_));
+  if (arming_.valid()) {
+    if (arming_.wait_for(0s) != std::future_status::ready) {
+      return;
+    }
+    const auto [setting, succeeded] = arming_.get();
+    armed_[setting] = succeeded;
+  }
+  const Setting setting{reading.limit, reading.usual_levels.reserve};
+  if (armed_.contains(setting) || armed_.size() >= kMostSettings) {
+    return;
+  }
+  arming_ = std::async(std::launch::async, [this, setting, reading, first = armed_.empty()] {
+    const Room::Levels& levels = reading.usual_levels;
+    bool armed = !first || cgroup_.notify_of_reclaim(event_);
     for (const int64_t free : {levels.alarm, levels.brake, levels.watch, levels.adopt}) {
       armed = armed && cgroup_.notify_at(reading.limit - free, event_);
     }
-    armed_for_limit_ = armed ? reading.limit : 0;
+    return std::pair(setting, armed);
   });
 }
 
 Duration LimitWatch::safe_sleep(const Room::Reading& reading, Instant now) const {
   const Room::Levels& levels = reading.levels;
-  const bool armed = armed_for_limit_ == reading.limit && armed_reserve_ == levels.reserve;
+  const auto thresholds = armed_.find({reading.limit, levels.reserve});
+  const bool armed = thresholds != armed_.end() && thresholds->second;
   const bool idle = now - changed_at_ > kIdleAfter;
   // Thresholds count page cache, so with much of that they have been crossed long ago.
   const bool thresholds_tell = reading.limit - reading.usage > levels.alarm &&
@@ -66,7 +71,7 @@ void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
   if (std::exchange(last_usage_, reading.usage) != reading.usage) {
     changed_at_ = now;
   }
-  if (cgroup_.version() == 1 && !arming_.joinable() && now - started_at_ > kArmAfter) {
+  if (cgroup_.version() == 1 && now - started_at_ > kArmAfter) {
     arm(reading);
   }
   const Duration sleep =

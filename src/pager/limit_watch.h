@@ -1,6 +1,7 @@
 #pragma once
 
-#include <thread>
+#include <future>
+#include <map>
 
 #include "pager/room.h"
 
@@ -11,7 +12,6 @@ namespace spillway::pager {
 class LimitWatch {
  public:
   explicit LimitWatch(const Cgroup& cgroup);
-  ~LimitWatch();
 
   // Sleeps until the container's room may have fallen to the next level, or for `at_most`.
   void wait(const Room::Reading& reading, Duration at_most);
@@ -19,6 +19,8 @@ class LimitWatch {
   void interrupt() const;
 
  private:
+  using Setting = std::pair<int64_t, int64_t>;  // A limit and its reserve.
+
   Duration safe_sleep(const Room::Reading& reading, Instant now) const;
   void arm(const Room::Reading& reading);
 
@@ -29,9 +31,8 @@ class LimitWatch {
   int64_t last_usage_ = 0;
   Instant changed_at_{};
 
-  std::thread arming_;
-  std::atomic<int64_t> armed_for_limit_ = 0;
-  int64_t armed_reserve_ = 0;
+  std::map<Setting, bool> armed_;  // Whether the kernel accepted its thresholds.
+  std::future<std::pair<Setting, bool>> arming_;
 };
 
 }  // namespace spillway::pager

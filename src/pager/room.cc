@@ -28,16 +28,16 @@ Room::Room(const Cgroup& cgroup, uint64_t limit)
   measure();
 }
 
-Room::Levels Room::levels_for(int64_t limit, int64_t unpageable) const {
+Room::Levels Room::levels_for(int64_t limit, int64_t unpageable, bool wary) {
   const int64_t wanted = std::max(kUsualReserve, limit / 64);
-  const int64_t parts = wary() ? 2 : 4;
+  const int64_t parts = wary ? 2 : 4;
   // In steps of 1 MiB, or the levels would tremble with every reading.
   const auto affordable =
       static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / parts, kMiB));
   const int64_t reserve = std::max(std::min(wanted, affordable), kLeastReserve);
   return {.far = 4 * wanted,
           .adopt = std::min(4 * wanted, limit * 3 / 4),
-          .watch = std::min(2 * wanted, wary() ? limit * 3 / 4 : limit / 2),
+          .watch = std::min(2 * wanted, wary ? limit * 3 / 4 : limit / 2),
           .plenty = reserve + reserve / 8,
           .reserve = reserve,
           .admit = reserve * 3 / 4,
@@ -56,7 +56,9 @@ Room::Reading Room::read(const MemoryBreakdown& breakdown) const {
       static_cast<int64_t>(breakdown.mapped_cache) - static_cast<int64_t>(breakdown.shared);
   const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
   reading.free = reading.limit - reading.usage + droppable;
-  reading.levels = levels_for(reading.limit, static_cast<int64_t>(breakdown.shared));
+  const auto shared = static_cast<int64_t>(breakdown.shared);
+  reading.levels = levels_for(reading.limit, shared, wary());
+  reading.usual_levels = levels_for(reading.limit, shared, false);
   return reading;
 }
 

@@ -39,6 +39,7 @@ class Room {
     int64_t admitted = 0;  // All the room that has ever been taken.
     MemoryBreakdown breakdown;
     Levels levels{};
+    Levels usual_levels{};  // What they are, or will be again, when the room is not wary.
 
     int64_t unpromised() const { return free - promised; }
     // Shared memory and the kernel's own.
@@ -78,7 +79,7 @@ class Room {
   void announce(const Reading& reading);
   void call_for_eviction();
   bool wary() const { return monotonic_now() < wary_until_.load(); }
-  Levels levels_for(int64_t limit, int64_t unpageable) const;
+  static Levels levels_for(int64_t limit, int64_t unpageable, bool wary);
 
   const Cgroup& cgroup_;
   std::atomic<int64_t> limit_;

@@ -1,6 +1,10 @@
 // Calls that change what an address means, made while its page is out or on its way out.
 
+#include <sys/shm.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <thread>
 
 #include "hazards/hazard.h"
 
@@ -86,6 +90,72 @@ HAZARD(mremap_dontunmap) {
       moved.count());
   expect_fresh(left_behind);
   moved.check_all();
+}
+
+// The kernel tells a pager nothing when a segment replaces a mapping.
+HAZARD(shmat_over_cold_pages) {
+  Pages pages = spilled();
+  const int segment = SYS(shmget(IPC_PRIVATE, pages.bytes(), S_IRWXU | SHM_NORESERVE));
+  SYS(shmat(segment, pages.at(0), SHM_REMAP));
+  SYS(shmctl(segment, IPC_RMID, nullptr));
+  SYS(shmdt(pages.at(0)));
+  SYS(mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0));
+  spilled();
+  expect_fresh(pages);
+}
+
+void check_a_sample(const Pages& pages, size_t round) {
+  constexpr size_t kStride = 509;
+  for (size_t i = round % kStride; i < pages.count(); i += kStride) {
+    pages.check(i);
+  }
+}
+
+// A pager may hear of the move and of the fork in either order.
+HAZARD(fork_while_another_thread_remaps) {
+  constexpr size_t kChildren = 150;
+  constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED;
+  Pages pages = spilled();
+  auto* const first = reinterpret_cast<char*>(0x2000'0000'0000);
+  char* const second = first + pages.bytes();
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), kMove, first));
+  const std::jthread mover([&](const std::stop_token& token) {
+    for (char *here = first, *there = second; !token.stop_requested(); std::swap(here, there)) {
+      SYS(mremap(here, pages.bytes(), pages.bytes(), kMove, there));
+      std::this_thread::sleep_for(std::chrono::microseconds(300));
+    }
+  });
+  for (size_t round = 0; round < kChildren; ++round) {
+    join_child(in_child([&] {
+      const bool at_first = msync(first, kPage, MS_ASYNC) == 0;
+      pages.now_at(at_first ? first : second, pages.count());
+      check_a_sample(pages, round);
+    }));
+  }
+}
+
+// No unmapping follows this move, so nothing makes the mover wait until the pager has dealt with
+// it.
+HAZARD(fork_straight_after_mremap_dontunmap) {
+  constexpr size_t kChildren = 60;
+  constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+  const Pipe done;
+  const std::jthread bystander([&] { done.await(); });
+  Pages pages = spilled();
+  Pages emptied = Pages::map(pages.count());
+  for (size_t round = 0; round < kChildren; ++round) {
+    char* const from = pages.at(0);
+    pages.now_at(SYS(mremap(from, pages.bytes(), pages.bytes(), kMove, emptied.at(0))),
+                 pages.count());
+    emptied.now_at(from, pages.count());
+    const auto check_both = [&] {
+      check_a_sample(pages, round);
+      check_a_sample(emptied, round);
+    };
+    join_child(in_child(check_both));
+    check_both();
+  }
+  done.post();
 }
 
 HAZARD(brk_shrinks_and_grows) {

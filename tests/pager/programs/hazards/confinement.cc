@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <grp.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -50,6 +51,13 @@ HAZARD(close_all_descriptors) {
   close(STDIN_FILENO);
   close(STDOUT_FILENO);
   page_on_and_fork(pages);
+}
+
+// The kernel refuses this to a thread that shares its working directory with another.
+HAZARD(enter_a_mount_namespace) {
+  const Pages pages = spilled();
+  SYS(setns(SYS(open("/proc/self/ns/mnt", O_RDONLY)), CLONE_NEWNS));
+  pages.check_all();
 }
 
 void become_nobody() {

@@ -3,11 +3,15 @@
 #include <alloca.h>
 #include <signal.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <barrier>
+#include <fstream>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -161,21 +165,75 @@ HAZARD(waits_are_not_interrupted) {
   SYS(epoll_wait(poller, &event, 1, -1));
 }
 
-// Moving cold pages makes a pager stop every thread, here far more often than the waits are long.
-HAZARD(timed_waits_end) {
-  using namespace std::chrono_literals;
-  constexpr auto kTimeout = 300ms;
-  const Pages pages = spilled();
-  const std::jthread mover([&](const std::stop_token& token) {
+// Moving cold pages makes a pager stop every thread. This does so a hundred times a second.
+std::jthread provoke_stops(const Pages& pages) {
+  return std::jthread([&pages](const std::stop_token& token) {
     void* here = pages.at(0);
     void* there = Pages::map(pages.count()).at(0);
     while (!token.stop_requested()) {
       constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
       EXPECT(mremap(here, pages.bytes(), pages.bytes(), kFlags, there) == there, "mremap failed");
       std::swap(here, there);
-      std::this_thread::sleep_for(kTimeout / 30);
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   });
+}
+
+HAZARD(blocking_writes_are_whole) {
+  constexpr size_t kPagesEach = 64;
+  Pages sent = Pages::map(2 * kPagesEach);
+  sent.write_all();
+  Pages received = Pages::map(sent.count());
+  std::array<int, 2> ends{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  std::array halves = {iovec{sent.at(0), sent.bytes() / 2},
+                       iovec{sent.at(kPagesEach), sent.bytes() / 2}};
+  const msghdr message{.msg_iov = halves.data(), .msg_iovlen = halves.size()};
+  const auto expect_whole = [&](const char* name, const std::function<ssize_t()>& send) {
+    const std::jthread slow_reader([&] {
+      for (size_t i = 0; i < sent.count(); ++i) {
+        SYS(recv(ends[1], received.at(i), kPage, MSG_WAITALL));
+        received.now_holds(i, sent.tag(i));
+        received.check(i);
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    });
+    const size_t done = SYS(send());
+    EXPECT(done == sent.bytes(), "{} stopped after {} bytes", name, done);
+  };
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  expect_whole("write", [&] { return write(ends[0], sent.at(0), sent.bytes()); });
+  expect_whole("writev", [&] { return writev(ends[0], halves.data(), halves.size()); });
+  expect_whole("sendmsg", [&] { return sendmsg(ends[0], &message, 0); });
+}
+
+// As musl does it: the word that the kernel clears at a thread's exit is not in its own record.
+HAZARD(exit_word_is_cleared) {
+  const Pages words = Pages::map(limit_pages() / 8);
+  std::memset(words.at(0), 1, words.bytes());
+  auto* const word = reinterpret_cast<volatile uint32_t*>(words.at(words.count() / 2));
+  *word = 1;
+  SYS(syscall(SYS_set_tid_address, word));
+  std::thread([word, main_thread = getpid()] {
+    const std::string state = fmt::format("/proc/self/task/{}/stat", main_thread);
+    for (std::string line; line.find(") Z") == std::string::npos; usleep(1000)) {
+      std::getline(std::ifstream(state), line);
+    }
+    EXPECT(*word == 0, "the word was not cleared, so a join would hang");
+    _exit(0);
+  }).detach();
+  const Pages pages = spilled();
+  pages.check_all();
+  pages.check_all();
+  syscall(SYS_exit, 0);
+}
+
+HAZARD(timed_waits_end) {
+  using namespace std::chrono_literals;
+  constexpr auto kTimeout = 300ms;
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
   const auto expect_timeout = [&](const char* name, const std::function<bool()>& wait) {
     const auto start = std::chrono::steady_clock::now();
     EXPECT(wait(), "{} did not time out: errno {}", name, errno);
