@@ -61,6 +61,29 @@ network carry in the time.
 The slabs of a paused borrower usually have another copy, and dropping them after half a second would
 make any reclaim fast. But the donor cannot know, so it uses the time that it has.
 
+## Getting more out of the disk
+
+A tenth of 40 GB is 4 GB to park, and the target is a second. What was tried:
+
+- **More writers, a file for each, or `fallocate` first.** Direct writes of 1 GiB in 4 MiB pieces ran
+  at 2.8 to 3.7 GB/s into one sparse file, with 1, 4 or 12 threads alike; at 2.5 to 3.2 with a file
+  each; and at 1.4 to 3.0 after `fallocate`. The guess that ext4's lock on the file was the limit was
+  wrong. Nothing changed.
+- **Not waiting 100 ms for answers** when there is nothing else to recall. The disk now starts after
+  10 ms, with at most 64 MiB in flight so that known last copies don't queue for long. With 4 GB lent
+  to 500 borrowers and a tenth paused, in alternating runs at a load average near 50: 0.53, 0.28,
+  0.31 and 0.30 s before; 0.30, 0.22, 0.23 and 0.27 s after. With none paused, 0.04 and 0.05 s
+  before, 0.07 and 0.05 after, and nothing stayed parked. The disk gets 6% more time.
+- **Mostly blank slabs first.** Only the written part of a slab was ever parked, so these free the
+  most memory for the disk's time. It helps a partial reclaim, and has only been simulated.
+
+Not done: leaving out dead rows, which only the volume knows, and a paused one can't say; and asking
+the other holder to vouch for its copy, which would spare nearly all the parking but needs donors to
+talk to each other.
+
+**So the target is still missed**: at 3 GB/s, 4 GB takes 1.3 s. That is arithmetic, not a run. And a
+reclaim still drops the last copies that the disk and the network can't take in 1.6 s.
+
 ## Two deadlines that yield
 
 A donor that is stopped in mid-reclaim used to wake, find its deadline past, and drop everything.

@@ -94,11 +94,11 @@ void Reclaimer::step() {
   ledger_.set_leasing(true);
 }
 
-Reclaimer::Survey Reclaimer::survey(Instant now) {
+Reclaimer::Triage Reclaimer::triage(Instant now) {
   const auto is_overdue = [now](const auto& entry) {
     return is_unanswered(entry.second) && now >= entry.second.recalled_at + kAnswerTime;
   };
-  Survey found;
+  Triage found;
   for (auto& [token, tenant] : ledger_.tenants()) {
     const bool silent = tenant.owner == nullptr || std::ranges::any_of(tenant.slabs, is_overdue);
     for (auto& [id, slab] : tenant.slabs) {
@@ -120,7 +120,7 @@ Reclaimer::Survey Reclaimer::survey(Instant now) {
 }
 
 void Reclaimer::advance(Instant now) {
-  Survey found = survey(now);
+  Triage found = triage(now);
   const uint64_t size = ledger_.options().slab_size;
   const uint64_t excess = ledger_.stats().lent_bytes - requests_.back().target;
   const uint64_t in_hand = found.awaited.size() * size + ledger_.parking_bytes();

@@ -38,7 +38,7 @@ class Reclaimer {
   };
 
   // The writable slabs, by what can be done about them.
-  struct Survey {
+  struct Triage {
     std::vector<Slab*> askable;
     std::vector<Slab*> kept;
     std::vector<Slab*> silent;
@@ -46,7 +46,7 @@ class Reclaimer {
   };
 
   void step();
-  Survey survey(Instant now);
+  Triage triage(Instant now);
   void advance(Instant now);
   void park_some(std::vector<Slab*> slabs, size_t& needed, Instant now);
   void park_ahead(const std::vector<Slab*>& awaited, uint64_t excess, Instant now);

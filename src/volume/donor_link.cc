@@ -29,9 +29,9 @@ DonorLink::DonorLink(Context& context, const Address& address)
     : context_(context),
       address_(address),
       last_used_(context.now()),
+      held_(context.env.clock, std::bind_front(&DonorLink::deliver, this)),
       tick_timer_(context.env.clock.new_timer([this] { tick(); })),
-      flush_timer_(context.env.clock.new_timer([this] { call_->channel().flush(); })),
-      hold_timer_(context.env.clock.new_timer([this] { let_through(); })) {
+      flush_timer_(context.env.clock.new_timer([this] { call_->channel().flush(); })) {
   connect();
 }
 
@@ -148,7 +148,6 @@ void DonorLink::connect() {
 void DonorLink::disconnect() {
   call_.reset();
   flush_timer_->cancel();
-  hold_timer_->cancel();
   held_.clear();
   for (const Request& request : std::exchange(requests_, {})) {
     request.done(Outcome::kUnanswered, {});
@@ -268,10 +267,10 @@ Status DonorLink::on_reply(const Header& reply, Bytes body) {
     context_.return_buffer(std::move(payload_));
     return {};
   }
-  Arrival arrival{model->arrival(last_heard_, site_, request->sent_bytes, size), reply};
-  arrival.payload = std::move(payload_);
-  std::ranges::copy(body, arrival.body.begin());
-  hold(std::move(arrival));
+  DelayLine::Frame frame{model->arrival(last_heard_, site_, request->sent_bytes, size), reply};
+  frame.payload = std::move(payload_);
+  std::ranges::copy(body, frame.body.begin());
+  held_.hold(std::move(frame));
   return {};
 }
 
@@ -279,7 +278,7 @@ void DonorLink::on_notice(SlabReport report) {
   if (held_.empty()) {
     apply(report);
   } else {
-    hold({.header = {.kind = Kind::kNotice}, .notice = report});
+    held_.hold({.header = {.kind = Kind::kNotice}, .notice = report});
   }
 }
 
@@ -311,29 +310,14 @@ void DonorLink::note_hang_up() {
   distrust();
 }
 
-void DonorLink::hold(Arrival arrival) {
-  held_.push_back(std::move(arrival));
-  hold_timer_->set_no_later_than(held_.front().due);
-}
-
-void DonorLink::let_through() {
+void DonorLink::deliver(DelayLine::Frame frame) {
   note_heard();
-  while (!held_.empty() && held_.front().due <= last_heard_) {
-    Arrival arrival = std::move(held_.front());
-    held_.pop_front();
-    const Header& header = arrival.header;
-    if (header.kind == Kind::kNotice) {
-      apply(arrival.notice);
-    } else if (header.payload_size > 0) {
-      finish(header, arrival.payload.bytes().first(header.payload_size));
-    } else {
-      finish(header, Bytes(arrival.body).first(header.body_size));
-    }
-    context_.return_buffer(std::move(arrival.payload));
+  if (frame.header.kind == Kind::kNotice) {
+    apply(frame.notice);
+  } else {
+    finish(frame.header, frame.contents());
   }
-  if (!held_.empty()) {
-    hold_timer_->set(held_.front().due);
-  }
+  context_.return_buffer(std::move(frame.payload));
 }
 
 void DonorLink::finish(const Header& reply, Bytes contents) {

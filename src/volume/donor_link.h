@@ -7,6 +7,7 @@
 
 #include "protocol/call.h"
 #include "volume/context.h"
+#include "volume/delay_line.h"
 #include "volume/member.h"
 
 namespace spillway {
@@ -65,15 +66,6 @@ class DonorLink final : private Call::Caller {
     Member::Done done;
   };
 
-  // A frame that the link model has not yet let through.
-  struct Arrival {
-    Instant due;
-    Header header;
-    SlabReport notice;
-    std::array<std::byte, sizeof(Load)> body;
-    Buffer payload;
-  };
-
   Status on_welcome(Site donor, std::span<const SlabReport> slabs) override;
   size_t on_payload(const Header& reply) override;
   MutableBytes payload_space() override { return payload_.bytes().first(payload_size_); }
@@ -89,8 +81,7 @@ class DonorLink final : private Call::Caller {
   void note_change();
   void note_heard();
   void note_hang_up();
-  void hold(Arrival arrival);
-  void let_through();
+  void deliver(DelayLine::Frame frame);
   void finish(const Header& reply, Bytes contents);
   void apply(SlabReport report);
   std::deque<Request>::iterator find_request(uint32_t id);
@@ -107,7 +98,7 @@ class DonorLink final : private Call::Caller {
   std::unique_ptr<Call> call_;
   uint32_t last_request_id_ = 0;
   std::deque<Request> requests_;
-  std::deque<Arrival> held_;
+  DelayLine held_;
   Buffer payload_;
   size_t payload_size_ = 0;
 
@@ -128,7 +119,6 @@ class DonorLink final : private Call::Caller {
 
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> flush_timer_;
-  std::unique_ptr<Timer> hold_timer_;
 };
 
 }  // namespace spillway

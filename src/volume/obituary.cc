@@ -10,10 +10,10 @@ namespace {
 constexpr Duration kRetry = 250ms;
 
 // Tells one donor.
-class Notice final : private Call::Caller {
+class Messenger final : private Call::Caller {
  public:
-  Notice(const Environment& env, std::string secret, const VolumeCredential& credential,
-         const Address& donor, std::function<void()> delivered)
+  Messenger(const Environment& env, std::string secret, const VolumeCredential& credential,
+            const Address& donor, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
         // The last possible epoch fences whatever the dead volume still had on the wire.
@@ -65,17 +65,18 @@ class Notice final : private Call::Caller {
   std::unique_ptr<Timer> retry_;
 };
 
-class Notices final : public Obituary {
+class Messengers final : public Obituary {
  public:
-  Notices(const Environment& env, const ClusterSecrets& secrets, const VolumeCredential& credential,
-          const std::vector<Address>& donors, Duration patience, std::function<void()> done)
+  Messengers(const Environment& env, const ClusterSecrets& secrets,
+             const VolumeCredential& credential, const std::vector<Address>& donors,
+             Duration patience, std::function<void()> done)
       : undelivered_(donors.size()), done_(std::move(done)), end_(env.clock.new_timer([this] {
-          notices_.clear();
+          messengers_.clear();
           std::exchange(done_, nullptr)();
         })) {
     end_->set(env.clock.now() + (donors.empty() ? 0s : patience));
     for (const Address& donor : donors) {
-      notices_.emplace_back(env, secrets.front(), credential, donor, [this] {
+      messengers_.emplace_back(env, secrets.front(), credential, donor, [this] {
         if (--undelivered_ == 0) {
           end_->set_soon();
         }
@@ -86,7 +87,7 @@ class Notices final : public Obituary {
  private:
   size_t undelivered_;
   std::function<void()> done_;
-  std::list<Notice> notices_;
+  std::list<Messenger> messengers_;
   std::unique_ptr<Timer> end_;
 };
 
@@ -96,7 +97,7 @@ std::unique_ptr<Obituary> Obituary::send(const Environment& env, const ClusterSe
                                          const VolumeCredential& credential,
                                          const std::vector<Address>& donors, Duration patience,
                                          std::function<void()> done) {
-  return std::make_unique<Notices>(env, secrets, credential, donors, patience, std::move(done));
+  return std::make_unique<Messengers>(env, secrets, credential, donors, patience, std::move(done));
 }
 
 }  // namespace spillway

@@ -80,7 +80,7 @@ class Stripe {
 
   uint64_t memory_bytes() const;
 
-  // For Stripes.
+  // For the Layout.
   uint32_t offered_pages = 0;
   unsigned idle_ticks = 0;
   // For the Mover.

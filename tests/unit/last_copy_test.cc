@@ -1,0 +1,144 @@
+// What becomes of pages that are down to one copy.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "support/checked_volume.h"
+
+namespace spillway {
+namespace {
+
+constexpr uint32_t kPages = 10 * kTestSlabPages;
+const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
+
+// Two donors hold everything, and a third and fourth have room.
+class LastCopy : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.donor(2).set_offer(0);
+    cluster_.donor(3).set_offer(0);
+    ASSERT_TRUE(volume_.write(kAll));
+    cluster_.donor(2).set_offer(kGiB);
+    cluster_.donor(3).set_offer(kGiB);
+  }
+
+  ReclaimReport reclaim_all(size_t donor) {
+    std::optional<ReclaimReport> report;
+    cluster_.reclaim_all(donor, report);
+    EXPECT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+    EXPECT_EQ(cluster_.machine(donor).memory().used(), 0);
+    return report.value_or(ReclaimReport());
+  }
+
+  TestCluster cluster_;
+  CheckedVolume volume_{cluster_};
+};
+
+TEST_F(LastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
+  cluster_.machine(0).set_isolated(true);
+  cluster_.crash(0);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
+  volume_.discard(kAll);
+  cluster_.machine(1).pause();
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 8)));
+  cluster_.world().run_for(1ms);
+  cluster_.crash(0);  // After saying yes.
+  cluster_.world().run_for(1ms);
+  cluster_.machine(1).resume();
+  ASSERT_TRUE(volume_.settle());
+  cluster_.crash(1);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
+  ASSERT_TRUE(volume_.read_all());
+  const size_t home = cluster_.donor(0).stats().read_bytes > 0 ? 0 : 1;
+  for (auto& slab : cluster_.machine(home).memory().slabs()) {
+    std::ranges::fill(slab, std::byte{0});
+  }
+  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
+  ASSERT_TRUE(volume_.becomes_whole());
+  cluster_.crash(1 - home);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
+  cluster_.machine(1).disk().limit = 0;
+  cluster_.crash(0);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
+  cluster_.machine(1).disk().writes_fail = true;
+  cluster_.crash(0);
+  volume_.machine().pause();
+  EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
+  volume_.machine().resume();
+  EXPECT_FALSE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), kPages);
+}
+
+TEST_F(LastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
+  const Duration disk_time = DonorOptions().reclaim_deadline - 50ms;
+  cluster_.machine(1).disk().rate = volume_.stored_bytes() * 1000 / (disk_time / 1ms);
+  cluster_.crash(0);
+  volume_.machine().pause();
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, ThatIsMostlyBlankIsParkedFirst) {
+  cluster_.donor(2).set_offer(0);
+  cluster_.donor(3).set_offer(0);
+  cluster_.world().run_for(3s);  // The reserve goes back.
+  std::list<CheckedVolume> small;
+  for (int i = 0; i < 4; ++i) {
+    ASSERT_TRUE(small.emplace_back(cluster_).write(CheckedVolume::range(0, 1)));
+    small.back().machine().set_rejecting(true);
+  }
+  volume_.machine().set_rejecting(true);
+  cluster_.world().run_for(1ms);
+  cluster_.machine(1).disk().rate = 4 * kPageSize * 2 / 3;  // Just enough for a block of each.
+  std::optional<ReclaimReport> report;
+  cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
+  ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_EQ(report->dropped_bytes, 0);
+}
+
+TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
+  cluster_.donor(0).set_offer(0);
+  cluster_.donor(3).set_offer(0);
+  CheckedVolume other(cluster_);
+  ASSERT_TRUE(other.write(kAll));
+  volume_.machine().pause();
+  std::optional<ReclaimReport> report;
+  cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
+  ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
+}
+
+TEST_F(LastCopy, OutlivesItsLeaseWhenItCannotBeParked) {
+  cluster_.machine(0).disk().limit = 0;
+  cluster_.machine(1).disk().limit = 0;
+  volume_.machine().pause();
+  cluster_.world().run_for(2min);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsRepairedAtTheSetRate) {
+  volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
+  cluster_.crash(0);
+  cluster_.world().run_for(5s);
+  EXPECT_NEAR(volume_.stats().pages_repaired, kPages / 2.0, kPages / 20.0);
+}
+
+}  // namespace
+}  // namespace spillway
