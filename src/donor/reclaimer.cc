@@ -146,7 +146,7 @@ void Reclaimer::advance(Instant now) {
 
 // In random order: when both holders of a stripe reclaim, whichever parks it spares the other.
 void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now) {
-  const auto first_full = std::ranges::partition(slabs, is_mostly_blank).begin();
+  const auto first_full = std::partition(slabs.begin(), slabs.end(), is_mostly_blank);
   for (auto next = slabs.begin(); next != slabs.end() && needed > 0 && ledger_.can_park(); ++next) {
     const size_t alike = (next < first_full ? first_full : slabs.end()) - next;
     std::iter_swap(next, next + static_cast<ptrdiff_t>(ledger_.env().random.below(alike)));
