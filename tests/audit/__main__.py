@@ -39,8 +39,9 @@ def summary(record):
     return (f"{len(record.recoveries)} episodes, {len(requests)} requests, "
             f"{sum(len(read.values) for read in reads if read.ok)} pages checked, "
             f"{sum(not read.ok for read in reads)} reads failed; {len(record.runs)} programs, "
-            f"{sum(run.status != 0 for run in record.runs)} failed; {len(record.reclaims)} reclaims, "
-            f"longest {longest(record.reclaims)}, most kept {kept / MIB:.1f} MiB; "
+            f"{sum(run.status != 0 for run in record.runs)} failed; "
+            f"{len(record.reclaims)} reclaims, longest {longest(record.reclaims)}, "
+            f"most kept {kept / MIB:.1f} MiB; "
             f"longest recovery {longest(record.recoveries)}, release {longest(record.releases)}")
 
 
@@ -75,7 +76,7 @@ def run_in_namespace(seed):
 def main():
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="the first trial's")
-    parser.add_argument("--trials", type=int, default=40, help="each takes about 100 s")
+    parser.add_argument("--trials", type=int, default=40, help="each takes about 90 s")
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")

@@ -83,7 +83,8 @@ class Traffic:
             self._unanswered -= 1
             return 1
 
-        self.requests.append(Request(kind, first, [value] * count, time.monotonic(), math.inf, False))
+        self.requests.append(
+            Request(kind, first, [value] * count, time.monotonic(), math.inf, False))
         self._unanswered += 1
         if kind == "read":
             connection.aio_pread(buffer, first * PAGE, note_answer)

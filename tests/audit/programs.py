@@ -31,7 +31,8 @@ class ProgramLoop:
         self.container = None
         self._record = record
         self._stopping = False
-        self._thread = threading.Thread(target=self._loop, args=(program, wrapper, seed), daemon=True)
+        self._thread = threading.Thread(
+            target=self._loop, args=(program, wrapper, seed), daemon=True)
         self._thread.start()
 
     def finish(self):

@@ -38,7 +38,7 @@ def seconds_until(condition):
 
 
 class Stage:
-    """Two hosts a rack. One more lends nothing, so that it may die without harming other volumes."""
+    """Two hosts a rack. One more lends nothing, so that its death harms no other volume."""
 
     def __init__(self, cleanup, record):
         self.record = record
@@ -86,7 +86,7 @@ class Stage:
                     os.kill(pid, number)
 
         send(signal.SIGSTOP)
-        wait_until(lambda: not any(host.serving for host in hosts), "they are paused", interval=0.002)
+        wait_until(lambda: not any(host.serving for host in hosts), "all are paused", interval=0.01)
         return lambda: send(signal.SIGCONT)
 
     def cut(self, hosts, **directions):

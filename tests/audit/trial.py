@@ -32,8 +32,8 @@ def start_programs(stage, seed, beyond_model):
     # The model can't tell a child's rightful SIGBUS from a wrong one.
     chosen = [programs.puppet] if beyond_model else [programs.puppet, programs.model]
     for program, host in zip(chosen, stage.hosts[len(stage.devices):]):
-        stage.loops.append(
-            programs.ProgramLoop(program, host, stage.network.wrapper(host), 1000 * seed, stage.record))
+        wrapper = stage.network.wrapper(host)
+        stage.loops.append(programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record))
 
 
 def strike(stage, episode, seed):

@@ -31,7 +31,8 @@ class Device:
         self.log = directory / "log"
         self.uri = f"nbd+unix:///?socket={self.socket}"
         self._command = [*wrapper, SPILLWAY, "device", "--agent", host.socket, "--size", str(size),
-                         "--nbd", self.socket, *(["--protection", protection] if protection else [])]
+                         "--nbd", self.socket,
+                         *(["--protection", protection] if protection else [])]
         self.process = None
 
     def __enter__(self):
