@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <fstream>
 
 #include "container/procfs.h"
 #include "os/file.h"
@@ -140,13 +141,15 @@ void MemoryView::find_shared(Range range, const std::function<void(uintptr_t)>& 
 }
 
 Result<std::vector<Range>> ranges_not_inherited(pid_t thread) {
-  TRY_ASSIGN(const std::string smaps, read_file(proc_path(thread, "smaps")));
-  if (smaps.empty()) {
+  // A line at a time: the whole can be many MiB.
+  std::ifstream smaps(proc_path(thread, "smaps"));
+  if (smaps.peek() == std::ifstream::traits_type::eof()) {
     return failure("thread {} has exited", thread);
   }
   std::vector<Range> ranges;
   Range current;
-  for (const std::string_view line : split(smaps, '\n')) {
+  for (std::string text; std::getline(smaps, text);) {
+    const std::string_view line = text;
     if (line.starts_with("VmFlags:")) {
       if (line.find(" dc") != line.npos || line.find(" wf") != line.npos) {
         ranges.push_back(current);

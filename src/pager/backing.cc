@@ -78,16 +78,17 @@ std::unique_ptr<PageWriter> Backing::take_writer() {
 
 void Backing::submit(PageWriter& writer, std::span<const Slot> slots) {
   std::unique_lock lock(mutex_);
+  bool waited = false;
   while (!abandoned_) {
     if (!idle_writes_.empty() && writer.submit(*idle_writes_.back())) {
       idle_writes_.back()->slots.assign(slots.begin(), slots.end());
       idle_writes_.pop_back();
       break;
     }
-    congested_ = true;
+    waiting_writes_ += std::exchange(waited, true) ? 0 : 1;
     progress_.wait(lock);
   }
-  congested_ = false;
+  waiting_writes_ -= waited ? 1 : 0;
 }
 
 PageMask Backing::read_through_volume(std::span<const Slot> slots, std::byte* data,

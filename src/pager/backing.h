@@ -32,8 +32,8 @@ class Backing {
   // Pages out at most kMaxBatchPages newly allocated slots. Returns once the volume has taken the
   // data, which with no room anywhere can be never; a read waits for the acknowledgement.
   void write(std::span<const Slot> slots, const std::byte* data);
-  // Whether a write has been waiting for the volume.
-  bool congested() const { return congested_; }
+  // Whether a write is waiting for the volume.
+  bool congested() const { return waiting_writes_ > 0; }
 
   // Stops the loop and ends every wait: writes are dropped and reads lose their pages.
   void abandon();
@@ -64,7 +64,7 @@ class Backing {
   std::array<Write, 128> writes_;
   std::vector<Write*> idle_writes_;
   bool abandoned_ = false;
-  std::atomic<bool> congested_ = false;
+  std::atomic<int> waiting_writes_ = 0;
 
   std::thread thread_;
 };

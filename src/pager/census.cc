@@ -15,6 +15,7 @@ constexpr Duration kRetryAfter = 1s;
 constexpr Duration kAdoptionPatience = 10s;
 // A mapping can be replaced by another of the same size, so size alone is not trusted for long.
 constexpr Duration kWatchLifetime = 50ms;
+constexpr Duration kNewsLifetime = 500ms;
 constexpr Duration kLongestRest = 100ms;
 constexpr size_t kMostAdoptionsAtOnce = 16;
 
@@ -72,6 +73,7 @@ void Census::work(const std::function<void()>& engage) {
 
 void Census::take(const Room::Reading& reading) {
   const uint64_t number = ++begun_;
+  services_.room.expect_victims_until(Instant::max());
   services_.spaces.drop_gone();
   update_members();
   Instant last_helper_due{};
@@ -80,6 +82,7 @@ void Census::take(const Room::Reading& reading) {
     last_helper_due = std::max(last_helper_due, member.helper_due.value_or(Instant()));
   }
   last_helper_due_ = last_helper_due;
+  services_.room.expect_victims_until(std::max(last_helper_due, news_at_ + kNewsLifetime));
   adopted_ = std::ranges::count_if(members_,
                                    [](const auto& entry) { return !entry.second.space.expired(); });
   finished_ = number;
@@ -129,6 +132,10 @@ void Census::visit(pid_t process, Member& member, const Room::Reading& reading) 
     const int64_t negligible = reading.free < reading.levels.admit ? 0 : reading.levels.reserve / 8;
     member.watched_size = watch_new_mappings(*space, negligible) ? stat->virtual_bytes : 0;
     member.watched_at = now;
+    if (std::exchange(member.seen_size, stat->virtual_bytes) != stat->virtual_bytes ||
+        monotonic_now() - now > kWatchLifetime) {
+      news_at_ = monotonic_now();
+    }
   }
   if (adopted) {
     dismiss_if_alone(process, *stat, *foothold->helper);

@@ -45,6 +45,7 @@ class Census {
     int failures = 0;
     uint64_t watched_size = 0;  // Its virtual size when all its mappings were last watched.
     Instant watched_at{};
+    uint64_t seen_size = 0;
   };
 
   void work(const std::function<void()>& engage);
@@ -69,6 +70,7 @@ class Census {
   // Only the census's own thread touches these.
   std::map<pid_t, Member> members_;
   bool pressing_ = false;
+  Instant news_at_{};  // When it last gave the evictor something new to look at.
 
   std::thread thread_;
 };

@@ -1,5 +1,7 @@
 #include "pager/pager.h"
 
+#include <malloc.h>
+
 #include "os/limits.h"
 #include "os/threads.h"
 
@@ -7,6 +9,14 @@ namespace spillway::pager {
 namespace {
 
 constexpr Duration kLetGoPatience = 2s;
+
+// By default each of some thirty threads gets an arena, which keeps whatever was once freed in it.
+void keep_heap_small() {
+  constexpr int kArenas = 6;
+  constexpr int kMappedFrom = 128 * kKiB;
+  ::mallopt(M_ARENA_MAX, kArenas);
+  ::mallopt(M_MMAP_THRESHOLD, kMappedFrom);
+}
 
 }  // namespace
 
@@ -18,6 +28,7 @@ Status Pager::check_host() {
 Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store)
     : services_(cgroup, limit, loop, store) {
   raise_descriptor_limit();
+  keep_heap_small();
   warden_.emplace(services_, [this] { engage(); });
 }
 
@@ -78,7 +89,7 @@ Status Pager::bring_all_home() {
   Instant progress_at = monotonic_now();
   // Forks and moves meanwhile can put pages behind our back, so it may take more than one round.
   for (uint64_t out = bytes_out(), least = out; out > 0;) {
-    services_.room.set_starved(true);  // The reserve is there to be used now.
+    services_.room.give_up_reserve();  // It is there to be used now.
     const int64_t free = services_.room.measure().free;
     const auto fits = [&](const auto& space) { return bring_home(space, installer); };
     if (static_cast<int64_t>(out) > free || !std::ranges::all_of(services_.spaces.all(), fits)) {

@@ -149,10 +149,15 @@ bool Room::wait_for(Need need) {
 }
 
 void Room::set_starved(bool starved) {
-  if (starved && wary()) {
+  if (!starved) {
+    starved_ = false;
+  } else if (monotonic_now() < victims_expected_until_.load()) {
+    return;
+  } else if (wary()) {
     wary_until_ = Instant();  // It may only be the larger reserve that cannot be had.
   } else {
-    starved_ = starved;
+    give_up_reserve();
+    ++starved_sweeps_;
   }
 }
 

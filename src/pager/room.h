@@ -71,7 +71,13 @@ class Room {
   bool wait_for(Need need);
   // While nothing can be evicted, the reserve is better used than kept.
   void set_starved(bool starved);
+  // Until then, that there is nothing to evict only means that the census has not got to it.
+  void expect_victims_until(Instant until) { victims_expected_until_ = until; }
+  // Starved, whatever might be evicted.
+  void give_up_reserve() { starved_ = true; }
   bool starved() const { return starved_; }
+  // How often it has been said, which the evictor does after each sweep.
+  uint64_t starved_sweeps() const { return starved_sweeps_; }
   void close();
 
  private:
@@ -91,7 +97,9 @@ class Room {
   std::atomic<int64_t> behind_below_ = 0;
   std::atomic<int64_t> admit_above_ = 0;
   std::atomic<Instant> wary_until_{};
+  std::atomic<Instant> victims_expected_until_{};
   std::atomic<bool> starved_ = false;
+  std::atomic<uint64_t> starved_sweeps_ = 0;
 
   std::mutex mutex_;
   std::condition_variable shortage_;

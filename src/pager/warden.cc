@@ -15,6 +15,8 @@ constexpr Duration kDeadlockAfter = 20ms;
 constexpr int64_t kOverdraftStep = 2 * kMiB;
 constexpr int64_t kLargestOverdraft = 8 * kMiB;
 constexpr Duration kHopelessAfter = 3s;
+// Ten seconds' worth or more. Time alone proves nothing: the evictor may have been waiting.
+constexpr uint64_t kHopelessSweeps = 2000;
 
 }  // namespace
 
@@ -94,11 +96,16 @@ void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
     spdlog::warn("shared memory cannot be paged, and already takes {} of the limit of {}",
                  format_size(shared), limit);
   }
-  const bool stuck = census_.starved() || reading.unpageable() > reading.limit * 15 / 16;
-  if (!stuck || reading.free > 2 * reading.levels.exhausted || services_.backing.congested()) {
+  const bool full = reading.free <= 2 * reading.levels.exhausted && reading.promised == 0 &&
+                    !services_.backing.congested();
+  const uint64_t sweeps = services_.room.starved_sweeps();
+  if (!full || reading.unpageable() <= reading.limit * 15 / 16) {
     had_hope_at_ = now;
   }
-  if (now - had_hope_at_ > kHopelessAfter) {
+  if (!full || !census_.starved()) {
+    had_hope_at_sweep_ = sweeps;
+  }
+  if (now - had_hope_at_ > kHopelessAfter || sweeps - had_hope_at_sweep_ > kHopelessSweeps) {
     spdlog::error(
         "killing the container: its limit of {} is full of what cannot be paged: {} of shared "
         "memory, {} of the kernel's, and {} that is locked, pinned or out of reach; raise the "
@@ -109,6 +116,7 @@ void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
     brake_.release();
     services_.cgroup.kill_all();
     had_hope_at_ = monotonic_now();
+    had_hope_at_sweep_ = sweeps;
   }
 }
 

@@ -32,6 +32,7 @@ class Warden {
   int64_t overdraft_ = 0;
   Instant had_room_at_ = monotonic_now();
   Instant had_hope_at_ = monotonic_now();
+  uint64_t had_hope_at_sweep_ = 0;
   bool warned_of_shared_memory_ = false;
 
   std::atomic<bool> closed_ = false;
