@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/size.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -15,6 +17,8 @@ constexpr Duration kIdleSleep = 50ms;
 constexpr Duration kIdleLongest = 250ms;
 // Each threshold takes the kernel some milliseconds to set, which a short command should not pay.
 constexpr Duration kArmAfter = 50ms;
+// The kernel gives a few pages back long after a container has gone idle.
+constexpr int64_t kStragglingBytes = 256 * kKiB;
 constexpr size_t kMostSettings = 64;
 
 }  // namespace
@@ -68,14 +72,16 @@ Duration LimitWatch::safe_sleep(const Room::Reading& reading, Instant now) const
 
 void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
   const Instant now = monotonic_now();
-  if (std::exchange(last_usage_, reading.usage) != reading.usage) {
+  if (const int64_t shrunk = std::exchange(last_usage_, reading.usage) - reading.usage;
+      shrunk < 0 || shrunk > kStragglingBytes) {
     changed_at_ = now;
   }
   if (cgroup_.version() == 1 && now - started_at_ > kArmAfter) {
     arm(reading);
   }
+  const Duration quiet_for = now - changed_at_;
   const Duration sleep =
-      std::min(safe_sleep(reading, now), now - changed_at_ > kIdleAfter ? kIdleLongest : at_most);
+      std::min(safe_sleep(reading, now), std::clamp(quiet_for / 4, at_most, kIdleLongest));
   const timespec timeout{sleep / 1s, (sleep % 1s).count()};
   std::array waits = {pollfd{event_.get(), POLLIN}, pollfd{throttling_.get(), POLLPRI}};
   ::ppoll(waits.data(), waits.size(), &timeout, nullptr);

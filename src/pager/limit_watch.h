@@ -13,7 +13,8 @@ class LimitWatch {
  public:
   explicit LimitWatch(const Cgroup& cgroup);
 
-  // Sleeps until the container's room may have fallen to the next level, or for `at_most`.
+  // Sleeps until the container's room may have fallen to the next level, or for `at_most`,
+  // which stretches as the container stays idle.
   void wait(const Room::Reading& reading, Duration at_most);
   // Ends the current wait, or else the next. Thread-safe.
   void interrupt() const;
