@@ -17,12 +17,13 @@ held processes still as it does on v1. Eight threads filling fresh memory were O
 
 Now v2 has the same reserve and the same brake as v1, `memory.events` wakes an idle warden, and
 `run` turns huge pages off under limits below 256 MiB. That helps but is not a cure: at 32 MiB, under
-emulation on an overloaded host, the flood by `read()` is still killed now and then. At 256 MiB the
+emulation on an overloaded host, the flood by `read()` was still killed now and then. At 256 MiB the
 floods by `read()` and by stores survived the 25 s that they were watched, once each.
 
 Raising `memory.max` by 8 MiB as soon as the brake level is reached was tried and dropped: two runs
 in nine still failed, one of them before the limit had been raised at all. So the warden was probably
 blocked, perhaps in registering a mapping whose lock a throttled thread held. That is unconfirmed.
+What ended these kills in the end is told in [holding-the-limit.md](holding-the-limit.md).
 
 **Always killed:** `MAP_POPULATE` of more than there is room for. It can't be stopped by ptrace, and
 it holds the lock that registering needs; v1 just cuts it short. Gating `mmap` would be the remedy.

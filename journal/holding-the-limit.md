@@ -1,0 +1,56 @@
+# Holding the limit against growth that the pager cannot gate
+
+A fault in a watched mapping waits for room. A new mapping, a new process or a copy on write does
+not, and at the limit cgroup v1 fails system calls while v2 kills. The figures below are from a
+32-core machine with a load average of 50 to 130, which is the case that matters: when it is quiet,
+every design passes. To repeat them, run a hazard in a loop beside a busy build:
+
+    spillway run --memory 48M -- build/programs/hazards many_small_processes 48
+
+| design | `many_small_processes`, passes | `flood_by_read` at 32 MiB, v2 under qemu |
+|---|---|---|
+| One thread counts, registers and brakes, at a fixed level | 3 of 12 | killed now and then |
+| The census on its own thread; brake when it is outrun; a wary reserve | 8 of 12 | 2 of 4 |
+| Also weigh the processes not yet adopted, and retry calls that failed in a hold | 30 of 30, then 60 of 60 | |
+| Also never take a slow census for starvation | | 4 of 4 |
+
+## What was wrong
+
+A log of the warden's every round showed 36 children taking the whole 48 MiB in about 4 ms.
+
+- **The warden waited for the program.** Registering needs the program's `mmap` lock, starting the
+  pager's threads took milliseconds, and holds were begun one after another. Now the warden only
+  reads counters and begins holds, all at once; the census does whatever can block.
+- **A fixed level is too late.** Holding 10 processes took 2.6 ms, in which they took 11 MiB more.
+  So the brake now compares the growth that no census has seen with the room that is left, weighted
+  by the number of processes that have still to be adopted. That needs no guess at the machine's
+  speed: under emulation both sides are slower.
+- **A quarter of a small limit is too small a reserve for a burst,** but more costs faults all the
+  time. It is a half for one second after each braking. From 128 MiB up, that changes nothing.
+- **A call that fails at the limit during a hold** is made again once there is room. `mmap`, `fork`
+  and their like change nothing when they fail, so the program cannot tell.
+- **"Nothing to evict" was judged by the clock.** After 200 ms without an eviction the brake and the
+  throttle were lifted, to let the program use the reserve, and 3 s later the container was killed as
+  hopeless. But a slow census, or a write waiting for a donor, looks the same. Now the verdict waits
+  for the census, and the kill for 2,000 completed, fruitless sweeps.
+
+The wrong guess was that v2 needed a lower `memory.high`. It was left as it was.
+
+## Not chosen
+
+- **The freezer** stops everything in one write, but the helpers too, and on v1 it is a separate
+  hierarchy that `attach` cannot count on.
+- **Gating `mmap` with a seccomp notifier** would end the race, and is the only cure we know for
+  `MAP_POPULATE` on v2. But every program would pay for it, even those that never spill; a process
+  can have only one notifier; and it cannot be taken off again. It was not built.
+- **Slack above the limit** would make the limit a lie.
+
+So it is still a race, only one that is now seldom lost: see [the limits](../docs/limits.md).
+
+## The pager's own memory
+
+Under a multi-threaded program that forks often (`model 5 500 8 1500` at 200 MiB), the pager's peak
+was 72 MiB. Each fork read all of `/proc/PID/smaps` on whichever fault thread was free, and that
+thread's malloc arena kept the MiB. Reading a line at a time, with six arenas and large buffers
+mapped singly, it is 34 MiB with 456 MiB out (over 1,000 steps), of the 36.6 allowed. About 7 MiB of
+that is shared libraries and 6 the evictor's buffers.
