@@ -60,16 +60,17 @@ trials broke a promise, all in a paged program:
 |---|---|---|
 | P2 | A child that was forked just after `MREMAP_DONTUNMAP` read stale bytes. | Fixed. |
 | P6 | A child stayed stopped for ever after its job was paused and resumed. The kernel hands a fork in progress the SIGSTOP but not the SIGCONT, and a fork waits for the pager, which had stopped too. | Fixed. |
-| P6 | Twice, the pager killed a healthy container as "full of what cannot be paged": 4 s after its host was cut off, and 2 s after all donors reclaimed. | **Open.** Not reproduced at will. |
+| P6 | Twice, the pager killed a healthy container as "full of what cannot be paged": 4 s after its host was cut off, and 2 s after all donors reclaimed. | Three holes found by reading are closed. I could not reproduce it at will, so that they were the cause is likely, not shown. |
 | P6 | One program died of a SIGSEGV that the kernel forced, seconds after short pauses. My guess is a signal frame that cgroup v1 had no memory for. | **Open.** Seen once, not reproduced. |
 | P1 | All 16 donors reclaimed at once while other work saturated their one disk. One dropped a 2 MiB last copy at its deadline and logged it; the program got SIGBUS. | As designed: P3 wins. The checker still counts it. |
 
 One further trial was lost to a bug in the audit, which asked a host to reclaim as it was pausing it.
+After these fixes, eight more trials (seeds 9 to 16) kept every promise.
 
 ## What reading the pager found
 
 Each was a guess from the code and the kernel's behaviour, then shown by a program of a few lines
-that passes on the bare kernel.
+that passes on the bare kernel. [docs/limits.md](../docs/limits.md) tells users of those still open.
 
 | the program | saw | now |
 |---|---|---|
