@@ -137,16 +137,23 @@ std::optional<Fault> AddressSpace::next_fault(pid_t preferred) {
     const std::lock_guard lock(requests_mutex_);
     requests_.push_back(&request);
   }
-  const std::lock_guard turn(reading_);
-  if (!request.answered) {
-    // Waiting without the lock lets the faults that have been read already come to an end.
-    reader_is_waiting_ = true;
-    for (int tries = 0; running_operations_ > 0; ++tries) {
+  // Sleeping here would queue up the cores to be woken one after another.
+  for (int tries = 0; !request.answered; ++tries) {
+    if (reading_.exchange(true)) {
       back_off(tries);
+      continue;
     }
-    const std::lock_guard lock(mutex_);
-    reader_is_waiting_ = false;
-    answer_requests();
+    if (!request.answered) {
+      // Waiting without the lock lets the faults that have been read already come to an end.
+      reader_is_waiting_ = true;
+      for (int waits = 0; running_operations_ > 0; ++waits) {
+        back_off(waits);
+      }
+      const std::lock_guard lock(mutex_);
+      reader_is_waiting_ = false;
+      answer_requests();
+    }
+    reading_ = false;
   }
   return request.fault;
 }
@@ -177,11 +184,11 @@ void AddressSpace::answer_requests() {
     }
   }
   for (Request* request : asking) {
-    request->answered = true;
     if (!request->fault && !unclaimed.empty()) {
       request->fault = unclaimed.back();
       unclaimed.pop_back();
     }
+    request->answered = true;
   }
   asking.clear();
 }

@@ -121,8 +121,8 @@ class AddressSpace {
  private:
   struct Request {
     pid_t preferred;
-    bool answered = false;
     std::optional<Userfaultfd::Fault> fault;
+    std::atomic<bool> answered = false;
   };
   using Changes = std::vector<Userfaultfd::Message>;
   // The map as a fork that is under way may have found it, and the changes heard of since.
@@ -151,7 +151,7 @@ class AddressSpace {
   std::atomic<pid_t> process_ = 0;
   std::atomic<std::shared_ptr<const Foothold>> foothold_;
 
-  SpinMutex reading_;  // Taken before the others.
+  std::atomic<bool> reading_ = false;
   std::atomic<bool> reader_is_waiting_ = false;
   std::atomic<int> running_operations_ = 0;
   SpinMutex requests_mutex_;
