@@ -119,7 +119,8 @@ PageMask Backing::Reader::read(std::span<const Slot> slots, std::byte* data, Urg
   }
   std::array<Ticket, kMaxBatchPages> tickets;
   size_t located = 0;
-  while (located < slots.size() && backing_.store_.locate(slots[located], tickets[located])) {
+  while (located < slots.size() &&
+         backing_.store_.locate(slots[located], urgency, tickets[located])) {
     ++located;
   }
   if (located == slots.size() &&

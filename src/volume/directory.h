@@ -35,6 +35,11 @@ class Directory {
     Address donor;
     SlabId slab;
   };
+  // Read-ahead goes to another copy where there is one, so that no demand queues behind it.
+  struct Signposts {
+    Signpost for_demand;
+    Signpost for_read_ahead;
+  };
 
   Directory(uint32_t rows, uint32_t page_size) : rows_(rows), page_size_(page_size) {}
 
@@ -51,20 +56,21 @@ class Directory {
   }
 
   // For the column in which `place` lies.
-  void set_signpost(Place place, const std::optional<Signpost>& signpost) {
+  void set_signposts(Place place, const std::optional<Signposts>& signposts) {
     const std::lock_guard lock(mutex_);
     signposts_.resize(std::max(signposts_.size(), column_of(place) + 1));
-    signposts_[column_of(place)] = signpost;
+    signposts_[column_of(place)] = signposts;
   }
 
   // Thread-safe.
-  std::optional<Whereabouts> locate(PageNumber page) const {
+  std::optional<Whereabouts> locate(PageNumber page, Urgency urgency) const {
     const std::lock_guard lock(mutex_);
     const PageEntry* entry = pages_.find(page);
     if (entry == nullptr || !signposts_[column_of(entry->place)]) {
       return std::nullopt;
     }
-    const Signpost& signpost = *signposts_[column_of(entry->place)];
+    const Signposts& both = *signposts_[column_of(entry->place)];
+    const Signpost& signpost = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
     const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
     return Whereabouts{signpost.donor, signpost.slab, row * page_size_, page, entry->seal};
   }
@@ -77,7 +83,7 @@ class Directory {
 
   mutable SpinMutex mutex_;
   PageTable pages_;
-  std::vector<std::optional<Signpost>> signposts_;
+  std::vector<std::optional<Signposts>> signposts_;
 };
 
 }  // namespace spillway

@@ -64,12 +64,17 @@ void Layout::publish(const Stripe& stripe) {
            member.standing != Standing::kGone;
   });
   for (uint32_t column = 0; column < stripe.shape().data; ++column) {
-    std::optional<Directory::Signpost> signpost;
+    std::optional<Directory::Signposts> signposts;
     if (const MemberMask holders = good & stripe.holders_of(column)) {
-      const Member& best = stripe.member(stripe.best_to_read(holders));
-      signpost = {best.link()->address(), best.slab()};
+      const auto best = stripe.best_to_read(holders);
+      const MemberMask others = holders & ~(MemberMask{1} << best);
+      const auto to = [&](auto index) {
+        return Directory::Signpost{stripe.member(index).link()->address(),
+                                   stripe.member(index).slab()};
+      };
+      signposts = {to(best), to(others != 0 ? stripe.best_to_read(others) : best)};
     }
-    directory_.set_signpost(place_of(stripe, {column, 0}), signpost);
+    directory_.set_signposts(place_of(stripe, {column, 0}), signposts);
   }
 }
 

@@ -99,7 +99,7 @@ class PageStore {
 
   // Fills in a ticket for a PageReader. False if the page has no copy on a responsive donor.
   // Thread-safe, as are the two below.
-  virtual bool locate(PageNumber page, Ticket& ticket) const = 0;
+  virtual bool locate(PageNumber page, Urgency urgency, Ticket& ticket) const = 0;
   virtual std::unique_ptr<PageReader> new_reader() = 0;
   virtual std::unique_ptr<PageWriter> new_writer() = 0;
 };

@@ -66,8 +66,8 @@ class StripedVolume final : public Volume {
     return parts_->layout.pages().find(page) != nullptr;
   }
 
-  bool locate(PageNumber page, Ticket& ticket) const override {
-    const std::optional<Whereabouts> found = parts_->layout.directory().locate(page);
+  bool locate(PageNumber page, Urgency urgency, Ticket& ticket) const override {
+    const std::optional<Whereabouts> found = parts_->layout.directory().locate(page, urgency);
     if (found) {
       std::memcpy(&ticket, &*found, sizeof *found);
       context_.demand_seen.store(true, std::memory_order_relaxed);

@@ -49,7 +49,9 @@ class ShuffledStore final : public PageStore {
   }
 
   bool holds(PageNumber page) const override { return pages_.contains(page); }
-  bool locate(PageNumber /*page*/, Ticket& /*ticket*/) const override { return false; }
+  bool locate(PageNumber /*page*/, Urgency /*urgency*/, Ticket& /*ticket*/) const override {
+    return false;
+  }
   std::unique_ptr<PageReader> new_reader() override { return nullptr; }
   std::unique_ptr<PageWriter> new_writer() override { return nullptr; }
 

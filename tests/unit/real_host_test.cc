@@ -95,7 +95,7 @@ class DirectReader : public testing::Test, protected Completion {
     reader_ = volume_->new_reader();
     write();
     for (size_t i = 0; i < kMaxBatchPages; ++i) {
-      ASSERT_TRUE(volume_->locate(static_cast<PageNumber>(i), tickets_[i]));
+      ASSERT_TRUE(volume_->locate(static_cast<PageNumber>(i), Urgency::kDemand, tickets_[i]));
     }
   }
 
@@ -178,7 +178,7 @@ TEST_F(DirectReader, FindsWhatAWriterAddsMeanwhile) {
   auto faulting = std::async(std::launch::async, [&] {
     const Instant end = monotonic_now() + kLongEnough;
     for (uint32_t page = 0; page < kPages && monotonic_now() < end;) {
-      if (volume_->locate(PageNumber{page}, tickets_[page % kMaxBatchPages]) &&
+      if (volume_->locate(PageNumber{page}, Urgency::kDemand, tickets_[page % kMaxBatchPages]) &&
           ++page % kMaxBatchPages == 0 && (fetch() != 0 || fetched_ != written_)) {
         return false;
       }
