@@ -57,7 +57,7 @@ class AddressSpace {
     Instant since;
   };
 
-  // A copy or move that takes long enough to be worth letting go of the lock for.
+  // A copy or a move. Several can run at once.
   struct Operation {
     uintptr_t region;
     std::function<void()> record;  // Tells the map. Runs once, with the lock held.

@@ -7,7 +7,6 @@ namespace {
 
 // Faults cannot be read while a copy is running.
 constexpr size_t kLongestCopy = 16;
-constexpr size_t kLongestLockedCopy = 4;
 
 // Never written, so all of it is the kernel's one page of zeros.
 std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
@@ -102,7 +101,7 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
   size_t longest = kLongestCopy;
   while (!pages.empty()) {
-    if (pages.size() > kLongestLockedCopy) {
+    if (!transfer.demand) {
       space.give_way();
     }
     if ((pages &= still_wanted(transfer)).empty()) {
@@ -137,13 +136,8 @@ Userfaultfd::Progress PageInstaller::copy_run(const Transfer& transfer, Range ru
     note_arrival(transfer,
                  PageSet::within(transfer.base, Range::of_pages(run.start, progress.pages)));
   };
-  if (run.pages() <= kLongestLockedCopy) {
-    copy();
-    record();
-  } else {
-    AddressSpace::Operation operation{transfer.base, std::ref(record)};
-    transfer.space->run(operation, std::ref(copy));
-  }
+  AddressSpace::Operation operation{transfer.base, std::ref(record)};
+  transfer.space->run(operation, std::ref(copy));
   return progress;
 }
 

@@ -14,8 +14,6 @@ constexpr Duration kSentryRound = 300us;
 constexpr Duration kUnneededAfter = 10ms;
 constexpr Duration kStarvedAfter = 1ms;
 constexpr int kMostMissed = 4;
-constexpr Duration kKeepWarmFor = 300us;
-constexpr Duration kCourtesy = 8us;
 constexpr Duration kShortestRest = 2ms;
 constexpr Duration kLongestRest = 500ms;
 constexpr uint64_t kStepsBetweenLooks = 64;
@@ -80,14 +78,6 @@ bool Shadows::Shadow::step_aside(const std::function<void()>& wake) {
   wake();
   // If we are running and there is no fault, the thread has probably been woken elsewhere.
   bool wanted = has_message(*space_, 0);
-  for (const Instant until = monotonic_now() + kKeepWarmFor; !wanted && monotonic_now() < until;) {
-    // Or it waits for read-ahead. A fault that is still there at a second look has no shadow free.
-    bool seen = has_message(*space_, 0);
-    for (const Instant again = monotonic_now() + kCourtesy; monotonic_now() < again;) {
-      _mm_pause();
-    }
-    wanted = seen && has_message(*space_, 0);
-  }
   while (!wanted && !dismissed_ && follow()) {
     wanted = has_message(*space_, kUnneededAfter / 1ms);
   }
