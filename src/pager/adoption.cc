@@ -69,9 +69,11 @@ bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
   }
   const Instant now = monotonic_now();
   for (const Range range : span.unwatched) {
-    view.scan(range, [&](Range run, Residence) {
+    view.scan(range, [&](Range run, Residence residence) {
       for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
-        space.map().find_or_add(base, now).resident |= PageSet::within(base, run);
+        Region& region = space.map().find_or_add(base, now);
+        region.resident |= PageSet::within(base, run);
+        region.huge = residence == Residence::kHugePages;
       }
     });
   }
