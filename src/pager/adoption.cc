@@ -69,11 +69,9 @@ bool watch_span(AddressSpace& space, const MemoryView& view, const Span& span) {
   }
   const Instant now = monotonic_now();
   for (const Range range : span.unwatched) {
-    view.scan(range, [&](Range run, Residence residence) {
+    view.scan(range, [&](Range run, Residence) {
       for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
-        Region& region = space.map().find_or_add(base, now);
-        region.resident |= PageSet::within(base, run);
-        region.huge = residence == Residence::kHugePages;
+        space.map().find_or_add(base, now).resident |= PageSet::within(base, run);
       }
     });
   }

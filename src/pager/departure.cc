@@ -92,7 +92,6 @@ void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
 void Departure::note_moved() {
   Region& region = *space_.map().find(base_);
   region.resident -= moved_;
-  region.huge = false;
   moved_.for_each([&](size_t page) {
     if (region.slot(page) != kNoSlot) {
       arrived_as_.emplace_back(page, region.fingerprints[page]);

@@ -31,7 +31,6 @@ struct Region {
   std::vector<Slot> slots;
   std::vector<Fingerprint> fingerprints;
 
-  bool huge = false;  // One huge page, which evicting a part of it would break up.
   Heat heat;
   // Pages that the last sweep passed over as dear to evict, and since when such pages have been.
   uint16_t awkward_pages = 0;

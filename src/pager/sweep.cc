@@ -32,7 +32,6 @@ Sweep::Sweep(Services& services, const Victim& victim, const Foothold& foothold,
       foothold_(foothold),
       base_(victim.base),
       thorough_(victim.thorough),
-      sample_(victim.sample),
       lane_(lane) {
   for (const uintptr_t record : thread_records) {
     kept_ |= PageSet::within(base_, {round_down(record - kThreadRecordReach, kPageSize),
@@ -158,9 +157,6 @@ PageSet Sweep::choose() {
   const PageSet eligible = resident_ - kept_;
   if (region == nullptr || (eligible.empty() && !thorough_)) {
     return {};
-  }
-  if (sample_) {
-    return region->heat.sample(eligible, region->out, monotonic_now());
   }
   return region->heat.sweep(eligible, region->out, monotonic_now());
 }

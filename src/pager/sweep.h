@@ -33,7 +33,6 @@ class Sweep {
   const Foothold& foothold_;
   const uintptr_t base_;
   const bool thorough_;
-  const bool sample_;
   const Lane& lane_;
 
   PageSet mapped_;

@@ -10,7 +10,6 @@ constexpr float kStreamedPagesPerFault = 8;
 constexpr int kCoolingRate = 50;
 constexpr Duration kLately = 2s;
 
-constexpr size_t kSampleRun = 8;
 constexpr size_t kBlockPages = 16;
 constexpr size_t kFaultsForBlock = 3;
 constexpr float kMarginForBlock = 8;
@@ -102,31 +101,12 @@ Payoff Heat::payoff(const Experience& experience, Instant now) const {
         std::max(measured ? 1 / by_rate : 0, like_it.faults / (like_it.page_seconds + 1));
     return 1 / (1 / (seconds(absence) * kStreamedPagesPerFault * jitter_) + spoiling);
   }
-  Payoff by_age = seconds(now - alive_at_) * jitter_;
-  if (sampled_at_ > alive_at_) {
-    by_age = std::min(by_age, seconds(now - sampled_at_) * 2 * kSampleRun);
-  }
+  const Payoff by_age = seconds(now - alive_at_) * jitter_;
   if (!measured) {
     return by_age;
   }
   // Pages that have just come back are likelier to be hot than those that set the rate.
   return std::max(by_age, std::min(by_rate, seconds(now - std::max(swept_at_, passed_at_))));
-}
-
-bool Heat::untested(Instant now) const {
-  return now >= due_ && out_ < kSampleRun && sampled_at_ <= alive_at_;
-}
-
-// One run in each half, somewhere else each time.
-PageSet Heat::sample(const PageSet& resident, const PageSet& out, Instant now) {
-  const uintptr_t offset =
-      now.time_since_epoch().count() % (kRegionPages / 2 - kSampleRun) * kPageSize;
-  const PageSet victims =
-      resident & (PageSet::within(0, Range::of_pages(offset, kSampleRun)) |
-                  PageSet::within(0, Range::of_pages(offset + kRegionBytes / 2, kSampleRun)));
-  set_out((out | victims).size(), now);
-  sampled_at_ = now;
-  return victims;
 }
 
 PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {

@@ -49,9 +49,6 @@ class Heat {
   size_t note_first_touch();
 
   Payoff payoff(const Experience& experience, Instant now) const;
-  // Whether its payoff is only a guess from its age, which evicting a sample would put to the test.
-  bool untested(Instant now) const;
-  PageSet sample(const PageSet& resident, const PageSet& out, Instant now);
   // Which of the resident pages to evict.
   PageSet sweep(const PageSet& resident, const PageSet& out, Instant now);
   // Adds how the last sweep has turned out, if it was recent.
@@ -71,8 +68,6 @@ class Heat {
 
   float jitter_;
   Instant alive_at_;  // The last sign of life.
-
-  Instant sampled_at_{};
 
   Instant passed_at_;
   Instant due_{};  // When a stream is expected again.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 namespace spillway::pager {
 namespace {
@@ -23,7 +22,6 @@ struct Appraisal {
   uintptr_t base;
   uint32_t space;
   bool thorough;
-  bool untested;
 };
 
 Appraisal appraise(const Region& region, const Experience& experience, Instant now) {
@@ -85,31 +83,18 @@ void Victims::rank(Instant now) {
       region.awkward_pages = one_has_gone ? 0 : region.awkward_pages;
       const Appraisal appraisal = appraise(region, experience_, now);
       if (appraisal.payoff > 0 && !being_swept_.contains({spaces[i].get(), base})) {
-        all.push_back({appraisal.payoff, base, i, appraisal.thorough,
-                       !appraisal.thorough && !region.huge && region.heat.untested(now)});
+        all.push_back({appraisal.payoff, base, i, appraisal.thorough});
       }
     });
   }
   experience_ = lately;
   recent_payoff_ = lately.all.payoff();
-  const size_t wanted = std::max(kLeastRanked, all.size() / kRegionsPerRanked);
-  const auto best_of = [](std::span<Appraisal> some, size_t count) {
-    count = std::min(count, some.size());
-    std::ranges::partial_sort(some, some.begin() + static_cast<ptrdiff_t>(count), std::greater(),
-                              &Appraisal::payoff);
-    return some.first(count);
-  };
-  const auto untested = std::ranges::partition(all, std::not_fn(&Appraisal::untested));
-  const auto victims = best_of({all.begin(), untested.begin()}, wanted);
-  const auto samples = best_of(untested, wanted * 3);
+  const size_t count = std::min(all.size(), std::max(kLeastRanked, all.size() / kRegionsPerRanked));
+  std::ranges::partial_sort(all, all.begin() + static_cast<ptrdiff_t>(count), std::greater(),
+                            &Appraisal::payoff);
   best_last_.clear();
-  for (const Appraisal& each : victims | std::views::reverse) {
-    best_last_.push_back({spaces[each.space], each.base, each.thorough});
-  }
-  for (const Appraisal& each : samples) {
-    if (victims.size() < wanted || each.payoff > victims.back().payoff) {
-      best_last_.push_back({.space = spaces[each.space], .base = each.base, .sample = true});
-    }
+  for (size_t i = count; i-- > 0;) {
+    best_last_.push_back({spaces[all[i].space], all[i].base, all[i].thorough});
   }
   ranked_at_ = now;
 }

@@ -13,7 +13,6 @@ struct Victim {
   // be evicted only while the process is held still.
   bool thorough = false;
   bool relative = false;  // Chosen only because of another victim.
-  bool sample = false;    // Take only a few pages, to see whether they are missed.
 };
 
 // The replacement policy: which region of the whole container to sweep next. Thread-safe.
