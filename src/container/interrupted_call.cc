@@ -47,7 +47,8 @@ bool is_stream_socket(pid_t thread, int descriptor) {
 bool failed_for_want_of_memory(const Registers& call) {
   const auto result = static_cast<long>(call.rax);
   constexpr std::array kCalls = {SYS_mmap,   SYS_mprotect, SYS_madvise, SYS_clone,
-                                 SYS_clone3, SYS_fork,     SYS_vfork,   SYS_write};
+                                 SYS_clone3, SYS_fork,     SYS_vfork,   SYS_read,
+                                 SYS_write,  SYS_pread64,  SYS_pwrite64};
   return (result == -ENOMEM && std::ranges::find(kCalls, call_number(call)) != kCalls.end()) ||
          (result == -EAGAIN && call_number(call) == SYS_madvise);
 }

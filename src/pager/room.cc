@@ -11,6 +11,10 @@ namespace {
 constexpr int64_t kUsualReserve = 32 * kMiB;
 constexpr int64_t kLeastReserve = 2 * kMiB;
 constexpr Duration kWaryFor = 1s;
+// On crowded cores, pages that can leave only while their process stands still may take a while.
+// Where memory has proved unpageable, though, the program should not wait so long each time.
+constexpr Duration kDoubtStarvationFor = 2s;
+constexpr Duration kBelieveStarvationFor = 30s;
 constexpr Duration kBreakdownLifetime = 1ms;
 
 int64_t bytes_of(uint64_t pages) {
@@ -149,15 +153,24 @@ bool Room::wait_for(Need need) {
 }
 
 void Room::set_starved(bool starved) {
+  const Instant now = monotonic_now();
   if (!starved) {
     starved_ = false;
-  } else if (monotonic_now() < victims_expected_until_.load()) {
+    doubted_since_ = Instant::max();
     return;
-  } else if (wary()) {
-    wary_until_ = Instant();  // It may only be the larger reserve that cannot be had.
-  } else {
+  }
+  if (now < victims_expected_until_.load()) {
+    return;
+  }
+  const bool was_wary = wary();
+  wary_until_ = Instant();  // It may only be the larger reserve that cannot be had.
+  doubted_since_ = std::min(doubted_since_.load(), now);
+  const bool believed =
+      now - doubted_since_.load() > kDoubtStarvationFor || now < believe_starvation_until_.load();
+  if (believed && !was_wary) {
     give_up_reserve();
     ++starved_sweeps_;
+    believe_starvation_until_ = now + kBelieveStarvationFor;
   }
 }
 

@@ -98,6 +98,8 @@ class Room {
   std::atomic<int64_t> admit_above_ = 0;
   std::atomic<Instant> wary_until_{};
   std::atomic<Instant> victims_expected_until_{};
+  std::atomic<Instant> doubted_since_ = Instant::max();
+  std::atomic<Instant> believe_starvation_until_{};
   std::atomic<bool> starved_ = false;
   std::atomic<uint64_t> starved_sweeps_ = 0;
 
