@@ -32,7 +32,13 @@ A log of the warden's every round showed 36 children taking the whole 48 MiB in 
 - **"Nothing to evict" was judged by the clock.** After 200 ms without an eviction the brake and the
   throttle were lifted, to let the program use the reserve, and 3 s later the container was killed as
   hopeless. But a slow census, or a write waiting for a donor, looks the same. Now the verdict waits
-  for the census, and the kill for 2,000 completed, fruitless sweeps.
+  for the census, and the kill for 2,000 completed, fruitless sweeps. On two crowded cores the model
+  still got `ENOMEM` once in some 100 runs, and the log showed the reserve given up with 37 MiB
+  pageable; so the first verdict must now stand for two seconds.
+- **`flood_by_populate` died of `SIGSEGV` on v1, 3 times in 84,** with nothing in the kernel's log. A
+  core dump showed the main thread on its way back from a hold. Its rseq area lay on the page after
+  the one that is kept in for each thread, and at the limit the kernel's write to it fails. That page
+  is now kept too.
 
 The wrong guess was that v2 needed a lower `memory.high`. It was left as it was.
 

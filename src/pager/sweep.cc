@@ -9,8 +9,9 @@ namespace {
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr Duration kQuietPatience = 20ms;
 constexpr uint64_t kSmallestStack = 64 * kKiB;
-// The thread's id, which the kernel clears, lies this close to the address that it is known by.
-constexpr uintptr_t kThreadRecordReach = 256;
+// The thread's id, which the kernel clears, lies this close to the address that it is known by. So
+// does its rseq area: if the kernel cannot write to that, as at the limit, it raises SIGSEGV.
+constexpr uintptr_t kThreadRecordReach = 2 * kKiB;
 
 bool is_thread_stack(const Mapping& mapping, const MemoryView& view) {
   if (mapping.range.bytes() < kSmallestStack) {
