@@ -46,7 +46,48 @@ went from 1.99 times its share to 1.35.
 
 ## The storms
 
-@STORMS@
+| at full size | 2 copies | 4+2 |
+|---|---|---|
+| **Herd**, 3,000 in one second: 20 TB out after | 40.5 s | 27.5 s |
+| to local disk / first acknowledgement, p99 | none / 33 ms | none / 24 ms |
+| lent / fullest donor over its share / donors a container | 40 TB / 1.35 / 34 | 31 TB / 1.09 / 42 |
+| **Reclaim** by the fullest donor, a tenth of its borrowers paused | 45 GB from 103 | 35 GB from 139 |
+| took / parked / dropped unasked / lost | 1.6 s / 1.6 GB / 3.8 GB / 0 | 1.6 s / 1.6 GB / 1.9 GB / 0 |
+| whole after | 13.6 s | 11.1 s |
+| **A tenth of the donors** reclaim everything at once | 4.0 TB | see below |
+| median and longest reclaim / parked / lost | 0.84 and 1.50 s / 123 GB / 0 | |
+| nine tenths repaired / whole after | 14.5 / 40.5 s | |
+| **Rack** loses power: degraded / lost | 530 GB / 0 | not run |
+| nine tenths repaired / whole after | 11 / 23 s | |
+| **Rack during the herd**: degraded / lost | 174 GB / 0 | 429 GB / 0 |
+| nine tenths repaired / whole after | 14.5 / **39.5 s** | 11 / 18 s |
+| All 20 TB read back afterwards: wrong / lost | 0 / 0 | 0 / 0 |
+
+The herd, the tenth and the lone rack were run just before the second cure for rerouting, and all
+these runs before later work on the reclaimer and the page-out path.
+With 3 copies the herd took 61 s, sent nothing to disk, and left 59 TB lent, the fullest donor at 1.16
+times its share. Its storms were not run at full size. With 1 GiB a container, a rack lost during the
+herd lost nothing and was repaired in 11 s.
+
+On 240 hosts in 12 racks, with the same load a host, a tenth of the donors reclaiming at once:
+
+| | longest reclaim | parked | lost | whole after |
+|---|---|---|---|---|
+| 2 copies | 1.0 s | 6.5 GB | 0 | 29 s |
+| 3 copies | 0.5 | 3.7 | 0 | 48 |
+| 4+2, two seeds | 1.6 | 16-18 | **0.13 GB** each time | 51-58 |
+
+Three misses, none mended:
+
+- **4+2 loses pages, visibly, when a tenth of the donors reclaim at one instant.** A stripe with three
+  of its six donors among them has no spare, so more must be parked than with copies, and handing it on
+  moves four slabs for each that is taken back. Some donors run out of time. Two copies came within
+  0.1 s of the same at full size.
+- **Repair can take over 30 s**: for a rack lost during a herd, whose writes fill the uplinks, and when a
+  twelfth of the hosts or more go at once (38.5 s for a rack of those 240). With copies, nine tenths
+  are repaired in under half the time. The rest is probably on hosts whose containers share one `repair_rate`.
+- **A reclaim takes 1.6 s, not under 1**, if the paused borrowers hold more than the disk parks by then.
+  The rest is dropped unasked, which is safe only because their other copies were intact.
 
 ## Beyond the promise
 
@@ -55,10 +96,10 @@ page is lost, and the mean loss. One rack alone never lost any.
 
 | | 2 copies | 2 copies, copysets | 3 copies | 4+2 |
 |---|---|---|---|---|
-| two hosts | 2.6%, 0.005 GB | 0.5%, 0.007 GB | @3a@ | 0 |
-| a rack and one host | **70%, 0.28 GB** | 18%, 0.28 GB | @3b@ | 0 |
-| a rack and two hosts | 90%, 0.56 GB | 33%, 0.57 GB | @3c@ | 1.2%, 0.007 GB |
-| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | @3d@ | 45%, 0.35 GB |
+| two hosts | 2.6%, 0.005 GB | 0.5%, 0.007 GB | 0 | 0 |
+| a rack and one host | **70%, 0.28 GB** | 18%, 0.28 GB | 0 | 0 |
+| a rack and two hosts | 90%, 0.56 GB | 33%, 0.57 GB | 0.4%, 0.0004 GB | 1.2%, 0.007 GB |
+| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | 12%, 0.017 GB | 45%, 0.35 GB |
 
 So with two copies, a rack and one more host usually lose pages, of 1.3 containers on average, beside
 the 51 or so that ran on those hosts.

@@ -81,10 +81,10 @@ Figures await_repair(Fleet& fleet, Instant struck) {
 Figures finish_herd(Fleet& fleet, Instant start) {
   Fleet::Census census;
   uint64_t most_on_disk = 0;
-  while (!fleet.herd_has_spilled()) {
+  do {
     census = fleet.step();
     most_on_disk = std::max(most_on_disk, census.disk_bytes);
-  }
+  } while (!fleet.herd_has_spilled());
   const Duration took = fleet.world().now() - start;
   const Histogram& first = fleet.first_acknowledgements();
   return {{"stored_gb", gigabytes(census.stored_bytes)},
