@@ -15,6 +15,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include "container/guard_ban.h"
 #include "container/helper.h"
 #include "container/helper_list.h"
 #include "container/memory_view.h"
@@ -201,9 +202,26 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
   return number;
 }
 
+bool Helper::can_install_guards() {
+  return static_cast<bool>(run_one({SYS_madvise, {0, 0, guard_ban::kInstallAdvice}}));
+}
+
+Status Helper::ban_guards() {
+  if (!can_install_guards()) {
+    return {};
+  }
+  const guard_ban::Filter filter = guard_ban::filter();
+  List list(*this);
+  const sock_fprog program{filter.size(), reinterpret_cast<sock_filter*>(list.attach(filter))};
+  constexpr uint64_t kOnAllThreads =
+      SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+  TRY(run_one(list, {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, kOnAllThreads, list.attach(program)}}));
+  return {};
+}
+
 Result<Fd> Helper::map_new_ring() {
-  TRY_ASSIGN(const uint64_t filtered, run_one({SYS_prctl, {PR_GET_SECCOMP}}));
-  if (filtered != 0) {
+  const uint64_t our_filters = guard_ban::is_needed() && !can_install_guards() ? 1 : 0;
+  if (status_number(id_, "Seccomp_filters") > our_filters) {
     return failure("the program's seccomp filter might kill it for asking");
   }
   List list(*this);

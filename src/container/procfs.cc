@@ -74,6 +74,12 @@ Fd open_thread_stat(pid_t thread) {
   return Fd(::open(fmt::format("/proc/{0}/task/{0}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
+uint64_t status_number(pid_t thread, std::string_view name) {
+  const std::string status = read_file(proc_path(thread, "status")).value_or("");
+  const size_t digits = status.find_first_of("0123456789", status.find(fmt::format("\n{}:", name)));
+  return digits == status.npos ? 0 : to_number(std::string_view(status).substr(digits));
+}
+
 std::vector<pid_t> threads_of(pid_t process) {
   std::vector<pid_t> threads;
   std::error_code gone;

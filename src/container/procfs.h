@@ -38,6 +38,9 @@ std::optional<TaskStat> thread_stat(pid_t thread);
 Fd open_thread_stat(pid_t thread);
 std::optional<TaskStat> read_stat(const Fd& file);
 
+// A line of /proc/THREAD/status, such as "VmHWM"; zero if there is none.
+uint64_t status_number(pid_t thread, std::string_view name);
+
 std::vector<pid_t> threads_of(pid_t process);
 // A thread through which to see the process's memory: the first may have exited.
 std::optional<pid_t> live_thread_of(pid_t process);

@@ -42,6 +42,12 @@ Result<AddressSpaces::Pointer> settle_in(pid_t process, std::unique_ptr<Helper>&
     return failure("it shares its memory with process {}", space->process());
   }
   space->set_process(process);
+  if (const Status banned = helper->ban_guards(); !banned && helper->alive()) {
+    spdlog::warn(
+        "process {} must not use MADV_GUARD_INSTALL on memory that it has written; start it with "
+        "no_new_privs to have that enforced",
+        process);
+  }
   TRY(helper->keep(space->faults().fd()));
   TRY(helper->confine());
   space->set_foothold(std::make_shared<Foothold>(Foothold{std::move(helper), std::move(view)}));

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include "base/clock.h"
+#include "container/guard_ban.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
@@ -50,6 +51,9 @@ sigset_t signals_to_pass_on() {
     words.push_back(const_cast<char*>(word.c_str()));
   }
   words.push_back(nullptr);
+  if (guard_ban::is_needed()) {
+    guard_ban::impose_on_self();  // Now, while we have the privilege. Else adoption tries again.
+  }
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
   if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);

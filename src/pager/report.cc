@@ -16,11 +16,7 @@ double cpu_seconds(const rusage& usage) {
 
 // getrusage() would count the process that started us as well.
 uint64_t peak_resident_bytes() {
-  const std::string status = read_file("/proc/self/status").value_or("");
-  const size_t line = status.find("VmHWM:");
-  return line == status.npos
-             ? 0
-             : to_number(status.substr(status.find_first_of("0123456789", line))) * kKiB;
+  return status_number(::getpid(), "VmHWM") * kKiB;
 }
 
 double microseconds(Duration duration) {

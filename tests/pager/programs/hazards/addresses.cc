@@ -104,6 +104,20 @@ HAZARD(shmat_over_cold_pages) {
   expect_fresh(pages);
 }
 
+// The kernel does not tell a pager of this, so the call may be refused, but must not lie.
+HAZARD(guard_over_cold_pages) {
+  constexpr int kInstallGuard = 102;
+  constexpr int kRemoveGuard = 103;
+  Pages pages = spilled();
+  if (madvise(pages.at(0), pages.bytes(), kInstallGuard) == 0) {
+    SYS(madvise(pages.at(0), pages.bytes(), kRemoveGuard));
+    expect_fresh(pages);
+  } else {
+    EXPECT(errno == EINVAL, "the guard was refused with errno {}", errno);
+    pages.check_all();
+  }
+}
+
 void check_a_sample(const Pages& pages, size_t round) {
   constexpr size_t kStride = 509;
   for (size_t i = round % kStride; i < pages.count(); i += kStride) {
