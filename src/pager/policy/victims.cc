@@ -10,6 +10,7 @@ constexpr Duration kRankingLifetime = 10ms;
 constexpr size_t kLeastRanked = 4;
 constexpr size_t kRegionsPerRanked = 128;
 constexpr float kAwkwardCost = 16;
+constexpr size_t kMostSharers = 4;
 
 // A sweep has a fixed cost, and scattered pages are dearer to move, so a full region is worth more.
 Payoff for_pages(Payoff payoff, int64_t pages) {
@@ -24,7 +25,8 @@ struct Appraisal {
   bool thorough;
 };
 
-Appraisal appraise(const Region& region, const Experience& experience, Instant now) {
+Appraisal appraise(const Region& region, const Experience& experience, size_t processes,
+                   Instant now) {
   const auto easy =
       static_cast<int64_t>((region.resident | region.doomed).size()) - region.awkward_pages;
   const Payoff by_heat = region.heat.payoff(experience, now);
@@ -32,7 +34,10 @@ Appraisal appraise(const Region& region, const Experience& experience, Instant n
   // Sweeps of the easy pages say nothing of how cold the others are.
   const Payoff awkward =
       easy > 0 ? std::chrono::duration<float>(now - region.awkward_since).count() : by_heat;
-  const Payoff thorough = for_pages(awkward / kAwkwardCost, region.awkward_pages);
+  // A shared page has to leave every process, and each that wants it back gets a copy of its own.
+  const auto sharers = static_cast<float>(std::min(processes, kMostSharers));
+  const Payoff thorough =
+      for_pages(awkward / (kAwkwardCost * sharers * sharers), region.awkward_pages);
   return {.payoff = std::max(quick, thorough), .thorough = thorough > quick};
 }
 
@@ -81,7 +86,7 @@ void Victims::rank(Instant now) {
     spaces[i]->map().for_each(kUserAddresses, [&](uintptr_t base, Region& region) {
       region.heat.contribute(lately, now);
       region.awkward_pages = one_has_gone ? 0 : region.awkward_pages;
-      const Appraisal appraisal = appraise(region, experience_, now);
+      const Appraisal appraisal = appraise(region, experience_, spaces.size(), now);
       if (appraisal.payoff > 0 && !being_swept_.contains({spaces[i].get(), base})) {
         all.push_back({appraisal.payoff, base, i, appraisal.thorough});
       }
