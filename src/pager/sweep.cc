@@ -96,7 +96,8 @@ bool Sweep::look() {
   doomed_ = region->doomed &= mapped_;
   if (resident_.empty()) {
     region->awkward_pages = 0;
-    region->heat.note_expected(monotonic_now());
+    // This counts as a sweep, or a region of zero pages could stay the best victim for ever.
+    region->heat.sweep({}, region->out, monotonic_now());
   }
   // While a mapping is moving, its pages are not where the map has them, yet must not be forgotten.
   if ((mapped_ | region->out | region->arriving).empty() && !space_.layout_is_changing()) {
