@@ -39,6 +39,10 @@ A log of the warden's every round showed 36 children taking the whole 48 MiB in 
   core dump showed the main thread on its way back from a hold. Its rseq area lay on the page after
   the one that is kept in for each thread, and at the limit the kernel's write to it fails. That page
   is now kept too.
+- **Twice in some 170 runs of the model on two cores, eviction stopped for good.** In the one that
+  was traced, no sweep got past its first look. By reading, a region that held only the zero page kept
+  its measured payoff, and so stayed the best victim. Now that such a look counts as a sweep, 145 runs
+  in 145 passed, and the longest pause in eviction was 1.2 s.
 
 The wrong guess was that v2 needed a lower `memory.high`. It was left as it was.
 
