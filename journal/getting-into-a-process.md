@@ -1,0 +1,78 @@
+# Getting into a process, and keeping its pages right
+
+The pager has to take pages from a program that knows nothing of it, while that program maps, unmaps
+and forks. These are the decisions that correctness rests on. The figures are from small C programs
+that do nothing but the call in question, on a 32-core Xeon virtual machine with Linux 7.3.
+
+## Move first, look afterwards
+
+Write-protecting a page, copying it and then dropping it would work on older kernels. But a drop
+cannot be undone: it loses direct I/O that is still in flight, and destroys whatever has been mapped
+at that address since. `UFFDIO_MOVE` refuses a pinned page, and destroys nothing.
+
+| pages in one move | 1 | 8 | 64 | 512 |
+|---|---|---|---|---|
+| µs a page, no other thread running | 1.4 | 0.41 | 0.15 | 0.14 |
+| µs a page, three threads running | 23 | 2.9 | 0.49 | 0.20 |
+
+Each call interrupts every core that the program runs on, so eviction works on whole regions.
+
+Two wrong guesses. We meant to put the staging area under a second userfaultfd, so that emptying it
+would be no event; the kernel wants the destination under the same one, so it is registered for the
+length of each move. And we took "present" in `PAGEMAP_SCAN` to mean "there": a page that is being
+migrated counts as swapped. With memory compaction running, that lost pages within seconds. A
+reviewer found it by reading; no test of ours had.
+
+## Is this range registered?
+
+The kernel checks only a move's destination. Moving from an unregistered mapping would leave a hole
+that reads as zeros, and books of our own cannot be exact, since `mremap` grows a mapping in place
+without an event. `UFFDIO_CONTINUE` makes every check and only then objects to anonymous memory, so
+its error says whether a range is registered, is not, is changing, or is gone. It has no side effect.
+It also lets us ask a newborn child what it has mapped.
+
+## Events do not come in order
+
+A thread queues its event after dropping the kernel's lock. We foresaw `munmap(X)` being heard of
+after another thread's `mremap(Y, X)`, and stop all threads while such a batch is read. We judged the
+same race against `fork` to be harmless, because a child could not know where a mapping had gone.
+That was wrong twice: a test that looks in both places found zeros in 222 of 731 children, and the
+random model, on two crowded cores, caught a thread forking straight after its own
+`MREMAP_DONTUNMAP`. Now the child's own layout settles each such change.
+
+That needs the fork to stand still after we have heard of it. A fork waits for each userfaultfd in
+turn, so a second one, watching one page, makes a **doorbell**. It also gives us the parent's
+`MADV_WIPEONFORK` flags before the parent can change them.
+
+What is left: two forks and a third thread's change all in flight at once, or `MREMAP_DONTUNMAP` onto
+a watched mapping during another thread's fork, are settled by the likelier order. We have not seen
+either go wrong, and have not proved that they cannot.
+
+`madvise` is the other way round: the event comes *before* the pages go, and nothing says when they
+have. Such pages are *doomed*, and not evicted until they are seen gone or the process is held still.
+`MADV_GUARD_INSTALL` sends no event at all. Leaving a write-protect marker in place of each cold page
+would detect it, but a marker lost for any other reason would then mean zeros. So it is refused.
+
+## Who holds the userfaultfd
+
+| holder | not enough, because |
+|---|---|
+| the pager | it can be killed |
+| and a helper in each process | a child has none for its first milliseconds |
+| and a guardian that shares the pager's descriptor table | `pkill -9 -f spillway` takes both, and a young child read zeros |
+| and an io_uring that the process maps, with the userfaultfds registered as its files | (chosen) |
+
+We first made the ring in the pager. A ring cannot be passed over a socket, so the helper makes it.
+
+## A thread, not a process
+
+A helper that shared only the memory would be invisible to `unshare` and to seccomp's `TSYNC`. But it
+would keep the old memory alive after an `exec`, show up in `wait`, and be counted twice by anything
+that adds up resident sizes. A thread dies at the right moments by itself.
+
+## Telling that a page is unchanged
+
+Write-protection would cost a fault for each page that is written. A fingerprint costs 0.5 µs on the
+way in and again on the way out, and has no race. XXH3 would take a third of that, but by our reading
+its inner loop lets two opposite changes in one page cancel about once in 2^32, which a fleet would
+meet. GMAC under a secret key has a proven bound.

@@ -1,0 +1,88 @@
+#include "pager/page_map.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace spillway::pager {
+namespace {
+
+constexpr uint64_t kPages = 6 * kRegionPages;
+using Model = std::map<uintptr_t, Slot>;  // The pages that are out.
+
+void erase(Model& model, Range range) {
+  model.erase(model.lower_bound(range.start), model.lower_bound(range.end));
+}
+
+Model contents(PageMap& map) {
+  Model found;
+  map.for_each(kUserAddresses, [&](uintptr_t base, const Region& region) {
+    region.out.for_each([&](size_t page) { found[base + page * kPageSize] = region.slot(page); });
+  });
+  return found;
+}
+
+void page_out(PageMap& map, Slots& slots, Model& model, uintptr_t address) {
+  std::array<Slot, kRegionPages> by_page{};
+  const size_t index = index_in_region(address);
+  const auto slot = std::span(by_page).subspan(index, 1);
+  slots.allocate(slot);
+  slots.written(slot);
+  Region& region = map.find_or_add(address, {});
+  PageSet one;
+  one.add(index);
+  region.out |= one;
+  map.replace_slots(region, one, by_page);
+  model[address] = slot[0];
+}
+
+void move(PageMap& map, Model& model, Range from, Range to) {
+  PageMap lifted = map.copy(from, to.start);
+  map.forget(from);
+  map.paste(to, std::move(lifted));
+  const Model moved(model.lower_bound(from.start), model.lower_bound(from.end));
+  erase(model, from);
+  erase(model, to);
+  for (const auto& [address, slot] : moved) {
+    model[address - from.start + to.start] = slot;
+  }
+}
+
+TEST(PageMap, FollowsAModelAndLeaksNoSlot) {
+  Slots slots([] {});
+  std::mt19937 random(1);
+  const auto range_of = [&](uint64_t pages) {
+    return Range::of_pages(random() % kPages * kPageSize, pages);
+  };
+  {
+    PageMap map(slots);
+    Model model;
+    for (int step = 0; step < 3000; ++step) {
+      const Range range = range_of(1 + random() % (2 * kRegionPages));
+      const auto kind = random() % 6;
+      if (kind == 0) {
+        map.forget(range);
+        erase(model, range);
+      } else if (kind == 1) {
+        map.discard(range);
+        erase(model, range);
+      } else if (kind == 2) {
+        move(map, model, range, range_of(range.pages()));
+      } else if (kind == 3) {
+        PageMap child = map.copy(kUserAddresses, 0);
+        ASSERT_EQ(contents(child), model);
+      } else {
+        for (uintptr_t at = range.start; at < range.end; at += (1 + random() % 9) * kPageSize) {
+          page_out(map, slots, model, at);
+        }
+      }
+      ASSERT_EQ(contents(map), model) << "at step " << step;
+      ASSERT_EQ(slots.in_use(), model.size()) << "at step " << step;
+      slots.recycle(slots.take_garbage(kPages));
+    }
+  }
+  EXPECT_EQ(slots.in_use(), 0);
+}
+
+}  // namespace
+}  // namespace spillway::pager

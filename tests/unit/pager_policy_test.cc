@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "pager/policy/heat.h"
+#include "pager/policy/spans.h"
+#include "pager/policy/streams.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr uintptr_t kBase = 1000 * kRegionBytes;
+constexpr size_t kLargestWindow = 1024;
+const Instant kStart = Instant() + 1h;
+
+uintptr_t page(uint64_t number) {
+  return kBase + number * kPageSize;
+}
+
+TEST(Streams, FindsAScanInEitherDirectionAmongStrayFaults) {
+  for (const int step : {1, -1}) {
+    Streams streams(4);
+    EXPECT_EQ(streams.note_fault(page(500), false, kLargestWindow).stream, nullptr);
+    EXPECT_EQ(streams.note_fault(page(9000), false, kLargestWindow).stream, nullptr);
+    const Streams::Advice advice = streams.note_fault(page(500 + step), false, kLargestWindow);
+    ASSERT_NE(advice.stream, nullptr);
+    EXPECT_EQ(advice.stream->step, step * static_cast<intptr_t>(kPageSize));
+    EXPECT_TRUE(advice.send_window);
+  }
+}
+
+TEST(Streams, GrowsItsWindowUpToTheLargest) {
+  Streams streams(4);
+  streams.note_fault(page(0), false, kLargestWindow);
+  Stream* stream = streams.note_fault(page(1), false, kLargestWindow).stream;
+  for (int windows = 0; windows < 20; ++windows) {
+    stream->frontier += stream->window * kPageSize;
+    ASSERT_EQ(streams.note_fault(stream->frontier, false, kLargestWindow).stream, stream);
+  }
+  EXPECT_EQ(stream->window, kLargestWindow);
+}
+
+TEST(Streams, SeldomSeesOneInRandomFaults) {
+  Streams streams(4);
+  std::mt19937 random(1);
+  constexpr size_t kFaults = 100'000;
+  size_t pages_ahead = 0;
+  for (size_t i = 0; i < kFaults; ++i) {
+    const Streams::Advice advice =
+        streams.note_fault(page(random() % 50'000), false, kLargestWindow);
+    pages_ahead += advice.send_window ? advice.stream->window : 0;
+  }
+  EXPECT_LT(pages_ahead, kFaults / 10);
+}
+
+// Returns the mean number of pages fetched with a lone fault, once it has had time to learn.
+double fetched_for_records_of(size_t record_pages, Spans& spans) {
+  constexpr size_t kRecords = 4000;
+  size_t total = 0;
+  for (size_t record = 0; record < 2 * kRecords; ++record) {
+    const uintptr_t start = page(record * 100);
+    spans.note_fault(start);
+    const size_t fetched = spans.choose(start, kRegionPages);
+    if (fetched < record_pages) {
+      spans.note_fault(start + fetched * kPageSize);
+    }
+    total += record >= kRecords ? fetched : 0;
+  }
+  return static_cast<double>(total) / kRecords;
+}
+
+TEST(Spans, FollowsTheLengthOfRecordsUpAndDown) {
+  Spans spans;
+  EXPECT_EQ(fetched_for_records_of(1, spans), 1);
+  EXPECT_NEAR(fetched_for_records_of(8, spans), 8, 1);
+  EXPECT_NEAR(fetched_for_records_of(2, spans), 2, 0.25);
+}
+
+TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
+  Heat behind(kBase, kStart);
+  Heat ahead(kBase, kStart);
+  for (const Duration lap : {1s, 2s}) {
+    ahead.note_passed(kStart + lap + 100ms);
+    behind.note_passed(kStart + lap + 900ms);
+  }
+  const Instant now = kStart + 3s;
+  EXPECT_GT(behind.payoff({}, now), 4 * ahead.payoff({}, now));
+}
+
+// Evicts a whole region and faults its pages back at a steady rate. Returns the largest fetch.
+size_t largest_fetch(Duration between_faults, Payoff exchange) {
+  Heat heat(kBase, kStart);
+  heat.sweep(~PageSet(), {}, kStart);
+  size_t largest = 0;
+  for (size_t fault = 0; fault < 20; ++fault) {
+    const Instant now = kStart + between_faults * (fault + 1);
+    largest = std::max(largest, heat.note_fault(fault, exchange, now));
+    heat.note_arrived(1, kRegionPages - fault - 1, now);
+  }
+  return largest;
+}
+
+TEST(Heat, FetchesARegionWholeOnlyIfItIsHotterThanWhatWouldMakeWay) {
+  EXPECT_EQ(largest_fetch(100us, 1), kRegionPages);
+  EXPECT_EQ(largest_fetch(100us, 0.05F), 1);
+  EXPECT_EQ(largest_fetch(10ms, 1), 1);
+}
+
+TEST(Heat, SparesAPageThatHasComeBackButNotForEver) {
+  Heat heat(kBase, kStart);
+  heat.sweep(~PageSet(), {}, kStart);
+  heat.note_fault(7, 0, kStart + 1s);
+  EXPECT_FALSE(heat.sweep(~PageSet(), {}, kStart + 2s).has(7));
+  EXPECT_TRUE(heat.sweep(~PageSet(), {}, kStart + 3s).has(7));
+}
+
+}  // namespace
+}  // namespace spillway::pager
