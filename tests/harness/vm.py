@@ -22,6 +22,7 @@ from .puppet import PROGRAMS
 KERNEL_PACKAGE = "linux-image-6.12-cloud-amd64"
 KERNEL = ROOT / "build" / "vm" / "vmlinuz"
 INIT = Path(__file__).with_name("vm_init.sh")
+MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 
 
 def fetch_kernel():
@@ -62,6 +63,16 @@ def _make_disk(folder, script, programs):
     return disk
 
 
+def _boot(qemu):
+    lines = []
+    with subprocess.Popen(qemu, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
+                          errors="replace") as guest:
+        for line in guest.stdout:
+            print(line, end="", flush=True)
+            lines.append(line)
+    return "".join(lines)
+
+
 def run_in_vm(script, programs=(), seconds=240):
     """Prints the guest's console as it comes, and returns the script's exit status."""
     fetch_kernel()
@@ -76,16 +87,14 @@ def run_in_vm(script, programs=(), seconds=240):
             "-device", "nvme,drive=disk,serial=root",
             "-append", "console=ttyS0 quiet panic=-1 mitigations=off "
                        "root=/dev/nvme0n1 rootwait rw init=/init"]
-        status = None
-        with subprocess.Popen(qemu, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True,
-                              errors="replace") as guest:
-            for line in guest.stdout:
-                print(line, end="", flush=True)
-                if ended := re.match(r"script ended with status (\d+)", line):
-                    status = int(ended[1])
-    if status is None:
-        raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
-    return status
+        for _ in range(MOST_BOOTS):
+            console = _boot(qemu)
+            # qemu's threads now and then miss the kernel patching its own code as it boots.
+            if "Oops: int3" not in console or re.search(r"^6\.12\.", console, re.MULTILINE):
+                break
+    if ended := re.search(r"^script ended with status (\d+)", console, re.MULTILINE):
+        return int(ended[1])
+    raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
 
 
 def main():
