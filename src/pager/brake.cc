@@ -15,7 +15,9 @@ void Brake::consider(const Room::Reading& reading, Instant now) {
   note_growth(reading, now);
   if (census_.starved()) {
     release();
-  } else if (reading.free < reading.levels.brake || outrun(reading)) {
+    return;
+  }
+  if (reading.free < reading.levels.brake || outrun(reading)) {
     if (!applied()) {
       services_.room.be_wary();
     }
