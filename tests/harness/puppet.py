@@ -3,9 +3,9 @@
 import subprocess
 
 from .cgroup import Cgroup
-from .program import BUILD
+from .program import ROOT
 
-PROGRAMS = BUILD / "programs"
+PROGRAMS = ROOT / "build" / "programs"  # Never sanitized: they are what is paged, not what is tested.
 PUPPET = PROGRAMS / "puppet"
 
 
