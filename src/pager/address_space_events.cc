@@ -72,6 +72,9 @@ void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& fault
       });
     }
   });
+  // An mremap that begins during a question also makes the page seem absent. Its event stays unread
+  // while we are here, so asking again tells the two apart.
+  std::erase_if(absent, mapped);
   for (const Range range : absent) {
     map.forget(range);
   }

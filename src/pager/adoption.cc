@@ -2,22 +2,46 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+#include <thread>
+
 #include "container/procfs.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr Duration kStopPatience = 1s;
+constexpr Duration kNamePatience = 1s;
+constexpr Duration kNamePause = 1ms;
 // The same in every process, so that one look tells which of the spaces a process runs in.
 constexpr uintptr_t kUsualNamePage = 0x6900'0000'0000;
 
-Result<Ties> make_ties(Helper& helper) {
-  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage, 2));
+// Whether another userfaultfd than `fresh` watches a page where a relative would keep its name.
+bool has_inherited_ties(const Userfaultfd& fresh, const AddressSpaces& spaces) {
+  std::set<uintptr_t> name_pages;
+  for (const AddressSpaces::Pointer& space : spaces.all()) {
+    name_pages.insert(space->name_page());
+  }
+  return std::ranges::any_of(name_pages, [&](uintptr_t page) {
+    const Status watched = fresh.watch(Range::of_pages(page, 1));
+    if (watched) {
+      (void)fresh.unwatch(Range::of_pages(page, 1));
+    }
+    return !watched && watched.error().code == EBUSY;
+  });
+}
+
+// EBUSY if the process has ties already.
+Result<Ties> make_ties(Helper& helper, const AddressSpaces& spaces) {
   TRY_ASSIGN(Fd first, helper.new_userfaultfd());
   TRY_ASSIGN(Fd second, helper.new_userfaultfd());
   TRY_ASSIGN(Userfaultfd faults, Userfaultfd::enable(std::move(first), Userfaultfd::Events::kAll));
   TRY_ASSIGN(Userfaultfd doorbell,
              Userfaultfd::enable(std::move(second), Userfaultfd::Events::kForksOnly));
+  if (has_inherited_ties(faults, spaces)) {
+    return Error{EBUSY, "it has inherited a userfaultfd, but bears no known name"};
+  }
+  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage, 2));
   // A fork tells the userfaultfds in the order of their lowest pages, and the doorbell must be
   // last.
   TRY(faults.watch(Range::of_pages(pages.start, 1)));
@@ -29,16 +53,33 @@ Result<Ties> make_ties(Helper& helper) {
   return Ties{std::move(faults), std::move(doorbell), pages.start, std::move(anchor)};
 }
 
+// A forked child can run before its space is listed, or before there is memory for its name. It
+// must not get a second space: pages that one evicted, the other would fill with zeros.
+Result<AddressSpaces::Pointer> find_or_make_space(Helper& helper, AddressSpaces& spaces) {
+  for (const Instant deadline = monotonic_now() + kNamePatience; true;) {
+    if (AddressSpaces::Pointer known = spaces.identify(helper.id())) {
+      return known;
+    }
+    auto ties = make_ties(helper, spaces);
+    if (ties) {
+      auto space =
+          std::make_shared<AddressSpace>(spaces, *std::move(ties), PageMap(spaces.slots()));
+      spaces.add(space);
+      return space;
+    }
+    if (ties.error().code != EBUSY || monotonic_now() > deadline) {
+      return ties.error();
+    }
+    std::this_thread::sleep_for(kNamePause);
+  }
+}
+
 Result<AddressSpaces::Pointer> settle_in(pid_t process, std::unique_ptr<Helper>& helper,
                                          AddressSpaces& spaces) {
   TRY_ASSIGN(MemoryView view, MemoryView::open(helper->id()));
   // Only now is it certain which memory this is: until it stopped, the process could exec.
-  AddressSpaces::Pointer space = spaces.identify(helper->id());
-  if (!space) {
-    TRY_ASSIGN(Ties ties, make_ties(*helper));
-    space = std::make_shared<AddressSpace>(spaces, std::move(ties), PageMap(spaces.slots()));
-    spaces.add(space);
-  } else if (const auto earlier = space->foothold(); earlier && earlier->helper->alive()) {
+  TRY_ASSIGN(AddressSpaces::Pointer space, find_or_make_space(*helper, spaces));
+  if (const auto earlier = space->foothold(); earlier && earlier->helper->alive()) {
     return failure("it shares its memory with process {}", space->process());
   }
   space->set_process(process);
