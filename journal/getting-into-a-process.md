@@ -64,6 +64,23 @@ would detect it, but a marker lost for any other reason would then mean zeros. S
 
 We first made the ring in the pager. A ring cannot be passed over a socket, so the helper makes it.
 
+## One process, two address spaces
+
+One or two runs in a hundred of the `pool` workload at 2x lost a worker, to `free(): invalid pointer`
+or a segmentation fault. We suspected the move, the staging area and the order of fork
+events; checks on each stayed silent while workers died.
+
+The pager learns the child's second userfaultfd by answering the doorbell, which also lets the child
+run, and lists the child's space only afterwards. If that thread was preempted in between, the census
+found a process with no known name and made it a second space. That one evicted pages whose faults
+went to the first, which filled them with zeros. With a pause of 30 ms put into the gap, two runs
+of seven lost a worker and the other five had not ended after 25 s; with the fix and the same pause,
+ten of ten were right, in 7 or 8 s.
+
+Listing the space earlier would not have been enough, since at the limit there may be no memory for
+the name. So adoption asks the kernel: a process whose name page some userfaultfd already watches
+waits to be recognised, and never gets new ties.
+
 ## A thread, not a process
 
 A helper that shared only the memory would be invisible to `unshare` and to seccomp's `TSYNC`. But it
