@@ -23,7 +23,9 @@ stay readable. The trials check those too. The pager's tests promise that a prog
 it is paged, which is what the review below attacks.
 
 Not checked here: the 100 ms bound on a stalled read, lying donors, full disks, `drain`, `attach`,
-writes to part of a page, and anything at fleet scale. Other tests cover them.
+writes to part of a page, and anything at fleet scale. Nor are a killed pager, streams and signals, the
+helper's privileges, the volume's long deadlines, clock drift, secrecy from donors, or placement in
+distinct racks. Other tests cover them.
 
 ## The method
 
@@ -80,7 +82,7 @@ that passes on the bare kernel. [docs/limits.md](../docs/limits.md) tells users 
 | waits in `epoll_wait` while holds keep coming | a 300 ms timeout that never came | fixed |
 | blocks in `writev` during a hold | a short count | fixed |
 | enters a mount namespace | `EINVAL` | fixed |
-| installs and removes guard regions (`MADV_GUARD_INSTALL`, Linux 6.13) over cold pages | **stale bytes**, not zeros: the kernel sends no event | open |
+| installs and removes guard regions (`MADV_GUARD_INSTALL`, Linux 6.13) over cold pages | **stale bytes**, not zeros: the kernel sends no event | now refused, except in [one case](../docs/limits.md) under `attach` |
 | lets a thread die holding a robust mutex on a cold page | the mutex stays locked for ever | open |
 | maps over part of a paged mapping, then `mremap`s the whole | `EFAULT`: the parts never merge again | open |
 | grows its heap in 3,000 steps near the limit | 190 to 900 mappings, not one | open |
@@ -89,7 +91,7 @@ that passes on the bare kernel. [docs/limits.md](../docs/limits.md) tells users 
 | reads cold pages through `/proc/self/mem` | an error | open |
 
 My first test for the compaction bug passed on the broken code, three times of three: it met too
-few migrations. The one that is kept needs minutes, so it runs only with `SPILLWAY_TEST_EXHAUSTIVE=1`.
+few migrations. The one that is kept needs minutes, so it runs only in CI, or with `SPILLWAY_TEST_EXHAUSTIVE=1`.
 
 ## Tests that were changed
 
@@ -100,3 +102,17 @@ few migrations. The one that is kept needs minutes, so it runs only with `SPILLW
 | Workloads run at 2x only together with a fault, unless exhaustive. | Nearly: the outputs are still compared at 2x, but not in calm. |
 | The guardian is looked for among the first thread's children only. | Not quite: finding none would have passed. That now fails. |
 | The herd test runs by itself. | Yes: same assertions and load. It no longer shows what a starved machine does. |
+| A guest that panics in qemu before its `init` runs is booted again. | Yes: nothing of Spillway has run by then, and three failures still fail. |
+| The sanitizer stages take the paged programs from the plain build. | Yes: they were never built with sanitizers. |
+| `many_small_processes` has its children die with it; the oldest kernel is 6.11, not 6.8. | Yes: sizes and checks are unchanged. |
+
+## The repeat
+
+After the last fixes, another reviewer ran `make audit OPTIONS="--seed 1801 --trials 8 --parallel 4"`
+once, on commit 336fbc5. All eight trials kept every promise: 104 episodes, 7.6 million pages checked
+and none wrong, 45 programs, and 777 reclaims of at most 0.55 s. Reads and programs failed only after
+faults beyond the model, and visibly.
+
+The campaigns are not proof. All 64 earlier trials missed a bug that gave a forked child zeros about
+once in a hundred runs of one workload; the ordinary tests stumbled on it. It is
+[fixed](getting-into-a-process.md), but has no test of its own, since it takes a planted pause to show.

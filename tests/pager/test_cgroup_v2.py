@@ -32,7 +32,7 @@ def test_hazards(hazards):
     assert run_in_vm(CHECKS + "".join(f"hazard {name}\n" for name in hazards)) == 0
 
 
-@pytest.mark.skipif("SPILLWAY_TEST_EXHAUSTIVE" not in os.environ,
+@pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
                     reason="it takes minutes to meet the race; set SPILLWAY_TEST_EXHAUSTIVE=1")
 def test_pages_survive_the_kernel_compacting_memory():
     """Here because compacting is for the whole machine, which no test may do to its own."""
