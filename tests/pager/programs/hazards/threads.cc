@@ -169,11 +169,13 @@ HAZARD(waits_are_not_interrupted) {
 std::jthread provoke_stops(const Pages& pages) {
   return std::jthread([&pages](const std::stop_token& token) {
     void* here = pages.at(0);
-    void* there = Pages::map(pages.count()).at(0);
-    while (!token.stop_requested()) {
+    // Far from where the kernel puts new stacks and arenas, which a move would destroy.
+    constexpr uintptr_t kRemote = 0x3000'0000'0000;
+    for (size_t move = 0; !token.stop_requested(); ++move) {
+      void* there = reinterpret_cast<void*>(kRemote + move % 2 * pages.bytes());
       constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
       EXPECT(mremap(here, pages.bytes(), pages.bytes(), kFlags, there) == there, "mremap failed");
-      std::swap(here, there);
+      here = there;
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
     }
   });
