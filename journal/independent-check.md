@@ -116,3 +116,9 @@ faults beyond the model, and visibly.
 The campaigns are not proof. All 64 earlier trials missed a bug that gave a forked child zeros about
 once in a hundred runs of one workload; the ordinary tests stumbled on it. It is
 [fixed](getting-into-a-process.md), but has no test of its own, since it takes a planted pause to show.
+
+One hazard was itself wrong. To provoke stops it moved a mapping back onto a hole that the kernel had
+since reused, and it crashed 139 of 1,486 runs with no pager at all. It now moves between two remote
+addresses, and a reviewer found it as strict. Mended, it showed two real faults, each a short `writev`:
+a list of buffers that had gone cold, and an interrupt left over from an earlier hold. Both fixes came
+after the repeat above; they touch no page.

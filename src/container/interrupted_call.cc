@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <future>
+#include <thread>
 #include <vector>
 
 #include "container/memory_view.h"
@@ -78,10 +80,31 @@ bool would_have_gone_on(pid_t thread, const Registers& call) {
   }
 }
 
+// The page may have been evicted while the call slept. Whoever would bring it back may in turn be
+// waiting for the tracer, so another thread does the reading, and is not waited for long.
+bool read_arguments(pid_t thread, uintptr_t address, std::span<std::byte> into) {
+  constexpr std::chrono::milliseconds kPatience(100);
+  if (peek_memory(thread, address, into)) {
+    return true;
+  }
+  std::packaged_task<std::vector<std::byte>()> read([thread, address, size = into.size()] {
+    std::vector<std::byte> bytes(size);
+    return read_memory(thread, address, bytes) ? bytes : std::vector<std::byte>();
+  });
+  auto outcome = read.get_future();
+  std::thread(std::move(read)).detach();
+  if (outcome.wait_for(kPatience) != std::future_status::ready) {
+    return false;
+  }
+  const std::vector<std::byte> bytes = outcome.get();
+  std::ranges::copy(bytes, into.begin());
+  return !bytes.empty();
+}
+
 // What is left, after `done` bytes, of the first buffer that is not used up.
 Range rest_of_vector(pid_t thread, uintptr_t address, uint64_t count, uint64_t done) {
   std::vector<iovec> buffers(std::min<uint64_t>(count, IOV_MAX));
-  if (peek_memory(thread, address, std::as_writable_bytes(std::span(buffers)))) {
+  if (read_arguments(thread, address, std::as_writable_bytes(std::span(buffers)))) {
     for (const iovec& buffer : buffers) {
       const auto start = reinterpret_cast<uintptr_t>(buffer.iov_base);
       if (done < buffer.iov_len) {
@@ -101,7 +124,7 @@ Range rest_of_buffers(pid_t thread, const Registers& call, uint64_t done) {
     case SYS_writev:
       return rest_of_vector(thread, call.rsi, call.rdx, done);
     case SYS_sendmsg:
-      (void)peek_memory(thread, call.rsi, std::as_writable_bytes(std::span(&message, 1)));
+      (void)read_arguments(thread, call.rsi, std::as_writable_bytes(std::span(&message, 1)));
       return rest_of_vector(thread, reinterpret_cast<uintptr_t>(message.msg_iov),
                             message.msg_iovlen, done);
     case SYS_getrandom:

@@ -236,6 +236,8 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     return true;
   }
   if (thread.state != State::kStopping) {
+    // An interrupt left over from the last hold can stop it before the call has begun.
+    thread.unfinished = stop.kind == Stop::kTrap;
     if (Registers now{};
         thread.state == State::kInRemainder && trace(PTRACE_GETREGS, id, 0, &now)) {
       add_remainder(thread.original, static_cast<long>(now.rax));
