@@ -62,7 +62,7 @@ things are now.
 | | |
 |---|---|
 | [judging-the-pager](judging-the-pager.md) | Proving that a test's pages were out. |
-| [unexplained-failures](unexplained-failures.md) | Hunting three failures that were seen once. |
+| [unexplained-failures](unexplained-failures.md) | Hunting failures that were seen once or twice. |
 | [small-machines](small-machines.md) | What `make test` takes on two cores, and on a fresh Debian. |
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |

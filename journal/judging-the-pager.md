@@ -61,4 +61,4 @@ longer reported.
 
 In all, 25 runs failed, and none of the last 1,523. There were 3,668 donor kills and 98,397 pauses, and
 557 million pages came back. In two of the failures, a reader of a socket found its stream out of step: see
-[three unexplained failures](unexplained-failures.md).
+[failures that were seen once](unexplained-failures.md).

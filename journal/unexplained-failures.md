@@ -1,6 +1,7 @@
-# Three failures that were seen once
+# Failures that were seen once or twice
 
-Each could have been a bug that loses data, so each was hunted on crowded cores.
+Each could have been a bug that loses data, so each was hunted on crowded cores. One is still unexplained:
+[the silent container](#a-container-that-fell-silent).
 
 ## A socket's stream out of step
 
@@ -54,17 +55,45 @@ the helper killing its process because it could not hear the pager. The bug abov
 hold, but needs a blocked `write`, and this program's never block. The harness could then still kill a
 stranger that had been given a dead agent's id, and on that machine ids came round every ten seconds
 or so. We cannot show that it was that. It did not come back in 840 runs of the test, nor in 2,304 such
-checks of idle containers, eight at a time on four cores that others were using too.
+checks of idle containers, eight at a time on four cores that others were using too. Next time the
+harness says how the process ended and what its cgroup has counted, and the puppet tells a failed `read`
+from the end of its input.
 
 ## A load process that died in a two-minute pause
 
-It left no word in its log, and none in the kernel's. Every broken invariant is logged, and every send
-is made with `MSG_NOSIGNAL`, so a signal from outside is likeliest. 48 more runs, 16 at a time at a
-load of 70 to 130, all passed.
+Twice, the process that `test_a_borrower_silent_for_two_minutes[paused]` stops was dead when it should
+have resumed, with no word in its log or the kernel's. Its twin that is only cut off never died. 48 more
+runs at a load of 70 to 130 all passed, and we suspected a stray `kill`, since ids came round every ten
+seconds. That was wrong: it would have hit the many processes that run far more often than the one that is stopped.
 
-During the hunt a third process, a worker of pytest, died in the same way. Just then, a script outside the
-project had signalled eight ids of processes that had ended minutes before. That is how such deaths can
-come about on a shared machine, but it proves nothing of the first two.
+Next we paused several hundred such processes at once, from a script in the background, and printed how
+each ended. 579 were killed by `SIGHUP`, with both of the symptoms seen before (a broken pipe, or an order
+taken and never answered). They were the ones that were stopped **when the shell that had started the script
+exited**. That orphans the process group, and POSIX has the kernel hang up on an orphaned group that has a
+stopped member. We had thought of this and dismissed it, because pytest is in that group too, and lived.
+But three children that record their signals showed what our Linux 7.3 does:
 
-**So they stay unexplained.** Next time the harness says how the process ended and what its
-cgroup has counted, and the puppet tells a failed `read` from the end of its input.
+| child | when the shell exits, it gets |
+|---|---|
+| stopped | `SIGHUP` and `SIGCONT`, both `SI_KERNEL` |
+| running | only `SIGCONT` |
+| stopped, in a session of its own | nothing |
+
+So the harness now gives everything that it may pause a session of its own, as agents and pagers had
+already. `test_what_is_paused_outlives_the_shell` fails every time without that. The two original deaths
+left no exit status, so this is a cause that gives the same symptoms at will, not a record of theirs. It
+does not explain the silent container, which was not stopped.
+
+On the way we read every `kill` in the tree. Nearly all name an unreaped child, a pidfd, or an id
+that was read from a lock or a cgroup just before. Two did not, and are mended: `spillway run` passed a signal on to
+a list of left-over processes that could be 200 ms old, and the harness could kill a dead Serf agent's id.
+
+## A guest that trapped on a breakpoint which was no longer there
+
+Once, a guest under qemu panicked with `Oops: int3` in the middle of a test. The kernel patches its own
+code by way of a breakpoint, and qemu's threads now and then run a stale translation of it. We knew that
+from booting, when most patching is done, and the harness boots again if the test has not begun.
+
+Our first answer was to boot again later too. We took that back, since it gives a crashed test a second chance.
+The emulated processor had no `RDRAND`, so the kernel seeded its generator, and patched the code that asks whether
+it has, only during the test. Now it has `RDRAND`. That removes the likely trigger, but not qemu's fault.

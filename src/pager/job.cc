@@ -125,7 +125,7 @@ void Job::wait_for_orphans() const {
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
     if (const int signal = next_signal(); signal != 0) {
-      for (const pid_t process : left) {
+      for (const pid_t process : cgroup_.processes()) {  // An id in `left` may be a stranger's now.
         ::kill(process, signal);
       }
     }

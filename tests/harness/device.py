@@ -2,10 +2,10 @@
 
 import os
 import socket
-import subprocess
 import tempfile
 from pathlib import Path
 
+from .process import start_pausable
 from .program import MIB, SPILLWAY, wait_until
 
 
@@ -37,7 +37,7 @@ class Device:
 
     def __enter__(self):
         with self.log.open("w") as log:
-            self.process = subprocess.Popen(self._command, stdout=log, stderr=log)
+            self.process = start_pausable(self._command, stdout=log, stderr=log)
         wait_until(lambda: accepts(self.socket) or self.process.poll() is not None, "NBD is served")
         if self.process.poll() is not None:
             raise RuntimeError(f"the device did not start: {self.log.read_text()}")

@@ -1,12 +1,13 @@
 """Many volumes under checked, skewed traffic, in a few processes."""
 
+import contextlib
 import json
 import math
 import signal
 import subprocess
 import tempfile
 
-from .process import fate
+from .process import fate, start_pausable
 from .program import BENCH_TOOL
 
 
@@ -34,8 +35,8 @@ class Load:
                            *(host.socket for host in hosts[i::processes])] for i in range(processes)]
 
     def __enter__(self):
-        self.processes = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                           stderr=self._log, text=True) for command in self._commands]
+        self.processes = [start_pausable(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                         stderr=self._log, text=True) for command in self._commands]
         try:
             self._gather(self.processes)
         except BaseException:
@@ -74,7 +75,8 @@ class Load:
     def _order(self, word):
         awake = [process for process in self.processes if process not in self._paused]
         for process in awake:
-            print(word, file=process.stdin, flush=True)
+            with contextlib.suppress(BrokenPipeError):  # Its silence will be explained below.
+                print(word, file=process.stdin, flush=True)
         return self._gather(awake)
 
     def _gather(self, processes):

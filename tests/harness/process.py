@@ -53,6 +53,15 @@ def children(pid):
     return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
+def start_pausable(command, **options):
+    """A Popen in a session of its own.
+
+    If the shell that started us in the background leaves while a member of our process group is
+    stopped, the kernel sends SIGHUP.
+    """
+    return subprocess.Popen(command, start_new_session=True, **options)
+
+
 def fate(child):
     """How a Popen that has fallen silent has ended, in words."""
     try:

@@ -19,6 +19,7 @@ class Serf:
         self._log = host.directory / "serf.log"
         pid_file = host.directory / "serf.pid"
         self.pid = int(pid_file.read_text()) if pid_file.exists() else None
+        self._birth = process.birth(self.pid)
         self._child = None
 
     def __enter__(self):
@@ -52,10 +53,11 @@ class Serf:
             self._child = subprocess.Popen(["serf", "agent", "-config-file", self._config],
                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         self.pid = self._child.pid
+        self._birth = process.birth(self.pid)
         wait_until(lambda: self.command("info", check=False).returncode == 0, "Serf answers")
 
     def kill(self):
-        if process.state(self.pid):
+        if process.birth(self.pid) == self._birth and process.state(self.pid):
             os.kill(self.pid, signal.SIGKILL)
         wait_until(lambda: not process.state(self.pid), "Serf is dead")
         if self._child:
