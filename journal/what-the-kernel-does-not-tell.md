@@ -38,6 +38,26 @@ code in every other process's submissions, and read the kernel's private records
 much to ask of an operator for a call that we know of no program making. What is left is blunt, but
 it fails where it can be seen.
 
+### A ring that cannot be seen
+
+`attach` looked for rings among descriptors and mappings. But a thread can register its ring and keep
+neither, and a guard can wait in it for any time, linked behind a timeout.
+
+| way | why not |
+|---|---|
+| Deny `io_uring_enter` too | Done, for a ring that arrives later. It does not stop a request that is waiting, or a polling thread. |
+| Watch for the worker thread that the advice runs on | It is made when the request's turn comes, and nothing waits for us. |
+| Ask each thread whether it has ever used a ring | (chosen) |
+
+Every submission goes through `io_uring_add_tctx_node`, which gives the thread a record that lasts until
+it exits or execs, and either of those cancels its requests. `io_uring_enter` on a registered ring
+answers `EINVAL` if there is no record, and `EBADF` or better if there is. A polling thread cannot be
+asked, but shows in its flags. The question is put with the program's own filter suspended.
+
+Reading the filter again showed three more ways round it, now closed: the i386 and x32 system calls,
+which it let through; a process that shares the memory but not the filter; and a filter of the
+program's own that refuses guards but not rings, which we took for ours.
+
 ## A page that is held, but not pinned
 
 `UFFDIO_MOVE` refuses a pinned page, but not one with a plain reference, which is what

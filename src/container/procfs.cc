@@ -62,6 +62,7 @@ std::optional<TaskStat> read_stat(const Fd& file) {
   };
   return TaskStat{.state = fields[0][0],
                   .parent = static_cast<pid_t>(field(4)),
+                  .flags = static_cast<uint32_t>(field(9)),
                   .page_faults = field(10),
                   .threads = static_cast<uint32_t>(field(20)),
                   .virtual_bytes = field(23),

@@ -17,6 +17,7 @@ Path proc_path(pid_t thread, std::string_view file);
 struct TaskStat {
   char state = '?';
   pid_t parent = 0;
+  uint32_t flags = 0;  // The kernel's PF_ bits.
   uint64_t page_faults = 0;
   uint32_t threads = 0;
   uint64_t virtual_bytes = 0;

@@ -92,14 +92,25 @@ def test_a_guard_over_cold_pages_does_not_bring_them_back(puppet, attach, tmp_pa
 
 
 @pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
-@pytest.mark.parametrize("ring", ["ring", "ring-mapped"])
-def test_a_process_with_an_io_uring_is_not_paged(puppet, attach, tmp_path, ring):
-    puppet.do(ring)
+@pytest.mark.parametrize("way, reason", [("ring", "--trust-io-uring"),
+                                         ("ring-mapped", "--trust-io-uring"),
+                                         ("ring-hidden", "--trust-io-uring"),
+                                         ("twin", "shares its memory")])
+def test_a_process_with_a_way_round_the_guard_ban_is_not_paged(puppet, attach, tmp_path, way,
+                                                               reason):
+    puppet.do(way)
     attach()
     puppet.do("grow 32")
-    wait_until(lambda: "--trust-io-uring" in (tmp_path / "pager.log").read_text(),
-               "the pager explains", seconds=10)
+    wait_until(lambda: reason in (tmp_path / "pager.log").read_text(), "the pager explains",
+               seconds=10)
     assert puppet.bytes_out() == 0
+
+
+def test_a_process_whose_filter_kills_for_io_uring_is_paged(puppet, attach):
+    puppet.do("confine")
+    attach()
+    puppet.do("grow 96", "guard", "check")
+    assert puppet.bytes_out() >= 48 * MIB
 
 
 def test_a_trusted_process_with_an_io_uring_is_paged(puppet, attach):

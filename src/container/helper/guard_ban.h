@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/result.h"
+#include "container/tracing/tracer.h"
 
 // MADV_GUARD_INSTALL (Linux 6.13) discards pages without telling the userfaultfd, so a paged-out
 // page would come back where the program expects zeros. A seccomp filter has the call fail with
@@ -23,11 +24,12 @@ constexpr Rings rings_if_trusted(bool trusted) {
   return trusted ? Rings::kTrusted : Rings::kDenied;
 }
 
-using Filter = std::array<sock_filter, 13>;
+using Filter = std::array<sock_filter, 21>;
 Filter filter(Rings rings);
 
-// Fails, with the remedy, if the thread's process has an io_uring that it may not be paged with.
-Status check_rings(pid_t thread, Rings rings);
+// Whether the held process has yet to be given the filter. Fails, with any remedy, if the filter
+// would come too late to keep guards out of its memory.
+Result<bool> examine(const Tracer::Hold& hold, Rings rings);
 
 // Whether the call works for this process.
 bool is_needed();

@@ -44,7 +44,7 @@ class Helper {
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
   Result<Fd> new_userfaultfd();
   // See guard_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
-  enum class Ban : uint8_t { kNotNeeded, kImposed, kImposedWithNoNewPrivileges };
+  enum class Ban : uint8_t { kImposed, kImposedWithNoNewPrivileges };
   Result<Ban> ban_guards(guard_ban::Rings rings);
   Status map_anchor(const Anchor& anchor);
   Status keep(const Fd& userfaultfd);
@@ -76,7 +76,6 @@ class Helper {
   Status start(Puppet& thread);
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor);
-  bool can_install_guards();
   Status impose_guard_ban(guard_ban::Rings rings);
   Status drop_identity();
   Status run(const List& list);

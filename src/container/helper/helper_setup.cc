@@ -43,26 +43,6 @@ uintptr_t random_remote_address() {
   return 0x6000'0000'0000 + uint64_t{random % (1U << 22)} * kHugePageSize;
 }
 
-Result<uintptr_t> find_syscall_instruction(pid_t thread) {
-  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
-  constexpr std::string_view kSyscall = "\x0f\x05";
-  std::string page(kPageSize, '\0');
-  for (auto mapping = view.mapping_from(0); mapping;
-       mapping = view.mapping_from(mapping->range.end)) {
-    // Every process has the vDSO, which is small and cannot be paged out.
-    if (!mapping->vdso) {
-      continue;
-    }
-    for (uintptr_t at = mapping->range.start; at < mapping->range.end; at += kPageSize) {
-      TRY(read_memory(thread, at, std::as_writable_bytes(std::span(page))));
-      if (const size_t offset = page.find(kSyscall); offset != std::string::npos) {
-        return at + offset;
-      }
-    }
-  }
-  return failure("it is not an x86-64 process with a vDSO");
-}
-
 // The number came through memory that the program can write. A file that only played the part, as
 // one on FUSE could, would name descriptors of the pager's own in the events that it faked.
 Result<Fd> borrow_genuine(pid_t helper, uint64_t descriptor, std::string_view kind) {
@@ -235,15 +215,7 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
   return number;
 }
 
-bool Helper::can_install_guards() {
-  const auto tried = run_one({SYS_madvise, {0, 0, guard_ban::kInstallAdvice}});
-  return tried || (tried.error().code != EINVAL && guard_ban::is_needed());
-}
-
 Result<Helper::Ban> Helper::ban_guards(guard_ban::Rings rings) {
-  if (!can_install_guards()) {
-    return Ban::kNotNeeded;
-  }
   const Status imposed = impose_guard_ban(rings);
   if (imposed || imposed.error().code != EACCES) {
     TRY(imposed);

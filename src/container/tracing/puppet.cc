@@ -18,14 +18,35 @@ constexpr long kMaxErrno = 4095;
 
 }  // namespace
 
-Result<Puppet> Puppet::take(pid_t thread, uintptr_t instruction) {
+Result<uintptr_t> find_syscall_instruction(pid_t thread) {
+  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
+  constexpr std::string_view kSyscall = "\x0f\x05";
+  std::string page(kPageSize, '\0');
+  for (auto mapping = view.mapping_from(0); mapping;
+       mapping = view.mapping_from(mapping->range.end)) {
+    // Every process has the vDSO, which is small and cannot be paged out.
+    if (!mapping->vdso) {
+      continue;
+    }
+    for (uintptr_t at = mapping->range.start; at < mapping->range.end; at += kPageSize) {
+      TRY(read_memory(thread, at, std::as_writable_bytes(std::span(page))));
+      if (const size_t offset = page.find(kSyscall); offset != std::string::npos) {
+        return at + offset;
+      }
+    }
+  }
+  return failure("it is not an x86-64 process with a vDSO");
+}
+
+Result<Puppet> Puppet::take(pid_t thread, uintptr_t instruction, Filter filter) {
   Puppet puppet(thread, instruction);
   const uint64_t all_signals = ~uint64_t{0};
-  // The program's seccomp filter is for its own calls. Not every kernel can suspend it.
+  puppet.unfiltered_ =
+      filter == Filter::kSuspended &&
+      trace(PTRACE_SETOPTIONS, thread, 0, kPuppetOptions | PTRACE_O_SUSPEND_SECCOMP);
   if (!trace(PTRACE_GETREGS, thread, 0, &puppet.registers_) ||
       !trace(PTRACE_GETSIGMASK, thread, sizeof all_signals, &puppet.blocked_signals_) ||
-      !(trace(PTRACE_SETOPTIONS, thread, 0, kPuppetOptions | PTRACE_O_SUSPEND_SECCOMP) ||
-        trace(PTRACE_SETOPTIONS, thread, 0, kPuppetOptions)) ||
+      !(puppet.unfiltered_ || trace(PTRACE_SETOPTIONS, thread, 0, kPuppetOptions)) ||
       !trace(PTRACE_SETSIGMASK, thread, sizeof all_signals, &all_signals)) {
     return errno_failure("take over thread {}", thread);
   }

@@ -15,14 +15,22 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
 };
 
+Result<uintptr_t> find_syscall_instruction(pid_t thread);
+
 // A thread that ptrace holds stopped, and that can be made to run system calls. If its tracer dies
 // between take() and give_back(), so does its process.
 class Puppet {
  public:
+  // The program's seccomp filter is for its own calls. But not every host lets us suspend it.
+  enum class Filter : uint8_t { kSuspended, kKept };
+
   // `instruction` is the address of any `syscall` in the thread's process.
-  static Result<Puppet> take(pid_t thread, uintptr_t instruction);
+  static Result<Puppet> take(pid_t thread, uintptr_t instruction,
+                             Filter filter = Filter::kSuspended);
 
   pid_t id() const { return thread_; }
+  // Whether the filter really is suspended.
+  bool unfiltered() const { return unfiltered_; }
 
   // A negative result is an error. A thread that clone() makes starts stopped, ready for take().
   Result<uint64_t> call(const SystemCall& call);
@@ -46,6 +54,7 @@ class Puppet {
 
   pid_t thread_;
   uintptr_t instruction_;
+  bool unfiltered_ = false;
   pid_t offspring_ = 0;
   Registers registers_{};
   uint64_t blocked_signals_ = 0;

@@ -143,6 +143,17 @@ bool TracedThreads::quiet() const {
   });
 }
 
+std::optional<std::vector<pid_t>> TracedThreads::all_stopped() const {
+  std::vector<pid_t> stopped;
+  for (const auto& [id, thread] : threads_) {
+    if (thread.state != State::kStopped) {
+      return std::nullopt;
+    }
+    stopped.push_back(id);
+  }
+  return stopped;
+}
+
 std::optional<pid_t> TracedThreads::stopped_thread(bool any_will_do) const {
   if (const auto first = threads_.find(process_); first != threads_.end()) {
     if (first->second.state == State::kStopped) {

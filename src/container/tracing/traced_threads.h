@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/result.h"
@@ -33,6 +34,8 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
+  // All the threads, if all have stopped.
+  std::optional<std::vector<pid_t>> all_stopped() const;
   // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.
   std::optional<pid_t> stopped_thread(bool any_will_do) const;
 

@@ -197,6 +197,25 @@ Status Tracer::Hold::with_stopped_thread(Duration patience,
   });
 }
 
+Status Tracer::Hold::with_each_thread(Duration patience,
+                                      const std::function<Status(pid_t)>& job) const {
+  TracedThreads& threads = session_->threads;
+  return session_->call_until(patience, [&]() -> std::optional<Status> {
+    if (!threads.all_stopped()) {
+      return std::nullopt;
+    }
+    Status outcome = threads.interrupt_all(session_->spared);  // For those just cloned.
+    const auto all = threads.all_stopped();
+    if (outcome && !all) {
+      return std::nullopt;
+    }
+    for (size_t i = 0; outcome && i < all->size(); ++i) {
+      outcome = job((*all)[i]);
+    }
+    return outcome;
+  });
+}
+
 void Tracer::Hold::linger(Duration duration) const {
   const std::lock_guard lock(session_->tracer.mutex_);
   session_->linger_until = monotonic_now() + duration;

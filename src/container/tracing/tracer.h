@@ -32,6 +32,8 @@ class Tracer {
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
     // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
+    // Waits for all the threads to stop, and runs `job` on each until it fails.
+    Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // Keeps the process still for at least this long, even if every hold ends sooner.
     void linger(Duration duration) const;
     // Leaves a thread out of this hold and all later ones, until forget().

@@ -75,17 +75,13 @@ Result<AddressSpaces::Pointer> find_or_make_space(Helper& helper, AddressSpaces&
   }
 }
 
-Status ban_guards(pid_t process, const Tracer::Hold& hold, Helper& helper, guard_ban::Rings rings) {
+Status ban_guards(pid_t process, Helper& helper, guard_ban::Rings rings) {
   TRY_ASSIGN(const Helper::Ban ban, helper.ban_guards(rings));
   if (ban == Helper::Ban::kImposedWithNoNewPrivileges) {
     spdlog::warn(
         "process {} and its future children now have no_new_privs, so sudo and other setuid "
         "programs will not gain privileges there (see docs/limits.md)",
         process);
-  }
-  if (ban != Helper::Ban::kNotNeeded) {
-    hold.wait_until_quiet(kStopPatience);  // A call that began before the ban must end first.
-    return guard_ban::check_rings(live_thread_of(process).value_or(process), rings);
   }
   return {};
 }
@@ -147,15 +143,16 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
                                      guard_ban::Rings rings, bool watch) {
   hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
-  bool filtered = false;
-  const Status injected = hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
-    TRY(guard_ban::check_rings(thread, rings));
-    filtered = has_seccomp_filter(thread);
+  const bool filtered = has_seccomp_filter(process);
+  const auto needs_ban = guard_ban::examine(hold, rings);
+  const auto inject = [&](pid_t thread) -> Status {
     TRY_ASSIGN(helper, Helper::inject(thread));
     hold.spare(helper->id());
     return {};
-  });
-  const Status banned = injected ? ban_guards(process, hold, *helper, rings) : injected;
+  };
+  const Status injected =
+      needs_ban ? hold.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
+  const Status banned = injected && *needs_ban ? ban_guards(process, *helper, rings) : injected;
   auto space = banned ? settle_in(process, helper, spaces) : banned.error();
   if (space && watch) {
     watch_new_mappings(**space, 0, Churn());

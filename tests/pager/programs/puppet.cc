@@ -12,8 +12,10 @@
 //   stride N    reads and rewrites the last mapping in steps of N pages, column by column
 //   wander      reads and rewrites pages at random
 //   guard       installs and removes a guard over every page: they are zeros, unless refused
-//   confine     takes on a seccomp filter that kills for io_uring_setup
+//   confine     takes on a seccomp filter that kills for io_uring_setup and io_uring_enter
 //   ring        makes an io_uring; "ring-mapped" then maps it and closes its descriptor
+//   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
+//   twin        starts a process that shares this one's memory
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
 //   churn       answers, then forks, reads and writes until it is killed
 //
@@ -22,6 +24,7 @@
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -29,6 +32,7 @@
 #include <cstdio>
 #include <cstring>
 #include <iostream>
+#include <map>
 #include <numeric>
 #include <random>
 #include <thread>
@@ -94,7 +98,8 @@ void guard_and_unguard(Pages& pages) {
 void forbid_io_uring() {
   sock_filter code[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_enter, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   };
@@ -108,6 +113,26 @@ void make_ring(bool keep_descriptor) {
     SYS(mmap(nullptr, kPage, kReadWrite, MAP_SHARED, ring, 0));
     SYS(close(ring));
   }
+}
+
+void hide_ring() {
+  const Pipe hidden;
+  std::thread([&] {
+    io_uring_params parameters{};
+    const auto ring = static_cast<int>(SYS(syscall(SYS_io_uring_setup, 1, &parameters)));
+    io_uring_rsrc_update place{.offset = ~0U, .data = static_cast<uint64_t>(ring)};
+    SYS(syscall(SYS_io_uring_register, ring, IORING_REGISTER_RING_FDS, &place, 1));
+    SYS(close(ring));
+    hidden.post();
+    pause();
+  }).detach();
+  hidden.await();
+}
+
+void start_twin() {
+  const Pages stack = Pages::map(kPagesPerMiB);
+  const auto idle = [](void*) { return prctl(PR_SET_PDEATHSIG, SIGKILL) + pause(); };
+  SYS(clone(idle, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
 }
 
 void scatter(size_t count, std::vector<Pages>& memory) {
@@ -139,16 +164,15 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
   if (command == "pid") {
     return std::to_string(getpid());
   }
-  if (command == "pin") {
-    SYS(mlockall(MCL_CURRENT));
-    return "ok";
-  }
-  if (command == "ring" || command == "ring-mapped") {
-    make_ring(command == "ring");
-    return "ok";
-  }
-  if (command == "confine") {
-    forbid_io_uring();
+  const std::map<std::string, std::function<void()>> preparations = {
+      {"pin", [] { SYS(mlockall(MCL_CURRENT)); }},
+      {"ring", [] { make_ring(true); }},
+      {"ring-mapped", [] { make_ring(false); }},
+      {"ring-hidden", hide_ring},
+      {"twin", start_twin},
+      {"confine", forbid_io_uring}};
+  if (preparations.contains(command)) {
+    preparations.at(command)();
     return "ok";
   }
   if (command == "grow" || command == "share") {

@@ -173,6 +173,26 @@ HAZARD(guard_over_cold_pages) {
   }
 }
 
+long i386_madvise(const Pages& pages, int advice) {
+  long result = 219;
+  asm volatile("int $0x80"
+               : "+a"(result)
+               : "b"(pages.at(0)), "c"(pages.bytes()), "d"(advice)
+               : "r8", "r9", "r10", "r11", "memory");
+  return result;
+}
+
+HAZARD(guard_through_the_32_bit_interface) {
+  Pages pages = Pages::map(oversize_pages(), kPrivate | MAP_32BIT);
+  spill(pages);
+  signal(SIGSEGV, [](int) { _exit(0); });  // The kernel has no such interface.
+  if (i386_madvise(pages, kInstallGuard) == 0) {
+    SYS(madvise(pages.at(0), pages.bytes(), kRemoveGuard));
+    pages.now_zeros();
+  }
+  pages.check_all();
+}
+
 void check_a_sample(const Pages& pages, size_t round) {
   constexpr size_t kStride = 509;
   for (size_t i = round % kStride; i < pages.count(); i += kStride) {
