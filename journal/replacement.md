@@ -75,6 +75,13 @@ there are several figures, each is a run.
     the exact address of a fault, since a row is seldom a whole number of pages. Stopping at a
     quarter, and not sparing what a stride fetched, cost `go` a third more faults.
 
+**The guard was blind under a small limit.** It counted only each region's latest sweep. `sort` at 8% of
+its size and twice its limit has some sixteen regions, which went out and came back whole up to tens of times a
+second, and each counted as one sweep that had not been undone yet. Counting a region's earlier sweeps
+too, fading over 2 s, took it from 32 and 13 GB paged in (29 and 37 s) to 7.6 and 7.0 GB (15 s twice), on
+a busy machine. At full size and 20% over it changes little: in single runs, before and after, `jvm` had 342 / 12.6 and
+306 / 12.7, `go` 106 / 3.8 and 101 / 3.7, `sqlite` 46 / 1.4 and 48 / 1.5, `fft` 132 / 9.4 and 134 / 11.0.
+
 `node` puts each 256 KiB of its heap in a region of its own. Fetching such a region whole after three
 faults saved 6% of them and cost 10% more pages, so that was not kept. It stays slow: its collector
 visits the whole heap in random order, six times.

@@ -111,6 +111,22 @@ TEST(Heat, FetchesNothingWholeWhileThatKeepsUndoingSweeps) {
   EXPECT_EQ((Experience{.all = score, .sweeps = 100, .undone = 60}.exchange()), 0);
 }
 
+TEST(Heat, CountsEveryRoundOfARegionThatKeepsComingBackWhole) {
+  Heat restless(kBase, kStart);
+  Instant now = kStart;
+  for (int round = 0; round < 20; ++round) {
+    restless.sweep(~PageSet(), {}, now);
+    for (size_t fault = 0; restless.note_fault(fault, 1, now) < kRegionPages; ++fault) {
+      now += 10us;
+    }
+  }
+  restless.sweep(~PageSet(), {}, now);  // As it happens, it is out when the survey comes.
+  Experience experience;
+  restless.contribute(experience, now + 1ms);
+  EXPECT_GT(experience.all.payoff(), 0);
+  EXPECT_EQ(experience.exchange(), 0);
+}
+
 TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
   Heat behind(kBase, kStart);
   Heat ahead(kBase, kStart);

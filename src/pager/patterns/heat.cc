@@ -26,10 +26,15 @@ float jitter_of(uintptr_t base) {
   return std::exp2(-2 * even);
 }
 
+// From 1 at the time down to 0 when it is no longer lately.
+float fading_since(Instant then, Instant now) {
+  return std::max(0.0F, 1 - to_seconds<float>(now - then) / to_seconds<float>(kLately));
+}
+
 }  // namespace
 
 Payoff Experience::exchange() const {
-  const float share = static_cast<float>(undone) / static_cast<float>(sweeps + 1);
+  const float share = undone / (sweeps + 1);
   return all.payoff() * std::clamp(2 - 2 * share / kMostUndone, 0.0F, 1.0F);
 }
 
@@ -155,6 +160,9 @@ PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
   }
   set_out((out | victims).size(), now);
   sample_ = {};
+  const float fading = fading_since(swept_at_, now);
+  earlier_sweeps_ = (earlier_sweeps_ + 1) * fading;
+  earlier_undone_ = (earlier_undone_ + (undone_ ? 1.0F : 0.0F)) * fading;
   swept_at_ = now;
   exposure_at_sweep_ = exposure_;
   faults_at_sweep_ = faults_;
@@ -172,8 +180,9 @@ void Heat::contribute(Experience& experience, Instant now) const {
   }
   const auto page_seconds = static_cast<float>(exposure(now) - exposure_at_sweep_);
   const auto faults = static_cast<float>(faults_ - faults_at_sweep_);
-  ++experience.sweeps;
-  experience.undone += undone_ ? 1 : 0;
+  const float fading = fading_since(swept_at_, now);
+  experience.sweeps += 1 + earlier_sweeps_ * fading;
+  experience.undone += (undone_ ? 1.0F : 0.0F) + earlier_undone_ * fading;
   experience.all.page_seconds += page_seconds;
   experience.all.faults +=
       faults + std::max(0.0F, static_cast<float>(arrived_) - faults) / kStreamedPagesPerFault;

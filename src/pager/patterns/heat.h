@@ -26,8 +26,8 @@ struct Experience {
   // Of those made on the strength of a stream's having just passed, counting only lone faults.
   Score behind_streams;
   // Sweeps, and those of them that were undone by fetching the region whole.
-  size_t sweeps = 0;
-  size_t undone = 0;
+  float sweeps = 0;
+  float undone = 0;
 
   // What making room for a page is likely to achieve. Fetching a region whole forces another sweep,
   // so if that is as likely as not to be undone too, there is no end to it.
@@ -100,6 +100,11 @@ class Heat {
 
   Sample sample_;
   Instant sampled_at_{};
+
+  // The sweeps before the last, fading with age. A region that goes out and comes back a hundred
+  // times a second must not count as one that went once.
+  float earlier_sweeps_ = 0;
+  float earlier_undone_ = 0;
 
   // Since the last sweep.
   Instant swept_at_{};
