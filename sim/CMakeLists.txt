@@ -5,6 +5,7 @@ add_library(spillway_simulator OBJECT ${sources})
 target_link_libraries(spillway_simulator
                       PUBLIC spillway_world spillway_donor spillway_volume spillway_command)
 use_precompiled_header(spillway_simulator)
+compile_by_folder(spillway_simulator)
 
 add_executable(spillway_sim)
 target_link_libraries(spillway_sim PRIVATE spillway_simulator)

@@ -11,6 +11,7 @@ get_property(libraries GLOBAL PROPERTY SPILLWAY_LIBRARIES)
 add_library(spillway_cli OBJECT ${sources})
 target_link_libraries(spillway_cli PUBLIC ${libraries} spillway_command)
 use_precompiled_header(spillway_cli)
+compile_by_folder(spillway_cli)
 
 add_executable(spillway)
 target_link_libraries(spillway PRIVATE spillway_cli)

@@ -1,8 +1,12 @@
 #pragma once
 
+#include "base/clock.h"
 #include "cli/command.h"
 
 namespace spillway {
+
+// For a command that waits until its agent's status shows something.
+constexpr Duration kStatusPollInterval = 100ms;
 
 // Each adds its command to the program, and lives in the file of that name.
 void add_agent_command(Command program);

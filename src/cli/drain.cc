@@ -6,7 +6,6 @@
 namespace spillway {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
 constexpr Duration kProgressInterval = 5s;
 constexpr size_t kMaxNamed = 5;
 
@@ -50,7 +49,7 @@ Result<int> drain(const DrainOptions& options) {
       return failure("not empty after {} s. The drain goes on, unless `spillway lend` ends it",
                      timeout.count());
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kStatusPollInterval);
     TRY_ASSIGN(status, ask_agent<HostStatus>(options.agent, StatusRequest{}));
   }
   if (!status.draining) {

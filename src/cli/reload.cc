@@ -9,7 +9,6 @@ namespace spillway {
 namespace {
 
 constexpr Duration kPatience = 5s;
-constexpr Duration kPollInterval = 100ms;
 
 // A borrower hears of the new terms before it is asked for its figures, so an answer confirms them.
 Result<int> reload(const Path& agent) {
@@ -26,7 +25,7 @@ Result<int> reload(const Path& agent) {
           "take the new settings when it runs again",
           silent->name, silent->pid);
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kStatusPollInterval);
     TRY_ASSIGN(status, ask_agent<HostStatus>(agent, StatusRequest{}));
   }
   fmt::print("{} and its {} borrowers know {} peers and the secrets {}.\n", status.site.host,

@@ -9,9 +9,6 @@
 namespace spillway {
 namespace {
 
-// Out of descriptors, a listener stays readable; this keeps it from spinning.
-constexpr Duration kAcceptPause = 100ms;
-
 // A socket's address has room for only 107 bytes of path, so it goes by way of its open directory.
 class LocalAddress {
  public:

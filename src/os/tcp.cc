@@ -19,7 +19,6 @@ namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kAcceptsPerTurn = 32;
-constexpr Duration kAcceptPause = 100ms;
 constexpr size_t kIpv4Offset = 12;  // Within Address::ip.
 
 struct SocketAddress {
@@ -93,7 +92,6 @@ class TcpListener final : public Listener {
     }
   }
 
-  // Out of descriptors, the socket stays readable and would spin the loop.
   void pause(const Error& error) {
     spdlog::warn("{}", error.message);
     watch_->set_events(0);

@@ -8,6 +8,9 @@
 
 namespace spillway {
 
+// Out of descriptors, a listener stays readable; a pause keeps it from spinning the loop.
+constexpr Duration kAcceptPause = 100ms;
+
 // BBR spreads a burst out at the rate that it has measured, and paging is all bursts. Any other
 // choice of the operator's is kept.
 void avoid_pacing(const Fd& socket);

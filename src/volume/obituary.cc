@@ -7,7 +7,7 @@
 namespace spillway {
 namespace {
 
-constexpr Duration kRetry = 250ms;
+constexpr Duration kResendAfter = 250ms;
 
 // Tells one donor.
 class Messenger final : private Call::Caller {
@@ -45,7 +45,7 @@ class Messenger final : private Call::Caller {
     if (ending.state == StreamState::kRefused) {
       finish();
     } else if (delivered_) {
-      retry_->set(env_.clock.now() + kRetry);
+      retry_->set(env_.clock.now() + kResendAfter);
     }
     call_.reset();
   }

@@ -7,7 +7,7 @@
 #include "support/checked_volume.h"
 
 namespace spillway {
-namespace {
+namespace last_copy_test {
 
 constexpr uint32_t kPages = 10 * kTestSlabPages;
 const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
@@ -140,5 +140,5 @@ TEST_F(LastCopy, IsRepairedAtTheSetRate) {
   EXPECT_NEAR(volume_.stats().pages_repaired, kPages / 2.0, kPages / 20.0);
 }
 
-}  // namespace
+}  // namespace last_copy_test
 }  // namespace spillway

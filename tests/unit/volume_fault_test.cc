@@ -7,7 +7,7 @@
 #include "support/checked_volume.h"
 
 namespace spillway {
-namespace {
+namespace volume_fault_test {
 
 constexpr uint32_t kPages = 10 * kTestSlabPages;
 const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
@@ -357,5 +357,5 @@ TEST(Repair, HurriesOnlyIfABusyVolumeHasLostItsHome) {
   EXPECT_FALSE(is_quick(1, 500us));
 }
 
-}  // namespace
+}  // namespace volume_fault_test
 }  // namespace spillway

@@ -9,7 +9,7 @@
 #include "support/checked_volume.h"
 
 namespace spillway {
-namespace {
+namespace volume_model_test {
 
 constexpr uint32_t kPages = 6 * kTestSlabPages;
 constexpr int kFaultsPerRun = 6;
@@ -165,5 +165,5 @@ TEST(VolumeModel, RandomOperationsUnderRandomFaults) {
   }
 }
 
-}  // namespace
+}  // namespace volume_model_test
 }  // namespace spillway

@@ -8,7 +8,7 @@
 #include "volume/obituary.h"
 
 namespace spillway {
-namespace {
+namespace volume_test {
 
 constexpr uint32_t kPages = 10 * kTestSlabPages;
 const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
@@ -330,5 +330,5 @@ TEST(Volume, AnObituaryFreesItsSlabsAndNoOthers) {
   EXPECT_TRUE(alive.read_all());
 }
 
-}  // namespace
+}  // namespace volume_test
 }  // namespace spillway

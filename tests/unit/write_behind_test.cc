@@ -5,7 +5,7 @@
 #include "support/checked_volume.h"
 
 namespace spillway {
-namespace {
+namespace write_behind_test {
 
 constexpr uint32_t kSlabs = 60;
 constexpr uint32_t kPages = kSlabs * kTestSlabPages;
@@ -246,5 +246,5 @@ TEST(DonorWithoutADisk, LendsAndHandsLastCopiesOn) {
   EXPECT_TRUE(volume.read_all());
 }
 
-}  // namespace
+}  // namespace write_behind_test
 }  // namespace spillway

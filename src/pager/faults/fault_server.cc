@@ -15,7 +15,7 @@ constexpr size_t kMostReadAheadThreads = 6;
 constexpr size_t kLargestWindow = 1024;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
 // some thread is always there to read events.
-constexpr Duration kPatienceForRoom = 2ms;
+constexpr Duration kWaitForRoom = 2ms;
 // Shadows that go by hints must still look for the faults of other threads.
 constexpr Duration kReadEvery = 150us;
 constexpr int kMostTurnsInVain = 8;
@@ -125,12 +125,12 @@ class FaultServer::Server {
     ahead_ = std::move(plan.ahead);
     demand_ = std::move(plan.demand);
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
-      installer_.install(*demand_, kPatienceForRoom, [this] { do_chores(); });
+      installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
       read_ahead_.submit(std::exchange(ahead_, {}));  // If no request was sent.
     } else {
       do_chores();
       if (demand_) {
-        installer_.install(*demand_, kPatienceForRoom);
+        installer_.install(*demand_, kWaitForRoom);
       }
     }
   }

@@ -12,7 +12,7 @@ constexpr uint64_t kOutsideTheLimit = 28 * kMiB;
 constexpr uint64_t kPagedOutPerByteOutside = 100;
 // Beyond that, making room would only put more out, and so add to the records.
 constexpr uint64_t kLimitOverMostCounted = 4;
-constexpr Duration kReviewEvery = 10ms;
+constexpr Duration kOverheadReviewEvery = 10ms;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ Overhead::Overhead(Services& services)
     : services_(services), sizes_(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)) {}
 
 void Overhead::review(Instant now) {
-  if (now - reviewed_at_ < kReviewEvery) {
+  if (now - reviewed_at_ < kOverheadReviewEvery) {
     return;
   }
   reviewed_at_ = now;

@@ -10,7 +10,7 @@ constexpr intptr_t kShortestStep = 4 * kPageSize;  // Anything shorter is a stre
 constexpr intptr_t kLongestStep = 16 * kMiB;
 constexpr unsigned kRepeatsForStride = 2;
 constexpr unsigned kMostStrays = 8;
-constexpr size_t kFirstWindow = 8;
+constexpr size_t kFirstStrideWindow = 8;
 constexpr size_t kLargestWindow = 128;
 
 // How many whole steps lead from one address to the other. Zero if none do.
@@ -38,7 +38,7 @@ Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its
   } else if (on_its_way && !reached(stride.marker)) {
     return {&stride, false};
   }
-  stride.window = std::clamp(4 * stride.window, kFirstWindow, kLargestWindow);
+  stride.window = std::clamp(4 * stride.window, kFirstStrideWindow, kLargestWindow);
   return {&stride, true};
 }
 

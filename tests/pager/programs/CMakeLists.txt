@@ -8,13 +8,13 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/programs)
 add_library(program_kit STATIC kit/expect.cc kit/pages.cc kit/system.cc)
 target_include_directories(program_kit PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(program_kit PUBLIC fmt::fmt-header-only Threads::Threads)
+compile_by_folder(program_kit)
 
-# test_program(NAME SOURCE...): builds NAME and, linked statically, NAME_static. The sources are
-# compiled as one, or each would spend seconds on its own copy of fmt.
+# test_program(NAME SOURCE...): builds NAME and, linked statically, NAME_static.
 function(test_program name)
   add_library(${name}_objects OBJECT ${ARGN})
   target_link_libraries(${name}_objects PUBLIC program_kit)
-  set_target_properties(${name}_objects PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+  compile_by_folder(${name}_objects)
   foreach(program ${name} ${name}_static)
     add_executable(${program})
     target_link_libraries(${program} PRIVATE ${name}_objects)

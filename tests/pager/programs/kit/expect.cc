@@ -4,6 +4,9 @@
 
 #include <cstdio>
 
+template void fmt::detail::vformat_to(fmt::detail::buffer<char>&, fmt::string_view,
+                                      fmt::format_args, fmt::detail::locale_ref);
+
 namespace programs {
 
 void fail(std::string_view message, std::source_location where) {

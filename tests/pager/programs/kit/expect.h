@@ -7,6 +7,10 @@
 #include <source_location>
 #include <string_view>
 
+// Otherwise every program spends three seconds compiling its own copy of fmt's core.
+extern template void fmt::detail::vformat_to(fmt::detail::buffer<char>&, fmt::string_view,
+                                             fmt::format_args, fmt::detail::locale_ref);
+
 namespace programs {
 
 // The exit status of a program that saw something it should never see.
