@@ -216,7 +216,7 @@ the disk. It too kept every promise in only **1 of 8**. The four failures that w
 
 The run on 5b8b0a8 had 92 episodes, 11.0 million pages checked, 244 programs and 594 reclaims. The control had
 148, 20.4 million, 297 and 948, and its longest recovery took 7.8 s; it cannot throttle a disk. So
-these are **open:**
+these were **open,** until [later](#after-the-work-on-saturated-disks):
 
 - Repair has no priority for a donor's disk, and misses its 30 s when that is saturated. In three trials (12708,
   14102, 15002) it did so after pages were lost in torn slabs, and a gap in counting those is not ruled out.
@@ -234,3 +234,14 @@ with what was meant to be page cache, and one got `ENOMEM` under a paused pager.
 
 One more changed test is as strict: the `redis` workload now reads on after a short `recv`, and every byte
 still goes into its digest.
+
+## After the work on saturated disks
+
+Both open findings were [traced and mended](write-behind.md#on-a-saturated-disk), and `cluster up` sets no overtime any
+more. The audit was not changed. Those who made the fixes ran it themselves, four trials at a time, on 14 or 16
+cores and a disk that other work shared:
+
+| seeds | kept every promise | longest recovery | longest reclaim |
+|---|---|---|---|
+| 16001-4, which had failed | 4 of 4 | 14.3 s | 1.65 s |
+| 17101-8, new | 8 of 8 | 16.7 s | 1.63 s |

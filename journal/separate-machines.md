@@ -76,7 +76,7 @@ gibibyte would have gone unprotected for minutes. The simulator's 20 µs had hid
 | option | |
 |---|---|
 | A larger window always | Not tried: on a fast network, it is the queue that the small one is there to avoid. |
-| Grow it with the time that moves take, or once repair is late | Not tried: full links slow moves down too, and would be given yet more. |
+| Grow it with the time that moves take, or once repair is late | Not at first: full links slow moves down too. [Busy disks](write-behind.md#on-a-saturated-disk) later called for it. |
 | **Grow it with the quickest move's time** | That is distance, not queueing. Under a millisecond nothing changes. |
 
 `Repair.IsOnTimeUnderLoadWhenRoundTripsTakeMilliseconds` loses the home donor of a gibibyte's worth of
@@ -188,9 +188,10 @@ before: three times the racks were parted two and two, the first time as all vol
 after each a rack was lost. 23 volumes fell back on copies, and none put a stripe in too few racks. No
 promise was broken in 86 devices (21 million pages) and 83 programs.
 
-**Not fixed:** that device logged its lost pages, but its status showed them as `degraded_bytes`, and
-`lost_bytes` stayed zero. A page is not counted as lost if a donor answered its read with an error, since
-that may pass; the likely cause is that donors answer so for pages that they dropped.
+That device logged its lost pages, but its status showed them as `degraded_bytes`, and `lost_bytes` stayed
+zero. A page was counted only once it was *proved* lost, and not if a donor that it needed answered with
+an error, or refused connections beside a torn one. Unit tests show both, though which of them struck here
+is not known. Now such a page counts until it is read again. Only the proof lets a torn slab go.
 
 ### The test's own faults
 

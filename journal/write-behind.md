@@ -117,8 +117,45 @@ tests shared the disk and 136 writes were held. Likewise `jvm` once took 56.8 s 
 crowded machine, against 24.7 with the floor. So a job that keeps rewriting more than a donor's
 disk saves in 0.8 s does go at that disk's pace. The default stays, since the alternative is to lose pages.
 
-## Overtime in a local cluster
+## On a saturated disk
 
-With no overtime, a test in which every donor reclaims lost 8 MiB while other work stalled the one disk
-that they all, and the borrower, shared. That failure is common to all hosts only because they are modelled. So
-`cluster up` allows 30 s of overtime. A fleet's default is none, and the audit and `test_slow_disk.py` run with none.
+The [audit](independent-check.md#the-repeat-after-the-last-fixes-not-clean) runs four clusters on one disk,
+and kept every promise in 1 trial of 8: repairs took over 30 s, and reclaims dropped last copies. For a
+while `cluster up` hid the second with 30 s of overtime. It no longer does, so there is one default.
+
+**Could far less be written?** Not within the model. A rack may die, the borrower be paused and the other
+holder reclaim, so every copy must be ready to park by itself. That rules out saving on one holder, and
+handing pages on or back. Dead pages are a small part of what is lent. So programs that page without
+pause *will* saturate the disk, and the rest has to work while they do.
+
+**Wrong guess: that repair was stuck behind held writes.** Sampling every agent's status showed a 4+2
+device repairing 0.4 MiB/s while no write was held. The disk moved 1.3 GB/s, but with 30 ms in its queue,
+and nearly everything here waited for that queue many times in a row:
+
+| what waited | now |
+|---|---|
+| A read or a save of scattered pages, once for each extent. | Extents within 512 KiB go as one. |
+| All four workers, whenever a lease or a release locked their one file. | Eight workers, with a file each. |
+| A repair, with 8 pages in flight for its first 12 s, and none between stripes. | The window follows the time that moves take, and stripes overlap. |
+| Decoding, of only 64 pages at a time. | 256. |
+| Every read of a parked 4+2 page was late, and so hedged with five more. Reads then took over 2 s. | Such a hedge waits a second longer. |
+| A reclaim had no more of the disk than writing behind had had, and shared it with the repairs that it set off. | Sharers keep a short queue, and reads that nobody waits for yield. |
+| One donor held most of the shared budget, with a sixteenth of the workers. | Its own measured rate bounds it too. |
+
+A repair's writes also go before page-outs now, which matters where the disk's bandwidth is the limit:
+in a unit test with eight other writers, 58% of a volume was still degraded after 20 s, and now none is.
+
+Four trials at a time of only the episodes in which all reclaim, one run for each row, with other work on the disk:
+
+| with | trials kept | longest recovery | longest reclaim on a sound disk |
+|---|---|---|---|
+| nothing | 0 of 4 | over 31 s, all four | 1.63 s, and pages lost |
+| merged reads, a file each, the window, precedence, a short queue | 4 of 4 | 22 s | not recorded |
+| and more decoding | 3 of 4 | 21 s | 1.64 s, and pages lost |
+| and merged saves, and a donor's own bound | 4 of 4 | 17 s | 1.26 s |
+| and eight workers, and yielding reads | 4 of 4 | 19 s | 1.38 s |
+| and later hedges (whole trials, so fewer reclaims coincide) | 4 of 4 | 14 s | 0.75 s |
+
+The margin is real but finite. A reclaim has twice the time that it should need, and four clusters that all
+reclaim in the same second use most of that. A disk that others suddenly take nearly all of still counts
+as a [loss](../docs/fault-model.md).

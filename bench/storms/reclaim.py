@@ -65,6 +65,7 @@ def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays",
                 "fill_seconds": fill_seconds,
                 "parked_mib": status["parked_bytes"] / MIB,
                 "dropped_mib": status["dropped_bytes"] / MIB,
+                "times_unfit": donor.log.read_text().count("asking the borrowers to leave"),
                 "late_reclaims": status["late_reclaims"],
                 "longest_read_ms": max(waits_us, default=0) / 1000,
                 "seconds_until_whole": whole_after, **read_back(cluster, load)}

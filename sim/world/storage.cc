@@ -18,6 +18,10 @@ class SimulatedDisk::Slab final : public DiskSlab {
 
   void read(std::span<const Extent> extents, Read done) override {
     enqueue(extents, alive_, [this, done = std::move(done)](Extents list) {
+      if (disk_.reads_fail) {
+        done(error_from_errno(EIO, "read from disk"));
+        return;
+      }
       Buffer data(total_size(list));
       std::byte* next = data.data();
       for (const Extent& extent : list) {

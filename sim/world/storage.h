@@ -17,6 +17,7 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(Machine& machine) : machine_(machine) {}
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
+  DiskBoard* board() override { return shared_board; }
   uint64_t used() const { return used_; }
   // While it hangs, it starts on nothing.
   void set_hung(bool hung);
@@ -26,6 +27,8 @@ class SimulatedDisk final : public Disk {
   Duration latency = 100us;
   uint64_t rate = 1 * kGiB;  // Bytes a second.
   bool writes_fail = false;
+  bool reads_fail = false;
+  DiskBoard* shared_board = nullptr;
 
  private:
   class Slab;

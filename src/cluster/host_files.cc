@@ -84,11 +84,6 @@ std::string shared_settings(const ClusterPlan& plan, const Addresses& addresses)
   }
   // The machine's pressure says nothing about any one of the hosts that it models.
   text += "pressure_percent = 0\n";
-  // One disk stands in for all of theirs, and other work can stall it at any moment. Nor does any
-  // host gain by a punctual reclaim here, so it had better be late than drop a page.
-  if (plan.settings.find("overtime_seconds") == std::string::npos) {
-    text += "overtime_seconds = 30\n";
-  }
   text += plan.settings + "\n";
   if (plan.serf) {
     return text;

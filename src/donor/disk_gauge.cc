@@ -19,6 +19,13 @@ constexpr Duration kTimeToFall = 2s;
 constexpr Duration kPause = 250ms;
 constexpr Duration kSeatLife = 3s;
 
+uint64_t follow(uint64_t rate, uint64_t sample_bytes, Seconds length) {
+  const double sample = static_cast<double>(sample_bytes) / length.count();
+  const auto before = static_cast<double>(rate);
+  const double weight = length / (length + (sample > before ? kTimeToRise : kTimeToFall));
+  return std::max<uint64_t>(static_cast<uint64_t>(std::lerp(before, sample, weight)), 1);
+}
+
 }  // namespace
 
 DiskGauge::DiskGauge(DiskBoard* board, uint64_t assumed_rate)
@@ -37,21 +44,20 @@ DiskGauge::~DiskGauge() {
 }
 
 void DiskGauge::measure(Instant now, uint64_t bytes_ever_saved, bool busy) {
-  const uint64_t total = totals_.saved_bytes +=
-      bytes_ever_saved - std::exchange(bytes_reported_, bytes_ever_saved);
+  const uint64_t own_bytes = bytes_ever_saved - std::exchange(bytes_reported_, bytes_ever_saved);
+  const uint64_t total = totals_.saved_bytes += own_bytes;
   const uint64_t bytes = total - std::exchange(total_seen_, total);
   const Duration time = now - std::exchange(measured_at_, now);
   if (!std::exchange(was_busy_, busy) || time > kPause) {
     return;
   }
   sample_bytes_ += bytes;
+  own_sample_bytes_ += own_bytes;
   sample_time_ += time;
   if (sample_time_ >= kShortestSample) {
     const Seconds length = std::exchange(sample_time_, {});
-    const double sample = static_cast<double>(std::exchange(sample_bytes_, 0)) / length.count();
-    const auto before = static_cast<double>(rate());
-    const double weight = length / (length + (sample > before ? kTimeToRise : kTimeToFall));
-    totals_.rate = std::max<uint64_t>(static_cast<uint64_t>(std::lerp(before, sample, weight)), 1);
+    own_rate_ = follow(own_rate(), std::exchange(own_sample_bytes_, 0), length);
+    totals_.rate = follow(rate(), std::exchange(sample_bytes_, 0), length);
   }
 }
 
@@ -60,19 +66,21 @@ uint64_t DiskGauge::rate() const {
   return measured != 0 ? measured : assumed_rate_;
 }
 
-DiskGauge::Demand DiskGauge::exchange(Instant now, Demand own) {
-  Demand others;
+DiskGauge::Others DiskGauge::exchange(Instant now, uint64_t unsaved_bytes, bool reclaiming) {
+  Others others;
   if (board_ == nullptr) {
     return others;
   }
-  seat_->unsaved_bytes = own.unsaved_bytes;
-  seat_->reclaiming = own.reclaiming;
+  seat_->unsaved_bytes = unsaved_bytes;
+  seat_->saving = was_busy_;
+  seat_->reclaiming = reclaiming;
   seat_->updated_at = now;
   const size_t taken = std::min<size_t>(board_->seats_taken, board_->seats.size());
   for (const DiskBoard::Seat& seat : std::span(board_->seats).first(taken)) {
     // A time far ahead is from before a reboot.
     if (&seat != seat_ && std::chrono::abs(now - seat.updated_at.load()) < kSeatLife) {
       others.unsaved_bytes += seat.unsaved_bytes;
+      others.savers += seat.saving ? 1 : 0;
       others.reclaiming |= seat.reclaiming;
     }
   }

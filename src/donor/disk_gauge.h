@@ -7,8 +7,10 @@ namespace spillway {
 // Measures how fast the disk saves, and learns what else is asked of it if other donors share it.
 class DiskGauge {
  public:
-  struct Demand {
+  // What the other donors ask of the disk.
+  struct Others {
     uint64_t unsaved_bytes = 0;
+    size_t savers = 0;  // How many of them it is working for.
     bool reclaiming = false;
   };
 
@@ -19,10 +21,12 @@ class DiskGauge {
 
   // Call it when a save ends, and often while `busy`, which says that the disk has work from now.
   void measure(Instant now, uint64_t bytes_ever_saved, bool busy);
-  uint64_t rate() const;  // Bytes a second.
+  // Bytes a second: for all who share the disk, and for this donor among them.
+  uint64_t rate() const;
+  uint64_t own_rate() const { return own_rate_ != 0 ? own_rate_ : rate(); }
 
-  // Posts this donor's demand, which must be renewed every second, and sums the others'.
-  Demand exchange(Instant now, Demand own);
+  // Posts this donor's demand, which must be renewed every second.
+  Others exchange(Instant now, uint64_t unsaved_bytes, bool reclaiming);
 
  private:
   DiskBoard* board_;
@@ -37,6 +41,8 @@ class DiskGauge {
   bool was_busy_ = false;
   Duration sample_time_{};
   uint64_t sample_bytes_ = 0;
+  uint64_t own_sample_bytes_ = 0;
+  uint64_t own_rate_ = 0;
 };
 
 }  // namespace spillway

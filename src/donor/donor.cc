@@ -119,7 +119,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
 
   void on_write_held(Session& session) override {
     holding_.insert(session.id());
-    write_behind_.note_write();
+    write_behind_.look_soon();
   }
 
   void on_within_budget() override {

@@ -4,6 +4,7 @@ namespace spillway {
 namespace {
 
 constexpr size_t kMaxStarted = 16;
+constexpr size_t kMaxStartedWhenYielding = 1;
 
 }  // namespace
 
@@ -13,6 +14,12 @@ void ParkedReads::read(const void* asker, Slab& slab, std::vector<Extent> extent
                        Done done) {
   (urgent ? urgent_ : waiting_).push_back({asker, &slab, std::move(extents), std::move(done)});
   timer_->set_soon();
+}
+
+void ParkedReads::set_yielding(bool yielding) {
+  if (std::exchange(yielding_, yielding) && !yielding) {
+    timer_->set_soon();
+  }
 }
 
 void ParkedReads::abandon(const void* asker) {
@@ -32,14 +39,20 @@ void ParkedReads::forget(const Slab& slab) {
   }
 }
 
+// Null if no read may start now.
+std::list<ParkedReads::Read>* ParkedReads::next_queue() {
+  std::list<Read>& queue = urgent_.empty() ? waiting_ : urgent_;
+  const size_t most = yielding_ && urgent_.empty() ? kMaxStartedWhenYielding : kMaxStarted;
+  return !queue.empty() && started_.size() < most ? &queue : nullptr;
+}
+
 void ParkedReads::advance() {
   for (const Read& orphan : std::exchange(orphans_, {})) {
     orphan.done(Outcome::kNoSuchSlab, {});
   }
-  while (started_.size() < kMaxStarted && !(urgent_.empty() && waiting_.empty())) {
-    std::list<Read>& from = urgent_.empty() ? waiting_ : urgent_;
-    const auto read = from.begin();
-    started_.splice(started_.end(), from, read);
+  while (std::list<Read>* const queue = next_queue()) {
+    const auto read = queue->begin();
+    started_.splice(started_.end(), *queue, read);
     read->slab->disk->read(read->extents, [this, read](const Result<Buffer>& data) {
       const Done done = std::move(read->done);
       started_.erase(read);

@@ -19,6 +19,8 @@ class ParkedReads {
 
   // An urgent read goes before the others that are waiting.
   void read(const void* asker, Slab& slab, std::vector<Extent> extents, bool urgent, Done done);
+  // Meanwhile reads that no program waits for leave the disk to the parking.
+  void set_yielding(bool yielding);
   // Drops the asker's reads that have not started, and never calls their `done`.
   void abandon(const void* asker);
   // Call it before the slab is destroyed.
@@ -32,12 +34,14 @@ class ParkedReads {
     Done done;
   };
 
+  std::list<Read>* next_queue();
   void advance();
 
   std::list<Read> urgent_;
   std::list<Read> waiting_;
   std::list<Read> started_;
   std::list<Read> orphans_;
+  bool yielding_ = false;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -20,9 +20,9 @@ Saver::Saver(Clock& clock, uint64_t slab_size, Ended ended)
 void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
   BlockMask dirty = slab.dirty;
   for (const Extent& extent : extents) {
-    const uint32_t end = extent.offset + extent.size;
-    dirty |= low_bits((end - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
-    slab.written_end = std::max(slab.written_end, end);
+    dirty |=
+        low_bits((extent.end() - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
+    slab.written_end = std::max(slab.written_end, extent.end());
   }
   set_blocks(slab, dirty, slab.saving);
   slab.written_at = clock_.now();

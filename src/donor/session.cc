@@ -10,6 +10,8 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxDiskReads = 8;
 constexpr size_t kMaxDiskReadsInReclaim = 64;
 constexpr size_t kMaxHeldWrites = 1024;
+// A page-out gives way to repairs for no longer, since a program may be waiting for its room.
+constexpr Duration kLongestYield = 1s;
 // Hundreds of sessions are busiest during a reclaim, and must not keep what it frees.
 constexpr size_t kLargestIdleOutbox = 16 * kKiB;
 // Longer than TCP delays an acknowledgement, and shorter than a reclaim's slack.
@@ -121,7 +123,7 @@ std::span<const iovec> Session::payload_space() {
     return {};
   }
   ledger_.saver().note_write(*slab, extents_);
-  write_behind_.note_write();
+  write_behind_.look_soon();
   return extents_within(*slab);
 }
 
@@ -179,18 +181,32 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 
 void Session::finish_write(const Header& request) {
   ledger_.stats().written_bytes += request.payload_size;
-  if (write_outcome_ != Outcome::kOk || write_behind_.may_acknowledge()) {
+  const HeldWrite write{request, ledger_.env().clock.now()};
+  if (write_outcome_ != Outcome::kOk || is_due(write)) {
     reply(request, write_outcome_);
     return;
   }
   ++ledger_.stats().delayed_writes;
-  held_writes_.push_back(request);
+  held_writes_.push_back(write);
   host_.on_write_held(*this);
 }
 
+bool Session::is_due(const HeldWrite& write) const {
+  const bool goes_first = (write.request.flags & kFlagRepair) != 0 ||
+                          ledger_.env().clock.now() >= write.since + kLongestYield;
+  return goes_first ? write_behind_.may_acknowledge() : write_behind_.has_room_for_all();
+}
+
 void Session::acknowledge_held_writes() {
-  for (const Header& request : std::exchange(held_writes_, {})) {
-    reply(request, Outcome::kOk);
+  for (const HeldWrite& write : std::exchange(held_writes_, {})) {
+    if (is_due(write)) {
+      reply(write.request, Outcome::kOk);
+    } else {
+      held_writes_.push_back(write);
+    }
+  }
+  if (!held_writes_.empty()) {
+    host_.on_write_held(*this);
   }
   channel_.pump();
 }
@@ -266,6 +282,7 @@ void Session::read_parked(const Header& request, Slab& slab) {
     }
   };
   ++disk_reads_;
+  write_behind_.look_soon();
   ledger_.parked_reads().read(this, slab, extents_, (request.flags & kFlagDemand) != 0, done);
 }
 

@@ -38,12 +38,17 @@ class Session final : public Owner, private Channel::Receiver {
   const std::string& secret() const { return secret_; }
 
   void notify(SlabReport report) override;
-  // May end the session.
+  // Those whose turn it is; the host hears again of any others. May end the session.
   void acknowledge_held_writes();
   // Takes what it was too busy for. May end the session.
   void listen_again() { channel_.pump(); }
 
  private:
+  struct HeldWrite {
+    Header request;
+    Instant since;
+  };
+
   Status on_greeting(Bytes greeting) override;
   Status on_payload(const Header& header, Bytes body) override;
   std::span<const iovec> payload_space() override;
@@ -55,6 +60,7 @@ class Session final : public Owner, private Channel::Receiver {
   void welcome();
   Status serve_owner(const Header& request, Bytes body);
   void finish_write(const Header& request);
+  bool is_due(const HeldWrite& write) const;
   Load load() const;
   Status lease(const Header& request, Bytes body);
   Status read(const Header& request, Bytes body);
@@ -78,7 +84,7 @@ class Session final : public Owner, private Channel::Receiver {
   std::vector<iovec> parts_;
   SlabId write_slab_{};
   Outcome write_outcome_ = Outcome::kOk;
-  std::vector<Header> held_writes_;
+  std::vector<HeldWrite> held_writes_;
 
   size_t disk_reads_ = 0;  // Requests that wait for the disk.
   std::shared_ptr<void> alive_ = std::make_shared<bool>();

@@ -15,6 +15,9 @@ constexpr Duration kShortQuietTime = 5s;
 // In flight at once: enough to keep a disk busy, and little for a reclaim or a read to wait behind.
 constexpr uint64_t kFullSaves = 4;
 constexpr size_t kMaxSaves = 16;
+// Donors that share a disk share its queue too. A longer one would save no faster, and would leave
+// a reclaim no way to get more of the disk than was measured.
+constexpr size_t kSharedSaves = 4;
 
 constexpr Duration kBusyStep = 20ms;
 constexpr Duration kIdleStep = 1s;
@@ -33,10 +36,11 @@ WriteBehind::WriteBehind(Ledger& ledger, Host& host)
 
 // On a shared disk it is zero: a volume would gain nothing by going to another of its donors.
 uint64_t WriteBehind::strain() const {
-  if (!is_binding() || ledger_.env().disk.board() != nullptr || unsaved() <= high_water()) {
+  if (!is_binding() || ledger_.env().disk.board() != nullptr || unsaved() <= high_water_) {
     return 0;
   }
-  return std::min(kFullStrain, kFullStrain * (unsaved() - high_water()) / (budget_ / 4 + 1));
+  return std::min(kFullStrain,
+                  kFullStrain * (unsaved() - high_water_) / (page_out_water_ - high_water_ + 1));
 }
 
 void WriteBehind::add_to(DonorStats& stats) const {
@@ -52,17 +56,18 @@ void WriteBehind::step() {
   }
   const Instant now = clock_.now();
   const Saver& saver = ledger_.saver();
-  const DiskGauge::Demand others = gauge_.exchange(now, {unsaved(), ledger_.is_reclaiming()});
+  const DiskGauge::Others others = gauge_.exchange(now, unsaved(), ledger_.is_reclaiming());
+  set_budget(others.unsaved_bytes);
   // A reclaim has the disk to itself.
   const bool yielding = ledger_.is_reclaiming() || others.reclaiming;
+  ledger_.parked_reads().set_yielding(yielding);
   if (!yielding && !ledger_.disk_is_failing()) {
-    save_some(now, others.unsaved_bytes);
+    save_some(now, others.savers);
   }
   gauge_.measure(now, saver.bytes_ever_saved(), saver.saves_in_flight() > 0);
-  set_budget(others.unsaved_bytes);
   judge_disk(now);
 
-  if (saver.saves_in_flight() > 0 || ledger_.is_reclaiming() || !may_acknowledge()) {
+  if (saver.saves_in_flight() > 0 || yielding || !has_room_for_all()) {
     wake_by(now + kBusyStep);
   } else if (unsaved() > 0 || !ledger_.disk_is_fit()) {
     wake_by(now + kIdleStep);
@@ -74,20 +79,30 @@ void WriteBehind::step() {
   }
 }
 
+// A shared disk could save everybody's budget in time only if they all had a like part of it. One
+// donor's workers get through no more than a few times what they now do with fewer saves.
 void WriteBehind::set_budget(uint64_t unsaved_by_others) {
-  const DonorOptions& options = ledger_.options();
-  budget_ = gauge_.rate() * (options.reclaim_deadline / 2 / 1ms) / (1s / 1ms);
-  allowance_ = minus_or_zero(budget_, unsaved_by_others);
+  const auto level = [&](uint64_t eighths) {
+    const Duration time = ledger_.options().reclaim_deadline / 2 * eighths / 8;
+    const auto saved_at = [time](uint64_t rate) { return rate * (time / 1ms) / (1s / 1ms); };
+    return std::min(minus_or_zero(saved_at(gauge_.rate()), unsaved_by_others),
+                    saved_at(gauge_.own_rate() * 3 / 2));
+  };
+  allowance_ = level(8);
+  page_out_water_ = level(7);
+  high_water_ = level(6);
 }
 
-void WriteBehind::save_some(Instant now, uint64_t unsaved_by_others) {
+void WriteBehind::save_some(Instant now, size_t other_savers) {
   Saver& saver = ledger_.saver();
   const uint64_t size = ledger_.options().save_size;
+  const size_t most =
+      other_savers == 0 ? kMaxSaves : std::max<size_t>(kSharedSaves / (other_savers + 1), 1);
   for (auto next = saver.queue().begin(); next != saver.queue().end() &&
-                                          saver.saves_in_flight() < kMaxSaves &&
+                                          saver.saves_in_flight() < most &&
                                           saver.bytes_in_flight() < kFullSaves * size;) {
     Slab& slab = **next++;
-    if (now < slab.written_at + quiet_time(unsaved_by_others)) {
+    if (now < slab.written_at + quiet_time()) {
       return;
     }
     if (slab.saving == 0) {
@@ -97,8 +112,8 @@ void WriteBehind::save_some(Instant now, uint64_t unsaved_by_others) {
 }
 
 // For how long a slab must not have been written before it is saved.
-Duration WriteBehind::quiet_time(uint64_t unsaved_by_others) const {
-  if (unsaved() + unsaved_by_others <= high_water()) {
+Duration WriteBehind::quiet_time() const {
+  if (unsaved() <= high_water_) {
     return kQuietTime;
   }
   return ledger_.stats().lent_bytes <= ledger_.options().unsaved_floor ? kShortQuietTime : 0s;
@@ -106,7 +121,13 @@ Duration WriteBehind::quiet_time(uint64_t unsaved_by_others) const {
 
 void WriteBehind::judge_disk(Instant now) {
   const Duration passed = std::min(now - std::exchange(last_step_, now), kBusyStep);
-  over_budget_for_ = unsaved() > limit() ? over_budget_for_ + passed : Duration();
+  const uint64_t saved = ledger_.saver().bytes_ever_saved();
+  if (unsaved() > limit()) {
+    saved_when_over_ = over_budget_for_ == 0s ? saved : saved_when_over_;
+    over_budget_for_ += passed;
+  } else if (saved > saved_when_over_) {  // Else it has not caught up: its volumes have left.
+    over_budget_for_ = {};
+  }
   if (!ledger_.disk_is_fit()) {
     probe_disk(now);
   } else if (ledger_.disk_is_failing() || over_budget_for_ >= kCatchUpTime) {
@@ -123,7 +144,7 @@ void WriteBehind::judge_disk(Instant now) {
 // The volumes may all have left, and then no save would ever show that the disk works again.
 void WriteBehind::probe_disk(Instant now) {
   if (probe_ || now < probe_at_ ||
-      unsaved() > std::max(high_water(), ledger_.options().unsaved_floor / 2)) {
+      unsaved() > std::max(high_water_, ledger_.options().unsaved_floor / 2)) {
     return;
   }
   probe_at_ = now + kIdleStep;

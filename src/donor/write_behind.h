@@ -13,8 +13,8 @@ namespace spillway {
 //
 // The budget is what the disk, as measured, writes in half that time. Slabs are saved when they
 // have been quiet for a while, and at once when most of the budget is unsaved. Beyond the budget,
-// writes are acknowledged only as the disk catches up. If it fails or doesn't catch up, it is
-// unfit: the donor grants nothing, and asks its volumes to leave, until it is fit again.
+// writes are acknowledged only as the disk catches up, a repair's first. If it fails or doesn't
+// catch up, it is unfit: the donor grants nothing, and asks its volumes to leave, until it is fit.
 //
 // DonorOptions::unsaved_floor trades that certainty for speed: within it no write waits, and a
 // donor that lends no more than that saves only quiet slabs.
@@ -34,10 +34,14 @@ class WriteBehind {
 
   WriteBehind(Ledger& ledger, Host& host);
 
-  void note_write() { wake_by(clock_.now() + kLookAfterWrite); }
+  // Call it when the disk has been given work, or may have some to do.
+  void look_soon() { wake_by(clock_.now() + kLookDelay); }
   void wake() { timer_->set_soon(); }
 
   bool may_acknowledge() const { return !is_binding() || unsaved() <= limit(); }
+  // The last of the budget is kept for repairs, or busy programs would leave them no more than a
+  // share of the disk.
+  bool has_room_for_all() const { return !is_binding() || unsaved() <= floored(page_out_water_); }
   // So far beyond the budget that no more should even be received.
   bool is_swamped() const { return is_binding() && unsaved() > limit() + limit() / 8; }
 
@@ -46,18 +50,20 @@ class WriteBehind {
   void add_to(DonorStats& stats) const;
 
  private:
-  static constexpr Duration kLookAfterWrite = 5ms;
+  static constexpr Duration kLookDelay = 5ms;
 
   bool is_binding() const { return ledger_.options().has_disk && ledger_.disk_is_fit(); }
   uint64_t unsaved() const { return ledger_.saver().unsaved_bytes(); }
-  uint64_t high_water() const { return budget_ - budget_ / 4; }
-  uint64_t limit() const { return std::max(allowance_, ledger_.options().unsaved_floor); }
+  uint64_t floored(uint64_t bytes) const {
+    return std::max(bytes, ledger_.options().unsaved_floor);
+  }
+  uint64_t limit() const { return floored(allowance_); }
   void wake_by(Instant latest) { timer_->set_no_later_than(latest); }
 
   void step();
   void set_budget(uint64_t unsaved_by_others);
-  void save_some(Instant now, uint64_t unsaved_by_others);
-  Duration quiet_time(uint64_t unsaved_by_others) const;
+  void save_some(Instant now, size_t other_savers);
+  Duration quiet_time() const;
   void judge_disk(Instant now);
   void probe_disk(Instant now);
 
@@ -66,10 +72,13 @@ class WriteBehind {
   Host& host_;
   DiskGauge gauge_;
 
-  uint64_t budget_ = 0;     // For all who share the disk.
-  uint64_t allowance_ = 0;  // What the others leave of it.
+  // This donor's part of the budget, and the levels below it. See set_budget().
+  uint64_t allowance_ = 0;
+  uint64_t page_out_water_ = 0;
+  uint64_t high_water_ = 0;
   Instant last_step_{};
   Duration over_budget_for_{};
+  uint64_t saved_when_over_ = 0;
   std::unique_ptr<DiskSlab> probe_;
   Instant probe_at_{};
   std::unique_ptr<Timer> timer_;

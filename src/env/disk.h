@@ -15,6 +15,8 @@ namespace spillway {
 struct Extent {
   uint32_t offset;
   uint32_t size;
+
+  uint32_t end() const { return offset + size; }
 };
 
 inline uint64_t total_size(std::span<const Extent> extents) {
@@ -40,7 +42,8 @@ class DiskSlab {
   virtual void write(std::span<const Extent> extents, Buffer data, Written done) = 0;
 
   // Writes extents from the same places in a MemorySlab, which may be destroyed only after
-  // `done` or abandon_saves(). Bytes that change meanwhile may be saved either way.
+  // `done` or abandon_saves(). Bytes that change meanwhile may be saved either way, and so may
+  // those between the extents.
   virtual void save(std::span<const Extent> extents, Bytes memory, Written done) = 0;
   // Ends all saves at once and for good, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.

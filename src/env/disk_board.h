@@ -21,6 +21,7 @@ struct DiskBoard {
     std::atomic<Instant> updated_at;
     std::atomic<uint64_t> unsaved_bytes;
     std::atomic<bool> reclaiming;
+    std::atomic<bool> saving;
   };
 
   Totals totals;

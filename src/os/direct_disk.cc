@@ -14,13 +14,24 @@ namespace spillway {
 namespace {
 
 // A direct write pins its memory until the disk is done, which may be never. So a slab is saved
-// through a buffer of this size, one for each worker.
-constexpr size_t kSaveStep = 1 * kMiB;
-// Growing the file makes the event loop wait for the writes in flight, so it should never happen.
+// through a buffer of this size, one for each worker. Extents that fit in it together go as one,
+// gaps and all: on a busy disk, scattered pages would otherwise each wait their turn in its queue.
+constexpr size_t kBufferSize = 512 * kKiB;
+// Growing a file makes the event loop wait for the writes in flight, so it should never happen.
 constexpr uint64_t kFirstFileSize = 1024 * kGiB;
 // What is left to the disk's other users: this much, or this part of a small disk.
 constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
+
+// As many of the first extents as ascend within kBufferSize, and at least one.
+std::span<const Extent> first_run(std::span<const Extent> extents) {
+  size_t count = 1;
+  while (count < extents.size() && extents[count].offset >= extents[count - 1].end() &&
+         extents[count].end() - extents[0].offset <= kBufferSize) {
+    ++count;
+  }
+  return extents.first(count);
+}
 
 Status write_at(const Fd& file, uint64_t position, Bytes data) {
   while (!data.empty()) {
@@ -35,15 +46,15 @@ Status write_at(const Fd& file, uint64_t position, Bytes data) {
   return {};
 }
 
-MutableBytes save_buffer() {
-  thread_local const Buffer buffer(kSaveStep);
+MutableBytes worker_buffer() {
+  thread_local const Buffer buffer(kBufferSize);
   return buffer.bytes();
 }
 
 // The memory may go as soon as `wanted` is false, so that is asked after each copy.
 Status save_at(const Fd& file, uint64_t position, Bytes memory, const std::atomic<bool>& wanted) {
-  for (size_t at = 0; at < memory.size() && wanted; at += kSaveStep) {
-    const MutableBytes copy = save_buffer().first(std::min(kSaveStep, memory.size() - at));
+  for (size_t at = 0; at < memory.size() && wanted; at += kBufferSize) {
+    const MutableBytes copy = worker_buffer().first(std::min(kBufferSize, memory.size() - at));
     std::memcpy(copy.data(), &memory[at], copy.size());
     if (wanted) {
       TRY(write_at(file, position + at, copy));
@@ -65,22 +76,56 @@ Status read_at(const Fd& file, uint64_t position, MutableBytes data) {
   return {};
 }
 
+Status read_run(const Fd& file, uint64_t position, std::span<const Extent> run, MutableBytes data) {
+  const uint32_t start = run.front().offset;
+  if (run.size() == 1) {
+    return read_at(file, position + start, data);
+  }
+  const MutableBytes all = worker_buffer().first(run.back().end() - start);
+  TRY(read_at(file, position + start, all));
+  auto next = data.begin();
+  for (const auto [offset, size] : run) {
+    next = std::ranges::copy(all.subspan(offset - start, size), next).out;
+  }
+  return {};
+}
+
+Status read_extents(const Fd& file, uint64_t position, std::span<const Extent> extents,
+                    MutableBytes data) {
+  while (!extents.empty()) {
+    const std::span<const Extent> run = first_run(extents);
+    TRY(read_run(file, position, run, data.first(total_size(run))));
+    data = data.subspan(total_size(run));
+    extents = extents.subspan(run.size());
+  }
+  return {};
+}
+
+Status write_extents(const Fd& file, uint64_t position, std::span<const Extent> extents,
+                     MutableBytes data) {
+  for (const auto [offset, size] : extents) {
+    TRY(write_at(file, position + offset, data.first(size)));
+    data = data.subspan(size);
+  }
+  return {};
+}
+
 }  // namespace
 
 class DirectDisk::Slab final : public DiskSlab {
  public:
-  Slab(DirectDisk& disk, Worker& worker, uint64_t position, uint64_t size)
-      : disk_(disk), worker_(worker), position_(position), size_(size) {
+  Slab(DirectDisk& disk, Lane& lane, uint64_t position, uint64_t size)
+      : disk_(disk), lane_(lane), position_(position), size_(size) {
     disk_.unreserved_ += size;
-    worker_.add_task([&disk, position, size] { disk.reserve(position, size); });
+    lane.worker.add_task([&disk, &lane, position, size] { disk.reserve(lane, position, size); });
   }
 
   ~Slab() override {
     *wanted_ = *saves_wanted_ = false;
     disk_.allocated_ -= size_;
     // A reclaim releases hundreds of slabs while it is parking others.
-    worker_.add_chore(
-        [&disk = disk_, position = position_, size = size_] { disk.give_back(position, size); });
+    lane_.worker.add_chore(
+        [&lane = lane_, position = position_, size = size_] { lane.give_back(position, size); });
   }
 
   void read(std::span<const Extent> extents, Read done) override {
@@ -88,25 +133,31 @@ class DirectDisk::Slab final : public DiskSlab {
     const auto hand_over = [data, done = std::move(done)](Status status) {
       done(status ? Result<Buffer>(std::move(*data)) : status.error());
     };
-    submit(each_extent(extents, data, read_at), hand_over, wanted_);
+    submit(transfer(extents, data, read_extents), hand_over, wanted_);
+    if (extents.size() > 1) {
+      free_buffer_when_idle();
+    }
   }
 
   void write(std::span<const Extent> extents, Buffer data, Written done) override {
-    submit(each_extent(extents, std::make_shared<Buffer>(std::move(data)), write_at),
+    submit(transfer(extents, std::make_shared<Buffer>(std::move(data)), write_extents),
            std::move(done), wanted_);
   }
 
   void save(std::span<const Extent> extents, Bytes memory, Written done) override {
-    const auto work = [&file = disk_.file_, position = position_, memory, wanted = saves_wanted_,
+    const auto work = [&file = lane_.file, position = position_, memory, wanted = saves_wanted_,
                        list = std::vector(extents.begin(), extents.end())]() -> Status {
-      for (const auto [offset, size] : list) {
-        TRY(save_at(file, position + offset, memory.subspan(offset, size), *wanted));
+      for (std::span<const Extent> rest = list; !rest.empty();) {
+        const std::span<const Extent> run = first_run(rest);
+        const uint32_t start = run.front().offset;
+        TRY(save_at(file, position + start, memory.subspan(start, run.back().end() - start),
+                    *wanted));
+        rest = rest.subspan(run.size());
       }
       return {};
     };
     submit(work, std::move(done), saves_wanted_);
-    // An idle donor keeps none of its host's memory.
-    worker_.add_chore([] { ::madvise(save_buffer().data(), kSaveStep, MADV_DONTNEED); });
+    free_buffer_when_idle();
   }
 
   void abandon_saves() override { *saves_wanted_ = false; }
@@ -116,21 +167,21 @@ class DirectDisk::Slab final : public DiskSlab {
   using Flag = std::shared_ptr<std::atomic<bool>>;
 
   template <typename Operation>
-  Work each_extent(std::span<const Extent> extents, std::shared_ptr<Buffer> data,
-                   Operation operation) {
-    return [&file = disk_.file_, position = position_, data = std::move(data), operation,
-            list = std::vector(extents.begin(), extents.end())]() -> Status {
-      MutableBytes rest = data->bytes();
-      for (const Extent& extent : list) {
-        TRY(operation(file, position + extent.offset, rest.first(extent.size)));
-        rest = rest.subspan(extent.size);
-      }
-      return {};
+  Work transfer(std::span<const Extent> extents, std::shared_ptr<Buffer> data,
+                Operation operation) {
+    return [&file = lane_.file, position = position_, data = std::move(data), operation,
+            list = std::vector(extents.begin(), extents.end())] {
+      return operation(file, position, list, data->bytes());
     };
   }
 
+  // An idle donor keeps none of its host's memory.
+  void free_buffer_when_idle() {
+    lane_.worker.add_chore([] { ::madvise(worker_buffer().data(), kBufferSize, MADV_DONTNEED); });
+  }
+
   void submit(Work work, Written done, const Flag& wanted) {
-    worker_.add_task(
+    lane_.worker.add_task(
         [&loop = disk_.loop_, wanted, work = std::move(work), done = std::move(done)]() mutable {
           if (*wanted) {
             loop.post([wanted, status = work(), done = std::move(done)] {
@@ -143,7 +194,7 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   DirectDisk& disk_;
-  Worker& worker_;
+  Lane& lane_;
   uint64_t position_;
   uint64_t size_;
   Flag wanted_ = std::make_shared<std::atomic<bool>>(true);
@@ -157,20 +208,20 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size) {
   if (allocated_ + size > limit_) {
     return failure("the limit of {} in {} is reached", format_size(limit_), directory_.string());
   }
-  TRY(open());
-  TRY(check_room(size));
-  const uint64_t position = take_position(size);
-  // The file system runs direct writes side by side only within the file's size.
-  if (end_ > file_size_) {
-    const uint64_t larger = std::max(2 * end_, 2 * std::min(limit_, kFirstFileSize));
-    if (::ftruncate(file_.get(), static_cast<off_t>(larger)) != 0) {
-      end_ = position;
-      return errno_failure("grow the file in {}", directory_.string());
+  Lane& lane = lanes_[next_lane_++ % lanes_.size()];
+  TRY(open(lane));
+  TRY(check_room(lane, size));
+  const uint64_t position = lane.take_position(size);
+  if (lane.end > lane.file_size) {
+    const uint64_t larger = std::max(2 * lane.end, 2 * std::min(limit_, kFirstFileSize));
+    if (::ftruncate(lane.file.get(), static_cast<off_t>(larger)) != 0) {
+      lane.end = position;
+      return errno_failure("grow a file in {}", directory_.string());
     }
-    file_size_ = larger;
+    lane.file_size = larger;
   }
   allocated_ += size;
-  return std::make_unique<Slab>(*this, workers_[next_worker_++ % workers_.size()], position, size);
+  return std::make_unique<Slab>(*this, lane, position, size);
 }
 
 Status DirectDisk::share_through(const Path& board_file) {
@@ -178,27 +229,27 @@ Status DirectDisk::share_through(const Path& board_file) {
   return {};
 }
 
-Status DirectDisk::open() {
-  if (file_) {
+Status DirectDisk::open(Lane& lane) {
+  if (lane.file) {
     return {};
   }
   TRY(make_directories(directory_));
   std::string name = directory_ / "slabs-XXXXXX";
-  file_.reset(::mkostemp(name.data(), O_CLOEXEC));
-  if (!file_) {
+  lane.file.reset(::mkostemp(name.data(), O_CLOEXEC));
+  if (!lane.file) {
     return errno_failure("create a file in {}", directory_.string());
   }
   ::unlink(name.c_str());
-  if (::fcntl(file_.get(), F_SETFL, O_DIRECT) != 0) {
+  if (::fcntl(lane.file.get(), F_SETFL, O_DIRECT) != 0 && &lane == lanes_.data()) {
     spdlog::warn("{} has no direct I/O, so what is written there also takes up memory",
                  directory_.string());
   }
   return {};
 }
 
-Status DirectDisk::check_room(uint64_t size) const {
+Status DirectDisk::check_room(const Lane& lane, uint64_t size) const {
   struct statvfs usage {};
-  if (::fstatvfs(file_.get(), &usage) != 0 || usage.f_blocks == 0) {
+  if (::fstatvfs(lane.file.get(), &usage) != 0 || usage.f_blocks == 0) {
     return {};
   }
   const uint64_t spared = std::min(kSparedBytes, usage.f_blocks * usage.f_frsize / kSparedDivisor);
@@ -208,30 +259,30 @@ Status DirectDisk::check_room(uint64_t size) const {
   return {};
 }
 
-uint64_t DirectDisk::take_position(uint64_t size) {
-  const std::lock_guard lock(mutex_);
-  std::vector<uint64_t>& free = free_[size];
-  if (free.empty()) {
-    return std::exchange(end_, end_ + size);
+uint64_t DirectDisk::Lane::take_position(uint64_t size) {
+  const std::lock_guard lock(mutex);
+  std::vector<uint64_t>& unused = free[size];
+  if (unused.empty()) {
+    return std::exchange(end, end + size);
   }
-  const uint64_t position = free.back();
-  free.pop_back();
+  const uint64_t position = unused.back();
+  unused.pop_back();
   return position;
 }
 
 // Where the file system can't do this, or has filled up in the last moment, a write may still fail.
-void DirectDisk::reserve(uint64_t position, uint64_t size) {
-  ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(position),
+void DirectDisk::reserve(const Lane& lane, uint64_t position, uint64_t size) {
+  ::fallocate(lane.file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(position),
               static_cast<off_t>(size));
   unreserved_ -= size;
 }
 
-void DirectDisk::give_back(uint64_t position, uint64_t size) {
+void DirectDisk::Lane::give_back(uint64_t position, uint64_t size) {
   // A place that cannot be cleared is never given to another tenant.
-  if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+  if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                   static_cast<off_t>(position), static_cast<off_t>(size)) == 0) {
-    const std::lock_guard lock(mutex_);
-    free_[size].push_back(position);
+    const std::lock_guard lock(mutex);
+    free[size].push_back(position);
   }
 }
 

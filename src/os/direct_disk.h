@@ -13,8 +13,8 @@
 
 namespace spillway {
 
-// Keeps slabs in one nameless file, bypassing the page cache: both of its users turn to
-// the disk because memory is short. Each slab belongs to one worker, which keeps its I/O in order.
+// Keeps slabs in nameless files, bypassing the page cache: both of its users turn to the disk
+// because memory is short. Each slab belongs to one worker, which keeps its I/O in order.
 class DirectDisk final : public Disk {
  public:
   DirectDisk(EventLoop& loop, Path directory, uint64_t limit)
@@ -29,28 +29,34 @@ class DirectDisk final : public Disk {
  private:
   class Slab;
 
-  Status open();
-  Status check_room(uint64_t size) const;
-  uint64_t take_position(uint64_t size);
-  void reserve(uint64_t position, uint64_t size);  // On a worker.
-  // On a worker, once nothing more can be written there.
-  void give_back(uint64_t position, uint64_t size);
+  // A worker and its file. Reserving or freeing space locks a file and waits for all its I/O, so in
+  // a shared one every lease and release would stop every worker.
+  struct Lane {
+    uint64_t take_position(uint64_t size);
+    // On the worker, once nothing more can be written there.
+    void give_back(uint64_t position, uint64_t size);
+
+    Fd file;
+    uint64_t end = 0;
+    uint64_t file_size = 0;
+    std::mutex mutex;
+    std::map<uint64_t, std::vector<uint64_t>> free;  // Positions by size. Guarded by the mutex.
+    Worker worker{"disk"};
+  };
+
+  Status open(Lane& lane);
+  Status check_room(const Lane& lane, uint64_t size) const;
+  void reserve(const Lane& lane, uint64_t position, uint64_t size);  // On its worker.
 
   EventLoop& loop_;
   Path directory_;
   uint64_t limit_;
   uint64_t allocated_ = 0;
-  uint64_t end_ = 0;
-  uint64_t file_size_ = 0;
-  Fd file_;
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
   std::shared_ptr<void> board_;
 
-  std::mutex mutex_;
-  std::map<uint64_t, std::vector<uint64_t>> free_;  // Positions by size. Guarded by mutex_.
-
-  size_t next_worker_ = 0;
-  std::array<Worker, 4> workers_{Worker("disk"), Worker("disk"), Worker("disk"), Worker("disk")};
+  size_t next_lane_ = 0;
+  std::array<Lane, 8> lanes_;
 };
 
 }  // namespace spillway

@@ -69,6 +69,7 @@ struct Header {
 
 constexpr uint16_t kFlagDemand = 1;  // A program is waiting for this read.
 constexpr uint16_t kFlagNeed = 2;    // This ping is from a volume that finds too little room.
+constexpr uint16_t kFlagRepair = 4;  // This write restores protection, and has a deadline.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
@@ -134,7 +135,7 @@ bool decode_list(Bytes bytes, std::vector<T>& list) {
 
 // Adds a run to the list, as part of the last extent if it follows on from it.
 inline void append_extent(std::vector<Extent>& extents, Extent next) {
-  if (!extents.empty() && extents.back().offset + extents.back().size == next.offset) {
+  if (!extents.empty() && extents.back().end() == next.offset) {
     extents.back().size += next.size;
   } else {
     extents.push_back(next);

@@ -11,7 +11,7 @@ void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Done
 }
 
 void DiskMember::write(std::span<const Extent> extents, std::span<const iovec> data,
-                       Handover /*handover*/, Done done) {
+                       Handover /*handover*/, Precedence /*precedence*/, Done done) {
   Buffer copy(total_size(extents));
   std::byte* next = copy.data();
   for (const iovec& part : data) {

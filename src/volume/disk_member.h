@@ -16,7 +16,7 @@ class DiskMember final : public Member {
 
   void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
-             Done done) override;
+             Precedence precedence, Done done) override;
   bool can_ask() const override { return true; }
   Reach reach() const override { return Reach::kGood; }
   SlabId slab() const override { return id_; }

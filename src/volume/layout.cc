@@ -220,7 +220,8 @@ void Layout::add_to(VolumeStats& stats) const {
     stats.disk_bytes += local != 0 ? bytes : 0;
     stats.degraded_bytes += stripe.is_degraded() ? bytes : 0;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
-    stats.lost_bytes += stripe.is_enough(left) ? uint64_t{stripe.lost_pages()} * page_size_ : bytes;
+    stats.lost_bytes +=
+        stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
     stats.metadata_bytes += stripe.memory_bytes();
   });
 }

@@ -19,6 +19,9 @@ enum class Reach : uint8_t {
   kRefused,  // It has died, or a firewall is in the way.
 };
 
+// Where a donor's disk holds writes up, those that restore protection go first.
+enum class Precedence : uint8_t { kOrdinary, kRepair };
+
 // One slab of a stripe, on a donor or on local disk. Destroying it frees the slab.
 //
 // Requests take effect in order, even those that end unanswered. So a cell can be reused at once:
@@ -34,7 +37,7 @@ class Member {
   // Allowed only while can_ask().
   virtual void read(std::span<const Extent> extents, Urgency urgency, Done done) = 0;
   virtual void write(std::span<const Extent> extents, std::span<const iovec> data,
-                     Handover handover, Done done) = 0;
+                     Handover handover, Precedence precedence, Done done) = 0;
   virtual bool can_ask() const = 0;
 
   virtual Reach reach() const = 0;

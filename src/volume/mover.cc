@@ -16,6 +16,7 @@ constexpr size_t kPacedMoves = 8;
 constexpr size_t kYieldingMoves = 2;
 constexpr Duration kBurst = 1ms;
 constexpr size_t kUnpacedMoves = 3;
+constexpr size_t kMovesKeptForRescues = 4;
 
 // Compaction starts when holes are this large a part of the live pages, beyond the open stripes.
 // A pager soon refills its holes, so those that it can are left alone for a while.
@@ -29,11 +30,10 @@ constexpr unsigned kMaxRestDoublings = 7;
 // Torn ones, once all that could be read from them has been moved. And once the stripe can never
 // be decoded again, those without pages of their own.
 MemberMask useless_members_of(const Stripe& stripe) {
-  const MemberMask left =
-      stripe.members_where([](Member& one) { return one.standing != Standing::kGone; });
+  const MemberMask left = stripe.members_left();
   const MemberMask torn =
       stripe.members_where([](Member& one) { return one.standing == Standing::kTorn; });
-  if (torn != 0 && stripe.lost_pages() == stripe.live_pages()) {
+  if (torn != 0 && stripe.are_all_pages_lost()) {
     return torn;
   }
   return left == 0 || stripe.is_enough(left) ? 0 : left & ~stripe.holders_of_live_pages();
@@ -100,6 +100,10 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
       return;
     }
     const std::optional<Job> job = job_for(stripe, compact);
+    if (job && job->reason != Reason::kRescue && is_left_behind(stripe)) {
+      choose_at_ = std::min(choose_at_, now + kShortestRest);
+      return;
+    }
     backlog_pages += job ? stripe.live_pages() : 0;
     if (job && (!best || rank(*job) > rank(*best))) {
       best = job;
@@ -107,6 +111,12 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
   });
   pace_.set_backlog(now, backlog_pages * context_.options.page_size);
   return best;
+}
+
+// Its pass is over, but not all its moves.
+bool Mover::is_left_behind(const Stripe& stripe) const {
+  return !(job_ && job_->stripe == &stripe) &&
+         std::ranges::any_of(moves_, [&](const Move& move) { return move.is_from(stripe); });
 }
 
 std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
@@ -193,7 +203,8 @@ void Mover::work(Instant now) {
   const size_t size = round_down(window.pages_each, size_t{context_.options.protection.data});
 
   while (moves_in_flight_ < window.moves && has_pages_left()) {
-    if (std::ranges::all_of(moves_, &Move::is_busy)) {
+    const size_t idle = std::ranges::count_if(moves_, std::not_fn(&Move::is_busy));
+    if (idle <= (job.reason == Reason::kRescue ? 0 : kMovesKeptForRescues)) {
       return;
     }
     const uint64_t room = layout_.room(job.floor);
@@ -209,7 +220,8 @@ void Mover::work(Instant now) {
     const uint64_t bytes = paced ? pages * context_.options.page_size : 0;
     next_move_at_ = std::max(next_move_at_, now - kBurst) + Duration(1s) * bytes / rate;
   }
-  if (moves_in_flight_ == 0) {
+  // With a deadline to meet, the next stripe does not wait for the last moves of this one.
+  if (moves_in_flight_ == 0 || (paced && job.has_deadline() && !has_pages_left())) {
     end_pass(now);
   }
 }
@@ -224,14 +236,14 @@ uint64_t Mover::paced_rate(Instant now) const {
                                                   : pace_.rate(now, limit);
 }
 
-// To distant donors, what is on its way fills the path and not a queue. A window made for near ones
-// would then set the speed, far below the pace.
+// Where donors are distant or wait for their disks, a window made for near and quick ones would set
+// the speed, far below the pace.
 Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
-  if (job_->reason >= Reason::kLeaving && pace_.is_overdue(now)) {
+  if (job_->has_deadline() && pace_.is_overdue(now)) {
     return {.moves = kPacedMoves, .pages_each = kMaxBatchPages};  // Its hosts are slow or busy.
   }
-  const bool distant = pace_.quickest_move() > kBurst;
-  const uint64_t bytes = rate / (1s / kBurst) * (distant ? pace_.quickest_move() / kBurst : 1);
+  const bool distant = pace_.time_per_move() > kBurst;
+  const uint64_t bytes = rate / (1s / kBurst) * (distant ? pace_.time_per_move() / kBurst : 1);
   const size_t least = std::max<size_t>(kMinPacedPages, context_.options.protection.data);
   return {.moves = pace_.is_yielding(now) && !distant ? kYieldingMoves : kPacedMoves,
           .pages_each = std::clamp<size_t>(bytes / context_.options.page_size, least,
@@ -244,7 +256,7 @@ bool Mover::has_pages_left() const {
 }
 
 void Mover::wait_for_room() {
-  if (moves_in_flight_ > 0) {
+  if (moves_in_flight_ > 0 && job_->floor != kAnyGrade) {
     return;
   }
   if (job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) {
@@ -269,7 +281,7 @@ size_t Mover::start_move(size_t max_pages) {
   return count;
 }
 
-// Pages that are still there could not be read or had nowhere to go, or else arrived meanwhile.
+// Pages that are still there are on their way, could not be read, had nowhere to go, or are new.
 void Mover::end_pass(Instant now) {
   Stripe& stripe = *job_->stripe;
   if (stripe.live_pages() > 0) {
@@ -284,6 +296,7 @@ void Mover::end_pass(Instant now) {
 void Mover::Move::start(Mover& mover, std::span<const PageNumber> pages) {
   mover_ = &mover;
   job_ = *mover.job_;
+  source_ = job_.stripe->index();
   pass_ = mover.pass_;
   writing_ = false;
   size_ = pages.size();
@@ -323,7 +336,9 @@ void Mover::Move::write(PageMask lost) {
   });
   std::ranges::sort(versions_, {}, &PageOuts::Version::page);  // Runs stay side by side.
   mover_->pages_being_read_ -= size_;
-  mover_->page_outs_.submit_move(versions_, job_.floor, *this);
+  mover_->page_outs_.submit_move(versions_, job_.floor,
+                                 job_.has_deadline() ? Precedence::kRepair : Precedence::kOrdinary,
+                                 *this);
   mover_->context_.return_buffer(std::move(data_));
 }
 

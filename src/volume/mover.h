@@ -29,6 +29,8 @@ class Mover {
     Reason reason;
     Grade floor;  // For where the pages go.
     int64_t priority;
+
+    bool has_deadline() const { return reason >= Reason::kLeaving; }
   };
 
   // How much may be on its way.
@@ -42,13 +44,15 @@ class Mover {
    public:
     void start(Mover& mover, std::span<const PageNumber> pages);
     bool is_busy() const { return mover_ != nullptr; }
+    bool is_from(const Stripe& stripe) const { return is_busy() && source_ == stripe.index(); }
 
    private:
     void complete(PageMask lost) override;
     void write(PageMask lost);
 
     Mover* mover_ = nullptr;
-    Job job_{};
+    Job job_{};  // Its stripe may be freed meanwhile.
+    uint32_t source_ = 0;
     uint64_t pass_ = 0;
     size_t size_ = 0;
     Instant began_{};
@@ -60,6 +64,7 @@ class Mover {
   void release_useless_members();
   std::optional<Job> choose(Instant now);
   std::optional<Job> job_for(Stripe& stripe, bool compact) const;
+  bool is_left_behind(const Stripe& stripe) const;
   bool should_compact(Instant now);
   void begin(std::optional<Job> job);
   void work(Instant now);

@@ -13,6 +13,8 @@ constexpr Duration kLastStretch = 500ms;
 constexpr Duration kYield = 500ms;
 constexpr Duration kFrequentGap = 1ms;
 constexpr Duration kFrequentLevel = 100ms;
+constexpr int kMovesRemembered = 4;
+constexpr int kMovesPerUsualTime = 4;  // Half of a full window.
 
 // The slowest paces, as parts of the limit.
 constexpr uint64_t kIdleDivisor = 16;
@@ -24,6 +26,7 @@ void Pace::set_backlog(Instant now, uint64_t bytes) {
   if (backlog_ == 0) {
     due_ = now + kRepairTime;
     quickest_move_.reset();
+    usual_move_ = {};
   }
   backlog_ = bytes;
 }
@@ -41,6 +44,13 @@ bool Pace::demands_are_frequent() const {
 
 void Pace::note_move(Duration duration) {
   quickest_move_ = std::min(duration, quickest_move_.value_or(duration));
+  usual_move_ += (duration - usual_move_) / kMovesRemembered;
+}
+
+// The quickest move shows distance. The usual one also shows queues, of which a disk's must be
+// waited out and a link's should not be fed, so it gets only as much as the rate needs.
+Duration Pace::time_per_move() const {
+  return std::max(quickest_move_.value_or(Duration{}), usual_move_ / kMovesPerUsualTime);
 }
 
 bool Pace::is_overdue(Instant now) const {

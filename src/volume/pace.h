@@ -26,8 +26,8 @@ class Pace {
   bool is_overdue(Instant now) const;
   // In bytes a second, never zero.
   uint64_t rate(Instant now, uint64_t limit) const;
-  // What a move takes when nothing is queued, as far as this backlog has shown. Zero at first.
-  Duration quickest_move() const { return quickest_move_.value_or(Duration{}); }
+  // The time that each move must cover, if the window is not to hold the rate down. Zero at first.
+  Duration time_per_move() const;
 
  private:
   uint64_t backlog_ = 0;
@@ -35,7 +35,8 @@ class Pace {
   Instant yield_until_{};
   Instant noted_at_{};
   Duration demand_level_{};  // A leaky bucket: each page adds to it, and time drains it.
-  std::optional<Duration> quickest_move_;
+  std::optional<Duration> quickest_move_;  // Of this backlog.
+  Duration usual_move_{};
 };
 
 }  // namespace spillway

@@ -15,12 +15,21 @@ constexpr size_t kMaxCallerBatches = 64;
 constexpr Duration kHedgeAfter = 10ms;
 // Repair is what fills the links, and a hedge of a coded page asks for five more.
 constexpr Duration kHedgeMovesAfter = 500ms;
-// Bounds the memory for decoding.
-constexpr size_t kMaxRowsGathering = 64;
+// Added where a hedge could only ask more disks. If they are busy, it makes them all the slower.
+constexpr Duration kHedgeDisksAfter = 1s;
+// Bounds the memory for decoding, and with it how fast a code is repaired from busy disks.
+constexpr size_t kMaxRowsGathering = 256;
 constexpr Duration kLossLogPause = 1s;
 
 Duration patience_of(PageIns::Client client) {
   return client == PageIns::Client::kMover ? kHedgeMovesAfter : kHedgeAfter;
+}
+
+// Whether this member is parked, on a donor that still talks, and memory could not stand in for it.
+bool is_up_to_disks(const Stripe& stripe, const Member& member) {
+  const auto is_in_memory = [](const Member& one) { return one.standing < Standing::kParked; };
+  return !is_in_memory(member) && member.link() != nullptr && member.link()->silence() == 0s &&
+         !stripe.is_enough(stripe.members_where(is_in_memory));
 }
 
 // The next larger number with as many bits set.
@@ -102,7 +111,12 @@ void PageIns::hedge(Batch& batch, Instant now) {
       give_up(batch, i, "no copy could be reached before the deadline");
     } else if (page.asked != 0 && layout_.pages().is_current(page.number, page.write_number)) {
       const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
-      DonorLink* const link = stripe.member(*SetBits(page.asked)).link();
+      const Member& member = stripe.member(*SetBits(page.asked));
+      if (batch.client != Client::kRescuer && is_up_to_disks(stripe, member) &&
+          batch.waited < kHedgeDisksAfter + 3 * patience) {
+        continue;
+      }
+      DonorLink* const link = member.link();
       if (link != nullptr) {
         link->suspect(Reach::kSlow, patience / 2);
       }
@@ -151,13 +165,22 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
       add_request(stripe, member, index, location.cell.row);
     }
   } else if (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed))) {
-    const MemberMask left =
-        stripe.members_where([](const Member& one) { return one.standing != Standing::kGone; });
-    if (left != 0 && !page.met_error &&
-        !can_read(page, location, (left & ~page.failed) | page.gathered)) {
-      stripe.note_lost(location.cell);
-    }
+    note_failure(page, location);
     give_up(batch, index, "every copy is gone, damaged, or on a donor that refuses connections");
+  }
+}
+
+// The mover also gives up on pages that are merely out of reach, and those are not noted.
+void PageIns::note_failure(const Page& page, const Layout::Location& location) {
+  Stripe& stripe = location.stripe;
+  const auto would_do = [&](MemberMask members) {
+    return can_read(page, location, members | page.gathered);
+  };
+  const MemberMask left = stripe.members_left();
+  if (left != 0 && !would_do(left & (~page.failed | page.erred))) {
+    stripe.note_unreadable(location.cell, Stripe::Outlook::kLost);
+  } else if (!would_do(stripe.members_where(std::not_fn(&Member::is_gone)) & ~page.failed)) {
+    stripe.note_unreadable(location.cell, Stripe::Outlook::kMayPass);
   }
 }
 
@@ -177,7 +200,8 @@ MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberM
   }
   if (!page.widened && holders != 0) {
     const unsigned best = stripe.best_to_read(holders);
-    page.widened = stripe.member(best).reach() != Reach::kGood;
+    const Member& member = stripe.member(best);
+    page.widened = member.reach() != Reach::kGood && !is_up_to_disks(stripe, member);
     if (!page.widened) {
       return bit(best);
     }
@@ -245,7 +269,7 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
       continue;
     }
     page.failed |= bit(asked.member_index);
-    page.met_error = true;
+    page.erred |= bit(asked.member_index);
     const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
     blame(stripe.member(asked.member_index), page.number);
   }
@@ -263,9 +287,11 @@ void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
     std::memcpy(page.row.data() + member_index * page_size, copy, page_size);
     page.gathered |= bit(member_index);
     if (decode(page, entry, member_index, plain)) {
+      stripe.note_read(cell);
       finish_page(batch, index);
     }
   } else if (sealer_.unseal(page.number, entry.seal, copy, plain)) {
+    stripe.note_read(cell);
     finish_page(batch, index);
   } else {
     page.failed |= bit(member_index);

@@ -31,10 +31,10 @@ class PageIns {
     uint64_t since = 0;         // Answers to earlier requests concern another version or batch.
     MemberMask asked = 0;
     MemberMask failed = 0;
+    MemberMask erred = 0;  // Of those, with an error. That may pass, as a wrong copy will not.
     MemberMask gathered = 0;
     bool widened = false;
-    bool met_error = false;  // Which may pass, as a wrong copy will not.
-    Buffer row;              // What has been gathered, for decoding.
+    Buffer row;  // What has been gathered, for decoding.
   };
 
   struct Batch {
@@ -71,6 +71,7 @@ class PageIns {
   void hedge(Batch& batch, Instant now);
   void plan(Batch& batch);
   void plan_page(Batch& batch, unsigned index);
+  static void note_failure(const Page& page, const Layout::Location& location);
   static bool can_read(const Page& page, const Layout::Location& location, MemberMask from);
   MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable);
   void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row);

@@ -51,8 +51,10 @@ PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
   return open_;
 }
 
-void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Completion& done) {
+void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
+                           Completion& done) {
   Batch& batch = batches_.emplace_back(Batch{true, floor, take_spare()});
+  batch.precedence = precedence;
   batch.wait_until = floor == kAnyGrade ? context_.now() + kMovePatience : Instant();
   for (const Version& version : pages) {
     seal_into(batch, version.page, version.data, version.write_number);
@@ -189,9 +191,10 @@ void PageOuts::send(Attempt& attempt, unsigned member_index) {
   const Handover handover = stay ? Handover::kInPlace : Handover::kCopy;
   attempt.unanswered |= bit(member_index);
   attempt.stripe.member(member_index)
-      .write(extents_, parts_, handover, [this, &attempt, member_index](Outcome outcome, Bytes) {
-        on_answer(attempt, member_index, outcome);
-      });
+      .write(extents_, parts_, handover, attempt.batch->precedence,
+             [this, &attempt, member_index](Outcome outcome, Bytes) {
+               on_answer(attempt, member_index, outcome);
+             });
 }
 
 void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcome) {

@@ -29,7 +29,8 @@ class PageOuts {
   };
   // Rewrites pages to a stripe of grade `floor` or better. A page that has been overwritten or
   // discarded by then is left alone, and so are all for which there is no room.
-  void submit_move(std::span<const Version> pages, Grade floor, Completion& done);
+  void submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
+                   Completion& done);
 
   // Ends the attempts that have been answered, and completes what is saved.
   void collect();
@@ -59,6 +60,7 @@ class PageOuts {
     PageMask unsaved = 0;
     PageMask unsent = 0;
     unsigned stalls = 0;
+    Precedence precedence = Precedence::kOrdinary;
     Instant wait_until{};     // For a move: how long it may wait for room.
     Instant hopeful_until{};  // And for a late write, if it has nowhere else to go.
 

@@ -24,9 +24,10 @@ class RemoteMember final : public Member {
                    total_size(extents), std::move(done));
   }
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
-             Done done) override {
-    link_->request({.kind = Kind::kWrite, .slab = id_}, std::as_bytes(extents), data, 0,
-                   std::move(done), handover);
+             Precedence precedence, Done done) override {
+    const uint16_t flags = precedence == Precedence::kRepair ? kFlagRepair : 0;
+    link_->request({.kind = Kind::kWrite, .flags = flags, .slab = id_}, std::as_bytes(extents),
+                   data, 0, std::move(done), handover);
   }
 
   bool can_ask() const override { return link_->is_up(); }

@@ -118,9 +118,14 @@ void Stripe::settle(uint32_t row) {
 void Stripe::vacate(Cell cell) {
   CHECK(live_[position_of(cell)]);
   live_[position_of(cell)] = false;
-  lost_.erase(position_of(cell));
+  unreadable_.erase(position_of(cell));
   --live_pages_;
   settle(cell.row);
+}
+
+bool Stripe::are_all_pages_lost() const {
+  const auto is_lost = [](const auto& entry) { return entry.second == Outlook::kLost; };
+  return unreadable_.size() == live_pages_ && std::ranges::all_of(unreadable_, is_lost);
 }
 
 std::optional<PageNumber> Stripe::next_live(uint32_t& cursor) const {

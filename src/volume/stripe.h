@@ -1,8 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "volume/member.h"
@@ -58,6 +58,10 @@ class Stripe {
     }
     return mask;
   }
+  // Those that are not known to be gone for good.
+  MemberMask members_left() const {
+    return members_where([](const Member& one) { return one.standing != Standing::kGone; });
+  }
   // The members that hold a column's pages as they are, without decoding.
   MemberMask holders_of(uint32_t column) const;
   // Of a coded stripe: the members that hold a live page as it is.
@@ -80,9 +84,16 @@ class Stripe {
   // Ends the write that took the row, which is free again if nothing was filled in.
   void settle(uint32_t row);
   void vacate(Cell cell);
-  // Every member that is left has been read, and none has what this live cell should hold.
-  void note_lost(Cell cell) { lost_.insert(position_of(cell)); }
-  uint32_t lost_pages() const { return lost_.size(); }
+
+  // Why a live cell could not be read.
+  enum class Outlook : uint8_t {
+    kMayPass,  // A member that it needs answers with errors, or refuses connections.
+    kLost,     // Every member that is left has been read, and none has what it should hold.
+  };
+  void note_unreadable(Cell cell, Outlook outlook) { unreadable_[position_of(cell)] = outlook; }
+  void note_read(Cell cell) { unreadable_.erase(position_of(cell)); }
+  uint32_t unreadable_pages() const { return unreadable_.size(); }
+  bool are_all_pages_lost() const;
 
   // The page in the first live cell from `cursor` on, moving the cursor past it. It goes row by
   // row, so that what is read to decode one page also serves for its neighbours.
@@ -110,7 +121,7 @@ class Stripe {
   std::vector<bool> taken_;         // By row.
   std::vector<bool> live_;          // By cell, column after column.
   std::vector<PageNumber> owners_;  // Likewise.
-  std::set<size_t> lost_;
+  std::map<size_t, Outlook> unreadable_;
   uint32_t free_rows_;
   uint32_t live_pages_ = 0;
   uint32_t next_row_ = 0;

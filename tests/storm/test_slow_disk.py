@@ -14,7 +14,7 @@ from harness.throttle import HUNG, throttled
 SLOW = 10 * MIB
 BORROWERS = 4
 SIZE = 64 * MIB
-# The disk's four buffers of 1 MiB, and what the connections have left on the heap.
+# The disk's eight buffers of 512 KiB, and what the connections have left on the heap.
 OVERHEAD = 10 * MIB
 
 

@@ -251,6 +251,27 @@ TEST(DirectDisk, KeepsToItsLimit) {
   EXPECT_TRUE(disk.allocate(kPageSize));
 }
 
+TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
+  const RealHost host;
+  const auto slab = *host.system->environment().disk.allocate(kSlabSize);
+  const Buffer memory(kSlabSize);
+  std::vector<Extent> extents;
+  for (const uint32_t page : {0, 2, 3, 127, 128, 129, 400, 7, 7, 511}) {
+    extents.push_back({static_cast<uint32_t>(page * kPageSize), kPageSize});
+  }
+  std::ranges::generate(memory.bytes(), [n = 0]() mutable { return std::byte(n++ % 251); });
+  slab->save(extents, memory.bytes(), [](const Status& saved) { EXPECT_TRUE(saved); });
+  bool done = false;
+  slab->read(extents, [&](const Result<Buffer>& data) {
+    for (size_t i = 0; i < extents.size(); ++i) {
+      EXPECT_TRUE(std::ranges::equal(data->bytes().subspan(i * kPageSize, kPageSize),
+                                     memory.bytes().subspan(extents[i].offset, kPageSize)));
+    }
+    done = true;
+  });
+  host.run_until(done);
+}
+
 TEST(ShapedLinks, ProcessesShareARacksLink) {
   const Path file = Path(testing::TempDir()) / fmt::format("links-{}", ::getpid());
   const LinkOptions options{.delay = 10us, .rack_rate = kMiB, .shared_file = file};

@@ -190,6 +190,25 @@ TEST_P(UnsavedFloor, KeepsASmallLoanOffTheDiskAndCostsPagesOrElseOvertime) {
 
 INSTANTIATE_TEST_SUITE_P(Overtime, UnsavedFloor, testing::Values<Duration>(0s, 30s));
 
+TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
+  const auto board = std::make_unique<DiskBoard>();
+  TestCluster cluster({.donors = 3, .racks = 3, .disk_rate = kDiskRate});
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.machine(i).disk().shared_board = board.get();
+    cluster.machine(i).disk().rate = i == 0 ? kDiskRate : 10 * kDiskRate;
+    cluster.start(i);
+  }
+  CheckedVolume volume(cluster, "3");
+  for (uint32_t first = 0; first < kPages; first += kMaxBatchPages) {
+    ASSERT_TRUE(volume.write(CheckedVolume::range(first, kMaxBatchPages)));
+  }
+  volume.machine().pause();
+  std::optional<ReclaimReport> report;
+  cluster.reclaim_all(0, report);
+  ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_EQ(report->dropped_bytes, 0);
+}
+
 TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
   TestCluster cluster({.donors = 2});
   std::list<CheckedVolume> volumes;
