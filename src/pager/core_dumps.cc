@@ -60,8 +60,16 @@ Status put_cold_pages(const CoreFile& core, PageMap& map, Range range, Backing::
   return {};
 }
 
+// Leaves the file alone if the page is not in memory, or is all zeros.
+Status put_resident_page(const CoreFile& core, const MemoryView& view, uintptr_t address) {
+  std::array<std::byte, kPageSize> data;
+  const bool wanted =
+      view.peek(std::array{Range::of_pages(address, 1)}, data.data()) && !is_all_zeros(data.data());
+  return wanted ? core.write(address, data) : Status();
+}
+
 // A page that was being read ahead may have arrived after the dump had passed its address.
-Status put_latecomers(const CoreFile& core, PageMap& map, Range range, pid_t thread) {
+Status put_latecomers(const CoreFile& core, PageMap& map, Range range, const MemoryView& view) {
   std::vector<uintptr_t> bases;
   map.for_each(range, [&](uintptr_t base, const Region&) { bases.push_back(base); });
   std::array<std::byte, kPageSize> data;
@@ -70,9 +78,8 @@ Status put_latecomers(const CoreFile& core, PageMap& map, Range range, pid_t thr
     for (size_t page = pages.next(0); page < kRegionPages; page = pages.next(page + 1)) {
       const uintptr_t address = base + page * kPageSize;
       TRY(core.read(address, data));
-      if (is_all_zeros(data.data()) && peek_memory(thread, address, data) &&
-          !is_all_zeros(data.data())) {
-        TRY(core.write(address, data));
+      if (is_all_zeros(data.data())) {
+        TRY(put_resident_page(core, view, address));
       }
     }
   }
@@ -80,9 +87,8 @@ Status put_latecomers(const CoreFile& core, PageMap& map, Range range, pid_t thr
 }
 
 // What the kernel would have written, had it not given up.
-Status put_remainder(CoreFile& core, pid_t thread) {
+Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
   TRY_ASSIGN(const std::vector<Range> blank, core.extend(thread));
-  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
   std::vector<Range> wanted;
   for (const Range range : blank) {
     if (const auto mapping = view.mapping_from(range.start); mapping && !mapping->anonymous) {
@@ -91,13 +97,9 @@ Status put_remainder(CoreFile& core, pid_t thread) {
       view.scan(range, [&](Range run, Residence) { wanted.push_back(run); });
     }
   }
-  std::array<std::byte, kPageSize> data;
   for (const Range range : wanted) {
     for (uintptr_t page = range.start; page < range.end; page += kPageSize) {
-      if (view.peek(std::array{Range::of_pages(page, 1)}, data.data()) &&
-          !is_all_zeros(data.data())) {
-        TRY(core.write(page, data));
-      }
+      TRY(put_resident_page(core, view, page));
     }
   }
   return {};
@@ -125,9 +127,10 @@ void complete_dump(pid_t thread, pid_t process, AddressSpace& space, Backing& ba
   const Status completed = [&]() -> Status {
     Backing::Reader reader(backing);
     TRY(core->set_valid(false));  // Should we be killed, it must not pass for whole.
-    TRY(put_remainder(*core, thread));
+    TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
+    TRY(put_remainder(*core, thread, view));
     for (const Range range : core->ranges()) {
-      TRY(put_latecomers(*core, map, range, thread));
+      TRY(put_latecomers(*core, map, range, view));
       TRY(put_cold_pages(*core, map, range, reader));
     }
     return core->set_valid(true);
