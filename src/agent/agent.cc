@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/metrics.h"
+#include "base/text.h"
 #include "control/targets.h"
 #include "os/pid_file.h"
 #include "protocol/handshake.h"
@@ -121,9 +122,9 @@ void Agent::announce_stop() const {
     return;
   }
   spdlog::warn(
-      "stopping with {} lent, so {} volumes lose a copy. Stop no other agent until they have "
-      "repaired it, and next time run `spillway drain` first",
-      format_size(held.lent_bytes + held.parked_bytes), held.volumes);
+      "stopping with {} lent, which costs {} a copy. Stop no other agent until that is "
+      "repaired, and next time run `spillway drain` first",
+      format_size(held.lent_bytes + held.parked_bytes), count_of(held.volumes, "volume"));
 }
 
 void Agent::publish_terms() {
@@ -145,7 +146,8 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
     spdlog::info("told to offer {}", format_size(lend->bytes));
     offer_->lend(lend->bytes);
   } else if (std::holds_alternative<DrainRequest>(request)) {
-    spdlog::info("told to drain: asking {} volumes to move {} away", donor_->stats().volumes,
+    spdlog::info("told to drain: asking {} to move {} away",
+                 count_of(donor_->stats().volumes, "volume"),
                  format_size(donor_->stats().lent_bytes + donor_->stats().parked_bytes));
     offer_->drain();
   } else if (std::holds_alternative<ReloadRequest>(request)) {

@@ -1,5 +1,7 @@
 #include "base/text.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace spillway {
@@ -14,6 +16,10 @@ std::vector<std::string_view> split(std::string_view text, char separator) {
     text.remove_prefix(std::min(length + 1, text.size()));
   }
   return pieces;
+}
+
+std::string count_of(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 uint64_t to_number(std::string_view text, int base) {

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace spillway {
 
 // The pieces between separators, without the empty ones.
 std::vector<std::string_view> split(std::string_view text, char separator);
+
+// "1 volume", "2 volumes".
+std::string count_of(uint64_t count, std::string_view noun);
 
 // The number that the text starts with, or zero. For what the kernel has written.
 uint64_t to_number(std::string_view text, int base = 10);

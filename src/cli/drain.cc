@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "control/client.h"
 
@@ -39,8 +40,8 @@ Result<int> drain(const DrainOptions& options) {
     const bool is_late = timeout != 0s && now >= start + timeout;
     if (now >= next_report || is_late) {
       next_report = now + kProgressInterval;
-      fmt::print(stderr, "{} volumes still hold {} here.\n", status.donor.volumes,
-                 format_size(held_bytes(status)));
+      fmt::print(stderr, "{} left, held for {}.\n", format_size(held_bytes(status)),
+                 count_of(status.donor.volumes, "volume"));
       if (std::exchange(last_reported, held_bytes(status)) <= held_bytes(status) || is_late) {
         explain_stall(status.tenants);
       }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "control/client.h"
 
@@ -28,8 +29,9 @@ Result<int> reload(const Path& agent) {
     std::this_thread::sleep_for(kStatusPollInterval);
     TRY_ASSIGN(status, ask_agent<HostStatus>(agent, StatusRequest{}));
   }
-  fmt::print("{} and its {} borrowers know {} peers and the secrets {}.\n", status.site.host,
-             status.borrowers.size(), status.peers, fmt::join(status.secrets, ", "));
+  fmt::print("{} and its {} know {} peers and the secrets {}.\n", status.site.host,
+             count_of(status.borrowers.size(), "borrower"), status.peers,
+             fmt::join(status.secrets, ", "));
   return 0;
 }
 

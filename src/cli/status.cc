@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "cli/commands.h"
 #include "control/client.h"
 
@@ -32,8 +33,9 @@ void print_for_people(const HostStatus& status) {
   if (!status.metrics.empty()) {
     fmt::print("metrics  http://{}/metrics\n", status.metrics);
   }
-  fmt::print("lent     {} of {} offered, to {} volumes{}\n", format_size(donor.lent_bytes),
-             format_size(donor.offer_bytes), donor.volumes, status.draining ? " (draining)" : "");
+  fmt::print("lent     {} of {} offered, to {}{}\n", format_size(donor.lent_bytes),
+             format_size(donor.offer_bytes), count_of(donor.volumes, "volume"),
+             status.draining ? " (draining)" : "");
   fmt::print("parked   {}\n", format_size(donor.parked_bytes));
   if (!status.borrowers.empty()) {
     fmt::print("\n");
