@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.checks import slow
 from harness.puppet import hazard_names
 from harness.vm import run_in_vm
 
@@ -16,8 +17,7 @@ CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
 HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink"],
                     ["flood_by_read"], ["one_large_populate", "one_large_read"]]
 
-slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
-                          reason="emulation takes minutes over it; set SPILLWAY_TEST_EXHAUSTIVE=1")
+pytestmark = pytest.mark.guest
 
 
 @pytest.fixture

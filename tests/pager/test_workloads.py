@@ -69,6 +69,7 @@ def test_output_is_right(contain, name):
         expect_right_output(start(contain, name, overrun), name)
 
 
+@pytest.mark.lengthy
 @pytest.mark.parametrize("name, fault", list(PAIRS))
 def test_output_is_right_despite(cluster, contain, name, fault):
     container = start(contain, name, overrun=2)

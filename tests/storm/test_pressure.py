@@ -2,10 +2,13 @@
 
 from pathlib import Path
 
+import pytest
+
 from harness.program import BENCH_TOOL
 from harness.vm import run_in_vm
 
 
+@pytest.mark.guest
 def test_a_donor_yields_to_a_job_that_thrashes_its_cache(capsys):
     status = run_in_vm(Path(__file__).with_name("pressure.sh").read_text(), [BENCH_TOOL])
     console = capsys.readouterr().out
