@@ -116,7 +116,7 @@ been read. Under `jvm`, 50,000 faults had to be read, and each waited some 200 Â
 | after | 24.7, 22.3, 22.9 | 31.2, 25.4, 26.3 | 16.4, 13.0, 15.9 | 15.6, 12.8, 16.2 | 44, 46, 51 |
 
 So `fft` gains an eighth and `jvm` perhaps a twentieth; the others show nothing. It cost two bugs. Closing a spare ring
-under the lock stalled faults for up to 35 ms. And [a wake-up was lost](unexplained-failures.md), which hung programs.
+under the lock stalled faults for up to 35 ms. And [a wake-up was lost](#not-reading-the-userfaultfd), which hung programs.
 
 The same timers put the map's lock at about 14 Âµs a fault, all told, most of it cache misses. That alone caps
 one process at some 70,000 faults a second, however many cores there are. With 32, eight threads get 3.3 to 3.5

@@ -69,7 +69,7 @@ The two columns are from different machines. The rows from the single fault down
 [polling.md](polling.md). Of 108 runs under swap to disk, zram or zswap, 30 were OOM-killed.
 
 The same machines had made a first set of runs twenty minutes before. It was put aside because two of its 85
-runs hung, on [a lost wake-up](unexplained-failures.md); none did afterwards. In it `jvm` took 26, 21 and 17 s
+runs hung, on [a lost wake-up](fault-path.md#not-reading-the-userfaultfd); none did afterwards. In it `jvm` took 26, 21 and 17 s
 against the README's 40, 35 and 39, and `node` 62, 59 and 67 against 118, 116 and 71. We know of no change between
 the two that would explain that, and take it for the machines' neighbours.
 

@@ -6,7 +6,7 @@ import re
 import pytest
 
 from harness import Cluster, Device
-from harness.checks import assert_no_crash
+from harness.checks import assert_no_crash, give_up
 
 OLDEST_KERNEL = (6, 11)
 CORES_A_GUEST = 4
@@ -56,5 +56,4 @@ def start_device(cleanup):
 def machine_can_page():
     release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     if os.geteuid() != 0 or release < OLDEST_KERNEL:
-        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         give_up("PAGING IS UNTESTED: it needs root and Linux 6.11 or later")

@@ -10,7 +10,7 @@ import pytest
 from audit.checker import wrong_reads
 from audit.record import GARBAGE, ZEROS, Request
 from harness import ROOT
-from harness.checks import slow
+from harness.checks import give_up, slow
 
 # For each of sim/planted's bugs that is tried here: what it breaks, and the episodes that show it.
 PLANTED_BUGS = {
@@ -23,7 +23,6 @@ PLANTED_BUGS = {
 
 def audit(*options, program="spillway"):
     if os.geteuid() != 0:
-        give_up = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         give_up("THE AUDIT DID NOT RUN: it needs root, for network namespaces and paging")
     environment = {**os.environ, "PYTHONPATH": str(ROOT / "tests"), "SPILLWAY_PROGRAM": program}
     result = subprocess.run([sys.executable, "-m", "audit", "--trials=1", *options], text=True,

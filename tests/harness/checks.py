@@ -13,6 +13,11 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0 and os.environ.get("CI") != "t
                                 reason="THIS IS UNTESTED: it needs root")
 
 
+def give_up(reason):
+    """For a test that this machine cannot run. CI must run them all."""
+    (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
+
+
 def assert_no_crash(log):
     print(log[-20000:])  # pytest shows this only beside a failure.
     assert not CRASH.search(log), "the log shows a crash"

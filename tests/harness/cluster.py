@@ -1,16 +1,13 @@
 """A local cluster whose hosts can be questioned and harmed."""
 
 import json
-import os
 import re
 import shutil
-import signal
-import subprocess
 import tempfile
 import urllib.request
 from pathlib import Path
 
-from . import process
+from .daemon import Daemon
 from .program import SPILLWAY, spillway, wait_until
 
 
@@ -24,33 +21,19 @@ def http_get(url):
         return reply.read().decode()
 
 
-class Host:
+class Host(Daemon):
     """One modelled host: its agent's process and files."""
 
     def __init__(self, directory, rack):
+        super().__init__(directory / "agent.pid", directory / "agent.log")
         self.name = directory.name
         self.rack = rack
         self.directory = directory
         self.config = directory / "agent.toml"
         self.socket = directory / "agent.sock"
-        self.log = directory / "agent.log"
-        pid_file = directory / "agent.pid"
-        self.pid = int(pid_file.read_text()) if pid_file.exists() else None
-        self._birth = process.birth(self.pid)
-        self._child = None
 
     def __repr__(self):
         return self.name
-
-    @property
-    def _state(self):
-        """A dead agent's id may soon be a stranger's, which must not be taken for it, or killed."""
-        return process.state(self.pid) if process.birth(self.pid) == self._birth else None
-
-    @property
-    def serving(self):
-        """Neither dead nor paused."""
-        return self._state not in (None, "T")
 
     def command(self, name, *arguments, **options):
         return spillway(name, "--agent", self.socket, *arguments, **options)
@@ -71,19 +54,6 @@ class Host:
     def reclaim(self, size="1024T"):
         self.command("reclaim", size)
 
-    def kill(self):
-        if self._state:
-            os.kill(self.pid, signal.SIGKILL)
-        wait_until(lambda: not self._state, f"{self} is dead", interval=0.002)
-        self.reap()
-
-    def pause(self):
-        os.kill(self.pid, signal.SIGSTOP)
-        wait_until(lambda: not self.serving, f"{self} is paused", interval=0.002)
-
-    def resume(self):
-        os.kill(self.pid, signal.SIGCONT)
-
     def configure(self, **settings):
         """Changes agent.toml, for the next restart."""
         text = self.config.read_text()
@@ -94,18 +64,8 @@ class Host:
     def restart(self, wrapper=()):
         """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
         self.kill()
-        with self.log.open("a") as log:
-            self._child = subprocess.Popen(
-                [*wrapper, SPILLWAY, "agent", "--config", self.config], stdin=subprocess.DEVNULL,
-                stdout=log, stderr=log, start_new_session=True)
-        self.pid = self._child.pid
-        self._birth = process.birth(self.pid)
+        self._start([*wrapper, SPILLWAY, "agent", "--config", self.config])
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
-
-    def reap(self):
-        """The exit status of an agent that `restart` started."""
-        if self._child:
-            return self._child.wait()
 
 
 class Cluster:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cgroup import Cgroup
+from .process import start_pausable
 from .program import SPILLWAY, wait_until
 
 
@@ -32,9 +33,9 @@ class Container:
             options += ["--protection", protection]
         words = (*wrapper, SPILLWAY, "run", *options, "--", *command)
         with self._log.open("w") as log:
-            self.pager = subprocess.Popen(
+            self.pager = start_pausable(
                 [str(word) for word in words], text=True, stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE, stderr=log, start_new_session=True)
+                stdout=subprocess.PIPE, stderr=log)
 
     def __enter__(self):
         return self

@@ -2,25 +2,22 @@
 
 import ipaddress
 import json
-import os
-import signal
 import subprocess
 
-from . import process
 from .cluster import Host
+from .daemon import Daemon
 from .program import wait_until
 
 
-class Serf:
+class Serf(Daemon):
     """One host's Serf agent. As a context manager, it kills on exit what start() has started."""
 
     def __init__(self, host):
+        super().__init__(host.directory / "serf.pid", host.directory / "serf.log")
         self._config = host.directory / "serf.json"
-        self._log = host.directory / "serf.log"
-        pid_file = host.directory / "serf.pid"
-        self.pid = int(pid_file.read_text()) if pid_file.exists() else None
-        self._birth = process.birth(self.pid)
-        self._child = None
+
+    def __repr__(self):
+        return "Serf"
 
     def __enter__(self):
         return self
@@ -49,19 +46,8 @@ class Serf:
         return {member["name"]: member["tags"] for member in members}
 
     def start(self):
-        with self._log.open("a") as log:
-            self._child = subprocess.Popen(["serf", "agent", "-config-file", self._config],
-                                           stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        self.pid = self._child.pid
-        self._birth = process.birth(self.pid)
+        self._start(["serf", "agent", "-config-file", self._config])
         wait_until(lambda: self.command("info", check=False).returncode == 0, "Serf answers")
-
-    def kill(self):
-        if process.birth(self.pid) == self._birth and process.state(self.pid):
-            os.kill(self.pid, signal.SIGKILL)
-        wait_until(lambda: not process.state(self.pid), "Serf is dead")
-        if self._child:
-            self._child.wait()
 
 
 def add_host(cluster, rack):

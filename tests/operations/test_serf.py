@@ -82,8 +82,7 @@ def test_paging_goes_on_while_serf_is_down(cleanup, start_cluster, start_puppet)
 
 def test_a_frozen_serf_holds_nothing_up(start_cluster):
     cluster = start_cluster(hosts=2, serf=True)
-    serf = Serf(cluster[0])
-    os.kill(serf.pid, signal.SIGSTOP)
+    Serf(cluster[0]).pause()
     cluster[0].restart()
     assert (cluster[0].status()["peers"], cluster[0].status()["peers_stale"]) == (2, True)
     cluster[0].command("reload")

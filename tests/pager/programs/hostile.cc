@@ -49,13 +49,7 @@ constexpr std::chrono::seconds kAttackTime{1};
 // vDSO is declared a restartable sequence, the kernel sends that thread to on_abort() instead.
 void hijack(const char* path) {
   forbidden_path = path;
-  sock_filter code[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mkdir, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  };
-  install_filter(code);
+  filter_calls({SYS_mkdir}, SECCOMP_RET_ERRNO | EPERM);
   static const rseq_cs vdso{.start_ip = getauxval(AT_SYSINFO_EHDR),
                             .post_commit_offset = 2 * kPage,
                             .abort_ip = reinterpret_cast<uintptr_t>(&on_abort)};

@@ -96,14 +96,7 @@ void guard_and_unguard(Pages& pages) {
 }
 
 void forbid_io_uring() {
-  sock_filter code[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_enter, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  };
-  install_filter(code);
+  filter_calls({SYS_io_uring_setup, SYS_io_uring_enter}, SECCOMP_RET_KILL_PROCESS);
 }
 
 void make_ring(bool keep_descriptor) {

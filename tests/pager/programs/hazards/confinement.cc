@@ -136,25 +136,15 @@ HAZARD(drop_privileges_while_paging) {
   join_child(child);
 }
 
-void filter_userfaultfd(uint32_t verdict) {
-  sock_filter code[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_userfaultfd, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, verdict),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  };
-  install_filter(code);
-}
-
 HAZARD(seccomp_denies_userfaultfd) {
-  filter_userfaultfd(SECCOMP_RET_ERRNO | EPERM);
+  filter_calls({SYS_userfaultfd}, SECCOMP_RET_ERRNO | EPERM);
   page_on_and_fork(spilled());
   EXPECT(syscall(SYS_userfaultfd, 0) == -1 && errno == EPERM, "the filter no longer applies");
 }
 
 HAZARD(seccomp_kills_on_userfaultfd) {
   become_nobody();
-  filter_userfaultfd(SECCOMP_RET_KILL_PROCESS);
+  filter_calls({SYS_userfaultfd}, SECCOMP_RET_KILL_PROCESS);
   page_on_and_fork(spilled());
 }
 

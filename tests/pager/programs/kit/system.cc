@@ -62,6 +62,16 @@ void install_filter(std::span<sock_filter> code) {
   SYS(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
 }
 
+void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict) {
+  std::vector<sock_filter> code{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
+  for (const uint32_t call : calls) {
+    code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1));
+    code.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  install_filter(code);
+}
+
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout) {
   return syscall(SYS_futex, word, FUTEX_WAIT, expected, timeout) == 0 ? 0 : errno;
 }

@@ -26,6 +26,8 @@ int scratch_file(int extra_flags = 0);
 
 // Puts the calling thread, and all that it starts, under a seccomp filter.
 void install_filter(std::span<sock_filter> code);
+// The same, with a filter that gives `verdict` for those system calls and allows all others.
+void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict);
 
 // Zero once woken, else the errno.
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout);
