@@ -59,30 +59,14 @@ At first a `poll` before the look at the doorbell was our proof that an event ha
 it. But `poll` also sees faults, and a signal or our own read-ahead can withdraw one. With the pager
 stalled just there, a test gave a child zeros for pages that were discarded after its fork.
 
-| way to know that an event came first | why not |
-|---|---|
-| Count the faults in `fdinfo` before and after the `poll` | One can come and go in between. |
-| Find the waiting thread by its `wchan` | It costs a read for each thread, and says nothing of one that the scheduler has yet to dequeue. |
-| Hold the process for every event | Kept only for a pager that is denied real-time priority. |
-| Look at the doorbell again *after* the read, and lose the pages if it rings | (chosen) |
-
-That is sound, and the work was to keep it from ringing for ordinary programs. The thread that the
-read wakes can take our processor and fork, so the read runs at real-time priority. Another thread's
-fork can ring during the read, which takes 5 to 17 µs; so we first wait for any fork that is copying,
-and the doorbell has moved above the stack, where a fork reaches it last. A fault pays nothing: it
-still takes one `poll`, one question and one `read`.
-
-We guessed that this was enough, and the soak showed otherwise. On an overloaded virtual machine even a
-real-time `read` took 0.4 to 2.6 ms now and then, and 6 in 44,000 children forked straight after a
-discard got `SIGBUS`. So one more proof is accepted: the layout went from rest to changing while the
-doorbell was silent, and no other change turned up.
-The last of a burst of discards lacked that, and so `malloc_trim` and then `fork` could cost a child its
-pages: an ordinary program, and one read in 7,000 stalled for long enough. There we now ask `fdinfo`, twice,
-whether any fault is pending. That is evidence and not proof; [what would deceive it](../docs/limits.md) is far
-less likely than the loss that it ends. Holding the process for every event of a burst would be proof.
+So the doorbell is asked again *after* the read, and if it rings the child loses the pages. That is sound,
+but the thread that the read wakes can fork before we have asked. Even at real-time priority, 6 in 44,000
+children forked straight after a discard got `SIGBUS`. It takes [a proof that the call came
+first](asking-before-reading.md).
 
 On one core, a thread that moved cold memory without rest began each race as the last one let it go,
-and no fault was served in 40 s. Now each race in a row keeps the process still for 200 µs longer.
+and no fault was served in 40 s. Now each race in a row keeps the process still for 200 µs longer, and the
+mover is kept waiting for 300 µs while the others run. The first alone left the test at 14.5 s; with both it takes 0.5.
 
 `madvise` is the other way round: the event comes *before* the pages go, and nothing says when they
 have. Such pages are *doomed*, and not evicted until they are seen gone or the process is held still.
@@ -107,6 +91,16 @@ So a child of glibc's `fork` stops before its first instruction. Any other child
 of the stack, which a call to `madvise` is. As that is less than a proof, its parent's flags must agree
 too, or the pages are lost. To deceive both, a child would have to make the system call from inline
 assembly, straight after the fork, while another thread made the same change to the same range.
+
+We looked again for a way to close that, and found none that we would run. Between the copy and the child's
+first instruction, `copy_process` takes nothing from the parent that we could still change, except its cgroup.
+
+| way | why not |
+|---|---|
+| Freeze the container, so that the child is born frozen | It stops every process for each fork of a threaded musl program, and needs cgroup v2. |
+| A write-protect marker for each cold page, which a wiped mapping does not inherit | One more call for each run evicted, and it is refused during just the fork that matters. |
+| Lose the pages if the child has made any call, which `rcx` shows | musl before 1.2.4 calls `gettid` there. |
+| Split the child's mapping, and see whether the halves merge again: a wiped one has no `anon_vma` | A mapping of one page, which is the usual case, cannot be split. |
 
 The parent no longer waits while `smaps` is read; the child does. The price is that all watched memory
 is registered for write-protection, which costs nothing until it is used.

@@ -116,12 +116,6 @@ but still says "core dumped". The pager now writes the rest. After that, 200 run
 A failed `mmap(MAP_FIXED)` reports its range as unmapped, and we dropped the cold pages. Simply asking
 whether the range is still registered is wrong three ways: `mremap` may have moved something there, a
 neighbour may have grown into it without an event, or we may just have registered its successor. The
-model test found the last within a second. So a mapping counts as put back only if it has a page in
-memory, which nobody but us could have supplied.
-
-| exact ways | why not |
-|---|---|
-| Leave a write-protect marker in the page table for each cold page, and believe that | One more call for each run evicted, in every program, and the call is refused just when an event is pending. |
-| Hold all threads before reading any event | A ptrace stop for every `munmap` and `madvise`. |
-
-What is left is in [limits.md](../docs/limits.md), and is all within what POSIX leaves undefined.
+model test found the last within a second. Rules that told these apart by the layout left three ways to
+zeros, and no rule can do better: a cold tail that is unmapped and grown again is, to the last bit, one that
+is put back and merged. So [the thread is asked](asking-before-reading.md).

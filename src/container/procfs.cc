@@ -8,7 +8,7 @@
 
 #include <array>
 #include <csignal>
-#include <sstream>
+#include <cstdlib>
 
 #include "base/size.h"
 #include "base/text.h"
@@ -145,16 +145,32 @@ bool ignores_signal(pid_t thread, int signal) {
 }
 
 std::optional<SleepingCall> sleeping_call(pid_t thread) {
-  std::istringstream text(read_file(proc_path(thread, "syscall")).value_or("-1"));
-  SleepingCall call;
-  if (!(text >> call.number >> std::hex)) {
+  return read_sleeping_call(open_sleeping_call(thread));
+}
+
+Fd open_sleeping_call(pid_t thread) {
+  return Fd(::open(proc_path(thread, "syscall").c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+std::optional<SleepingCall> read_sleeping_call(const Fd& file) {
+  std::array<char, 256> text{};
+  if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) {
+    return SleepingCall{.gone = true};
+  }
+  char* rest = nullptr;
+  SleepingCall call{.number = std::strtol(text.data(), &rest, 10)};
+  if (rest == text.data()) {
     return std::nullopt;
   }
   for (uint64_t& argument : call.arguments) {
-    text >> argument;
+    argument = std::strtoull(rest, &rest, 16);
   }
-  text >> call.stack;
+  call.stack = std::strtoull(rest, &rest, 16);
   return call;
+}
+
+std::string wait_channel(pid_t thread) {
+  return read_file(proc_path(thread, "wchan")).value_or("");
 }
 
 bool has_busy_thread(pid_t process) {

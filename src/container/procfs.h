@@ -55,9 +55,17 @@ struct SleepingCall {
   long number = -1;  // So for a thread that sleeps outside any.
   std::array<uint64_t, 6> arguments{};
   uintptr_t stack = 0;
+  bool gone = false;
 };
-// The system call in which the thread sleeps; nothing if it runs.
+// The system call in which the thread sleeps; nothing if it runs. One that is falling asleep is
+// waited for.
 std::optional<SleepingCall> sleeping_call(pid_t thread);
+// The same in two steps.
+Fd open_sleeping_call(pid_t thread);
+std::optional<SleepingCall> read_sleeping_call(const Fd& file);
+
+// The kernel's function in which it sleeps, if the kernel tells.
+std::string wait_channel(pid_t thread);
 
 // Whether a thread is running, or is in a system call that no signal interrupts, other than a wait
 // for a child of vfork.

@@ -20,6 +20,7 @@ struct Range {
   uint64_t bytes() const { return empty() ? 0 : end - start; }
   uint64_t pages() const { return bytes() / kPageSize; }
   bool contains(uintptr_t address) const { return start <= address && address < end; }
+  bool covers(Range other) const { return start <= other.start && other.end <= end; }
   Range operator&(Range other) const {
     return {std::max(start, other.start), std::min(end, other.end)};
   }

@@ -38,28 +38,4 @@ inline void run_first(pthread_t thread) {
   ::pthread_setschedparam(thread, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest_real_time);
 }
 
-// Puts the calling thread ahead of all others for a moment, if this process may, so that no thread
-// which it wakes can take its processor.
-class Unpreempted {
- public:
-  Unpreempted() : policy_(::sched_getscheduler(0)) {
-    const sched_param highest{.sched_priority = ::sched_get_priority_max(SCHED_FIFO)};
-    granted_ = ::sched_getparam(0, &before_) == 0 &&
-               ::sched_setscheduler(0, SCHED_FIFO | (policy_ & SCHED_RESET_ON_FORK), &highest) == 0;
-  }
-  Unpreempted(const Unpreempted&) = delete;
-  ~Unpreempted() {
-    if (granted_) {
-      ::sched_setscheduler(0, policy_, &before_);
-    }
-  }
-
-  explicit operator bool() const { return granted_; }
-
- private:
-  const int policy_;
-  sched_param before_{};
-  bool granted_ = false;
-};
-
 }  // namespace spillway

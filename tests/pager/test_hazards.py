@@ -52,9 +52,10 @@ def test_a_child_that_runs_before_it_is_listed_gets_no_second_address_space(cont
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_naming")))
 
 
-def test_an_event_that_takes_the_place_of_a_fault_is_not_believed_to_precede_a_fork(contain,
+@pytest.mark.parametrize("deceit", [[], ["PHANTOM_CHANGE=1"]], ids=["plain", "phantom_change"])
+def test_an_event_that_takes_the_place_of_a_fault_is_not_believed_to_precede_a_fork(contain, deceit,
                                                                                     tmp_path):
-    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}", *deceit)
     command = (PROGRAMS / "hazards", "discard_overtakes_fork", LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
 
@@ -69,6 +70,15 @@ def test_a_discard_and_a_fork_keep_their_order_without_real_time_priority(contai
     ordinary = ("setpriv", "--bounding-set=-sys_nice")
     command = (PROGRAMS / "hazards", "fork_straight_after_discard", LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=ordinary))
+
+
+@pytest.mark.parametrize("hazard", ["fail_to_map_then_move", "fail_to_map_then_merge",
+                                    "fail_to_map_beside_new_mappings",
+                                    "map_over_cold_pages_beside_new_mappings",
+                                    "shrink_and_grow_again_at_once", "moves_under_a_debugger"])
+def test_what_an_unmapping_did_is_not_guessed_though_the_pager_stalls(contain, hazard):
+    command = (PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_reading")))
 
 
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):

@@ -5,6 +5,9 @@
 #include <poll.h>
 #include <sys/syscall.h>
 
+#include <array>
+#include <cstring>
+
 #include "os/file.h"
 
 namespace spillway {
@@ -85,15 +88,11 @@ bool Userfaultfd::has_message() const {
   return ::poll(&readable, 1, 0) > 0;
 }
 
-bool Userfaultfd::has_only_events() const {
-  const auto looks_so = [&] {
-    return has_message() && read_file(fmt::format("/proc/self/fdinfo/{}", fd_.get()))
-                                    .value_or("")
-                                    .find("pending:\t0\n") != std::string::npos;
-  };
-  // A fault can be withdrawn between the two questions, and would then pass for an event.
-  const bool at_first = looks_so();
-  return at_first && looks_so();
+bool Userfaultfd::has_faults() const {
+  const auto counts = open_file(fmt::format("/proc/self/fdinfo/{}", fd_.get()), O_RDONLY);
+  std::array<char, 256> text{};
+  return counts && ::pread(counts->get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::strstr(text.data(), "pending:\t0\n") == nullptr;
 }
 
 std::optional<Userfaultfd::Message> Userfaultfd::read() const {
@@ -161,12 +160,6 @@ Userfaultfd::State Userfaultfd::state_of(Range range) const {
     default:
       return State::kUnregistered;
   }
-}
-
-// The kernel takes that lock only to look for a mapping that it has not found without.
-void Userfaultfd::wait_for_layout_lock() const {
-  constexpr uintptr_t kSeldomMapped = 0x6900'0000'0000;
-  state_of(Range::of_pages(kSeldomMapped, 1));
 }
 
 Userfaultfd::Progress Userfaultfd::copy(Range to, const std::byte* from) const {

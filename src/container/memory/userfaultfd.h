@@ -87,8 +87,8 @@ class Userfaultfd {
   const Fd& fd() const { return fd_; }
 
   bool has_message() const;
-  // Whether an event is waiting, and no fault that would be read first. It takes two looks at each.
-  bool has_only_events() const;
+  // Faults are read before events. But one is withdrawn whenever its thread is woken.
+  bool has_faults() const;
   std::optional<Message> read() const;
 
   // The range may have holes, but every mapping in it must be anonymous.
@@ -97,8 +97,6 @@ class Userfaultfd {
   Status watch_briefly(Range range) const;
   Status unwatch(Range range) const;
   State state_of(Range range) const;
-  // Returns once whatever call has the layout locked is done with it, or an event is on its way.
-  void wait_for_layout_lock() const;
 
   // These fill missing pages and wake nobody. They may stop early.
   Progress copy(Range to, const std::byte* from) const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
@@ -19,6 +20,35 @@ bool may_change_layout(long call) {
                                  SYS_clone,          SYS_clone3,  SYS_fork,   SYS_vfork,
                                  SYS_process_madvise};
   return std::ranges::find(kCalls, call) != kCalls.end();
+}
+
+bool may_unmap(long call) {
+  return call == SYS_mmap || call == SYS_munmap || call == SYS_mremap || call == SYS_brk;
+}
+
+// Until it has stopped, or waits for something other than the layout's lock. A thread that a fault
+// keeps from stopping never falls asleep, but shows as 'S' between its tries.
+std::optional<SleepingCall> await_rest(pid_t thread, Instant since) {
+  constexpr Duration kRunningPatience = 2s;
+  constexpr Duration kSleepingPatience = 50ms;
+  for (;; std::this_thread::sleep_for(20us)) {
+    const char state = thread_stat(thread).value_or(TaskStat{}).state;
+    if (state != 'R' && state != 'D') {
+      return std::nullopt;
+    }
+    const auto call = state == 'D' ? sleeping_call(thread) : std::nullopt;
+    if ((call && (!may_unmap(call->number) ||
+                  wait_channel(thread).find("userfault") != std::string::npos)) ||
+        monotonic_now() - since > (call ? kSleepingPatience : kRunningPatience)) {
+      return call;
+    }
+  }
+}
+
+HeldCall ended_call(const Registers& at) {
+  const bool failed = call_number(at) == SYS_brk ? at.rax != at.rdi : static_cast<long>(at.rax) < 0;
+  return {{call_number(at), {at.rdi, at.rsi, at.rdx, at.r10, at.r8, at.r9}},
+          failed ? HeldCall::kFailed : HeldCall::kSucceeded};
 }
 
 }  // namespace
@@ -116,7 +146,7 @@ void TracedThreads::release() {
       trace(PTRACE_SYSCALL, id);
       ++next;
     } else {
-      if (restart_if_interrupted(id, registers)) {
+      if (!thread.result_stands && restart_if_interrupted(id, registers)) {
         trace(PTRACE_SETREGS, id, 0, &registers);
       }
       next = trace(PTRACE_DETACH, id) ? threads_.erase(next) : std::next(next);
@@ -141,6 +171,26 @@ bool TracedThreads::quiet() const {
     const auto call = sleeping_call(entry.first);
     return call && !may_change_layout(call->number);
   });
+}
+
+std::vector<HeldCall> TracedThreads::calls() {
+  std::vector<HeldCall> calls;
+  const Instant start = monotonic_now();
+  for (auto& [id, thread] : threads_) {
+    auto asleep = thread.state == State::kStopped ? std::nullopt : await_rest(id, start);
+    if (thread.state != State::kStopped) {
+      (void)advance(id, thread);  // If it has gone, collect() will find that too.
+    }
+    if (Registers at{}; thread.state == State::kStopped && trace(PTRACE_GETREGS, id, 0, &at)) {
+      calls.push_back(ended_call(at));
+      thread.result_stands = call_number(at) == SYS_mmap;
+    } else if (asleep) {
+      // Only one that has made its mapping goes on to fill it.
+      const bool filling = asleep->number == SYS_mmap && wait_channel(id) == "handle_userfault";
+      calls.push_back({*asleep, filling ? HeldCall::kSucceeded : HeldCall::kUnfinished});
+    }
+  }
+  return calls;
 }
 
 std::optional<std::vector<pid_t>> TracedThreads::all_stopped() const {

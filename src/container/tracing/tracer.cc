@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kShortestPause = 20us;
 constexpr Duration kLongestPause = 5ms;
 constexpr Duration kFirstThreadPatience = 500ms;
+constexpr Duration kCallsPatience = 3s;
 constexpr Duration kNewcomerPatience = 100ms;
 
 }  // namespace
@@ -27,17 +28,19 @@ class Tracer::Session {
   // Has the session's thread do something, and waits for it.
   Status call(std::function<Status()> job) {
     std::unique_lock lock(tracer.mutex_);
-    std::future<Status> outcome = jobs.emplace_back(std::move(job)).get_future();
-    changed.notify_one();
+    std::future<Status> outcome = queue(std::move(job));
     lock.unlock();
     await(outcome);
     return outcome.get();
   }
 
-  // Needs the lock.
-  std::future<Status> queue_interruption() {
+  // These two need the lock.
+  std::future<Status> queue(std::function<Status()> job) {
     changed.notify_one();
-    return jobs.emplace_back([this] { return threads.interrupt_all(spared); }).get_future();
+    return jobs.emplace_back(std::move(job)).get_future();
+  }
+  std::future<Status> queue_interruption() {
+    return queue([this] { return threads.interrupt_all(spared); });
   }
 
   // Seizing a thread waits for an exec to end, and an exec waits for the tracer to reap the threads
@@ -179,6 +182,19 @@ bool Tracer::Hold::wait_until_quiet(Duration patience) const {
     const Status complete = threads.interrupt_all(session_->spared);
     return !complete || threads.quiet() ? std::optional(complete) : std::nullopt;
   }));
+}
+
+std::vector<HeldCall> Tracer::Hold::calls() const {
+  const auto calls = std::make_shared<std::vector<HeldCall>>();
+  std::unique_lock lock(session_->tracer.mutex_);
+  const std::future<Status> done = session_->queue([&threads = session_->threads, calls] {
+    *calls = threads.calls();
+    return Status();
+  });
+  lock.unlock();
+  // An earlier job may be waiting for our caller.
+  const bool in_time = done.wait_for(kCallsPatience) == std::future_status::ready;
+  return in_time ? *calls : std::vector<HeldCall>();
 }
 
 Status Tracer::Hold::with_stopped_thread(Duration patience,

@@ -109,7 +109,7 @@ struct Stretch {
 
 bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& stretch) {
   if (!stretch.unwatched.empty()) {
-    space.settle_layout();  // An unmapping that is met after registering is taken at its word.
+    space.settle_layout();
   }
   // The program may be resizing a mapping this very moment. Registering only the part that we saw
   // would split it, and mremap() refuses a split mapping; so the holes around it go in too.
@@ -124,7 +124,7 @@ bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& s
     }
   }
   if (!stretch.unwatched.empty()) {
-    space.settle_after_watching(stretch.with_holes);
+    space.settle_layout();
   }
   const Instant now = monotonic_now();
   for (const Range range : stretch.unwatched) {
@@ -143,7 +143,11 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
                                      guard_ban::Rings rings, bool watch) {
   hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
-  const bool filtered = has_seccomp_filter(process);
+  bool filtered = false;
+  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) {
+    filtered = has_seccomp_filter(thread);
+    return Status();
+  }));
   const auto needs_ban = guard_ban::examine(hold, rings);
   const auto inject = [&](pid_t thread) -> Status {
     TRY_ASSIGN(helper, Helper::inject(thread));

@@ -3,6 +3,7 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "container/procfs.h"
@@ -206,44 +207,27 @@ void AddressSpace::read_while_alone(const std::function<bool()>& satisfied) {
       races_in_a_row_ = 0;
       return;
     }
-    auto message = read_queued();
-    if (!message) {
-      continue;
-    }
-    if (const auto* fault = std::get_if<Fault>(&*message)) {
-      inbox_.put(*fault);
-    } else {
-      apply(std::move(*message));
-    }
+    read_queued([this](const Fault& fault) { inbox_.put(fault); });
   }
 }
 
 void AddressSpace::settle_layout() {
-  read_until_settled([this] { return read(); },
-                     [this](Userfaultfd::Message event) { apply(std::move(event)); });
+  read_until_settled([this](const FaultTaker& take_fault) {
+    finish_operations(kUserAddresses);
+    read_queued(take_fault);
+  });
   races_in_a_row_ = 0;
 }
 
-void AddressSpace::settle_after_watching(Range range) {
-  just_watched_ = range;
-  settle_layout();
-  just_watched_ = {};
-}
-
-void AddressSpace::read_until_settled(
-    const std::function<std::optional<Userfaultfd::Message>()>& read_one,
-    const std::function<void(Userfaultfd::Message)>& take_event) {
-  std::vector<uintptr_t> faulted;
+void AddressSpace::read_until_settled(const std::function<void(const FaultTaker&)>& read_some) {
+  std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
   for (int tries = 0; layout_is_changing(); ++tries) {
-    if (auto message = read_one(); !message) {
-      back_off(tries);
-    } else if (const auto* fault = std::get_if<Fault>(&*message)) {
-      faulted.push_back(fault->page);
+    if (faults().has_message()) {
+      read_some([&](const Fault& fault) { faulted.insert(fault.page); });
     } else {
-      take_event(std::move(*message));
+      back_off(tries);
     }
   }
-  at_rest_since_last_event_ = true;
   for (const uintptr_t page : faulted) {
     faults().wake(Range::of_pages(page, 1));
   }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/spin_mutex.h"
+#include "container/memory/layout_calls.h"
 #include "container/tracing/tracer.h"
 #include "pager/pages/trace.h"
 #include "pager/patterns/discards.h"
@@ -16,6 +17,7 @@
 #include "pager/spaces/inbox.h"
 #include "pager/spaces/layout_race.h"
 #include "pager/spaces/page_map.h"
+#include "pager/spaces/race.h"
 #include "pager/spaces/ties.h"
 
 namespace spillway::pager {
@@ -111,9 +113,6 @@ class AddressSpace {
 
   // Applies changes until none is on its way. Threads whose faults it meets fault again.
   void settle_layout();
-  // A mapping that we have registered, in the place of one whose unmapping lies unread, must not be
-  // taken for that one put back.
-  void settle_after_watching(Range range);
 
   // For mappings that went without an event, as under shmat(SHM_REMAP).
   void forget_unregistered(Range range);
@@ -148,13 +147,12 @@ class AddressSpace {
     std::optional<Userfaultfd> doorbell;  // Taking it lets the fork go on.
     std::optional<Birth> birth;           // Only if there are cold pages for it to get wrong.
   };
-  struct Race;
+  struct Foresight;
+  using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
   // Pages that are lost to the children of the forks now under way.
   struct Doubt {
     std::vector<uintptr_t> pages;
     std::optional<uintptr_t> source;  // Of a move. A child that lacks it is not in doubt.
-    // Some change had begun before the forks. If no other turns up, it was this one.
-    bool announced = false;
   };
 
   std::optional<pid_t> any_thread();
@@ -165,25 +163,24 @@ class AddressSpace {
   void read_until(const std::function<bool()>& satisfied);
   bool wait_for_operations(const std::function<bool()>& satisfied);
   void read_while_alone(const std::function<bool()>& satisfied);
-  void read_until_settled(const std::function<std::optional<Userfaultfd::Message>()>& read_one,
-                          const std::function<void(Userfaultfd::Message)>& take_event);
+  void read_until_settled(const std::function<void(const FaultTaker&)>& read_some);
 
   // One event at a time: address_space_events.cc.
-  std::optional<Userfaultfd::Message> read();
-  std::optional<Userfaultfd::Message> read_queued();
-  void apply(Userfaultfd::Message event);
+  void read_queued(const FaultTaker& take_fault);
+  bool read_faults(const Foresight& foresight, const FaultTaker& take_fault);
+  bool read_one(const Foresight& foresight, const FaultTaker& take_fault);
+  Foresight foresee(bool event_is_next);
+  bool has_cold_pages(Range range);
+  void apply(Userfaultfd::Message event, bool foreseen);
   bool order_matters(Range range);
   Range with_growth(Range destination);
-  bool may_have_been_put_back(Range unmapped);
   void trace(const LayoutRace::Change& change);
 
   // Several at once: address_space_races.cc.
   void settle_race(std::optional<Userfaultfd::Message> first);
-  Race gather_race(std::optional<Userfaultfd::Message> first, const Tracer::Hold& hold);
-  void apply_race(Race& race);
-  std::vector<LayoutRace::Change> confirm_unmappings(std::span<const LayoutRace::Change> changes,
-                                                     std::span<const Userfaultfd::Remapped> moves);
-  void apply_in_doubt(Userfaultfd::Message event, bool announced);
+  void gather(Userfaultfd::Message event, Race& race, std::vector<Child>& children);
+  void apply_race(Race& race, std::vector<Child> children);
+  void apply_in_doubt(Userfaultfd::Message event);
   std::vector<uintptr_t> pages_at_stake(const LayoutRace::Change& change);
 
   // Children: address_space_forks.cc.
@@ -212,13 +209,11 @@ class AddressSpace {
   SpinMutex mutex_;
   PageMap map_;
   Doubt doubt_;
-  // While false, the thread of an event that has been read may still make the layout seem to
-  // change.
-  bool at_rest_since_last_event_ = true;
+  LayoutCalls calls_;
+  Instant last_race_{};
   int races_in_a_row_ = 0;  // Since the layout was last seen at rest.
   std::vector<std::pair<uintptr_t, std::function<void()>>> departures_;
   std::vector<Operation*> operations_;
-  Range just_watched_;
 };
 
 }  // namespace spillway::pager

@@ -3,12 +3,12 @@
 // their changes. Here an event is applied at once where that cannot matter, and else starts a race.
 
 #include <algorithm>
+#include <thread>
 
 #include "container/procfs.h"
-#include "os/threads.h"
 #include "pager/spaces/address_space.h"
 #include "pager/spaces/changes.h"
-#include "pager/spaces/unmapping.h"
+#include "pager/spaces/race.h"
 
 namespace spillway::pager {
 namespace {
@@ -20,51 +20,132 @@ using Removed = Userfaultfd::Removed;
 using Unmapped = Userfaultfd::Unmapped;
 using Change = LayoutRace::Change;
 
+constexpr Duration kRunOfRaces = 3ms;
+constexpr Duration kBreather = 300us;
+
+bool any_covers(std::span<const Range> ranges, Range range) {
+  return std::ranges::any_of(ranges, [&](Range each) { return each.covers(range); });
+}
+
 }  // namespace
+
+// What is known of events before they are read. Their threads cannot go on meanwhile, so it stays
+// true however long we take.
+struct AddressSpace::Foresight {
+  bool explains(const Message& event) const {
+    const auto* move = std::get_if<Remapped>(&event);
+    const auto* removal = std::get_if<Removed>(&event);
+    const auto* unmapping = std::get_if<Unmapped>(&event);
+    return (move != nullptr && any_covers(moved, move->from)) ||
+           (removal != nullptr && any_covers(discarded, removal->range)) ||
+           (unmapping != nullptr && any_covers(vacated, unmapping->range));
+  }
+
+  bool is_race = false;
+  // No call accounts for the event, as when it is from process_madvise() or an io_uring.
+  bool is_obscure = false;
+  std::vector<Range> moved;      // Where no order can matter.
+  std::vector<Range> discarded;  // By calls that have begun.
+  std::vector<Range> vacated;    // Nothing there is registered any more.
+};
 
 void AddressSpace::forget_unregistered(Range range) {
   finish_departure(range);
   forget_unregistered_in(map_, range, faults());
 }
 
-std::optional<Message> AddressSpace::read() {
-  finish_operations(kUserAddresses);
-  return faults().has_message() ? read_queued() : std::nullopt;
+// For when a message has just been seen. It reads no further than one event.
+void AddressSpace::read_queued(const FaultTaker& take_fault) {
+  if (!layout_is_changing()) {  // So it is a fault, unless that is withdrawn just now.
+    read_one({}, take_fault);
+    return;
+  }
+  const bool event_is_next = !faults().has_faults() && faults().has_message();
+  // The doorbell is asked last, so that what is foreseen precedes every fork that is yet to ring.
+  const bool was_forking = fork_is_under_way();
+  const Foresight foresight = was_forking ? Foresight() : foresee(event_is_next);
+  if ((was_forking || fork_is_under_way()) && order_matters(kUserAddresses)) {
+    settle_race(std::nullopt);
+    return;
+  }
+  if (foresight.is_race) {
+    // In a run of races, the other threads would else have no time to run, nor to be served, since
+    // a hold withdraws their faults.
+    if (monotonic_now() - last_race_ < kRunOfRaces) {
+      std::this_thread::sleep_for(kBreather);
+    }
+    if (read_faults({}, take_fault)) {
+      settle_race(std::nullopt);
+    }
+    return;
+  }
+  // Else its thread might fork before we have listened again, and put the event in doubt.
+  const auto hold = foresight.is_obscure ? std::optional(hold_still()) : std::nullopt;
+  if (!event_is_next || read_one(foresight, take_fault)) {
+    read_faults(foresight, take_fault);
+  }
 }
 
-// For when a message has just been seen. If the doorbell is silent after a change has been read,
-// the change precedes every fork of which we have yet to hear. So the thread that the read wakes
-// must have no time to make one: either it cannot take our processor, or it is held.
-std::optional<Message> AddressSpace::read_queued() {
-  std::optional<Unpreempted> unpreempted;
-  const bool changing = layout_is_changing();
-  // In a burst, the last event's thread may be all that makes the layout seem to be changing.
-  const bool announced = changing && (at_rest_since_last_event_ || faults().has_only_events());
-  at_rest_since_last_event_ |= !changing;
-  if (changing) {  // Else it is a fault, unless that is withdrawn just now.
-    const bool quick = static_cast<bool>(unpreempted.emplace());
-    ties_.doorbell.wait_for_layout_lock();  // A fork may be about to ring.
-    if (const bool forking = fork_is_under_way(); forking || !quick) {
-      unpreempted.reset();
-      finish_departure();
-      if (forking ? order_matters(kUserAddresses)
-                  : map_.has_slots(kUserAddresses) && any_thread()) {
-        settle_race(std::nullopt);
-        return std::nullopt;
-      }
+// Stops at the last, since an event behind it may have begun after its thread was asked. Returns
+// whether it read nothing else.
+bool AddressSpace::read_faults(const Foresight& foresight, const FaultTaker& take_fault) {
+  while (faults().has_faults()) {
+    if (!read_one(foresight, take_fault)) {
+      return false;
     }
   }
-  auto message = faults().read();
-  at_rest_since_last_event_ &= !message || std::holds_alternative<Userfaultfd::Fault>(*message);
-  if (!message || !is_change(*message) || !fork_is_under_way()) {
-    return message;
-  }
-  unpreempted.reset();
-  apply_in_doubt(*std::move(message), announced);
-  return std::nullopt;
+  return true;
 }
 
-void AddressSpace::apply(Message event) {
+// Returns whether it was a fault.
+bool AddressSpace::read_one(const Foresight& foresight, const FaultTaker& take_fault) {
+  auto message = faults().read();
+  if (!message) {
+    return false;
+  }
+  if (const auto* fault = std::get_if<Userfaultfd::Fault>(&*message)) {
+    take_fault(*fault);
+    return true;
+  }
+  if (const bool foreseen = foresight.explains(*message);
+      foreseen || !is_change(*message) || !fork_is_under_way()) {
+    apply(*std::move(message), foreseen);
+  } else {
+    apply_in_doubt(*std::move(message));
+  }
+  return false;
+}
+
+AddressSpace::Foresight AddressSpace::foresee(bool event_is_next) {
+  Foresight foresight;
+  const bool at_stake = !departures_.empty() || map_.has_slots(kUserAddresses);
+  const auto thread = at_stake ? any_thread() : std::nullopt;
+  const auto memory = thread ? view() : nullptr;
+  if (!memory) {
+    return foresight;
+  }
+  const auto known = foothold();
+  const auto calls = calls_.under_way(*thread, known ? known->helper->id() : 0, *memory);
+  foresight.is_obscure = event_is_next && calls.empty();
+  for (const LayoutCall& call : calls) {
+    foresight.is_race |= !call.may_move.empty() && order_matters(call.may_move);
+    foresight.moved.push_back(call.may_move);
+    foresight.discarded.push_back(call.discards);
+    if (has_cold_pages(call.unmaps)) {
+      // The doorbell answers for any userfaultfd, and need not wait for the event to be read.
+      foresight.is_race |= !survivors_in(call.unmaps, *memory, ties_.doorbell).empty();
+      foresight.vacated.push_back(call.unmaps);
+    }
+  }
+  return foresight;
+}
+
+bool AddressSpace::has_cold_pages(Range range) {
+  finish_departure(range);
+  return map_.has_slots(range);
+}
+
+void AddressSpace::apply(Message event, bool foreseen) {
   if (auto* fork = std::get_if<Forked>(&event)) {
     if (order_matters(kUserAddresses)) {
       settle_race(std::move(event));
@@ -85,7 +166,7 @@ void AddressSpace::apply(Message event) {
     discards.note(removal->range.start, map_.discard(removal->range) * kPageSize);
   } else {
     const Range range = std::get<Unmapped>(change).range;
-    if (may_have_been_put_back(range)) {
+    if (!foreseen && has_cold_pages(range) && any_thread()) {
       settle_race(std::move(event));
       return;
     }
@@ -108,16 +189,6 @@ Range AddressSpace::with_growth(Range destination) {
   const auto memory = map_.has_slots({destination.end, kUserAddresses.end}) ? view() : nullptr;
   const auto mapping = memory ? memory->mapping_from(destination.start) : std::nullopt;
   return {destination.start, std::max(destination.end, mapping ? mapping->range.end : 0)};
-}
-
-// The doorbell answers for any userfaultfd, and need not wait for the thread to take its answer.
-bool AddressSpace::may_have_been_put_back(Range unmapped) {
-  finish_departure(unmapped);
-  const auto memory = map_.has_slots(unmapped) ? view() : nullptr;
-  return memory && !Unmapping(unmapped, *memory, [&](uintptr_t page) {
-                      return ties_.doorbell.state_of(Range::of_pages(page, 1)) !=
-                             Userfaultfd::State::kUnregistered;
-                    }).plainly_done();
 }
 
 void AddressSpace::trace(const Change& change) {

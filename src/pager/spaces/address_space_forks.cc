@@ -27,7 +27,6 @@ AddressSpace::Child AddressSpace::receive_child(Fd child_faults) {
   ties_.anchor->hold(child_faults);
   Child child{Userfaultfd(std::move(child_faults))};
   wait_for_doorbell();
-  at_rest_since_last_event_ |= !layout_is_changing();
   return child;
 }
 

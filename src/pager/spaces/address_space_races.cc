@@ -7,128 +7,100 @@
 
 #include "pager/spaces/address_space.h"
 #include "pager/spaces/changes.h"
-#include "pager/spaces/unmapping.h"
+#include "pager/spaces/race.h"
 
 namespace spillway::pager {
 namespace {
 
 using Message = Userfaultfd::Message;
+using Fault = Userfaultfd::Fault;
 using Forked = Userfaultfd::Forked;
 using Remapped = Userfaultfd::Remapped;
 using Unmapped = Userfaultfd::Unmapped;
 using Change = LayoutRace::Change;
 
 constexpr Duration kLingerStep = 200us;
+constexpr Duration kTimeToServe = 400us;
 
 }  // namespace
-
-// All that was under way while the process was held.
-struct AddressSpace::Race {
-  // The event that began it, if that was a move or an unmapping. It was read before the hold, so
-  // its thread may have gone on to its next call.
-  std::optional<Remapped> opener;
-  std::vector<Change> prelude;
-
-  std::vector<Change> changes;  // The others.
-  std::vector<Remapped> moves;  // The opener among them.
-  std::vector<Child> children;
-};
 
 // With all threads stopped, no event that follows can be about anything that the calls now under
 // way have put in place.
 void AddressSpace::settle_race(std::optional<Message> first) {
   const Tracer::Hold hold = hold_still();
   finish_departure();
-  Race race = gather_race(std::move(first), hold);
-  if (doubt_.announced && race.changes.empty()) {
-    doubt_ = {};
+  const auto memory = view();
+  const auto first_change =
+      first && is_change(*first) ? std::optional(change_in(*first)) : std::nullopt;
+  Race race(hold, memory.get(), first_change);
+  std::vector<Child> children;
+  if (first && !first_change) {
+    gather(*std::move(first), race, children);
   }
-  apply_race(race);
-  if (!race.children.empty()) {
+  do {
+    read_until_settled([&](const FaultTaker& take_fault) {
+      if (auto message = faults().read(); message && std::holds_alternative<Fault>(*message)) {
+        take_fault(std::get<Fault>(*message));
+      } else if (message) {
+        gather(*std::move(message), race, children);
+      }
+    });
+    race.look(map_, faults());
+  } while (layout_is_changing());
+  const bool forked = !children.empty();
+  apply_race(race, std::move(children));
+  if (forked) {
     wait_for_echo();
   }
   // A thread that starts another race the moment it is let go would leave no time to serve faults.
-  hold.linger(races_in_a_row_++ * kLingerStep);
+  hold.linger(races_in_a_row_++ * kLingerStep + (inbox_.empty() ? 0us : kTimeToServe));
+  last_race_ = monotonic_now();
 }
 
-AddressSpace::Race AddressSpace::gather_race(std::optional<Message> first,
-                                             const Tracer::Hold& hold) {
-  Race race;
-  const auto take = [&](Message event) {
-    if (auto* fork = std::get_if<Forked>(&event)) {
-      if (!race.children.empty()) {
-        release_child(race.children.back());  // The doorbell cannot tell two forks apart.
-      }
-      race.children.push_back(receive_child(std::move(fork->child)));
-      return;
-    }
-    race.changes.push_back(change_in(event));
-    if (const auto* move = std::get_if<Remapped>(&event)) {
-      race.moves.push_back(*move);
-      hold.include_newcomers();
-    }
-  };
-  if (first && std::holds_alternative<Remapped>(*first)) {
-    race.opener = std::get<Remapped>(*first);
-    trace(*race.opener);
-    race.moves.push_back(*race.opener);
-    hold.include_newcomers();
-  } else if (first && std::holds_alternative<Unmapped>(*first)) {
-    race.prelude.push_back(change_in(*first));
-  } else if (first) {
-    take(*std::move(first));
+void AddressSpace::gather(Message event, Race& race, std::vector<Child>& children) {
+  auto* fork = std::get_if<Forked>(&event);
+  if (fork == nullptr) {
+    race.add(change_in(event));
+    return;
   }
-  read_until_settled([this] { return faults().read(); }, take);
-  return race;
+  if (!children.empty()) {
+    release_child(children.back());  // The doorbell cannot tell two forks apart.
+  }
+  children.push_back(receive_child(std::move(fork->child)));
 }
 
-void AddressSpace::apply_race(Race& race) {
-  for (const Change& change : confirm_unmappings(race.prelude, race.moves)) {
-    map_.forget(std::get<Unmapped>(change).range);
-    trace(change);
+void AddressSpace::apply_race(Race& race, std::vector<Child> children) {
+  for (const Range gone : race.prelude(map_)) {
+    map_.forget(gone);
+    trace(Unmapped{gone});
   }
-  const std::vector<Change> changes = confirm_unmappings(race.changes, race.moves);
-  const LayoutRace outcome(race.opener, changes, layout_of(faults()));
-  for (Child& child : race.children) {
+  const std::vector<Change> changes = race.confirmed(map_);
+  const auto unknown = race.pages_out_of_order(map_, false);
+  const auto unknown_to_children = race.pages_out_of_order(map_, !children.empty());
+  const LayoutRace outcome(race.opener(), changes, layout_of(faults()));
+  for (Child& child : children) {
     PageMap map = map_.copy(kUserAddresses, 0);
     // One that has been released may have changed its layout since.
     outcome.apply_for_child(map, child.doorbell ? LayoutRace::Layout() : layout_of(child.faults));
+    map.lose(unknown_to_children);
     add_child(std::move(child), std::move(map));
   }
   outcome.apply_to(map_);
+  map_.lose(unknown);
+  if (const auto opener = race.opener()) {
+    trace(*opener);
+  }
   for (const Change& change : changes) {
     trace(change);
   }
 }
 
-// Narrows each unmapping to what really went.
-std::vector<Change> AddressSpace::confirm_unmappings(std::span<const Change> changes,
-                                                     std::span<const Remapped> moves) {
-  std::vector<Range> arrivals = {just_watched_};
-  std::ranges::transform(moves, std::back_inserter(arrivals), &Remapped::destination);
-  const auto memory = view();
-  std::vector<Change> confirmed;
-  for (const Change& change : changes) {
-    const auto* unmapped = std::get_if<Unmapped>(&change);
-    if (unmapped == nullptr || !memory ||
-        std::ranges::count(moves, unmapped->range, &Remapped::from) > 0) {
-      confirmed.push_back(change);
-      continue;
-    }
-    for (const Range gone :
-         Unmapping(unmapped->range, *memory, layout_of(faults())).judge(map_, arrivals)) {
-      confirmed.emplace_back(Unmapped{gone});
-    }
-  }
-  return confirmed;
-}
-
 // The change may have come before a fork that is under way, or after it.
-void AddressSpace::apply_in_doubt(Message event, bool announced) {
+void AddressSpace::apply_in_doubt(Message event) {
   finish_departure();
-  Doubt doubt{.pages = pages_at_stake(change_in(event)), .announced = announced};
+  Doubt doubt{.pages = pages_at_stake(change_in(event))};
   if (doubt.pages.empty() || !any_thread()) {
-    apply(std::move(event));
+    apply(std::move(event), false);
     return;
   }
   if (const auto* move = std::get_if<Remapped>(&event)) {
@@ -137,7 +109,7 @@ void AddressSpace::apply_in_doubt(Message event, bool announced) {
   spdlog::debug("{} pages of process {} are in doubt", doubt.pages.size(), process());
   const Tracer::Hold hold = hold_still();
   doubt_ = std::move(doubt);
-  apply(std::move(event));
+  apply(std::move(event), false);
   settle_race(std::nullopt);
   doubt_ = {};
 }

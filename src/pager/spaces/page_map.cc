@@ -39,9 +39,9 @@ uintptr_t PageMap::skip_regions(uintptr_t start, size_t count) const {
 }
 
 bool PageMap::has_slots(Range range) {
-  bool found = false;
-  for_each(range, [&](uintptr_t, const Region& region) { found |= !region.slots.empty(); });
-  return found;
+  return !range.empty() &&
+         std::any_of(regions_.lower_bound(region_of(range.start)), regions_.lower_bound(range.end),
+                     [](const auto& entry) { return !entry.second.slots.empty(); });
 }
 
 std::vector<uintptr_t> PageMap::pages_out(Range range) {

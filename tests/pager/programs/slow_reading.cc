@@ -1,23 +1,52 @@
 // Preloaded into a pager, stalls it around the reading of a userfaultfd: for long before the first
-// read after the file $STALL_TRIGGER has been made, and briefly after each read of a discard.
+// read after the file $STALL_TRIGGER has been made, and briefly after each read of a discard or an
+// unmapping, and before each registration of the program's memory.
+//
+// With $PHANTOM_CHANGE, the layout also seems to be changing just before the long stall, as it does
+// while a fork is failing or the last event's thread has yet to run.
 
+#include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
+#include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 
+namespace {
+
+constexpr useconds_t kLongStall = 300'000;
+constexpr useconds_t kBriefStall = 3'000;
+const char* const trigger = getenv("STALL_TRIGGER");
+const bool phantom_change = getenv("PHANTOM_CHANGE") != nullptr;
+
+}  // namespace
+
 extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
-  constexpr useconds_t kMicrosecondsBefore = 300'000;
-  constexpr useconds_t kMicrosecondsAfter = 3'000;
-  static const char* const trigger = getenv("STALL_TRIGGER");
   const bool message = length == sizeof(uffd_msg);
   if (message && trigger != nullptr && unlink(trigger) == 0) {
-    usleep(kMicrosecondsBefore);
+    usleep(kLongStall);
   }
   const ssize_t got = syscall(SYS_read, descriptor, buffer, length);
-  if (message && got > 0 && static_cast<uffd_msg*>(buffer)->event == UFFD_EVENT_REMOVE) {
-    usleep(kMicrosecondsAfter);
+  const int event = message && got > 0 ? static_cast<uffd_msg*>(buffer)->event : 0;
+  if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP) {
+    usleep(kBriefStall);
   }
   return got;
+}
+
+extern "C" int stalling_ioctl(int descriptor, unsigned long request, void* argument) asm("ioctl");
+int stalling_ioctl(int descriptor, unsigned long request, void* argument) {
+  if (request == UFFDIO_REGISTER &&
+      (static_cast<uffdio_register*>(argument)->mode & UFFDIO_REGISTER_MODE_WP) != 0) {
+    usleep(kBriefStall);
+  }
+  if (pollfd message{descriptor, POLLIN, 0}; request == UFFDIO_CONTINUE && phantom_change &&
+                                             access(trigger, F_OK) == 0 &&
+                                             poll(&message, 1, 0) > 0) {
+    errno = EAGAIN;
+    return -1;
+  }
+  return static_cast<int>(syscall(SYS_ioctl, descriptor, request, argument));
 }

@@ -1,7 +1,6 @@
 // Calls that change what an address means, made while its page is out or on its way out.
 
 #include <signal.h>
-#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -29,61 +28,6 @@ HAZARD(map_over_cold_pages) {
   Pages pages = spilled();
   SYS(mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED, -1, 0));
   expect_fresh(pages);
-}
-
-// The kernel tells a pager of the unmapping, and then undoes it.
-HAZARD(fail_to_map_over_cold_pages) {
-  Pages pages = spilled();
-  rlimit limit{};
-  SYS(getrlimit(RLIMIT_AS, &limit));
-  const rlimit none{0, limit.rlim_max};
-  for (const size_t first : {size_t{0}, pages.count() / 8}) {
-    SYS(setrlimit(RLIMIT_AS, &none));
-    const void* result = mmap(pages.at(first), pages.bytes() - 2 * first * kPage, kReadWrite,
-                              kPrivate | MAP_FIXED, -1, 0);
-    SYS(setrlimit(RLIMIT_AS, &limit));
-    EXPECT(result == MAP_FAILED, "the call was meant to fail");
-    const bool kernel_puts_it_back = msync(pages.at(0), pages.bytes(), MS_ASYNC) == 0;
-    if (!kernel_puts_it_back) {
-      return;
-    }
-    pages.check_all();
-    spill(pages);
-  }
-}
-
-// So that one of the calls meets a pager that is looking for new mappings.
-HAZARD(fail_to_map_again_and_again) {
-  const Pages pages = spilled();
-  rlimit limit{};
-  SYS(getrlimit(RLIMIT_AS, &limit));
-  const rlimit none{0, limit.rlim_max};
-  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
-  for (size_t i = 0; std::chrono::steady_clock::now() < end; i = (i + 1) % pages.count()) {
-    SYS(setrlimit(RLIMIT_AS, &none));
-    const void* result = mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED, -1, 0);
-    SYS(setrlimit(RLIMIT_AS, &limit));
-    EXPECT(result == MAP_FAILED, "the call was meant to fail");
-    if (msync(pages.at(0), pages.bytes(), MS_ASYNC) != 0) {
-      return;  // This kernel puts nothing back.
-    }
-    pages.check(i);
-  }
-  pages.check_all();
-}
-
-// Afterwards the layout is just as if the unmapping had failed.
-HAZARD(shrink_and_grow_again_at_once) {
-  Pages pages = spilled();
-  for (size_t kept = pages.count() - 1; kept > pages.count() / 2; kept -= pages.count() / 8) {
-    SYS(mremap(pages.at(0), pages.bytes(), kept * kPage, 0));
-    SYS(mremap(pages.at(0), kept * kPage, pages.bytes(), 0));
-    for (size_t i = kept; i < pages.count(); ++i) {
-      pages.now_holds(i, kZeros);
-    }
-    pages.check_all();
-    spill(pages);
-  }
 }
 
 HAZARD(unmap_and_map_again) {

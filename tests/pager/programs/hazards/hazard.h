@@ -24,6 +24,12 @@ void spill(Pages& pages, std::source_location where = std::source_location::curr
 // A new private mapping of oversize_pages(), spilled.
 Pages spilled(std::source_location where = std::source_location::current());
 
+// Writes these mapped pages, and then others until all of these are out, or failing that, half.
+Pages wholly_cold(void* base, size_t count);
+
+// From now on a page that is called lost is a pass.
+void accept_sigbus();
+
 // Replaces this process with one that runs the named hazard under the same limit.
 [[noreturn]] void exec_hazard(const char* name);
 

@@ -1,5 +1,6 @@
 // Usage: hazards NAME LIMIT_MIB, under a memory limit of that size. With no arguments, lists names.
 
+#include <signal.h>
 #include <unistd.h>
 
 #include <map>
@@ -45,6 +46,22 @@ Pages spilled(std::source_location where) {
   Pages pages = Pages::map(oversize_pages());
   spill(pages, where);
   return pages;
+}
+
+Pages wholly_cold(void* base, size_t count) {
+  Pages pages(base, count);
+  pages.write_all();
+  constexpr int kMostRounds = 20;
+  for (int round = 0; round < kMostRounds && pages.pages_out() < count; ++round) {
+    const Pages pressure = spilled();
+    SYS(munmap(pressure.at(0), pressure.bytes()));
+  }
+  expect_were_out(pages.pages_out(), count / 2);
+  return pages;
+}
+
+void accept_sigbus() {
+  signal(SIGBUS, [](int) { _exit(0); });
 }
 
 void exec_hazard(const char* name) {

@@ -55,25 +55,13 @@ class Overtaker {
   std::jthread thread_;
 };
 
-void accept_sigbus() {
-  signal(SIGBUS, [](int) { _exit(0); });
-}
-
 constexpr size_t kSubjectBytes = 8 * kPagesPerMiB * kPage;
 char* const kSubject = reinterpret_cast<char*>(0x2100'0000'0000);
 
-// At a known address, and wholly cold.
 Pages cold_subject() {
-  Pages pages(SYS(mmap(kSubject, kSubjectBytes, kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0)),
-              kSubjectBytes / kPage);
-  pages.write_all();
-  constexpr int kMostRounds = 20;
-  for (int round = 0; round < kMostRounds && pages.pages_out() < pages.count(); ++round) {
-    const Pages pressure = spilled();
-    SYS(munmap(pressure.at(0), pressure.bytes()));
-  }
-  expect_were_out(pages.pages_out(), pages.count() / 2);
-  return pages;
+  return wholly_cold(
+      SYS(mmap(kSubject, kSubjectBytes, kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0)),
+      kSubjectBytes / kPage);
 }
 
 void advise_subject(int advice) {
@@ -95,6 +83,7 @@ HAZARD(discard_overtakes_fork) {
       _exit(0);
     }
   });
+  pages.check(pages.count() - 1);  // So that the pager sees the layout at rest.
   size_t cold = 0;
   while (cold + 1 < pages.count() && !pages.is_out(cold)) {
     ++cold;
@@ -198,12 +187,14 @@ HAZARD(fork_straight_after_discard) {
   done.post();
 }
 
-// As after malloc_trim(). Each call follows the last too closely for the layout to be seen at rest.
+// As after malloc_trim(), and in a crowd of threads.
 HAZARD(fork_straight_after_many_discards) {
   constexpr size_t kChildren = 40;
   constexpr size_t kDiscards = 5;
-  const Pipe done;
-  const std::jthread bystander([&] { done.await(); });
+  constexpr size_t kBystanders = 80;
+  for (size_t i = 0; i < kBystanders; ++i) {
+    std::thread(pause).detach();
+  }
   Pages pages = spilled();
   for (size_t round = 0, index = 0; round < kChildren; ++round) {
     std::vector<size_t> cold;
@@ -222,7 +213,6 @@ HAZARD(fork_straight_after_many_discards) {
       }
     }));
   }
-  done.post();
 }
 
 // Either order is right, and no page may be called lost.

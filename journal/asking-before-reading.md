@@ -1,0 +1,54 @@
+# Asking a thread what it is doing, before reading its event
+
+Reading an event lets its thread go on, so whatever we look at afterwards may be the work of its next call.
+Two families of wrong pages came from that:
+
+- An unmapping had failed, and the thread moved or merged the range before we looked: zeros.
+- The doorbell rang after a discard was read, and we had to judge whether the discard or the fork came first.
+  We believed the discard if the layout had already been "changing". But it also seems so while a fork is
+  failing, and until the last event's thread has had a processor.
+
+With the pager stalled at the right moment, `fail_to_map_then_move`, `fail_to_map_then_merge`,
+`fail_to_map_beside_new_mappings` and `discard_overtakes_fork` each read zeros in place of their pages.
+
+| way | why not |
+|---|---|
+| Hold the process before every event | It wakes every thread twice for each `munmap` and `madvise`. |
+| Mark each cold page in the page table, and believe the marks | One more call for each run evicted, and it is refused just when an event is pending. |
+| Tell from `poll` and `fdinfo` that an event is queued | A fault can come and go between any two looks. It does not say what the event is, either. |
+| Find the waiting thread by its `wchan` | A thread that the scheduler has yet to dequeue has none. Yielding until it had took 0.5 to 1.2 ms an event on two crowded cores. |
+| Read `/proc/TID/syscall` of each thread | (chosen) |
+
+That file waits for a thread that is falling asleep, and gives the call with its arguments. In a test program
+that does nothing but discard, it took 1.1 to 2.8 µs, idle or crowded, and missed none of 360,000 events.
+
+## Why it is enough
+
+`userfaultfd_event_wait_completion` marks its thread asleep under the same lock as it queues the event. So
+every queued event has a thread that shows its call, and that stays in it until we read.
+
+- **A discard** that was seen before the doorbell was found silent began before any fork that is yet to ring
+  had finished copying. The child has all that the thread wrote before the call, so zeros are right for it.
+- **An unmapping** is looked at before it is read. If nothing in its range is registered, it has happened,
+  and before any such fork. That is nearly every one.
+- **If something is,** or cold memory is being moved, the process is held first. The thread then stops at the
+  end of its call, and its registers say whether that failed. If it did, a page in memory shows that the
+  mappings were put back; without one, the cold pages are lost.
+
+An event that no call accounts for proves nothing, and is treated as before, without the guesses: its pages
+are lost wherever the answer would matter. That happens only if it takes the place of a withdrawn fault, or
+if, of more than 64 threads, one that has made no such call lately is overlooked.
+
+The reader no longer needs real-time priority, and registering needs no special case.
+
+## What it turned up
+
+- A hold restarts an `mmap` that has failed for want of memory. Once the failure itself caused the hold, that
+  went round for ever.
+- Our first version read on through the faults to the event behind them. In the model test that was often
+  one which had begun after its thread was asked. Now the threads are asked again.
+- Waiting for every thread to stop or sleep took its whole patience each time: a thread that faults inside a
+  call, with a stop pending, does neither. It retries for as long as we do not serve it.
+- A race assumes that none of its calls has returned, but a thread under a debugger cannot be held.
+  `moves_under_a_debugger` made four moves in a row and read zeros. Now, where order matters, each change must
+  be found in the registers of a held thread.

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "container/memory/memory_view.h"
+#include "container/procfs.h"
+
+namespace spillway {
+
+// What a system call does to pages if it succeeds, going by its arguments.
+struct LayoutCall {
+  // Nothing for any other kind of call. `view` is needed to tell where the heap may have ended.
+  static std::optional<LayoutCall> of(const SleepingCall& call, const MemoryView& view);
+
+  Range discards;
+  Range unmaps;
+  Range may_move;
+};
+
+// Asks the threads of one process which of these calls they are asleep in. A thread that waits for
+// its event to be read is. It costs about a microsecond a thread. Not thread-safe.
+class LayoutCalls {
+ public:
+  LayoutCalls() = default;
+  LayoutCalls(const LayoutCalls&) = delete;
+  ~LayoutCalls();
+
+  // `member` is any thread of the process. If there are very many, this may miss one that has not
+  // made such a call lately, but only if it finds another.
+  std::vector<LayoutCall> under_way(pid_t member, pid_t helper, const MemoryView& view);
+
+ private:
+  struct Thread {
+    pid_t id;
+    Fd call;  // Kept open if that can be afforded.
+  };
+
+  void list_threads();
+  // False if the list proved to be out of date.
+  bool ask_threads(pid_t helper, const MemoryView& view, std::vector<LayoutCall>& calls);
+
+  pid_t member_ = 0;
+  Fd folder_;
+  std::vector<Thread> threads_;  // The latest caller first.
+};
+
+}  // namespace spillway

@@ -1,0 +1,204 @@
+#include "pager/spaces/race.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "pager/spaces/changes.h"
+
+namespace spillway::pager {
+namespace {
+
+using Removed = Userfaultfd::Removed;
+using Unmapped = Userfaultfd::Unmapped;
+
+std::vector<Range> without(std::vector<Range> ranges, Range hole) {
+  for (const Range range : std::exchange(ranges, {})) {
+    ranges.push_back({range.start, std::min(range.end, hole.start)});
+    ranges.push_back({std::max(range.start, hole.end), range.end});
+  }
+  std::erase_if(ranges, [](Range range) { return range.empty(); });
+  return ranges;
+}
+
+}  // namespace
+
+std::vector<Range> survivors_in(Range range, const MemoryView& view, const Userfaultfd& any) {
+  std::vector<Range> survivors;
+  for (auto next = view.mapping_from(range.start); next && next->range.overlaps(range);
+       next = view.mapping_from(next->range.end)) {
+    const Range part = next->range & range;
+    if (any.state_of(Range::of_pages(part.start, 1)) != Userfaultfd::State::kUnregistered) {
+      survivors.push_back(part);
+    }
+  }
+  return survivors;
+}
+
+Race::Race(const Tracer::Hold& hold, const MemoryView* view, std::optional<Change> first)
+    : hold_(hold), view_(view), first_(first) {
+  if (first) {
+    add(*first);
+    changes_.clear();
+  }
+}
+
+void Race::add(const Change& change) {
+  changes_.push_back(change);
+  if (const auto* move = std::get_if<Remapped>(&change)) {
+    moves_.push_back(*move);
+    hold_.include_newcomers();
+  }
+}
+
+std::optional<Race::Remapped> Race::opener() const {
+  const auto* move = first_ ? std::get_if<Remapped>(&*first_) : nullptr;
+  return move != nullptr ? std::optional(*move) : std::nullopt;
+}
+
+bool Race::ends_a_move(Range unmapped) const {
+  return std::ranges::count(moves_, unmapped, &Remapped::from) > 0;
+}
+
+void Race::look(PageMap& map, const Userfaultfd& faults) {
+  aftermaths_.clear();
+  const auto look_at = [&](const Change& change) {
+    const auto* unmapped = std::get_if<Unmapped>(&change);
+    if (unmapped != nullptr && view_ != nullptr && map.has_slots(unmapped->range)) {
+      aftermaths_.push_back(aftermath_of(unmapped->range, faults));
+    }
+  };
+  if (first_) {
+    look_at(*first_);
+  }
+  std::ranges::for_each(changes_, look_at);
+}
+
+Race::Aftermath Race::aftermath_of(Range reported, const Userfaultfd& faults) const {
+  Aftermath after{reported, survivors_in(reported, *view_, faults)};
+  // Only we can put a page into a registered mapping, so one that is there has been all along.
+  for (const Range survivor : after.stayed) {
+    view_->scan(survivor, [&](Range, Residence) { after.put_back = true; });
+  }
+  for (const Remapped& move : moves_) {
+    if (move.from.overlaps(reported)) {
+      after.stayed.push_back(move.from & reported);
+      after.put_back = false;
+    }
+  }
+  for (const Remapped& move : moves_) {
+    after.stayed = without(std::move(after.stayed), move.destination());
+    after.put_back &= !move.destination().overlaps(reported);
+  }
+  return after;
+}
+
+std::vector<Range> Race::what_went(Range reported, PageMap& map) {
+  std::vector<Range> gone = {reported};
+  const auto after = std::ranges::find(aftermaths_, reported, &Aftermath::reported);
+  if (after == aftermaths_.end() || after->stayed.empty() || has_succeeded(reported)) {
+    return gone;
+  }
+  for (const Range range : after->stayed) {
+    gone = without(std::move(gone), range);
+    if (!after->put_back) {
+      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped", range.start, range.end);
+      map.lose(map.pages_out(range));
+    }
+  }
+  return gone;
+}
+
+std::vector<Range> Race::prelude(PageMap& map) {
+  return first_ && !opener() ? what_went(range_of(*first_), map) : std::vector<Range>();
+}
+
+std::vector<Race::Change> Race::confirmed(PageMap& map) {
+  std::vector<Change> narrowed;
+  for (const Change& change : changes_) {
+    const auto* unmapped = std::get_if<Unmapped>(&change);
+    if (unmapped == nullptr || ends_a_move(unmapped->range)) {
+      narrowed.push_back(change);
+      continue;
+    }
+    for (const Range gone : what_went(unmapped->range, map)) {
+      narrowed.emplace_back(Unmapped{gone});
+    }
+  }
+  return narrowed;
+}
+
+// Whether a move has to do with any change but its own unmapping.
+bool Race::is_entangled() const {
+  const auto meets_a_move = [&](const Change& change) {
+    if (std::holds_alternative<Remapped>(change) ||
+        (std::holds_alternative<Unmapped>(change) && ends_a_move(range_of(change)))) {
+      return false;
+    }
+    return moves_[0].from.overlaps(range_of(change)) ||
+           moves_[0].destination().overlaps(range_of(change));
+  };
+  return moves_.size() > 1 || (moves_.size() == 1 && std::ranges::any_of(changes_, meets_a_move));
+}
+
+std::vector<uintptr_t> Race::pages_out_of_order(PageMap& map, bool forked) {
+  if (!forked && !is_entangled()) {
+    return {};
+  }
+  std::vector<Range> moved;
+  for (const Remapped& move : moves_) {
+    moved.insert(moved.end(), {move.from, move.destination()});
+  }
+  if (std::ranges::none_of(moved, [&](Range range) { return map.has_slots(range); })) {
+    moved.clear();
+  }
+  std::vector<uintptr_t> pages;
+  for (const Change& change : changes_) {
+    if (const auto* removal = std::get_if<Removed>(&change); removal != nullptr && forked) {
+      std::ranges::copy(map.pages_out(removal->range), std::back_inserter(pages));
+    }
+  }
+  if ((moved.empty() && pages.empty()) ||
+      std::ranges::all_of(changes_, [&](const Change& change) { return was_held(change); })) {
+    return {};
+  }
+  spdlog::debug("cannot tell in which order {} changes came", changes_.size());
+  for (const Range range : moved) {
+    for (uintptr_t page = range.start; page < range.end; page += kPageSize) {
+      pages.push_back(page);
+    }
+  }
+  return pages;
+}
+
+bool Race::has_succeeded(Range unmapping) {
+  const auto any_that = [&](HeldCall::Outcome outcome) {
+    return std::ranges::any_of(calls(), [&](const Call& call) {
+      return call.outcome == outcome && call.effect.unmaps.covers(unmapping);
+    });
+  };
+  return any_that(HeldCall::kSucceeded) && !any_that(HeldCall::kFailed);
+}
+
+bool Race::was_held(const Change& change) {
+  const auto* move = std::get_if<Remapped>(&change);
+  const Range range = move != nullptr ? move->from : range_of(change);
+  return std::ranges::any_of(calls(), [&](const Call& call) {
+    const auto& [discards, unmaps, may_move] = call.effect;
+    return discards.covers(range) || unmaps.covers(range) || may_move.covers(range);
+  });
+}
+
+const std::vector<Race::Call>& Race::calls() {
+  if (!calls_) {
+    calls_.emplace();
+    for (const auto& [call, outcome] : view_ != nullptr ? hold_.calls() : std::vector<HeldCall>()) {
+      if (const auto effect = LayoutCall::of(call, *view_)) {
+        calls_->push_back({*effect, outcome});
+      }
+    }
+  }
+  return *calls_;
+}
+
+}  // namespace spillway::pager

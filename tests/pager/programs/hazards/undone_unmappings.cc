@@ -1,0 +1,166 @@
+// Unmappings that the kernel reports and then undoes, and real ones that leave the same layout.
+
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+constexpr size_t kColdPages = 8 * kPagesPerMiB;
+
+// False if this kernel does not put the mappings back.
+bool fail_to_map_over(void* start, size_t bytes) {
+  rlimit limit{};
+  SYS(getrlimit(RLIMIT_AS, &limit));
+  const rlimit none{0, limit.rlim_max};
+  SYS(setrlimit(RLIMIT_AS, &none));
+  const void* result = mmap(start, bytes, kReadWrite, kPrivate | MAP_FIXED, -1, 0);
+  SYS(setrlimit(RLIMIT_AS, &limit));
+  EXPECT(result == MAP_FAILED, "the call was meant to fail");
+  return msync(start, bytes, MS_ASYNC) == 0;
+}
+
+// Keeps the pager registering new mappings while `step` runs again and again, until it is false.
+void while_neighbours_appear(const Pages& pages, const std::function<bool()>& step) {
+  constexpr int kNeighbours = 20;
+  constexpr int kStepsForEach = 30;
+  constexpr size_t kApart = 2 * kColdPages * kPage;
+  for (int i = 0; i < kNeighbours * kStepsForEach && step(); ++i) {
+    if (i % kStepsForEach == 0) {
+      SYS(mmap(pages.at(0) - (1 + i / kStepsForEach) * kApart, kApart / 2, kReadWrite,
+               kPrivate | MAP_FIXED_NOREPLACE, -1, 0));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+// With room around it.
+Pages spilled_apart() {
+  void* const place = reinterpret_cast<void*>(0x2200'0000'0000);
+  Pages pages(
+      SYS(mmap(place, oversize_pages() * kPage, kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0)),
+      oversize_pages());
+  spill(pages);
+  return pages;
+}
+
+HAZARD(fail_to_map_over_cold_pages) {
+  Pages pages = spilled();
+  for (const size_t first : {size_t{0}, pages.count() / 8}) {
+    if (!fail_to_map_over(pages.at(first), pages.bytes() - 2 * first * kPage)) {
+      return;
+    }
+    pages.check_all();
+    spill(pages);
+  }
+}
+
+HAZARD(fail_to_map_again_and_again) {
+  const Pages pages = spilled();
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+  for (size_t i = 0; std::chrono::steady_clock::now() < end; i = (i + 1) % pages.count()) {
+    if (!fail_to_map_over(pages.at(0), pages.bytes())) {
+      return;
+    }
+    pages.check(i);
+  }
+  pages.check_all();
+}
+
+HAZARD(fail_to_map_then_move) {
+  Pages pages = spilled_apart();
+  if (fail_to_map_over(pages.at(0), pages.bytes())) {
+    void* const moved = SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(),
+                                   MREMAP_MAYMOVE | MREMAP_FIXED, pages.at(0) + 2 * pages.bytes()));
+    pages.now_at(moved, pages.count());
+    pages.check_all();
+  }
+}
+
+HAZARD(fail_to_map_then_merge) {
+  const Pages pages = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
+  if (fail_to_map_over(pages.at(kColdPages / 2), pages.bytes() / 2)) {
+    SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+    accept_sigbus();
+    pages.check_all();
+  }
+}
+
+HAZARD(fail_to_map_beside_new_mappings) {
+  const Pages pages = spilled_apart();
+  bool put_back = true;
+  while_neighbours_appear(pages,
+                          [&] { return put_back = fail_to_map_over(pages.at(0), pages.bytes()); });
+  if (put_back) {
+    pages.check_all();
+  }
+}
+
+// The pager may register the successor before it hears that the old mapping has gone.
+HAZARD(map_over_cold_pages_beside_new_mappings) {
+  Pages pages = spilled_apart();
+  size_t next = 0;
+  while_neighbours_appear(pages, [&] {
+    while (next < pages.count() && !pages.is_out(next)) {
+      ++next;
+    }
+    if (next == pages.count()) {
+      return false;
+    }
+    SYS(mmap(pages.at(next), kPage, kReadWrite, kPrivate | MAP_FIXED, -1, 0));
+    pages.now_holds(next++, kZeros);
+    return true;
+  });
+  pages.check_all();
+}
+
+// The pager cannot hold such a thread, so its moves follow one another as if they were a race.
+HAZARD(moves_under_a_debugger) {
+  constexpr int kMoves = 4;
+  Pages pages = spilled_apart();
+  std::thread(pause).detach();
+  const Pipe attached;
+  const pid_t mover = gettid();
+  in_child([&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    while (ptrace(PTRACE_SEIZE, mover, 0, 0) < 0) {  // The pager may have it just now.
+    }
+    attached.post();
+    for (int status = 0; waitpid(mover, &status, 0) > 0 && WIFSTOPPED(status);) {
+      ptrace(PTRACE_CONT, mover, 0, WSTOPSIG(status));
+    }
+  });
+  attached.await();
+  for (int move = 0; move < kMoves; ++move) {
+    pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(),
+                            MREMAP_MAYMOVE | MREMAP_FIXED, pages.at(0) + 2 * pages.bytes())),
+                 pages.count());
+  }
+  accept_sigbus();
+  pages.check_all();
+}
+
+// Afterwards the layout is just as if the unmapping had failed.
+HAZARD(shrink_and_grow_again_at_once) {
+  Pages pages = spilled();
+  for (size_t kept = pages.count() - 1; kept > pages.count() / 2; kept -= pages.count() / 8) {
+    SYS(mremap(pages.at(0), pages.bytes(), kept * kPage, 0));
+    SYS(mremap(pages.at(0), kept * kPage, pages.bytes(), 0));
+    for (size_t i = kept; i < pages.count(); ++i) {
+      pages.now_holds(i, kZeros);
+    }
+    pages.check_all();
+    spill(pages);
+  }
+}
+
+}  // namespace
+}  // namespace programs
