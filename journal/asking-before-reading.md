@@ -22,6 +22,16 @@ With the pager stalled at the right moment, `fail_to_map_then_move`, `fail_to_ma
 That file waits for a thread that is falling asleep, and gives the call with its arguments. In a test program
 that does nothing but discard, it took 1.1 to 2.8 µs, idle or crowded, and missed none of 360,000 events.
 
+The price is for each thread. The median `munmap` of one page, under a limit that keeps half of the memory out,
+on a busy machine and in two runs:
+
+| idle threads | 0 | 8 | 64 | 500 |
+|---|---|---|---|---|
+| before, µs | 71, 94 | 72, 86 | 63, 90 | 70, 88 |
+| after, µs | 93, 85 | 104, 106 | 197, 238 | 208, 265 |
+
+A fault pays nothing, unless an event is on its way.
+
 ## Why it is enough
 
 `userfaultfd_event_wait_completion` marks its thread asleep under the same lock as it queues the event. So

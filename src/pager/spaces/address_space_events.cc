@@ -44,7 +44,7 @@ struct AddressSpace::Foresight {
   bool is_race = false;
   // No call accounts for the event, as when it is from process_madvise() or an io_uring.
   bool is_obscure = false;
-  std::vector<Range> moved;      // Where no order can matter.
+  std::vector<Range> moved;      // By the only thread.
   std::vector<Range> discarded;  // By calls that have begun.
   std::vector<Range> vacated;    // Nothing there is registered any more.
 };
@@ -128,8 +128,10 @@ AddressSpace::Foresight AddressSpace::foresee(bool event_is_next) {
   const auto calls = calls_.under_way(*thread, known ? known->helper->id() : 0, *memory);
   foresight.is_obscure = event_is_next && calls.empty();
   for (const LayoutCall& call : calls) {
-    foresight.is_race |= !call.may_move.empty() && order_matters(call.may_move);
-    foresight.moved.push_back(call.may_move);
+    if (has_cold_pages(call.may_move)) {
+      foresight.is_race |= order_matters(call.may_move);
+      foresight.moved.push_back(call.may_move);
+    }
     foresight.discarded.push_back(call.discards);
     if (has_cold_pages(call.unmaps)) {
       // The doorbell answers for any userfaultfd, and need not wait for the event to be read.
