@@ -111,6 +111,13 @@ while evicting failed 10 times of 12 before. It then showed a second fault, in 1
 helper dead nothing can be evicted, the dump's page cache fills the limit, and the kernel stops writing
 but still says "core dumped". The pager now writes the rest. After that, 200 runs of 200 passed.
 
+## A move that shrinks
+
+On 6.12, `mremap` to a fixed place and a smaller size is reported with the old length. We moved that many
+pages in the map, over whatever lay behind the destination, which then read as the tail of what had moved.
+7.3 reports the new length, so it showed only when the model test was run under qemu. The tail's unmapping
+follows in the same call, so such a move is now gathered with what follows it, and shortened.
+
 ## An unmapping that is undone
 
 A failed `mmap(MAP_FIXED)` reports its range as unmapped, and we dropped the cold pages. Simply asking

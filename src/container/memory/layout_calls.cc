@@ -24,7 +24,9 @@ LayoutCall mremap_call(const std::array<uint64_t, 6>& arguments) {
   const Range before = pages_of(start, old_bytes);
   const Range after = pages_of(start, new_bytes);
   if ((flags & MREMAP_FIXED) != 0) {
-    return {.unmaps = pages_of(target, new_bytes), .may_move = before};
+    return {.unmaps = pages_of(target, new_bytes),
+            .may_move = before,
+            .moves_only_part = after.end < before.end};
   }
   if ((flags & MREMAP_DONTUNMAP) != 0 || after.end > before.end) {
     return {.may_move = before};

@@ -16,6 +16,7 @@ struct LayoutCall {
   Range discards;
   Range unmaps;
   Range may_move;
+  bool moves_only_part = false;
 };
 
 // Asks the threads of one process which of these calls they are asleep in. A thread that waits for

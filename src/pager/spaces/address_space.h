@@ -173,6 +173,7 @@ class AddressSpace {
   bool has_cold_pages(Range range);
   void apply(Userfaultfd::Message event, bool foreseen);
   bool order_matters(Range range);
+  bool length_matters(const Userfaultfd::Remapped& move);
   Range with_growth(Range destination);
   void trace(const LayoutRace::Change& change);
 

@@ -44,7 +44,7 @@ struct AddressSpace::Foresight {
   bool is_race = false;
   // No call accounts for the event, as when it is from process_madvise() or an io_uring.
   bool is_obscure = false;
-  std::vector<Range> moved;      // By the only thread.
+  std::vector<Range> moved;      // Whole, and by the only thread.
   std::vector<Range> discarded;  // By calls that have begun.
   std::vector<Range> vacated;    // Nothing there is registered any more.
 };
@@ -130,7 +130,7 @@ AddressSpace::Foresight AddressSpace::foresee(bool event_is_next) {
   for (const LayoutCall& call : calls) {
     if (has_cold_pages(call.may_move)) {
       foresight.is_race |= order_matters(call.may_move);
-      foresight.moved.push_back(call.may_move);
+      foresight.moved.push_back(call.moves_only_part ? Range() : call.may_move);
     }
     foresight.discarded.push_back(call.discards);
     if (has_cold_pages(call.unmaps)) {
@@ -158,7 +158,8 @@ void AddressSpace::apply(Message event, bool foreseen) {
   }
   const Change change = change_in(event);
   if (const auto* move = std::get_if<Remapped>(&change)) {
-    if (order_matters(move->from) || order_matters(with_growth(move->destination()))) {
+    if (order_matters(move->from) || order_matters(with_growth(move->destination())) ||
+        (!foreseen && length_matters(*move))) {
       settle_race(std::move(event));
       return;
     }
@@ -184,6 +185,15 @@ bool AddressSpace::order_matters(Range range) {
   const auto stat = thread ? thread_stat(*thread) : std::nullopt;
   const auto known = foothold();
   return stat && stat->threads > (known && known->helper->id() == thread ? 2 : 1);
+}
+
+// An event may overstate it, and only those that follow will tell: see Race::shorten_moves().
+bool AddressSpace::length_matters(const Remapped& move) {
+  bool matters = map_.has_slots(move.from);
+  map_.for_each(move.destination(), [&](uintptr_t base, const Region& region) {
+    matters |= !((region.out | region.doomed) & PageSet::within(base, move.destination())).empty();
+  });
+  return matters && any_thread();
 }
 
 // An event gives a mapping's length before the move, and it may have grown on the way.

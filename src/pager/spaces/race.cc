@@ -48,6 +48,30 @@ void Race::add(const Change& change) {
   if (const auto* move = std::get_if<Remapped>(&change)) {
     moves_.push_back(*move);
     hold_.include_newcomers();
+  } else if (const auto* unmapping = std::get_if<Unmapped>(&change)) {
+    shorten_moves(unmapping->range);
+  }
+}
+
+// Linux 6.12 reports a move that shrinks with its old length. It then reports the unmapping of the
+// tail, and last that of the part which has moved.
+void Race::shorten_moves(Range unmapped) {
+  const auto shorten = [&](Remapped* move) {
+    const auto is_tail = [&](const Change& change) {
+      const auto* other = std::get_if<Unmapped>(&change);
+      return other != nullptr && other->range == Range{unmapped.end, move->from.end};
+    };
+    if (move != nullptr && move->from.start == unmapped.start &&
+        std::ranges::any_of(changes_, is_tail)) {
+      move->from = unmapped;
+    }
+  };
+  shorten(first_ ? std::get_if<Remapped>(&*first_) : nullptr);
+  for (Change& change : changes_) {
+    shorten(std::get_if<Remapped>(&change));
+  }
+  for (Remapped& move : moves_) {
+    shorten(&move);
   }
 }
 
@@ -184,8 +208,8 @@ bool Race::was_held(const Change& change) {
   const auto* move = std::get_if<Remapped>(&change);
   const Range range = move != nullptr ? move->from : range_of(change);
   return std::ranges::any_of(calls(), [&](const Call& call) {
-    const auto& [discards, unmaps, may_move] = call.effect;
-    return discards.covers(range) || unmaps.covers(range) || may_move.covers(range);
+    const LayoutCall& does = call.effect;
+    return does.discards.covers(range) || does.unmaps.covers(range) || does.may_move.covers(range);
   });
 }
 

@@ -51,6 +51,7 @@ class Race {
     HeldCall::Outcome outcome;
   };
 
+  void shorten_moves(Range unmapped);
   Aftermath aftermath_of(Range reported, const Userfaultfd& faults) const;
   std::vector<Range> what_went(Range reported, PageMap& map);
   bool ends_a_move(Range unmapped) const;
@@ -61,7 +62,7 @@ class Race {
 
   const Tracer::Hold& hold_;
   const MemoryView* const view_;
-  const std::optional<Change> first_;
+  std::optional<Change> first_;
   std::vector<Change> changes_;  // Without the first.
   std::vector<Remapped> moves_;  // With it.
   std::vector<Aftermath> aftermaths_;

@@ -122,6 +122,20 @@ HAZARD(map_over_cold_pages_beside_new_mappings) {
   pages.check_all();
 }
 
+// Some kernels report the move with the length that it had, which reaches over the neighbour.
+HAZARD(shrink_while_moving_next_to_cold_pages) {
+  constexpr size_t kQuarter = kColdPages / 4;
+  const Pages all = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
+  SYS(mremap(all.at(2 * kQuarter), 2 * kQuarter * kPage, kQuarter * kPage,
+             MREMAP_MAYMOVE | MREMAP_FIXED, all.at(0)));
+  Pages moved(all.at(0), kQuarter);
+  for (size_t i = 0; i < kQuarter; ++i) {
+    moved.now_holds(i, all.tag(2 * kQuarter + i));
+    all.check(kQuarter + i);
+  }
+  moved.check_all();
+}
+
 // The pager cannot hold such a thread, so its moves follow one another as if they were a race.
 HAZARD(moves_under_a_debugger) {
   constexpr int kMoves = 4;
