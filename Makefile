@@ -32,7 +32,7 @@ fuzz:
 	@$(PYTHON) -m fuzz $(OPTIONS)
 
 audit: all
-	@$(INSTALL) test
+	@$(INSTALL) workloads test
 	@ninja -C build model puppet hazards
 	@$(PYTHON) -m audit $(OPTIONS)
 

@@ -1,7 +1,8 @@
 """Runs trials, each in a network namespace of its own, and says which promises they broke.
 
 Odd seeds stay within the fault model, where nothing may be lost. Even seeds go beyond it, where
-reads may fail but never be wrong. Needs root.
+reads may fail but never be wrong. Seeds take turns, in pairs, at small slabs and the default ones.
+Needs root.
 """
 
 import argparse
@@ -46,6 +47,7 @@ def summary(record):
             f"{sum(run.status != 0 for run in record.runs)} failed; "
             f"{len(record.reclaims)} reclaims, longest {longest(record.reclaims)}, "
             f"most kept {kept / MIB:.1f} MiB; "
+            f"{sum(account.lost_bytes for account in record.accounts) / MIB:.1f} MiB left lost; "
             f"longest recovery {longest(record.recoveries)}, "
             f"release {release.seconds:.2f} s (after {release.cause}); "
             f"donors counted {dict(counters)}")

@@ -76,15 +76,32 @@ def wrong_reads(device, requests):
                     yield Violation(time, "P2", f"page {page} of {device} read as {fault}")
 
 
-def failed_requests(device, requests, beyond_model_since):
-    for request in (request for request in requests if not request.ok):
+def may_be_lost(beyond_model, written, read):
+    """Whether data had to live through faults beyond the model, between those two times."""
+    return any(written < ended and began <= read for began, ended in beyond_model)
+
+
+def failed_requests(device, requests, beyond_model=()):
+    written = collections.defaultdict(lambda: -math.inf)  # By page: its latest acknowledged write.
+    in_order = sorted(requests, key=lambda one: one.sent if one.kind == "read" else one.answered)
+    for request in in_order:
+        pages = range(request.first_page, request.first_page + len(request.values))
         what = f"a {request.kind} at page {request.first_page} of {device}"
-        if request.answered == math.inf:
+        if request.ok:
+            if request.kind != "read":
+                written.update((page, max(written[page], request.sent)) for page in pages)
+        elif request.answered == math.inf:
             yield Violation(request.sent, "P6", f"{what} was never answered")
         elif request.kind != "read":
             yield Violation(request.answered, "P4", f"{what} failed")
-        elif request.answered < beyond_model_since:
+        elif not may_be_lost(beyond_model, min(written[page] for page in pages), request.answered):
             yield Violation(request.answered, "P1", f"{what} failed")
+
+
+def false_accounts(record):
+    for device, time, unreadable, lost in record.accounts:
+        if lost != unreadable:
+            yield Violation(time, "P2", f"{device} shows {lost} bytes lost, and {unreadable} are")
 
 
 def failed_runs(record):
@@ -94,7 +111,7 @@ def failed_runs(record):
             yield Violation(run.ended, "P2", evidence)
         elif run.status not in STATUS_OF_A_BUS_ERROR:
             yield Violation(run.ended, "P6", evidence)
-        elif run.ended < record.beyond_model_since:
+        elif not may_be_lost(record.beyond_model, run.began, run.ended):
             yield Violation(run.ended, "P1", evidence)
 
 
@@ -108,7 +125,7 @@ def missed_deadlines(record):
     for episode, began, seconds, lost in record.recoveries:
         if seconds > RECOVERY_SECONDS:
             yield Violation(began, "P6", f"protection after {episode} took {seconds:.0f} s")
-        if lost and began < record.beyond_model_since:
+        if lost and not may_be_lost(record.beyond_model, record.began, began):
             yield Violation(began, "P1", f"status shows {lost} bytes lost after {episode}")
 
 
@@ -116,5 +133,6 @@ def violations(record):
     found = [Violation(time, "P6", crash) for time, crash in record.crashes]
     for device, requests in record.requests.items():
         found += wrong_reads(device, requests)
-        found += failed_requests(device, requests, record.beyond_model_since)
-    return sorted([*found, *failed_runs(record), *missed_deadlines(record)])
+        found += failed_requests(device, requests, record.beyond_model)
+    found += [*failed_runs(record), *false_accounts(record), *missed_deadlines(record)]
+    return sorted(found)

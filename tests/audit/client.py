@@ -46,10 +46,10 @@ class Traffic:
         self._unanswered = 0
         self._next_swept = 0
 
-    def sweep(self, kind):
-        for first in range(0, self._pages, SWEEP_PAGES):
+    def sweep(self, kind, pages_each=SWEEP_PAGES):
+        for first in range(0, self._pages, pages_each):
             self._wait_until_unanswered(IN_FLIGHT)
-            self._send(kind, first, SWEEP_PAGES)
+            self._send(kind, first, pages_each)
         self._wait_until_unanswered(0)
 
     def send_until(self, stopped):

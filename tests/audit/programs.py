@@ -1,10 +1,14 @@
-"""Keeps a self-checking program running under `spillway run`, and notes how each run ends."""
+"""Keeps a checked program running under `spillway run`, and notes how each run ends."""
 
 import contextlib
+import functools
 import subprocess
 import threading
 import time
+from typing import NamedTuple
 
+from bench.catalog import WORKLOADS
+from bench.reference import run_reference
 from harness import MIB
 from harness.container import Container
 from harness.puppet import PROGRAMS, PUPPET
@@ -15,29 +19,51 @@ LIMIT_MIB = 64
 PATIENCE_SECONDS = 180
 HAZARDS = ("cold_pages_replace_a_churning_mapping", "replace_during_eviction", "contended_pages",
            "clean_pages_dirtied", "child_grows_at_once")
+REAL_PROGRAMS = ("sort", "pandas", "sqlite", "matmul", "redis", "jvm", "go", "columns", "pool")
+PERCENT = 8
+OVERRUNS = (1.2, 2)
+
+
+class Job(NamedTuple):
+    command: list
+    script: str = ""  # Its input.
+    limit: int = LIMIT_MIB * MIB
+    output: str | None = None  # None if it checks itself.
+
+
+@functools.cache
+def reference(*command):
+    return run_reference(command)
 
 
 def puppet(_seed):
-    """A command and its input: pages that stay out for long, and a SIGBUS that is owned up to."""
-    return [PUPPET], f"pin grow {2 * LIMIT_MIB} " + "check check write " * 15 + "check\n"
+    """Pages that stay out for long, and a SIGBUS that is owned up to."""
+    return Job([PUPPET], f"pin grow {2 * LIMIT_MIB} " + "check check write " * 15 + "check\n")
 
 
 def walker(seed):
-    """A command and its input: strides and lone faults, which are read ahead of and sampled for."""
-    return [PUPPET], f"pin grow {2 * LIMIT_MIB} stride {3 + seed % 60} wander check\n"
+    """Strides and lone faults, which are read ahead of and sampled for."""
+    return Job([PUPPET], f"pin grow {2 * LIMIT_MIB} stride {3 + seed % 60} wander check\n")
 
 
 def hazard(seed):
-    """A command and its input: races with the evictor, and with the unwatching of a mapping."""
-    return [PROGRAMS / "hazards", HAZARDS[seed % len(HAZARDS)], LIMIT_MIB], ""
+    """Races with the evictor, and with the unwatching of a mapping."""
+    return Job([PROGRAMS / "hazards", HAZARDS[seed % len(HAZARDS)], LIMIT_MIB])
 
 
 def model(seed):
-    """A command and its input: threads that fork, remap and discard while they are paged."""
-    return [PROGRAMS / "model", seed, 3 * LIMIT_MIB, 4, 1250], ""
+    """Threads that fork, remap and discard while they are paged."""
+    return Job([PROGRAMS / "model", seed, 3 * LIMIT_MIB, 4, 1250])
 
 
-ALL = (puppet, walker, model, hazard)
+def real(seed):
+    """A program that knows nothing of Spillway, and must print what it does with enough memory."""
+    command = WORKLOADS[REAL_PROGRAMS[seed % len(REAL_PROGRAMS)]].command(1, PERCENT)
+    unlimited = reference(*command)
+    return Job(command, "", unlimited.limit(OVERRUNS[seed % len(OVERRUNS)]), unlimited.output)
+
+
+ALL = (puppet, walker, model, hazard, real)
 FIT_FOR_LOSS = (puppet, walker)  # The others can't tell a child's rightful SIGBUS from a wrong one.
 
 
@@ -51,6 +77,10 @@ class ProgramLoop:
             target=self._loop, args=(program, wrapper, seed), daemon=True)
         self._thread.start()
 
+    @property
+    def running(self):
+        return self.container is not None and self.container.running
+
     def stop(self):
         """Makes the current run the last."""
         self._stopping = True
@@ -59,18 +89,24 @@ class ProgramLoop:
         self._thread.join()
 
     def _loop(self, program, wrapper, seed):
-        while not self._stopping:
-            seed += 1
-            self._run(*program(seed), wrapper)
+        try:
+            while not self._stopping:
+                seed += 1
+                self._run(program(seed), wrapper)
+        except Exception as error:  # Or the trial would pass for want of load.
+            self._record.crashes.append((time.monotonic(), f"{program.__name__}: {error!r}"))
 
-    def _run(self, command, script, wrapper):
-        with Container(self.host, LIMIT_MIB * MIB, command, wrapper=wrapper) as self.container:
+    def _run(self, job, wrapper):
+        began = time.monotonic()
+        with Container(self.host, job.limit, job.command, wrapper=wrapper) as self.container:
             status, output = None, ""
             with contextlib.suppress(subprocess.TimeoutExpired):
-                output, _ = self.container.pager.communicate(script, PATIENCE_SECONDS)
+                output, _ = self.container.pager.communicate(job.script, PATIENCE_SECONDS)
                 status = self.container.pager.returncode
             log = self.container.log()
         if "Start one with" in log and not output:
             return time.sleep(0.1)  # Its agent was down, so it was rightly refused.
-        self._record.runs.append(
-            Run(" ".join(map(str, command)), time.monotonic(), status, output[-100:] + log))
+        if status == 0 and job.output not in (None, output):
+            status, log = 1, log + f"wrong data: {output!r} instead of {job.output!r}"
+        self._record.runs.append(Run(" ".join(map(str, job.command)), began, time.monotonic(),
+                                     status, output[-100:] + log))

@@ -1,6 +1,5 @@
 """What a trial saw. Times are CLOCK_MONOTONIC, which all processes share."""
 
-import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,9 +19,10 @@ class Request(NamedTuple):
 
 
 class Run(NamedTuple):
-    """One self-checking program under `spillway run`."""
+    """One checked program under `spillway run`."""
 
     command: str
+    began: float
     ended: float
     status: int | None  # None if it hung.
     last_words: str
@@ -52,16 +52,26 @@ class Release(NamedTuple):
     seconds: float
 
 
+class Account(NamedTuple):
+    """What a quiet device could not read, page by page, beside what its status owned up to."""
+
+    device: str
+    time: float
+    unreadable_bytes: int
+    lost_bytes: int
+
+
 @dataclass
 class Record:
     began: float
-    beyond_model_since: float = math.inf
+    beyond_model: list = field(default_factory=list)  # Of (start of episode, end of recovery).
     faults: list = field(default_factory=list)  # Of (time, description).
     requests: dict = field(default_factory=dict)  # A list of Requests for each device.
     runs: list = field(default_factory=list)
     reclaims: list = field(default_factory=list)
     recoveries: list = field(default_factory=list)
     releases: list = field(default_factory=list)
+    accounts: list = field(default_factory=list)
     crashes: list = field(default_factory=list)  # Of (time, description).
     counters: dict = field(default_factory=dict)  # By agent's pid: which rare paths were taken.
     logs: str = ""

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import MIB, Cluster, Device, process, throttle, wait_until
 
 from .network import Network
-from .record import Reclaim, Recovery, Release
+from .record import Account, Reclaim, Recovery, Release
 
 RACKS = 8
 OFFER = "256M"
@@ -42,11 +42,10 @@ def seconds_until(condition):
 class Stage:
     """Two hosts a rack. One more lends nothing, so that its death harms no other volume."""
 
-    def __init__(self, cleanup, record):
+    def __init__(self, cleanup, record, slab):
         self.record = record
         self.cluster = cleanup.enter_context(
-            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab="2M",
-                    overtime_seconds=0))  # As in a fleet.
+            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab))
         self.secret_file = self.cluster.directory / "secret"
         *self.hosts, self.outsider = self.cluster.hosts
         self.outsider.configure(lend=0)
@@ -82,7 +81,7 @@ class Stage:
         pids = [host.pid for host in hosts]
         pids += [device.process.pid for device in self.devices if device.host in hosts]
         pids += [-loop.container.pager.pid for loop in self.loops
-                 if loop.host in hosts and loop.container.running]  # The whole process group.
+                 if loop.host in hosts and loop.running]  # The whole process group.
 
         def send(number):
             for pid in pids:
@@ -159,6 +158,12 @@ class Stage:
         self._note_counters()
         lost = sum(volume["lost_bytes"] for volume in volumes)
         self.record.recoveries.append(Recovery(episode, began, seconds, lost))
+
+    def note_account(self, device, unreadable):
+        """Its status has as long as a repair to come to that figure."""
+        seconds_until(lambda: device.status()["lost_bytes"] == unreadable)
+        self.record.accounts.append(
+            Account(str(device), time.monotonic(), unreadable, device.status()["lost_bytes"]))
 
     def await_release_of(self, device, cause):
         def is_held(host):

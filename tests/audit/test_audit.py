@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from audit.checker import wrong_reads
+from audit.checker import failed_requests, wrong_reads
 from audit.record import GARBAGE, ZEROS, Request
 from harness import ROOT
 from harness.checks import give_up, slow
@@ -24,7 +24,7 @@ PLANTED_BUGS = {
 def audit(*options, program="spillway"):
     if os.geteuid() != 0:
         give_up("THE AUDIT DID NOT RUN: it needs root, for network namespaces and paging")
-    environment = {**os.environ, "PYTHONPATH": str(ROOT / "tests"), "SPILLWAY_PROGRAM": program}
+    environment = {**os.environ, "PYTHONPATH": f"{ROOT}/tests:{ROOT}", "SPILLWAY_PROGRAM": program}
     result = subprocess.run([sys.executable, "-m", "audit", "--trials=1", *options], text=True,
                             env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     print(result.stdout)
@@ -33,7 +33,7 @@ def audit(*options, program="spillway"):
 
 @pytest.mark.alone
 def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
-    programs = ("--programs", "puppet", "model")  # All four would take minutes on two cores.
+    programs = ("--programs", "puppet", "model")  # All five would take minutes on two cores.
     assert audit(*programs, "--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
                  "kill_the_only_rack_in_reach", "reclaim_after_power_cut").returncode == 0
     assert audit(*programs, "--episodes", "kill_many").returncode == 0
@@ -69,3 +69,10 @@ def read(value, sent, answered):
 ])
 def test_the_checker_knows_which_reads_are_wrong(requests, wrong):
     assert len(list(wrong_reads("a device", requests))) == wrong
+
+
+@pytest.mark.parametrize("written, failed, excused", [
+    (0, 5, False), (0, 15, True), (0, 30, True), (15, 30, True), (25, 30, False)])
+def test_only_a_page_that_met_faults_beyond_the_model_may_fail(written, failed, excused):
+    requests = [write(1, written, written + 1), read(ZEROS, failed, failed + 1)._replace(ok=False)]
+    assert any(failed_requests("a device", requests, beyond_model=[(10, 20)])) != excused

@@ -6,13 +6,16 @@ import random
 import threading
 import time
 
+from harness import PAGE
 from harness.checks import CRASH
 
 from . import programs
-from .client import Client
+from .client import Client, Traffic
 from .episodes import BEYOND_MODEL, Striker
 from .record import Record
 from .stage import Stage
+
+SLABS = ("2M", None)  # Small ones make for many stripes. None is the default size.
 
 
 def cut_power_to_a_borrower(stage):
@@ -36,13 +39,26 @@ def start_programs(stage, seed, wanted, beyond_model):
 
 
 def strike(stage, episode, seed):
-    if episode in BEYOND_MODEL:
-        stage.record.beyond_model_since = min(stage.record.beyond_model_since, time.monotonic())
+    began = time.monotonic()
     stage.note("---", episode.__name__)
     with contextlib.ExitStack() as undo:
         episode(Striker(stage, random.Random(seed), undo))
     stage.note("faults end", "")
     stage.await_recovery(episode.__name__)
+    if episode in BEYOND_MODEL:
+        stage.record.beyond_model.append((began, time.monotonic()))
+
+
+def count_and_mend_losses(stage, device):
+    """The status must own up to exactly the pages that fail, and writing them must mend them."""
+    census = Traffic(device.uri, seed=0)
+    census.sweep("read", pages_each=1)
+    stage.note_account(device, PAGE * sum(not read.ok for read in census.requests))
+    mending = Traffic(device.uri, seed=0)
+    mending.sweep("write")
+    mending.sweep("read")
+    stage.record.requests[f"{device}, rewritten"] = mending.requests
+    stage.note_account(device, 0)
 
 
 def note_crashes(stage):
@@ -51,7 +67,7 @@ def note_crashes(stage):
         f"--- device on {device.host}\n{device.log.read_text()}" for device in stage.devices)
     found = [line for line in record.logs.splitlines() if CRASH.search(line)]
     found += [f"{host}'s agent ended" for host in stage.hosts if not host.serving]
-    found += [f"the device on {device.host} ended" for device in stage.devices
+    found += [f"{device} ended" for device in stage.devices
               if device.process.poll() is not None]
     record.crashes += [(time.monotonic(), crash) for crash in found]
 
@@ -60,7 +76,7 @@ def run_trial(seed, episodes, wanted_programs):
     """Returns the Record. The caller must be alone in a network namespace."""
     record = Record(time.monotonic())
     with contextlib.ExitStack() as cleanup:
-        stage = Stage(cleanup, record)
+        stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)])
         clients = [Client(device, f"{seed} {device.host}") for device in stage.devices]
         beyond_model = any(episode in BEYOND_MODEL for episode in episodes)
         start_programs(stage, seed, wanted_programs, beyond_model)
@@ -76,7 +92,8 @@ def run_trial(seed, episodes, wanted_programs):
         for loop in stage.loops:
             loop.stop()
         for device, client in zip(stage.devices, clients):
-            record.requests[f"the device on {device.host}"] = client.finish()
+            record.requests[str(device)] = client.finish()
+            count_and_mend_losses(stage, device)
         for loop in stage.loops:
             loop.join()
         note_crashes(stage)

@@ -35,6 +35,9 @@ class Device:
                          *(["--protection", protection] if protection else [])]
         self.process = None
 
+    def __repr__(self):
+        return f"the device on {self.host}"
+
     def __enter__(self):
         with self.log.open("w") as log:
             self.process = start_pausable(self._command, stdout=log, stderr=log)

@@ -1,7 +1,6 @@
 """This machine's borrowers: one recorded device and one checked program, each after the last."""
 
 import contextlib
-import functools
 import gzip
 import pickle
 import random
@@ -16,7 +15,6 @@ from audit import programs
 from audit.checker import failed_requests, wrong_reads
 from audit.client import Traffic
 from bench.catalog import WORKLOADS
-from bench.reference import run_reference
 from harness import MIB, Device
 from harness.container import Container
 from harness.program import CRASH
@@ -25,26 +23,21 @@ PROTECTIONS = ("2", "2", "3", "4+2")
 DEVICE_SIZE = 128 * MIB
 DEVICE_SECONDS = (45, 150)
 REQUESTS_PER_SECOND = 400
-REAL_PROGRAMS = ("sort", "pandas", "sqlite", "matmul", "redis", "jvm", "go", "columns", "pool")
 PERCENT = 15
 OVERRUN = 1.2
 PATIENCE_SECONDS = 600
 EXAMPLES = 10
 
 
-@functools.cache
-def reference(*command):
-    return run_reference(command)
-
-
 def draw_program(draws):
-    """Its name, limit, command and input; and its output, unless it checks itself."""
+    """Its name and its Job."""
     if draws.random() < 0.4:
         program = draws.choice((programs.puppet, programs.model))
-        return program.__name__, programs.LIMIT_MIB * MIB, *program(draws.getrandbits(30)), None
-    name = draws.choice(REAL_PROGRAMS)
+        return program.__name__, program(draws.getrandbits(30))
+    name = draws.choice(programs.REAL_PROGRAMS)
     command = WORKLOADS[name].command(1, PERCENT)
-    return name, reference(*command).limit(OVERRUN), command, "", reference(*command).output
+    unlimited = programs.reference(*command)
+    return name, programs.Job(command, "", unlimited.limit(OVERRUN), unlimited.output)
 
 
 @contextlib.contextmanager
@@ -57,7 +50,7 @@ def unique_name(book):
 
 
 def run_program(book, draws):
-    name, limit, command, script, expected = draw_program(draws)
+    name, (command, script, limit, expected) = draw_program(draws)
     protection, began = draws.choice(PROTECTIONS), book.now()
     with (unique_name(book) as launcher,
           Container(book.host(), limit, [launcher, *command], protection) as container):
@@ -101,7 +94,7 @@ def run_device(book, draws):
         return time.sleep(1)
     name, log = f"device-{device.process.pid}", device.log.read_text()
     book.keep_log(f"{name}, {protection}, from {began:.0f}", log)
-    found = [*wrong_reads(name, requests), *failed_requests(name, requests, float("inf"))]
+    found = [*wrong_reads(name, requests), *failed_requests(name, requests)]
     if crashed or CRASH.search(log):
         found.insert(0, (time.monotonic(), "P6", f"{name} crashed: {log[-500:]}"))
     if found:

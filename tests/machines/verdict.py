@@ -49,7 +49,7 @@ def own_violations(machine):
     """P1 to P4 and P6, which one machine's borrowers and agent show."""
     events = machine.events
     record = Record(began=0)
-    record.runs = [Run(run["command"], run["time"], run["status"], run["last_words"])
+    record.runs = [Run(run["command"], run["began"], run["time"], run["status"], run["last_words"])
                    for run in events["run"]]
     for each in events["reclaim"]:  # P3 counts from when the donor runs.
         began = max(each["began"], calm_since(machine.faults, each["time"], ("pause",)))
