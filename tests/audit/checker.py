@@ -13,6 +13,7 @@ from .stage import AGENT_OVERHEAD
 RECLAIM_SECONDS = 2
 RELEASE_SECONDS = 30
 RECOVERY_SECONDS = 30
+RUN_SECONDS = 180
 STATUS_OF_A_BUS_ERROR = (128 + signal.SIGBUS, -signal.SIGBUS)
 
 
@@ -115,6 +116,12 @@ def failed_runs(record):
             yield Violation(run.ended, "P1", evidence)
 
 
+def late_runs(record):
+    for run in record.runs:
+        if (seconds := run.ended - run.began) > RUN_SECONDS:
+            yield Violation(run.ended, "P6", f"`{run.command}` took {seconds:.0f} s")
+
+
 def missed_deadlines(record):
     for host, began, seconds, kept in record.reclaims:
         if seconds > RECLAIM_SECONDS or kept > AGENT_OVERHEAD:
@@ -134,5 +141,6 @@ def violations(record):
     for device, requests in record.requests.items():
         found += wrong_reads(device, requests)
         found += failed_requests(device, requests, record.beyond_model)
-    found += [*failed_runs(record), *false_accounts(record), *missed_deadlines(record)]
+    for check in (failed_runs, late_runs, false_accounts, missed_deadlines):
+        found += check(record)
     return sorted(found)

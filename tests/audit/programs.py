@@ -16,7 +16,7 @@ from harness.puppet import PROGRAMS, PUPPET
 from .record import Run
 
 LIMIT_MIB = 64
-PATIENCE_SECONDS = 180
+PATIENCE_SECONDS = 400  # Long past the checker's limit, to tell a slow run from a hung one.
 HAZARDS = ("cold_pages_replace_a_churning_mapping", "replace_during_eviction", "contended_pages",
            "clean_pages_dirtied", "child_grows_at_once")
 REAL_PROGRAMS = ("sort", "pandas", "sqlite", "matmul", "redis", "jvm", "go", "columns", "pool")
