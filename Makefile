@@ -4,8 +4,8 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-sanitized lint fuzz deb test-package audit demo bench bench-bound bench-faults \
-	bench-crowd bench-device bench-storms sim-chaos sim-fleet format clean
+.PHONY: all test test-planted test-sanitized lint fuzz deb test-package audit demo bench bench-bound \
+	bench-faults bench-crowd bench-device bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -15,6 +15,10 @@ all:
 test:
 	@$(INSTALL) build workloads test
 	@scripts/run-tests plain
+
+test-planted:
+	@$(INSTALL) build test
+	@scripts/run-tests planted
 
 test-sanitized:
 	@$(INSTALL) build workloads test test-sanitized

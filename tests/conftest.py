@@ -9,16 +9,10 @@ from harness import Cluster, Device
 from harness.checks import assert_no_crash, give_up
 
 OLDEST_KERNEL = (6, 11)
-CORES_A_GUEST = 4
 
 
-@pytest.hookimpl(tryfirst=True)  # Before xdist looks at the groups.
 def pytest_collection_modifyitems(items):
-    guests = [item for item in items if item.get_closest_marker("guest")]
-    at_a_time = max(len(os.sched_getaffinity(0)) // CORES_A_GUEST, 1)
-    for number, guest in enumerate(guests):
-        guest.add_marker(pytest.mark.xdist_group(f"guests{number % at_a_time}"))
-    items.sort(key=lambda item: (item not in guests, not item.get_closest_marker("lengthy")))
+    items.sort(key=lambda item: not item.get_closest_marker("lengthy"))
 
 
 @pytest.fixture

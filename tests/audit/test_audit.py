@@ -10,7 +10,7 @@ import pytest
 from audit.checker import failed_requests, wrong_reads
 from audit.record import GARBAGE, ZEROS, Request
 from harness import ROOT
-from harness.checks import give_up, slow
+from harness.checks import give_up
 
 # For each of sim/planted's bugs that is tried here: what it breaks, and the episodes that show it.
 PLANTED_BUGS = {
@@ -39,8 +39,7 @@ def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
     assert audit(*programs, "--episodes", "kill_many").returncode == 0
 
 
-@slow
-@pytest.mark.lengthy
+@pytest.mark.planted
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_a_planted_bug_is_caught(bug):
     promise, episodes = PLANTED_BUGS[bug]

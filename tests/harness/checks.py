@@ -6,9 +6,6 @@ import pytest
 
 from .program import CRASH, PAGE
 
-slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
-                          reason="it takes minutes on a small machine; set CI=true")
-
 needs_root = pytest.mark.skipif(os.geteuid() != 0 and os.environ.get("CI") != "true",
                                 reason="THIS IS UNTESTED: it needs root")
 

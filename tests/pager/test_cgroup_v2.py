@@ -9,16 +9,17 @@ from pathlib import Path
 
 import pytest
 
-from harness.checks import slow
 from harness.puppet import hazard_names
 from harness.vm import run_in_vm
 
 CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
 HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink"],
-                    ["flood_by_read", "shrink_while_moving_next_to_cold_pages"],
-                    ["one_large_populate", "one_large_read"]]
+                    ["flood_by_read", "shrink_while_moving_next_to_cold_pages", "one_large_populate",
+                     "one_large_read"]]
 
 pytestmark = pytest.mark.guest
+slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
+                          reason="emulation takes minutes over it; set SPILLWAY_TEST_EXHAUSTIVE=1")
 
 
 @pytest.fixture
@@ -44,6 +45,7 @@ def test_hazards(hazards):
 
 
 @slow
+@pytest.mark.lengthy
 def test_pages_survive_the_kernel_compacting_memory():
     """Here because compacting is for the whole machine, which no test may do to its own."""
     assert run_in_vm("""

@@ -53,6 +53,11 @@ def reference(name):
     return run_reference(WORKLOADS[name].command(SEED, PERCENT))
 
 
+def case(name, *rest):
+    """A program's cases go to one worker, so that its reference is run once."""
+    return pytest.param(name, *rest, marks=[pytest.mark.xdist_group(name), pytest.mark.lengthy])
+
+
 def start(contain, name, overrun):
     return contain(reference(name).limit(overrun), *WORKLOADS[name].command(SEED, PERCENT))
 
@@ -63,14 +68,13 @@ def expect_right_output(container, name):
     assert outcome.report["paged_out_bytes"] > 0
 
 
-@pytest.mark.parametrize("name", PROMISED + OTHERS if EXHAUSTIVE else PROMISED)
+@pytest.mark.parametrize("name", map(case, PROMISED + OTHERS if EXHAUSTIVE else PROMISED))
 def test_output_is_right(contain, name):
     for overrun in (1.2, 2) if EXHAUSTIVE else (1.2,):  # The faults below all strike at 2.
         expect_right_output(start(contain, name, overrun), name)
 
 
-@pytest.mark.lengthy
-@pytest.mark.parametrize("name, fault", list(PAIRS))
+@pytest.mark.parametrize("name, fault", itertools.starmap(case, PAIRS))
 def test_output_is_right_despite(cluster, contain, name, fault):
     container = start(contain, name, overrun=2)
     wait_until(lambda: cluster.lent_bytes() >= 32 * MIB or not container.running, "it spills", 120)

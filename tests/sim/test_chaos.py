@@ -28,6 +28,7 @@ def test_a_seed_replays_whatever_ran_before_it():
     assert len({verdict["fingerprint"] for verdict in verdicts}) == len(verdicts)
 
 
+@pytest.mark.planted
 @pytest.mark.parametrize("patch", PLANTED_BUGS, ids=lambda patch: patch.stem)
 def test_a_planted_bug_is_caught(patch):
     """By the check of the promise that it breaks, though in some seeds another is there first."""
