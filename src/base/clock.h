@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include "base/trial.h"
+
 namespace spillway {
 
 using Duration = std::chrono::nanoseconds;

@@ -117,8 +117,9 @@ Status Helper::empty_staging(size_t lane) {
   // In halves, so that the kernel keeps the page table: at the limit it could not get another.
   const Range all = staging(lane);
   List list(*this);
-  list.add({SYS_madvise, {all.start, all.bytes() / 2, MADV_DONTNEED}});
-  list.add({SYS_madvise, {all.start + all.bytes() / 2, all.bytes() / 2, MADV_DONTNEED}});
+  const uint64_t part = TRIAL("flush") ? kPageSize : all.bytes() / 2;
+  list.add({SYS_madvise, {all.start, part, MADV_DONTNEED}});
+  list.add({SYS_madvise, {all.start + part, all.bytes() - part, MADV_DONTNEED}});
   return run(list);
 }
 

@@ -37,6 +37,10 @@ std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
 // The first thread does it all as long as it keeps up.
 void Evictor::work(const Lane& lane) {
   Room& room = services_.room;
+  if (TRIAL("batch")) {
+    const sched_param none{};
+    ::sched_setscheduler(0, SCHED_BATCH, &none);
+  }
   const bool first = lane.number == 0;
   while (!closed_ && room.wait_for(first ? Room::Need::kShortage : Room::Need::kFallingBehind)) {
     const Instant woke_at = monotonic_now();

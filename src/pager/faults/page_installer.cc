@@ -129,7 +129,7 @@ PageSet PageInstaller::fetch(const Transfer& transfer, const Meanwhile& meanwhil
 
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
-  size_t longest = kLongestCopy;
+  size_t longest = TRIAL("long") ? 64 : kLongestCopy;
   while (!pages.empty()) {
     if (!transfer.demand) {
       space.give_way(AddressSpace::Operation::kCopy);

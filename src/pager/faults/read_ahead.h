@@ -17,6 +17,7 @@ class ReadAhead {
   ~ReadAhead();
 
   void submit(std::vector<Transfer> transfers);
+  std::optional<Transfer> take_back(const AddressSpace& space, uintptr_t page);
 
  private:
   void work();

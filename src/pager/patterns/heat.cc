@@ -7,13 +7,13 @@ namespace {
 
 constexpr float kStreamedPagesPerFault = 8;
 // A program often turns back over what it has just passed, so that becomes a victim gradually.
-constexpr int kCoolingRate = 50;
+const int kCoolingRate = TRIAL("cool") ? 12 : 50;
 constexpr Duration kLately = 2s;
 
 constexpr size_t kBlockPages = 16;
 constexpr size_t kFaultsForBlock = 3;
-constexpr float kMarginForBlock = 12;
-constexpr float kMarginForRegion = 6;
+const float kMarginForBlock = TRIAL("block") ? 4 : 12;
+const float kMarginForRegion = TRIAL("margin") ? 3 : 6;
 constexpr float kMarginForSample = 16;
 constexpr float kMostUndone = 0.5;
 constexpr uint16_t kFirstTouchesForRegion = 12;
@@ -80,7 +80,7 @@ void Heat::note_singled_out(const PageSet& pages) {
   pages.for_each([&](size_t page) {
     PageHistory& history = pages_[page];
     history.returns = std::min(history.returns + 1, 3);
-    history.sweeps_spared = (1U << history.returns) - 1;
+    history.sweeps_spared = (1U << history.returns) - (TRIAL("spare") ? 2 : 1);
   });
 }
 

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
+
 namespace spillway::pager {
 namespace {
 
-constexpr size_t kFirstWindow = 4;
+const size_t kFirstWindow = TRIAL("ramp") ? 8 : 4;
 constexpr size_t kProvenWindow = 64;
 constexpr uint64_t kYoungPatience = 128;  // In faults.
 constexpr uint64_t kProvenPatience = 8192;
 // Any stream earns this window; a larger one only by catching up with its read-ahead.
-constexpr size_t kSteadyWindow = 256;
+const size_t kSteadyWindow = TRIAL("steady") ? 64 : 256;
 
 // How far `to` lies beyond `from` in the stream's direction.
 intptr_t ahead(const Stream& stream, uintptr_t from, uintptr_t to) {

@@ -73,6 +73,9 @@ class Planner {
     if (!on_its_way) {
       claim_demand(advice);
     }
+    if (TRIAL("dup") && on_its_way && paged_out_ && advice.stream == nullptr) {
+      plan_.demand = claim_for(fault_, space_, PageSet::only(index_), slots_);
+    }
     if (advice.stream != nullptr) {
       follow(*advice.stream, advice);
     } else if (!on_its_way) {

@@ -94,6 +94,9 @@ bool PageMap::may_keep_more_slots() const {
 }
 
 bool PageMap::keep_slot(Region& region, size_t page, const Fingerprint& fingerprint) {
+  if (TRIAL("keep") && region.trips_unkept > 0) {
+    return false;
+  }
   if (region.fingerprints.empty()) {
     if (!may_keep_more_slots() || region.pages_with_slots < kLeastWorthATable) {
       return false;
@@ -107,7 +110,8 @@ bool PageMap::keep_slot(Region& region, size_t page, const Fingerprint& fingerpr
 }
 
 void PageMap::make_way_for_slots_of(const Region& newcomer) {
-  if (may_keep_more_slots() || !newcomer.fingerprints.empty()) {
+  if ((TRIAL("keep") && newcomer.trips_unkept > 0) || may_keep_more_slots() ||
+      !newcomer.fingerprints.empty()) {
     return;
   }
   Region* oldest = nullptr;

@@ -34,6 +34,8 @@ struct alignas(64) Region {
   std::vector<Fingerprint> fingerprints;
   uint16_t pages_with_slots = 0;
   Instant kept_since{};
+  uint8_t trips_unkept = 0;
+  uint8_t kept_in_vain = 0;
 
   Heat heat;
   // Pages that the last sweep passed over as dear to evict, and since when such pages have been.
