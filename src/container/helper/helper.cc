@@ -41,6 +41,9 @@ Range Helper::staging(size_t lane) const {
 
 Status Helper::run(const List& list) {
   const std::lock_guard lock(mutex_);
+  if (cpu_ < 0) {
+    hasten(id_);
+  }
   // Handing our own core over and back is ten times faster than waking another twice.
   if (const int cpu = ::sched_getcpu(); cpu != std::exchange(cpu_, cpu)) {
     pin_to_cpu(id_, cpu);
@@ -57,7 +60,7 @@ Status Helper::await_done() {
     return ::poll(waits.data(), waits.size(), milliseconds) > 0;
   };
   for (const Instant until = monotonic_now() + kYieldFor;
-       !answered(0) && monotonic_now() < until;) {
+       !TRIAL("hsleep") && !answered(0) && monotonic_now() < until;) {
     ::sched_yield();
   }
   while (!answered(kStopCheckMilliseconds)) {

@@ -12,7 +12,7 @@ using Fault = Userfaultfd::Fault;
 constexpr size_t kMostShadows = 12;
 constexpr size_t kFaultThreads = kMostShadows + 4;
 constexpr size_t kMostReadAheadThreads = 6;
-constexpr size_t kLargestWindow = 1024;
+const size_t kLargestWindow = TRIAL("w512") ? 512 : 1024;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
 // some thread is always there to read events.
 constexpr Duration kWaitForRoom = 2ms;
@@ -197,7 +197,8 @@ class FaultServer::Server {
 
 FaultServer::FaultServer(Services& services)
     : services_(services),
-      read_ahead_(services, TRIAL("wide")
+      read_ahead_(services, TRIAL("narrow") ? 3
+                            : TRIAL("wide")
                                 ? 8
                                 : std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
       shadows_(services.spaces, kMostShadows) {

@@ -53,6 +53,7 @@ std::optional<Transfer> ReadAhead::take_back(const AddressSpace& space, uintptr_
 }
 
 void ReadAhead::work() {
+  hasten(0);
   if (TRIAL("batch")) {
     const sched_param none{};
     ::sched_setscheduler(0, SCHED_BATCH, &none);

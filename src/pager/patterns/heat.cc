@@ -5,7 +5,7 @@
 namespace spillway::pager {
 namespace {
 
-constexpr float kStreamedPagesPerFault = 8;
+const float kStreamedPagesPerFault = TRIAL("dear") ? 4 : 8;
 // A program often turns back over what it has just passed, so that becomes a victim gradually.
 const int kCoolingRate = TRIAL("cool") ? 12 : 50;
 constexpr Duration kLately = 2s;
@@ -13,9 +13,9 @@ constexpr Duration kLately = 2s;
 constexpr size_t kBlockPages = 16;
 constexpr size_t kFaultsForBlock = 3;
 const float kMarginForBlock = TRIAL("block") ? 4 : 12;
-const float kMarginForRegion = TRIAL("margin") ? 3 : 6;
+const float kMarginForRegion = TRIAL("margin") ? 3 : TRIAL("margin12") ? 12 : 6;
 constexpr float kMarginForSample = 16;
-constexpr float kMostUndone = 0.5;
+const float kMostUndone = TRIAL("undone") ? 0.3 : 0.5;
 constexpr uint16_t kFirstTouchesForRegion = 12;
 
 // Between 1/4 and 1. It scatters victims among regions of like age, so that a later scan finds its
@@ -23,7 +23,7 @@ constexpr uint16_t kFirstTouchesForRegion = 12;
 float jitter_of(uintptr_t base) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   const float even = static_cast<float>(base / kRegionBytes * kGoldenRatio >> 40) / (1 << 24);
-  return std::exp2(-2 * even);
+  return std::exp2((TRIAL("jitter") ? -0.7F : -2) * even);
 }
 
 // From 1 at the time down to 0 when it is no longer lately.
@@ -80,7 +80,7 @@ void Heat::note_singled_out(const PageSet& pages) {
   pages.for_each([&](size_t page) {
     PageHistory& history = pages_[page];
     history.returns = std::min(history.returns + 1, 3);
-    history.sweeps_spared = (1U << history.returns) - (TRIAL("spare") ? 2 : 1);
+    history.sweeps_spared = (1U << history.returns) - (TRIAL("spare") ? 2 : TRIAL("sparemore") ? 0 : 1);
   });
 }
 

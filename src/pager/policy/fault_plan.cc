@@ -149,7 +149,7 @@ class Planner {
 
   // Leaves the frontier on the first missing page beyond the window.
   void send_along(Stream& stream, size_t pages) {
-    const uint64_t reach = paged_out_ ? std::min(kLookAheadBytes, stream.window * kRegionBytes / 4)
+    const uint64_t reach = paged_out_ ? std::min(kLookAheadBytes, stream.window * kRegionBytes / (TRIAL("near") ? 32 : 4))
                                       : (stream.window + 1) * kPageSize;
     const uintptr_t start = stream.frontier;
     const Range search = Range{minus_or_zero(start, reach), start + reach} & kUserAddresses;

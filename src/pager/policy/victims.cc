@@ -14,7 +14,7 @@ constexpr size_t kRegionsPerRanked = 128;
 constexpr float kAwkwardCost = 16;
 constexpr size_t kMostSharers = 4;
 // A sample of a hot region costs two or three faults, so sampling adds a tenth at the most.
-const size_t kFaultsPerSample = TRIAL("fewsamples") ? 96 : 32;
+const size_t kFaultsPerSample = TRIAL("fewsamples") ? 96 : TRIAL("moresamples") ? 14 : 32;
 constexpr size_t kMostSamplesAtOnce = 64;
 constexpr size_t kMostSamplesOut = 1024;  // Each costs the pager a table of slots.
 constexpr Duration kBetweenSamples = 500ms;
@@ -46,7 +46,10 @@ Appraisal appraise(const Region& region, const Experience& experience, size_t pr
                           ? 0
                           : static_cast<float>(region.pages_with_slots - region.out.size()) /
                                 static_cast<float>(std::max<int64_t>(easy, 1));
-  const Payoff quick = for_pages(by_heat, easy) * (TRIAL("clean") ? 1 + std::min(clean, 1.0F) : 1);
+  const Payoff quick = for_pages(by_heat, easy) *
+                       (TRIAL("clean") || (TRIAL("cleanscan") && region.heat.is_scanned(now))
+                            ? 1 + std::min(clean, 1.0F)
+                            : 1);
   // Sweeps of the easy pages say nothing of how cold the others are.
   const Payoff awkward = easy > 0 ? to_seconds<float>(now - region.awkward_since) : by_heat;
   // A shared page has to leave every process, and each that wants it back gets a copy of its own.
