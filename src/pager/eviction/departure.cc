@@ -10,7 +10,7 @@
 namespace spillway::pager {
 namespace {
 
-constexpr size_t kPagesReadAtOnce = 64;
+const size_t kPagesReadAtOnce = TRIAL("read16") ? 16 : 64;
 
 }  // namespace
 

@@ -147,7 +147,9 @@ bool Sweep::hold_still() {
 PageSet Sweep::choose() {
   const std::lock_guard lock(space_);
   Region* region = space_.map().find(base_);
-  const PageSet eligible = resident_ - kept_;
+  const PageSet eligible =
+      resident_ - kept_ -
+      (TRIAL("walk") ? space_.strides.being_walked(base_, monotonic_now()) : PageSet());
   if (region == nullptr || (eligible.empty() && !thorough_)) {
     return {};
   }

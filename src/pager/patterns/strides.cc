@@ -30,6 +30,7 @@ Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its
   }
   walker.strays = 0;
   stride.position = address;
+  walker.seen_at = monotonic_now();
   const auto reached = [&](uintptr_t place) {
     return place != 0 && steps_between(place, address, stride.step) >= 0;
   };
@@ -40,6 +41,22 @@ Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its
   }
   stride.window = std::clamp(4 * stride.window, kFirstStrideWindow, kLargestWindow);
   return {&stride, true};
+}
+
+PageSet Strides::being_walked(uintptr_t base, Instant now) const {
+  PageSet pages;
+  for (const Walker& walker : walkers_) {
+    const intptr_t step = std::abs(walker.stride.step);
+    if (step != 0 && now - walker.seen_at < 200ms) {
+      const intptr_t first =
+          (static_cast<intptr_t>(walker.stride.position - base) % step + step) % step;
+      for (auto at = static_cast<uintptr_t>(first); at < kRegionBytes; at += step) {
+        pages |=
+            PageSet::within(0, Range::of_pages(round_down(at, kPageSize), TRIAL("walk2") ? 2 : 1));
+      }
+    }
+  }
+  return pages;
 }
 
 void Strides::note_alone(pid_t thread, uintptr_t address) {

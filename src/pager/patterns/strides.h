@@ -4,7 +4,8 @@
 
 #include <array>
 
-#include "container/range.h"
+#include "base/clock.h"
+#include "pager/pages/page_set.h"
 
 namespace spillway::pager {
 
@@ -29,10 +30,12 @@ class Strides {
   Advice note_fault(pid_t thread, uintptr_t address, bool on_its_way);
   // The last of that thread's faults belonged to no stride and no stream, so it may begin one.
   void note_alone(pid_t thread, uintptr_t address);
+  PageSet being_walked(uintptr_t base, Instant now) const;
 
  private:
   struct Walker {
     Stride stride;
+    Instant seen_at{};
     unsigned strays = 0;  // Faults since one fitted the stride.
     uintptr_t last_alone = 0;
     intptr_t last_step = 0;

@@ -115,7 +115,8 @@ class Planner {
       Stream& stream = *advice.stream;
       const PageSet wanted = missing(base_);
       for (size_t count = 1;
-           count < std::min(stream.window, kMostWithDemand) && region_of(stream.frontier) == base_;
+           count < std::min<size_t>(stream.window, TRIAL("with4") ? 6 : kMostWithDemand) &&
+           region_of(stream.frontier) == base_;
            stream.frontier += stream.step) {
         if (wanted.has(index_in_region(stream.frontier))) {
           pages.add(index_in_region(stream.frontier));
@@ -149,8 +150,10 @@ class Planner {
 
   // Leaves the frontier on the first missing page beyond the window.
   void send_along(Stream& stream, size_t pages) {
-    const uint64_t reach = paged_out_ ? std::min(kLookAheadBytes, stream.window * kRegionBytes / (TRIAL("near") ? 32 : 4))
-                                      : (stream.window + 1) * kPageSize;
+    const uint64_t reach =
+        paged_out_
+            ? std::min(kLookAheadBytes, stream.window * kRegionBytes / (TRIAL("near") ? 32 : 4))
+            : (stream.window + 1) * kPageSize;
     const uintptr_t start = stream.frontier;
     const Range search = Range{minus_or_zero(start, reach), start + reach} & kUserAddresses;
     Window window(stream.marker, pages);

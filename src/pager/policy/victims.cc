@@ -8,9 +8,9 @@
 namespace spillway::pager {
 namespace {
 
-constexpr Duration kRankingLifetime = 10ms;
+const Duration kRankingLifetime = TRIAL("rank") ? 30ms : 10ms;
 constexpr size_t kLeastRanked = 4;
-constexpr size_t kRegionsPerRanked = 128;
+const size_t kRegionsPerRanked = TRIAL("rank") ? 48 : 128;
 constexpr float kAwkwardCost = 16;
 constexpr size_t kMostSharers = 4;
 // A sample of a hot region costs two or three faults, so sampling adds a tenth at the most.
@@ -48,7 +48,7 @@ Appraisal appraise(const Region& region, const Experience& experience, size_t pr
                                 static_cast<float>(std::max<int64_t>(easy, 1));
   const Payoff quick = for_pages(by_heat, easy) *
                        (TRIAL("clean") || (TRIAL("cleanscan") && region.heat.is_scanned(now))
-                            ? 1 + std::min(clean, 1.0F)
+                            ? 1 + (TRIAL("clean3") ? 3.0F : 1.0F) * std::min(clean, 1.0F)
                             : 1);
   // Sweeps of the easy pages say nothing of how cold the others are.
   const Payoff awkward = easy > 0 ? to_seconds<float>(now - region.awkward_since) : by_heat;

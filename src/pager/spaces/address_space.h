@@ -132,7 +132,7 @@ class AddressSpace {
 
   // Since when a process that has yet to be adopted has found no room. Needs no lock.
   std::atomic<Instant> cornered_since = Instant::max();
-  Streams page_in_streams{4};
+  Streams page_in_streams{TRIAL("reach") ? 2U : 4U};
   Streams first_touch_streams{2};
   Strides strides;
   Spans spans;

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMostFingerprintedRegions = 256;
 constexpr size_t kLeastFingerprintedRegions = 64;
 constexpr size_t kRecordsPerFingerprintedRegion = 20;
-constexpr size_t kLeastWorthATable = 2 * Sample::kPages;
+const size_t kLeastWorthATable = (TRIAL("table") ? 16 : 2) * Sample::kPages;
 std::atomic<size_t> fingerprinted_regions = 0;
 
 }  // namespace
