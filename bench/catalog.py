@@ -54,5 +54,6 @@ WORKLOADS = {workload.name: workload for workload in [
     Workload("fft", "held-out"),
     Workload("backprop", "held-out"),
     Workload("merge", "held-out"),
+    Workload("records", "held-out"),
 ]}
 KINDS = ("gentle", "hard", "forking", "held-out")

@@ -10,6 +10,7 @@
 #include "container/tracing/tracer.h"
 #include "pager/pages/trace.h"
 #include "pager/patterns/discards.h"
+#include "pager/patterns/fronts.h"
 #include "pager/patterns/spans.h"
 #include "pager/patterns/streams.h"
 #include "pager/patterns/strides.h"
@@ -135,6 +136,7 @@ class AddressSpace {
   Streams page_in_streams{TRIAL("reach") ? 2U : 4U};
   Streams first_touch_streams{2};
   Strides strides;
+  Fronts fronts;
   Spans spans;
   Discards discards;
   size_t lone_faults = 0;  // Since the replacement policy last looked.
