@@ -8,8 +8,8 @@ namespace spillway::pager {
 namespace {
 
 // Time is counted in faults. Random ones hit any marker sooner or later, but not soon.
-const uint64_t kFrontPatience = TRIAL("fpatient") ? 256 : 64;
-constexpr uint64_t kBurstPatience = 12;
+const uint64_t kFrontPatience = TRIAL("fpatient") ? 64 : 16;
+constexpr uint64_t kBurstPatience = 5;
 // In pages sent for.
 constexpr size_t kWeightOfFault = 8;
 const size_t kEngulfingWeight = TRIAL("fquick") ? 56 : 96;

@@ -18,6 +18,7 @@ struct Front {
   uintptr_t next = 0;
   bool backwards = false;
   uint64_t last_fault = 0;  // By the count of all faults.
+  unsigned steps = 0;
 };
 
 // Picks the fronts out of one address space's faults.
@@ -44,7 +45,7 @@ class Fronts {
   uint64_t faults_ = 0;
   std::array<Front, 8> fronts_{};
   std::array<Burst, 8> bursts_{};
-  std::array<uintptr_t, 4> engulfed_{};
+  std::array<uintptr_t, 3> engulfed_{};
 };
 
 }  // namespace spillway::pager

@@ -122,7 +122,9 @@ class Planner {
       Stream& stream = *advice.stream;
       const PageSet wanted = missing(base_);
       for (size_t count = 1;
-           count < std::min<size_t>(stream.window, TRIAL("with4") ? 6 : TRIAL("with32") ? 32 : kMostWithDemand) &&
+           count < std::min<size_t>(stream.window, TRIAL("with4")    ? 6
+                                                   : TRIAL("with32") ? 32
+                                                                     : kMostWithDemand) &&
            region_of(stream.frontier) == base_;
            stream.frontier += stream.step) {
         if (wanted.has(index_in_region(stream.frontier))) {
@@ -243,11 +245,14 @@ class Planner {
     if (!fronts.note_use(base_, pages, stream_ran_in)) {
       return;
     }
-    for (const uintptr_t earlier : fronts.engulfed_before()) {
-      if (earlier != 0 && earlier != base_ && leads_here(earlier)) {
-        advance(fronts.begin(earlier, base_));
-        return;
-      }
+    const auto [third, second, first] = fronts.engulfed_before();
+    const auto follows = [&](uintptr_t from, uintptr_t to) {
+      return from != 0 && (base_ < third ? from - to : to - from) - 1 < 32 * kMiB;
+    };
+    if (follows(third, base_) && follows(second, third) && follows(first, second) &&
+        leads_here(third)) {
+      advance(fronts.begin(third, base_));
+      return;
     }
     fronts.note_engulfed(base_);
   }
@@ -280,7 +285,7 @@ class Planner {
     send(base_, missing(base_), front.backwards);
     space_->fronts.note_engulfed(base_);
     front.position = base_;
-    front.next = next_region_out(base_, front.backwards);
+    front.next = ++front.steps > 6 ? 0 : next_region_out(base_, front.backwards);
     if (front.next != 0) {
       const PageSet pages = missing(front.next);
       const size_t spacing = pages.size() / 16;
