@@ -2,8 +2,6 @@
 
 #include <chrono>
 
-#include "base/trial.h"
-
 namespace spillway {
 
 using Duration = std::chrono::nanoseconds;

@@ -42,9 +42,7 @@ class SpinMutex {
     bool taken = false;
     for (const Instant until = monotonic_now() + kSpinFor; !taken && monotonic_now() < until;) {
       _mm_pause();
-      taken = (!TRIAL("ttas") ||
-               __atomic_load_n(&mutex_.native_handle()->__data.__lock, __ATOMIC_RELAXED) == 0) &&
-              mutex_.try_lock();
+      taken = mutex_.try_lock();
     }
     --spinning_;
     return taken;

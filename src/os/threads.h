@@ -2,13 +2,9 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <thread>
 #include <utility>
-
-#include "base/trial.h"
 
 namespace spillway {
 
@@ -24,23 +20,6 @@ inline bool pin_to_cpu(pid_t thread, int cpu) {
   CPU_ZERO(&only);
   CPU_SET(cpu, &only);
   return ::sched_setaffinity(thread, sizeof only, &only) == 0;
-}
-
-inline void hasten(pid_t thread) {
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t runtime, deadline, period;
-  } attr{48, 0, 0, TRIAL("nice") ? -15 : 0, 0, TRIAL("slice") ? 100000U : 0U, 0, 0};
-  if (TRIAL("fifo")) {
-    attr.policy = SCHED_RR;
-    attr.priority = 1;
-    attr.nice = 0;
-    attr.runtime = 0;
-  }
-  ::syscall(SYS_sched_setattr, thread, &attr, 0);
 }
 
 // A thread with a name of at most 15 characters, as top and perf show it.

@@ -103,8 +103,7 @@ void Channel::pump() {
   flush();
   Status status = take_inbox();
   bool more = true;
-  for (int i = 0; i < (TRIAL("pump") ? 1 : kReceivesPerPump) && more && status && !is_paused();
-       ++i) {
+  for (int i = 0; i < kReceivesPerPump && more && status && !is_paused(); ++i) {
     more = receive();
     status = take_inbox();
     flush();

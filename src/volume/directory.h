@@ -71,11 +71,7 @@ class Directory {
         return false;
       }
       const Signposts& both = *signposts_[column_of(entry->place)];
-      const Signpost& post =
-          urgency == Urgency::kDemand ||
-                  (TRIAL("both") && static_cast<uint32_t>(entry->place) / 64 % 2 == 0)
-              ? both.for_demand
-              : both.for_read_ahead;
+      const Signpost& post = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
       const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
       const Whereabouts found{post.donor, post.slab, row * page_size_, page, entry->seal};
       std::memcpy(tickets++, &found, sizeof found);

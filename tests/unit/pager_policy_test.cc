@@ -3,6 +3,7 @@
 #include <random>
 
 #include "pager/patterns/heat.h"
+#include "pager/patterns/rewrites.h"
 #include "pager/patterns/spans.h"
 #include "pager/patterns/streams.h"
 #include "pager/patterns/strides.h"
@@ -83,16 +84,21 @@ TEST(Strides, FollowsEachThreadDownItsColumnThoughRowsAreNotWholePages) {
   for (uintptr_t row = 0; row < 4; ++row) {
     for (const pid_t thread : {1, 2}) {
       const uintptr_t address = kBase + row * kRow + thread * 40'000;
-      ASSERT_EQ(strides.note_fault(thread, address, false).stride, nullptr);
+      ASSERT_EQ(strides.note_fault(thread, address, false, kStart).stride, nullptr);
       strides.note_alone(thread, address);
     }
   }
   // The rows between were resident.
-  const Strides::Advice advice = strides.note_fault(2, kBase + 9 * kRow + 80'000, false);
+  const Strides::Advice advice = strides.note_fault(2, kBase + 9 * kRow + 80'000, false, kStart);
   ASSERT_TRUE(advice.send_window);
   EXPECT_EQ(advice.stride->step, kRow);
   EXPECT_EQ(advice.stride->frontier, kBase + 10 * kRow + 80'000);
-  EXPECT_EQ(strides.note_fault(1, kBase + 9 * kRow + 80'000, false).stride, nullptr);
+  EXPECT_EQ(strides.note_fault(1, kBase + 9 * kRow + 80'000, false, kStart).stride, nullptr);
+
+  const PageSet column = strides.being_walked(kBase - kRegionBytes, kStart);
+  EXPECT_TRUE(column.has(index_in_region(kBase - 3 * kRow + 80'000)));
+  EXPECT_NEAR(column.size(), kRegionBytes / kRow, 1);
+  EXPECT_TRUE(strides.being_walked(kBase, kStart + 1s).empty());
 }
 
 TEST(Strides, SeesNoneInRecordsReadAtRandom) {
@@ -100,9 +106,25 @@ TEST(Strides, SeesNoneInRecordsReadAtRandom) {
   Strides strides;
   for (int fault = 0; fault < 100'000; ++fault) {
     const uintptr_t address = kBase + random() % 10'000 * 20'000;
-    ASSERT_EQ(strides.note_fault(1, address, false).stride, nullptr);
+    ASSERT_EQ(strides.note_fault(1, address, false, kStart).stride, nullptr);
     strides.note_alone(1, address);
   }
+}
+
+TEST(Rewrites, GivesUpSlotsThatAreKeptInVainButNoticesWhenTheWritingEnds) {
+  Rewrites rewrites;
+  const auto trips_with_slots_kept = [&](size_t trips, bool written) {
+    size_t count = 0;
+    for (size_t trip = 0; trip < trips; ++trip) {
+      const size_t kept = rewrites.worth_keeping_slots() ? kRegionPages : 0;
+      rewrites.note_eviction(kRegionPages, kept, written ? 0 : kept);
+      count += kept / kRegionPages;
+    }
+    return count;
+  };
+  EXPECT_EQ(trips_with_slots_kept(100, false), 100);
+  EXPECT_LT(trips_with_slots_kept(100, true), 10);
+  EXPECT_GT(trips_with_slots_kept(100, false), 80);
 }
 
 TEST(Heat, FetchesNothingWholeWhileThatKeepsUndoingSweeps) {

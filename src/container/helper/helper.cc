@@ -41,9 +41,6 @@ Range Helper::staging(size_t lane) const {
 
 Status Helper::run(const List& list) {
   const std::lock_guard lock(mutex_);
-  if (cpu_ < 0) {
-    hasten(id_);
-  }
   // Handing our own core over and back is ten times faster than waking another twice.
   if (const int cpu = ::sched_getcpu(); cpu != std::exchange(cpu_, cpu)) {
     pin_to_cpu(id_, cpu);
@@ -60,7 +57,7 @@ Status Helper::await_done() {
     return ::poll(waits.data(), waits.size(), milliseconds) > 0;
   };
   for (const Instant until = monotonic_now() + kYieldFor;
-       !TRIAL("hsleep") && !answered(0) && monotonic_now() < until;) {
+       !answered(0) && monotonic_now() < until;) {
     ::sched_yield();
   }
   while (!answered(kStopCheckMilliseconds)) {
@@ -117,12 +114,12 @@ Status Helper::advise(std::span<const Range> ranges, int advice) {
 }
 
 Status Helper::empty_staging(size_t lane) {
-  // In halves, so that the kernel keeps the page table: at the limit it could not get another.
+  // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
+  // One is a single page, for which no processor need forget all that it knows.
   const Range all = staging(lane);
   List list(*this);
-  const uint64_t part = TRIAL("flush") ? kPageSize : all.bytes() / 2;
-  list.add({SYS_madvise, {all.start, part, MADV_DONTNEED}});
-  list.add({SYS_madvise, {all.start + part, all.bytes() - part, MADV_DONTNEED}});
+  list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED}});
+  list.add({SYS_madvise, {all.start + kPageSize, all.bytes() - kPageSize, MADV_DONTNEED}});
   return run(list);
 }
 

@@ -10,7 +10,7 @@
 namespace spillway::pager {
 namespace {
 
-const size_t kPagesReadAtOnce = TRIAL("read16") ? 16 : 64;
+constexpr size_t kPagesReadAtOnce = 16;
 
 }  // namespace
 
@@ -228,13 +228,7 @@ void Departure::record() {
 
   Region& region = *space_.map().find(base_);
   unchanged_.for_each([&](size_t page) { CHECK(region.slot(page) != kNoSlot); });
-  if (arrived_as_.size() > 32) {
-    region.kept_in_vain =
-        unchanged_.size() * 4 < arrived_as_.size() ? std::min(region.kept_in_vain + 1, 3) : 0;
-    region.trips_unkept = region.kept_in_vain == 0 ? 0 : 2 << region.kept_in_vain;
-  } else if (moved_.size() > 32 && region.trips_unkept > 0) {
-    --region.trips_unkept;
-  }
+  region.rewrites.note_eviction(moved_.size(), arrived_as_.size(), unchanged_.size());
   region.out |= moved_ - zeros_;
   space_.map().replace_slots(region, changed | zeros_, by_page);
   services_.tally.evicted_zeros += zeros_.size();

@@ -14,8 +14,7 @@ constexpr Duration kStarvedAfter = 200ms;
 
 Evictor::Evictor(Services& services, size_t threads)
     : services_(services), victims_(services.spaces) {
-  for (size_t lane = 0; lane < std::min(threads, TRIAL("lanes2") ? 2 : Helper::kStagingLanes);
-       ++lane) {
+  for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
   }
 }
@@ -38,11 +37,6 @@ std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
 // The first thread does it all as long as it keeps up.
 void Evictor::work(const Lane& lane) {
   Room& room = services_.room;
-  hasten(0);
-  if (TRIAL("batch")) {
-    const sched_param none{};
-    ::sched_setscheduler(0, SCHED_BATCH, &none);
-  }
   const bool first = lane.number == 0;
   while (!closed_ && room.wait_for(first ? Room::Need::kShortage : Room::Need::kFallingBehind)) {
     const Instant woke_at = monotonic_now();

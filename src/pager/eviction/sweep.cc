@@ -147,14 +147,14 @@ bool Sweep::hold_still() {
 PageSet Sweep::choose() {
   const std::lock_guard lock(space_);
   Region* region = space_.map().find(base_);
-  const PageSet eligible =
-      resident_ - kept_ -
-      (TRIAL("walk") ? space_.strides.being_walked(base_, monotonic_now()) : PageSet());
+  const PageSet eligible = resident_ - kept_;
   if (region == nullptr || (eligible.empty() && !thorough_)) {
     return {};
   }
-  return sample_ ? region->heat.sample(eligible, region->out, monotonic_now())
-                 : region->heat.sweep(eligible, region->out, monotonic_now());
+  const Instant now = monotonic_now();
+  const PageSet idle = eligible - space_.strides.being_walked(base_, now);
+  return sample_ ? region->heat.sample(idle, region->out, now)
+                 : region->heat.sweep(idle, region->out, now);
 }
 
 PageSet Sweep::evict(const PageSet& pages) {

@@ -12,7 +12,7 @@ using Fault = Userfaultfd::Fault;
 constexpr size_t kMostShadows = 12;
 constexpr size_t kFaultThreads = kMostShadows + 4;
 constexpr size_t kMostReadAheadThreads = 6;
-const size_t kLargestWindow = TRIAL("w512") ? 512 : 1024;
+constexpr size_t kLargestWindow = 512;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
 // some thread is always there to read events.
 constexpr Duration kWaitForRoom = 2ms;
@@ -124,9 +124,6 @@ class FaultServer::Server {
     lock.unlock();
     ahead_ = std::move(plan.ahead);
     demand_ = std::move(plan.demand);
-    if (TRIAL("help") && !demand_ && (demand_ = read_ahead_.take_back(*space_, fault.page))) {
-      demand_->demand = fault;
-    }
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
       read_ahead_.submit(std::exchange(ahead_, {}));  // If no request was sent.
@@ -166,7 +163,7 @@ class FaultServer::Server {
 
   // All that can wait until the request is on the wire.
   void do_chores() {
-    if (shadow_ != nullptr && !TRIAL("idle")) {
+    if (shadow_ != nullptr) {
       shadow_->step_up();
     }
     read_ahead_.submit(std::exchange(ahead_, {}));
@@ -197,10 +194,7 @@ class FaultServer::Server {
 
 FaultServer::FaultServer(Services& services)
     : services_(services),
-      read_ahead_(services, TRIAL("narrow") ? 3
-                            : TRIAL("wide")
-                                ? 8
-                                : std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
+      read_ahead_(services, std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
       shadows_(services.spaces, kMostShadows) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { Server(*this).run(); }));

@@ -9,8 +9,6 @@
 namespace spillway::pager {
 namespace {
 
-// Faults cannot be read while a copy is running.
-constexpr size_t kLongestCopy = 16;
 constexpr Duration kStopPatience = 2s;
 constexpr int kMostTries = 30'000;  // Longer than the warden takes to lend memory.
 
@@ -129,7 +127,7 @@ PageSet PageInstaller::fetch(const Transfer& transfer, const Meanwhile& meanwhil
 
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
-  size_t longest = TRIAL("long") ? 64 : kLongestCopy;
+  size_t longest = kMaxBatchPages;
   while (!pages.empty()) {
     if (!transfer.demand) {
       space.give_way(AddressSpace::Operation::kCopy);

@@ -38,26 +38,7 @@ void ReadAhead::submit(std::vector<Transfer> transfers) {
   changed_.notify_one();  // The caller has a fault to serve; that thread wakes the others.
 }
 
-std::optional<Transfer> ReadAhead::take_back(const AddressSpace& space, uintptr_t page) {
-  const std::lock_guard lock(mutex_);
-  const auto found = std::ranges::find_if(queue_, [&](const Transfer& transfer) {
-    return transfer.space.get() == &space && transfer.base == region_of(page) &&
-           transfer.pages.has(index_in_region(page)) && !transfer.holds_up_eviction;
-  });
-  if (found == queue_.end()) {
-    return std::nullopt;
-  }
-  Transfer transfer = std::move(*found);
-  queue_.erase(found);
-  return transfer;
-}
-
 void ReadAhead::work() {
-  hasten(0);
-  if (TRIAL("batch")) {
-    const sched_param none{};
-    ::sched_setscheduler(0, SCHED_BATCH, &none);
-  }
   PageInstaller installer(services_);
   bool room_is_scarce = false;
   for (std::unique_lock lock(mutex_); true; lock.lock()) {

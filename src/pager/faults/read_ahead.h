@@ -17,7 +17,6 @@ class ReadAhead {
   ~ReadAhead();
 
   void submit(std::vector<Transfer> transfers);
-  std::optional<Transfer> take_back(const AddressSpace& space, uintptr_t page);
 
  private:
   void work();

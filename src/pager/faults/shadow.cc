@@ -9,7 +9,7 @@ namespace spillway::pager {
 namespace {
 
 // Opening a ring takes as long as two faults.
-const uint64_t kStepsBeforeRing = TRIAL("eager") ? 1 : 12;
+constexpr uint64_t kStepsBeforeRing = 12;
 // Without one, other threads' faults can hide from a shadow that its own thread has moved.
 constexpr uint64_t kStepsBetweenLooks = 64;
 constexpr Duration kYieldFor = 40us;

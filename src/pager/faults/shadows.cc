@@ -8,8 +8,8 @@ namespace {
 
 using Listening = AddressSpaces::Listening;
 
-const Duration kOften = TRIAL("eager") ? 8ms : 2ms;
-const int kStreakForShadow = TRIAL("eager") ? 2 : 3;
+constexpr Duration kOften = 2ms;
+constexpr int kStreakForShadow = 3;
 
 constexpr Duration kSentryRound = 1ms;
 constexpr Duration kStarvedAfter = 500us;

@@ -5,17 +5,17 @@
 namespace spillway::pager {
 namespace {
 
-const float kStreamedPagesPerFault = TRIAL("dear") ? 4 : TRIAL("cheap") ? 16 : 8;
+constexpr float kStreamedPagesPerFault = 8;
 // A program often turns back over what it has just passed, so that becomes a victim gradually.
-const int kCoolingRate = TRIAL("cool") ? 12 : 50;
-const Duration kLately = TRIAL("lately") ? 700ms : 2s;
+constexpr int kCoolingRate = 50;
+constexpr Duration kLately = 2s;
 
 constexpr size_t kBlockPages = 16;
 constexpr size_t kFaultsForBlock = 3;
-const float kMarginForBlock = TRIAL("block") ? 4 : 12;
-const float kMarginForRegion = TRIAL("margin") ? 3 : TRIAL("margin12") ? 12 : 6;
-const float kMarginForSample = TRIAL("msample") ? 4 : 16;
-const float kMostUndone = TRIAL("undone2") ? 0.17 : TRIAL("undone") ? 0.3 : 0.5;
+constexpr float kMarginForBlock = 12;
+constexpr float kMarginForRegion = 6;
+constexpr float kMarginForSample = 16;
+constexpr float kMostUndone = 0.3;
 constexpr uint16_t kFirstTouchesForRegion = 12;
 
 // Between 1/4 and 1. It scatters victims among regions of like age, so that a later scan finds its
@@ -23,7 +23,7 @@ constexpr uint16_t kFirstTouchesForRegion = 12;
 float jitter_of(uintptr_t base) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   const float even = static_cast<float>(base / kRegionBytes * kGoldenRatio >> 40) / (1 << 24);
-  return std::exp2((TRIAL("jitter") ? -0.7F : -2) * even);
+  return std::exp2(-2 * even);
 }
 
 // From 1 at the time down to 0 when it is no longer lately.
@@ -80,9 +80,7 @@ void Heat::note_singled_out(const PageSet& pages) {
   pages.for_each([&](size_t page) {
     PageHistory& history = pages_[page];
     history.returns = std::min(history.returns + 1, 3);
-    history.sweeps_spared = (1U << history.returns) - (TRIAL("spare")       ? 2
-                                                       : TRIAL("sparemore") ? 0
-                                                                            : 1);
+    history.sweeps_spared = (1U << history.returns) - 1;
   });
 }
 
@@ -101,10 +99,9 @@ size_t Heat::note_fault(size_t page, Payoff exchange, Instant now) {
     return faults_ - faults_at_sweep_ >= faults &&
            payoff_over_last(faults, now) * margin < exchange;
   };
-  const size_t around = beats(kFaultsKept, kMarginForRegion) ? kRegionPages
-                        : beats(kFaultsForBlock, kMarginForBlock)
-                            ? (TRIAL("noblock") ? 1 : kBlockPages)
-                            : 1;
+  const size_t around = beats(kFaultsKept, kMarginForRegion)      ? kRegionPages
+                        : beats(kFaultsForBlock, kMarginForBlock) ? kBlockPages
+                                                                  : 1;
   fault_exposures_[faults_++ % kFaultsKept] = exposure(now);
   undone_ |= around == kRegionPages;
   return around;
@@ -148,7 +145,7 @@ PageSet Heat::sample(const PageSet& resident, const PageSet& out, Instant now) {
 
 PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
   // If most of a region comes back page by page, no page in it is much hotter than another.
-  if (faults_ - faults_at_sweep_ > kRegionPages / (TRIAL("forget") ? 8 : 2)) {
+  if (faults_ - faults_at_sweep_ > kRegionPages / 2) {
     pages_ = std::vector<PageHistory>();
   }
   PageSet victims = resident;

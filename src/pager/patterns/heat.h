@@ -30,7 +30,7 @@ struct Experience {
   float undone = 0;
 
   // What making room for a page is likely to achieve. Fetching a region whole forces another sweep,
-  // so if that is as likely as not to be undone too, there is no end to it.
+  // so if that is likely to be undone too, there is no end to it.
   Payoff exchange() const;
 };
 

@@ -9,7 +9,7 @@ PageSet Sample::draw(const PageSet& resident, size_t phase, Instant now) {
   *this = {};
   const size_t stride = std::max<size_t>(resident.size() / kPages, 1);
   resident.for_each([&](size_t page) {
-    if (TRIAL("pairs") ? phase++ % (4 * stride) < 4 : phase++ % stride == 0) {
+    if (phase++ % (kRunPages * stride) < kRunPages) {
       out_.add(page);
     }
   });

@@ -13,7 +13,7 @@ class Sample {
  public:
   static constexpr size_t kPages = 8;
 
-  // Chooses evenly spaced pages, starting from one that `phase` decides.
+  // Chooses evenly spaced runs of pages, starting from one that `phase` decides.
   PageSet draw(const PageSet& resident, size_t phase, Instant now);
   bool has(size_t page) const { return out_.has(page); }
 
@@ -26,6 +26,9 @@ class Sample {
   float payoff(Instant now) const;
 
  private:
+  // Evicting a run interrupts every thread of the program once, whatever its length.
+  static constexpr size_t kRunPages = 4;
+
   float quiet(Instant now) const;
 
   PageSet out_;

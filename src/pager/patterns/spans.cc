@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace spillway::pager {
 namespace {
 
@@ -14,7 +12,7 @@ constexpr unsigned kTrialsPerVerdict = 32;
 
 // The share of overruns above which twice this length would do better.
 float break_even(size_t length) {
-  return std::min((TRIAL("spans") ? 0.25F : 0.1F) + static_cast<float>(length) / 16, 0.5F);
+  return std::min(0.1F + static_cast<float>(length) / 16, 0.5F);
 }
 
 }  // namespace

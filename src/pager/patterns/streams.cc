@@ -2,17 +2,15 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
-
 namespace spillway::pager {
 namespace {
 
-const size_t kFirstWindow = TRIAL("ramp") ? 8 : 4;
+constexpr size_t kFirstWindow = 4;
 constexpr size_t kProvenWindow = 64;
-const uint64_t kYoungPatience = TRIAL("young") ? 32 : 128;  // In faults.
+constexpr uint64_t kYoungPatience = 128;  // In faults.
 constexpr uint64_t kProvenPatience = 8192;
 // Any stream earns this window; a larger one only by catching up with its read-ahead.
-const size_t kSteadyWindow = TRIAL("steady16") ? 16 : TRIAL("steady") ? 64 : 256;
+constexpr size_t kSteadyWindow = 64;
 
 // How far `to` lies beyond `from` in the stream's direction.
 intptr_t ahead(const Stream& stream, uintptr_t from, uintptr_t to) {
@@ -67,11 +65,9 @@ Streams::Advice Streams::note_fault(uintptr_t page, bool on_its_way, size_t larg
   const bool send_window =
       overran || (stream->marker != 0 && ahead(*stream, stream->marker, page) >= 0);
   if (stream->window < kSteadyWindow) {
-    stream->window = send_window
-                         ? std::max(stream->window * (TRIAL("slowramp") ? 2 : 4), kFirstWindow)
-                         : stream->window;
+    stream->window = send_window ? std::max(stream->window * 4, kFirstWindow) : stream->window;
   } else if (on_its_way || overran) {
-    stream->window += stream->window / (TRIAL("creep") ? 10 : 4);
+    stream->window += stream->window / 4;
   }
   stream->window = std::min(stream->window, largest_window);
   if (overran) {

@@ -12,6 +12,7 @@ constexpr unsigned kRepeatsForStride = 2;
 constexpr unsigned kMostStrays = 8;
 constexpr size_t kFirstStrideWindow = 8;
 constexpr size_t kLargestWindow = 128;
+constexpr Duration kStrideLifetime = 200ms;
 
 // How many whole steps lead from one address to the other. Zero if none do.
 intptr_t steps_between(uintptr_t from, uintptr_t to, intptr_t step) {
@@ -21,7 +22,7 @@ intptr_t steps_between(uintptr_t from, uintptr_t to, intptr_t step) {
 
 }  // namespace
 
-Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its_way) {
+Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its_way, Instant now) {
   Walker& walker = walker_of(thread);
   Stride& stride = walker.stride;
   if (steps_between(stride.position, address, stride.step) <= 0) {
@@ -29,8 +30,8 @@ Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its
     return {};
   }
   walker.strays = 0;
+  walker.fitted_at = now;
   stride.position = address;
-  walker.seen_at = monotonic_now();
   const auto reached = [&](uintptr_t place) {
     return place != 0 && steps_between(place, address, stride.step) >= 0;
   };
@@ -43,22 +44,6 @@ Strides::Advice Strides::note_fault(pid_t thread, uintptr_t address, bool on_its
   return {&stride, true};
 }
 
-PageSet Strides::being_walked(uintptr_t base, Instant now) const {
-  PageSet pages;
-  for (const Walker& walker : walkers_) {
-    const intptr_t step = std::abs(walker.stride.step);
-    if (step != 0 && now - walker.seen_at < 200ms) {
-      const intptr_t first =
-          (static_cast<intptr_t>(walker.stride.position - base) % step + step) % step;
-      for (auto at = static_cast<uintptr_t>(first); at < kRegionBytes; at += step) {
-        pages |=
-            PageSet::within(0, Range::of_pages(round_down(at, kPageSize), TRIAL("walk2") ? 2 : 1));
-      }
-    }
-  }
-  return pages;
-}
-
 void Strides::note_alone(pid_t thread, uintptr_t address) {
   Walker& walker = walker_of(thread);
   const auto step = static_cast<intptr_t>(address - std::exchange(walker.last_alone, address));
@@ -68,6 +53,22 @@ void Strides::note_alone(pid_t thread, uintptr_t address) {
     walker.stride = {.position = address, .step = step, .frontier = address + step};
     walker.strays = 0;
   }
+}
+
+PageSet Strides::being_walked(uintptr_t base, Instant now) const {
+  PageSet pages;
+  for (const Walker& walker : walkers_) {
+    const intptr_t step = std::abs(walker.stride.step);
+    if (step == 0 || now - walker.fitted_at > kStrideLifetime) {
+      continue;
+    }
+    const auto distance = static_cast<intptr_t>(walker.stride.position - base);
+    for (uintptr_t offset = (distance % step + step) % step; offset < kRegionBytes;
+         offset += step) {
+      pages.add(offset / kPageSize);
+    }
+  }
+  return pages;
 }
 
 }  // namespace spillway::pager

@@ -27,15 +27,17 @@ class Strides {
     bool send_window = false;  // If so, the caller sends for it, and moves marker and frontier.
   };
 
-  Advice note_fault(pid_t thread, uintptr_t address, bool on_its_way);
+  Advice note_fault(pid_t thread, uintptr_t address, bool on_its_way, Instant now);
   // The last of that thread's faults belonged to no stride and no stream, so it may begin one.
   void note_alone(pid_t thread, uintptr_t address);
+
+  // The pages of a region that lie on some stride. The next column is usually in the same ones.
   PageSet being_walked(uintptr_t base, Instant now) const;
 
  private:
   struct Walker {
     Stride stride;
-    Instant seen_at{};
+    Instant fitted_at{};
     unsigned strays = 0;  // Faults since one fitted the stride.
     uintptr_t last_alone = 0;
     intptr_t last_step = 0;

@@ -63,9 +63,6 @@ class Planner {
     if (paged_out_ && follow_stride(on_its_way)) {
       return std::move(plan_);
     }
-    if (TRIAL("front") && paged_out_ && follow_front(on_its_way)) {
-      return std::move(plan_);
-    }
     if (paged_out_) {
       space_->spans.note_fault(fault_.page);
     }
@@ -75,18 +72,14 @@ class Planner {
 
     if (!on_its_way) {
       claim_demand(advice);
-    }
-    if (TRIAL("dup") && on_its_way && paged_out_ && advice.stream == nullptr) {
+    } else if (paged_out_ && advice.stream == nullptr) {
+      // It may be the last of a whole region to come, so it is quicker to fetch it twice.
       plan_.demand = claim_for(fault_, space_, PageSet::only(index_), slots_);
     }
     if (advice.stream != nullptr) {
       follow(*advice.stream, advice);
     } else if (!on_its_way) {
       fetch_around(region);
-    }
-    if (TRIAL("front") && paged_out_) {
-      look_for_front(advice.stream != nullptr && advice.stream->window >= 64 &&
-                     region_of(advice.passed.start) != region_of(advice.passed.end));
     }
     return std::move(plan_);
   }
@@ -122,10 +115,7 @@ class Planner {
       Stream& stream = *advice.stream;
       const PageSet wanted = missing(base_);
       for (size_t count = 1;
-           count < std::min<size_t>(stream.window, TRIAL("with4")    ? 6
-                                                   : TRIAL("with32") ? 32
-                                                                     : kMostWithDemand) &&
-           region_of(stream.frontier) == base_;
+           count < std::min(stream.window, kMostWithDemand) && region_of(stream.frontier) == base_;
            stream.frontier += stream.step) {
         if (wanted.has(index_in_region(stream.frontier))) {
           pages.add(index_in_region(stream.frontier));
@@ -159,10 +149,8 @@ class Planner {
 
   // Leaves the frontier on the first missing page beyond the window.
   void send_along(Stream& stream, size_t pages) {
-    const uint64_t reach =
-        paged_out_
-            ? std::min(kLookAheadBytes, stream.window * kRegionBytes / (TRIAL("near") ? 32 : 4))
-            : (stream.window + 1) * kPageSize;
+    const uint64_t reach = paged_out_ ? std::min(kLookAheadBytes, stream.window * kRegionBytes / 4)
+                                      : (stream.window + 1) * kPageSize;
     const uintptr_t start = stream.frontier;
     const Range search = Range{minus_or_zero(start, reach), start + reach} & kUserAddresses;
     Window window(stream.marker, pages);
@@ -190,8 +178,8 @@ class Planner {
 
   // False if the fault belongs to no stride.
   bool follow_stride(bool on_its_way) {
-    const auto [stride, send_window] =
-        space_->strides.note_fault(fault_.thread, fault_.page + fault_.offset, on_its_way);
+    const auto [stride, send_window] = space_->strides.note_fault(
+        fault_.thread, fault_.page + fault_.offset, on_its_way, outlook_.now);
     if (stride != nullptr && !on_its_way) {
       plan_.demand = claim_for(fault_, space_, PageSet::only(index_), slots_);
     }
@@ -220,83 +208,6 @@ class Planner {
       if (!chosen.empty()) {
         space_->map().find(base)->heat.note_singled_out(chosen);
       }
-    }
-  }
-
-  // False if the fault belongs to no front.
-  bool follow_front(bool on_its_way) {
-    Front* const front = space_->fronts.note_fault(base_);
-    if (front == nullptr) {
-      return false;
-    }
-    if (!on_its_way || TRIAL("fdup")) {
-      plan_.demand = claim_for(fault_, space_, PageSet::only(index_), slots_);
-    }
-    advance(*front);
-    return true;
-  }
-
-  void look_for_front(bool stream_ran_in) {
-    size_t pages = plan_.demand ? plan_.demand->pages.size() : 0;
-    for (const Transfer& transfer : plan_.ahead) {
-      pages += transfer.pages.size();
-    }
-    Fronts& fronts = space_->fronts;
-    if (!fronts.note_use(base_, pages, stream_ran_in)) {
-      return;
-    }
-    const auto [third, second, first] = fronts.engulfed_before();
-    const auto follows = [&](uintptr_t from, uintptr_t to) {
-      return from != 0 && (base_ < third ? from - to : to - from) - 1 < 32 * kMiB;
-    };
-    if (follows(third, base_) && follows(second, third) && follows(first, second) &&
-        leads_here(third)) {
-      advance(fronts.begin(third, base_));
-      return;
-    }
-    fronts.note_engulfed(base_);
-  }
-
-  bool leads_here(uintptr_t from) {
-    const uintptr_t next = next_region_out(from, base_ < from, base_);
-    return next == base_;
-  }
-
-  // Zero if there is none within reach.
-  uintptr_t next_region_out(uintptr_t from, bool backwards, uintptr_t stop = 0) {
-    const uint64_t reach = TRIAL("fnear") ? 16 * kMiB : 48 * kMiB;
-    for (uint64_t distance = kRegionBytes; distance <= reach; distance += kRegionBytes) {
-      const uintptr_t base = backwards ? from - distance : from + distance;
-      if (base == stop || missing(base).size() > 64) {
-        return base;
-      }
-    }
-    return 0;
-  }
-
-  // It has reached the region of the fault.
-  void advance(Front& front) {
-    const Range passed{std::min(front.position, base_), std::max(front.position, base_) + 1};
-    space_->map().for_each(passed, [&](uintptr_t base, Region& region) {
-      if (base != base_ && TRIAL("fpass")) {
-        region.heat.note_passed(outlook_.now);
-      }
-    });
-    send(base_, missing(base_), front.backwards);
-    space_->fronts.note_engulfed(base_);
-    front.position = base_;
-    front.next = ++front.steps > 6 ? 0 : next_region_out(base_, front.backwards);
-    if (front.next != 0) {
-      const PageSet pages = missing(front.next);
-      const size_t spacing = pages.size() / 16;
-      PageSet markers;
-      size_t rank = 0;
-      pages.for_each([&](size_t page) {
-        if (rank++ % (spacing | 1) == 0) {
-          markers.add(page);
-        }
-      });
-      send(front.next, pages - markers, front.backwards);
     }
   }
 

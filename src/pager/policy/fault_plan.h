@@ -7,7 +7,7 @@ namespace spillway::pager {
 // What to bring in because of one fault.
 struct FaultPlan {
   Userfaultfd::Fault fault;
-  std::optional<Transfer> demand;  // None if the page is on its way already.
+  std::optional<Transfer> demand;  // None if the thread should wait for read-ahead.
   std::vector<Transfer> ahead;     // Most urgent first.
 };
 

@@ -8,13 +8,13 @@
 namespace spillway::pager {
 namespace {
 
-const Duration kRankingLifetime = TRIAL("rank") ? 30ms : 10ms;
+constexpr Duration kRankingLifetime = 30ms;
 constexpr size_t kLeastRanked = 4;
-const size_t kRegionsPerRanked = TRIAL("rank") ? 48 : 128;
+constexpr size_t kRegionsPerRanked = 48;
 constexpr float kAwkwardCost = 16;
 constexpr size_t kMostSharers = 4;
 // A sample of a hot region costs two or three faults, so sampling adds a tenth at the most.
-const size_t kFaultsPerSample = TRIAL("fewsamples") ? 96 : TRIAL("moresamples") ? 14 : 32;
+constexpr size_t kFaultsPerSample = 32;
 constexpr size_t kMostSamplesAtOnce = 64;
 constexpr size_t kMostSamplesOut = 1024;  // Each costs the pager a table of slots.
 constexpr Duration kBetweenSamples = 500ms;
@@ -31,6 +31,16 @@ int64_t easy_pages(const Region& region) {
   return static_cast<int64_t>((region.resident | region.doomed).size()) - region.awkward_pages;
 }
 
+// A scan must miss something on every pass. If that is what it missed last time, and has not
+// changed, nothing need be written.
+float bonus_for_clean(const Region& region, Instant now) {
+  if (!region.heat.is_scanned(now) || region.rewrites.are_likely()) {
+    return 1;
+  }
+  const auto kept = static_cast<float>(region.pages_with_slots - region.out.size());
+  return 1 + std::min(kept / static_cast<float>(std::max<int64_t>(easy_pages(region), 1)), 1.0F);
+}
+
 struct Appraisal {
   float merit;
   Victim::Extent extent;
@@ -42,14 +52,7 @@ Appraisal appraise(const Region& region, const Experience& experience, size_t pr
                    Instant now) {
   const int64_t easy = easy_pages(region);
   const Payoff by_heat = region.heat.payoff(experience, now);
-  const float clean = region.kept_in_vain > 0
-                          ? 0
-                          : static_cast<float>(region.pages_with_slots - region.out.size()) /
-                                static_cast<float>(std::max<int64_t>(easy, 1));
-  const Payoff quick = for_pages(by_heat, easy) *
-                       (TRIAL("clean") || (TRIAL("cleanscan") && region.heat.is_scanned(now))
-                            ? 1 + (TRIAL("clean3") ? 3.0F : 1.0F) * std::min(clean, 1.0F)
-                            : 1);
+  const Payoff quick = for_pages(by_heat, easy) * bonus_for_clean(region, now);
   // Sweeps of the easy pages say nothing of how cold the others are.
   const Payoff awkward = easy > 0 ? to_seconds<float>(now - region.awkward_since) : by_heat;
   // A shared page has to leave every process, and each that wants it back gets a copy of its own.

@@ -40,7 +40,6 @@ void Backing::abandon() {
 }
 
 void Backing::turn_loop() {
-  hasten(0);
   for (std::unique_lock lock(mutex_); !abandoned_; lock.lock()) {
     const std::vector<Slot> garbage = slots_.take_garbage(kGarbageAtOnce);
     for (const Slot slot : garbage) {

@@ -44,7 +44,7 @@ Room::Levels Room::levels_for(int64_t limit, int64_t unpageable, bool wary) {
   return {.far = 4 * wanted,
           .adopt = std::min(4 * wanted, limit * 3 / 4),
           .watch = std::min(2 * wanted, wary ? limit * 3 / 4 : limit / 2),
-          .plenty = reserve + (TRIAL("band") ? reserve / 32 : reserve / 8),
+          .plenty = reserve + reserve / 8,
           .reserve = reserve,
           .admit = reserve * 3 / 4,
           .alarm = reserve * 5 / 8,

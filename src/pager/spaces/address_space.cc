@@ -98,13 +98,9 @@ void AddressSpace::survey(const std::function<void(uintptr_t, Region&)>& visit) 
 }
 
 void AddressSpace::give_way(Operation::Kind kind) {
-  if (reader_waits_for_[kind] && !(TRIAL("noway") && kind == Operation::kCopy)) {
+  if (reader_waits_for_[kind]) {
     unlock();
     for (int tries = 0; reader_waits_for_[kind]; ++tries) {
-      if (TRIAL("noyield") && tries < 1000) {
-        _mm_pause();
-        continue;
-      }
       back_off(tries);
     }
     lock();

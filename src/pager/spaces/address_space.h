@@ -10,7 +10,6 @@
 #include "container/tracing/tracer.h"
 #include "pager/pages/trace.h"
 #include "pager/patterns/discards.h"
-#include "pager/patterns/fronts.h"
 #include "pager/patterns/spans.h"
 #include "pager/patterns/streams.h"
 #include "pager/patterns/strides.h"
@@ -133,10 +132,9 @@ class AddressSpace {
 
   // Since when a process that has yet to be adopted has found no room. Needs no lock.
   std::atomic<Instant> cornered_since = Instant::max();
-  Streams page_in_streams{TRIAL("reach") ? 2U : 4U};
+  Streams page_in_streams{4};
   Streams first_touch_streams{2};
   Strides strides;
-  Fronts fronts;
   Spans spans;
   Discards discards;
   size_t lone_faults = 0;  // Since the replacement policy last looked.

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMostFingerprintedRegions = 256;
 constexpr size_t kLeastFingerprintedRegions = 64;
 constexpr size_t kRecordsPerFingerprintedRegion = 20;
-const size_t kLeastWorthATable = (TRIAL("table") ? 16 : 2) * Sample::kPages;
+constexpr size_t kLeastWorthATable = 2 * Sample::kPages;
 std::atomic<size_t> fingerprinted_regions = 0;
 
 }  // namespace
@@ -94,7 +94,7 @@ bool PageMap::may_keep_more_slots() const {
 }
 
 bool PageMap::keep_slot(Region& region, size_t page, const Fingerprint& fingerprint) {
-  if (TRIAL("keep") && region.trips_unkept > 0) {
+  if (!region.rewrites.worth_keeping_slots()) {
     return false;
   }
   if (region.fingerprints.empty()) {
@@ -110,8 +110,8 @@ bool PageMap::keep_slot(Region& region, size_t page, const Fingerprint& fingerpr
 }
 
 void PageMap::make_way_for_slots_of(const Region& newcomer) {
-  if ((TRIAL("keep") && newcomer.trips_unkept > 0) || may_keep_more_slots() ||
-      !newcomer.fingerprints.empty()) {
+  if (may_keep_more_slots() || !newcomer.fingerprints.empty() ||
+      !newcomer.rewrites.worth_keeping_slots()) {
     return;
   }
   Region* oldest = nullptr;

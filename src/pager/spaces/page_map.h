@@ -7,6 +7,7 @@
 #include "pager/pages/page_set.h"
 #include "pager/pages/slots.h"
 #include "pager/patterns/heat.h"
+#include "pager/patterns/rewrites.h"
 
 namespace spillway::pager {
 
@@ -34,8 +35,7 @@ struct alignas(64) Region {
   std::vector<Fingerprint> fingerprints;
   uint16_t pages_with_slots = 0;
   Instant kept_since{};
-  uint8_t trips_unkept = 0;
-  uint8_t kept_in_vain = 0;
+  Rewrites rewrites;
 
   Heat heat;
   // Pages that the last sweep passed over as dear to evict, and since when such pages have been.
@@ -70,7 +70,8 @@ class PageMap {
   // Gives pages new slots, taking over the references, or kNoSlot. `slots` is indexed by page.
   void replace_slots(Region& region, const PageSet& pages, std::span<const Slot> slots);
   void drop_slots(Region& region, const PageSet& pages);
-  // Lets a resident page keep its slot. False if the memory set aside for that is used up.
+  // Lets a resident page keep its slot. False if it is likely to be rewritten, or the memory set
+  // aside for that is used up.
   bool keep_slot(Region& region, size_t page, const Fingerprint& fingerprint);
   // By all maps together, at the moment. Thread-safe.
   static uint64_t most_slots_kept();

@@ -91,10 +91,18 @@ HAZARD(futex_on_cold_pages) {
       }
     });
   }
-  spilled().check_all();
+  // Pages that have just been wanted are spared for a while.
+  constexpr int kMostRounds = 20;
   size_t out = 0;
+  for (int round = 0; round < kMostRounds && out == 0; ++round) {
+    const Pages pressure = spilled();
+    pressure.check_all();
+    for (size_t i = 0; i < kSleepers * stride; i += stride) {
+      out += pages.is_out(i) ? 1 : 0;
+    }
+    SYS(munmap(pressure.at(0), pressure.bytes()));
+  }
   for (size_t i = 0; i < kSleepers * stride; i += stride) {
-    out += pages.is_out(i) ? 1 : 0;
     pages.write(i);
     futex_wake_all(pages.at(i));
   }
