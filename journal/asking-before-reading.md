@@ -22,20 +22,19 @@ With the pager stalled at the right moment, `fail_to_map_then_move`, `fail_to_ma
 That file waits for a thread that is falling asleep, and gives the call with its arguments. In a test program
 that does nothing but discard, it took 1.1 to 2.8 µs, idle or crowded, and missed none of 360,000 events.
 
-The price is for each thread. The median `munmap` of one page, under a limit that keeps half of the memory out,
-on a busy machine and in two runs:
+The price is about 2 µs for each thread of the process, at each event. The median `munmap` of one page, under
+a limit that keeps half of the memory out, on a busy machine:
 
 | idle threads | 0 | 8 | 64 | 500 |
 |---|---|---|---|---|
-| before, µs | 71, 94 | 72, 86 | 63, 90 | 70, 88 |
-| after, µs | 93, 85 | 104, 106 | 197, 238 | 208, 265 |
+| before, µs | 78 | 70 | 73 | 57 |
+| after, µs | 79 | 81 | 206 | 742 |
 
 A fault pays nothing, unless an event is on its way.
 
 ## Why it is enough
 
-`userfaultfd_event_wait_completion` marks its thread asleep under the same lock as it queues the event. So
-every queued event has a thread that shows its call, and that stays in it until we read.
+A thread that is seen in a call stays in it until we read its event, however long we take.
 
 - **A discard** that was seen before the doorbell was found silent began before any fork that is yet to ring
   had finished copying. The child has all that the thread wrote before the call, so zeros are right for it.
@@ -45,18 +44,36 @@ every queued event has a thread that shows its call, and that stays in it until 
   end of its call, and its registers say whether that failed. If it did, a page in memory shows that the
   mappings were put back; without one, the cold pages are lost.
 
-An event that no call accounts for proves nothing, and is treated as before, without the guesses: its pages
-are lost wherever the answer would matter. That happens only if it takes the place of a withdrawn fault, or
-if, of more than 64 threads, one that has made no such call lately is overlooked.
-
 The reader no longer needs real-time priority, and registering needs no special case.
+
+## Surprises
+
+An event that no call accounts for proves nothing, and a child loses its pages wherever the answer would matter.
+We thought that rare, and lost the pages of an unmapping too if the range was registered again. Then a program of
+8 or 12 threads that called `realloc`, `malloc_trim` and `fork` got `SIGBUS` within 20 s, in three runs of twelve.
+Counting showed that surprises were common:
+
+| | discards that were a surprise |
+|---|---|
+| An event is taken to be next if `poll` sees a message and `fdinfo` no fault | 1.6% |
+| Nothing is read until a thread is found waiting, and the busy threads have been asked again | 0.2% |
+| All the events that were foreseen are read at once | 0.03% |
+
+A thread that faults inside a call while a stop is pending raises and withdraws its fault without end, which
+deceived the first. And `userfaultfd_event_complete` wakes *every* thread that waits for an event, so after
+each read the others are running until they have had a processor.
+
+That is still too often for `realloc` to die of. So after a surprise, a mapping that reaches into the range from
+outside is taken to have grown. A failed call leaves its range split off, so to be wrong it takes a merge as well.
+It also takes a call that can fail with no hole in its range: a limit that has been lowered below what is mapped
+already, a reservation that is refused, or a kernel without memory. [limits.md](../docs/limits.md) lists it.
+
+Asking only the 64 latest callers of a larger process was one more source of surprises, and has gone.
 
 ## What it turned up
 
 - A hold restarts an `mmap` that has failed for want of memory. Once the failure itself caused the hold, that
   went round for ever.
-- Our first version read on through the faults to the event behind them. In the model test that was often
-  one which had begun after its thread was asked. Now the threads are asked again.
 - Waiting for every thread to stop or sleep took its whole patience each time: a thread that faults inside a
   call, with a stop pending, does neither. It retries for as long as we do not serve it.
 - A race assumes that none of its calls has returned, but a thread under a debugger cannot be held.

@@ -81,6 +81,12 @@ def test_what_an_unmapping_did_is_not_guessed_though_the_pager_stalls(contain, h
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_reading")))
 
 
+def test_a_mapping_that_grows_again_loses_nothing_though_its_shrinking_was_a_surprise(contain):
+    command = (PROGRAMS / "hazards", "shrink_and_grow_again_at_once", LIMIT_MIB)
+    surprised = (*preloading("slow_reading"), "HIDDEN_MREMAP=1")
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=surprised))
+
+
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     crowded = ("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
     hazard = "faults_are_served_while_another_thread_never_stops_remapping"

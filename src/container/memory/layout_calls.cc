@@ -11,8 +11,7 @@
 namespace spillway {
 namespace {
 
-constexpr size_t kAlwaysAsked = 64;
-constexpr int kMostKeptOpen = 512;  // For all processes together.
+constexpr int kMostKeptOpen = 2048;  // For all processes together.
 std::atomic<int> kept_open = 0;
 
 Range pages_of(uint64_t start, uint64_t bytes) {
@@ -77,11 +76,31 @@ std::vector<LayoutCall> LayoutCalls::under_way(pid_t member, pid_t helper, const
   // The folder has a link for each thread, and two more.
   struct stat folder {};
   ::fstat(folder_.get(), &folder);
-  std::vector<LayoutCall> calls;
-  if (folder.st_nlink != threads_.size() + 2 || !ask_threads(helper, view, calls)) {
+  if (std::exchange(outdated_, false) || folder.st_nlink != threads_.size() + 2) {
     list_threads();
+  }
+  std::vector<LayoutCall> calls;
+  // Returns whether the thread could begin one, or its next, at any moment.
+  const auto note_call_of = [&](Thread& thread) {
+    const auto asleep = ask(thread);
+    if (auto call = asleep ? LayoutCall::of(*asleep, view) : std::nullopt) {
+      call->awaits_reading = wait_channel(thread.id).starts_with("userfaultfd_event");
+      calls.push_back(*call);
+      return true;
+    }
+    return !asleep || asleep->number < 0;
+  };
+  std::vector<Thread*> busy;
+  for (Thread& thread : threads_) {
+    if (thread.id != helper && note_call_of(thread)) {
+      busy.push_back(&thread);
+    }
+  }
+  if (std::ranges::any_of(calls, &LayoutCall::awaits_reading)) {
     calls.clear();
-    ask_threads(helper, view, calls);
+    for (Thread* thread : busy) {
+      note_call_of(*thread);
+    }
   }
   return calls;
 }
@@ -99,27 +118,15 @@ void LayoutCalls::list_threads() {
   }
 }
 
-bool LayoutCalls::ask_threads(pid_t helper, const MemoryView& view,
-                              std::vector<LayoutCall>& calls) {
-  bool all_there = true;
-  for (size_t i = 0; i < threads_.size() && (i < kAlwaysAsked || calls.empty()); ++i) {
-    Thread& thread = threads_[i];
-    if (thread.id == helper) {
-      continue;
-    }
-    Fd opened = thread.call ? Fd() : open_sleeping_call(thread.id);
-    const auto asleep = read_sleeping_call(thread.call ? thread.call : opened);
-    if (opened && i < kAlwaysAsked && kept_open < kMostKeptOpen) {
-      ++kept_open;
-      thread.call = std::move(opened);
-    }
-    all_there &= !asleep || !asleep->gone;
-    if (const auto call = asleep ? LayoutCall::of(*asleep, view) : std::nullopt) {
-      calls.push_back(*call);
-      std::rotate(threads_.data(), &thread, &thread + 1);
-    }
+std::optional<SleepingCall> LayoutCalls::ask(Thread& thread) {
+  Fd opened = thread.call ? Fd() : open_sleeping_call(thread.id);
+  auto asleep = read_sleeping_call(thread.call ? thread.call : opened);
+  if (opened && kept_open < kMostKeptOpen) {
+    ++kept_open;
+    thread.call = std::move(opened);
   }
-  return all_there;
+  outdated_ |= asleep && asleep->gone;  // The count may hide that another has begun.
+  return asleep;
 }
 
 }  // namespace spillway

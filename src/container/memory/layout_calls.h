@@ -17,18 +17,19 @@ struct LayoutCall {
   Range unmaps;
   Range may_move;
   bool moves_only_part = false;
+  bool awaits_reading = false;  // Its event is queued.
 };
 
 // Asks the threads of one process which of these calls they are asleep in. A thread that waits for
-// its event to be read is. It costs about a microsecond a thread. Not thread-safe.
+// its event to be read is. It costs about 2 µs a thread. Not thread-safe.
 class LayoutCalls {
  public:
   LayoutCalls() = default;
   LayoutCalls(const LayoutCalls&) = delete;
   ~LayoutCalls();
 
-  // `member` is any thread of the process. If there are very many, this may miss one that has not
-  // made such a call lately, but only if it finds another.
+  // `member` is any thread of the process. Each read of an event stirs all the threads that wait,
+  // and until one is asleep again, its call is missed.
   std::vector<LayoutCall> under_way(pid_t member, pid_t helper, const MemoryView& view);
 
  private:
@@ -38,12 +39,12 @@ class LayoutCalls {
   };
 
   void list_threads();
-  // False if the list proved to be out of date.
-  bool ask_threads(pid_t helper, const MemoryView& view, std::vector<LayoutCall>& calls);
+  std::optional<SleepingCall> ask(Thread& thread);
 
   pid_t member_ = 0;
+  bool outdated_ = false;
   Fd folder_;
-  std::vector<Thread> threads_;  // The latest caller first.
+  std::vector<Thread> threads_;
 };
 
 }  // namespace spillway

@@ -17,14 +17,6 @@ constexpr Duration kExemptFor = 4s;
 constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kQuietPatience = 5ms;
 
-bool has_pages_out(AddressSpace& space, Range mapping) {
-  bool found = false;
-  space.map().for_each(mapping, [&](uintptr_t base, const Region& region) {
-    found |= !(region.out & PageSet::within(base, mapping)).empty();
-  });
-  return found;
-}
-
 // The kernel does not refuse this during a change of layout, as it does a copy. So the process must
 // be quiet, or the range might by now be a mapping that has moved here with its pages out.
 bool stop_watching(AddressSpace& space, Range mapping) {
@@ -32,7 +24,7 @@ bool stop_watching(AddressSpace& space, Range mapping) {
   space.finish_operations(kUserAddresses);
   space.finish_departure();
   const auto present = space.foothold()->view.mapping_from(mapping.start);
-  if (!present || present->range != mapping || has_pages_out(space, mapping) ||
+  if (!present || present->range != mapping || space.map().has_pages_out(mapping) ||
       space.faults().state_of(mapping) != Userfaultfd::State::kRegistered ||
       !space.faults().unwatch(mapping)) {
     return false;
@@ -99,7 +91,7 @@ std::vector<Range> Churn::find_churning(AddressSpace& space, int64_t budget) con
     if (std::exchange(bytes, bytes + place.bytes) >= enough || bytes < enough) {
       continue;
     }
-    if (const std::lock_guard again(space); !has_pages_out(space, range)) {
+    if (const std::lock_guard again(space); !space.map().has_pages_out(range)) {
       churning.push_back(range);
       budget -= static_cast<int64_t>(range.bytes());
     }

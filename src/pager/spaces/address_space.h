@@ -148,6 +148,7 @@ class AddressSpace {
     std::optional<Birth> birth;           // Only if there are cold pages for it to get wrong.
   };
   struct Foresight;
+  enum class Reading : uint8_t { kFault, kForeseen, kOther };
   using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
   // Pages that are lost to the children of the forks now under way.
   struct Doubt {
@@ -167,9 +168,9 @@ class AddressSpace {
 
   // One event at a time: address_space_events.cc.
   void read_queued(const FaultTaker& take_fault);
-  bool read_faults(const Foresight& foresight, const FaultTaker& take_fault);
-  bool read_one(const Foresight& foresight, const FaultTaker& take_fault);
-  Foresight foresee(bool event_is_next);
+  bool read_if_foreseen(bool or_else_anyway, const FaultTaker& take_fault);
+  Reading read_one(const Foresight& foresight, const FaultTaker& take_fault);
+  Foresight foresee();
   bool has_cold_pages(Range range);
   void apply(Userfaultfd::Message event, bool foreseen);
   bool order_matters(Range range);

@@ -20,6 +20,8 @@ using Removed = Userfaultfd::Removed;
 using Unmapped = Userfaultfd::Unmapped;
 using Change = LayoutRace::Change;
 
+constexpr Duration kCallerPatience = 200us;
+constexpr Duration kCallerPatienceAmidFaults = 10ms;
 constexpr Duration kRunOfRaces = 3ms;
 constexpr Duration kBreather = 300us;
 
@@ -42,11 +44,10 @@ struct AddressSpace::Foresight {
   }
 
   bool is_race = false;
-  // No call accounts for the event, as when it is from process_madvise() or an io_uring.
-  bool is_obscure = false;
+  size_t events = 1;             // How many may be read. Any, if there is nothing for it to harm.
   std::vector<Range> moved;      // Whole, and by the only thread.
   std::vector<Range> discarded;  // By calls that have begun.
-  std::vector<Range> vacated;    // Nothing there is registered any more.
+  std::vector<Range> vacated;    // No cold page there is registered any more.
 };
 
 void AddressSpace::forget_unregistered(Range range) {
@@ -54,69 +55,77 @@ void AddressSpace::forget_unregistered(Range range) {
   forget_unregistered_in(map_, range, faults());
 }
 
-// For when a message has just been seen. It reads no further than one event.
+// For when a message has just been seen. It may not read them all.
 void AddressSpace::read_queued(const FaultTaker& take_fault) {
   if (!layout_is_changing()) {  // So it is a fault, unless that is withdrawn just now.
     read_one({}, take_fault);
     return;
   }
-  const bool event_is_next = !faults().has_faults() && faults().has_message();
+  // Until a thread is found waiting for us, what a read brings could be an event that has only just
+  // begun. No fault could be served before the layout is at rest anyway.
+  std::optional<Tracer::Hold> hold;
+  const Instant start = monotonic_now();
+  while (!read_if_foreseen(hold.has_value(), take_fault) && layout_is_changing() &&
+         faults().has_message()) {
+    // An event from process_madvise(), an io_uring or another process has no such thread. The hold
+    // is so that nobody forks before we have listened again, which would put it in doubt.
+    if (monotonic_now() - start >
+        (faults().has_faults() ? kCallerPatienceAmidFaults : kCallerPatience)) {
+      hold.emplace(hold_still());
+    } else {
+      std::this_thread::yield();
+    }
+  }
+}
+
+bool AddressSpace::read_if_foreseen(bool or_else_anyway, const FaultTaker& take_fault) {
   // The doorbell is asked last, so that what is foreseen precedes every fork that is yet to ring.
   const bool was_forking = fork_is_under_way();
-  const Foresight foresight = was_forking ? Foresight() : foresee(event_is_next);
+  const Foresight foresight = was_forking ? Foresight() : foresee();
   if ((was_forking || fork_is_under_way()) && order_matters(kUserAddresses)) {
     settle_race(std::nullopt);
-    return;
-  }
-  if (foresight.is_race) {
+  } else if (foresight.is_race) {
     // In a run of races, the other threads would else have no time to run, nor to be served, since
     // a hold withdraws their faults.
     if (monotonic_now() - last_race_ < kRunOfRaces) {
       std::this_thread::sleep_for(kBreather);
     }
-    if (read_faults({}, take_fault)) {
-      settle_race(std::nullopt);
+    while (faults().has_faults() && read_one({}, take_fault) == Reading::kFault) {
     }
-    return;
-  }
-  // Else its thread might fork before we have listened again, and put the event in doubt.
-  const auto hold = foresight.is_obscure ? std::optional(hold_still()) : std::nullopt;
-  if (!event_is_next || read_one(foresight, take_fault)) {
-    read_faults(foresight, take_fault);
-  }
-}
-
-// Stops at the last, since an event behind it may have begun after its thread was asked. Returns
-// whether it read nothing else.
-bool AddressSpace::read_faults(const Foresight& foresight, const FaultTaker& take_fault) {
-  while (faults().has_faults()) {
-    if (!read_one(foresight, take_fault)) {
-      return false;
+    settle_race(std::nullopt);
+  } else if (foresight.events > 0 || or_else_anyway) {
+    // All at once, since reading one hides the threads of the others for a while.
+    for (size_t left = std::max<size_t>(foresight.events, 1); left > 0;) {
+      const Reading reading = read_one(foresight, take_fault);
+      left = reading == Reading::kFault ? left : reading == Reading::kForeseen ? left - 1 : 0;
     }
+  } else {
+    return false;
   }
   return true;
 }
 
-// Returns whether it was a fault.
-bool AddressSpace::read_one(const Foresight& foresight, const FaultTaker& take_fault) {
+AddressSpace::Reading AddressSpace::read_one(const Foresight& foresight,
+                                             const FaultTaker& take_fault) {
   auto message = faults().read();
   if (!message) {
-    return false;
+    return Reading::kOther;
   }
   if (const auto* fault = std::get_if<Userfaultfd::Fault>(&*message)) {
     take_fault(*fault);
-    return true;
+    return Reading::kFault;
   }
-  if (const bool foreseen = foresight.explains(*message);
-      foreseen || !is_change(*message) || !fork_is_under_way()) {
+  const bool foreseen = foresight.explains(*message);
+  const bool moves = std::holds_alternative<Remapped>(*message);
+  if (foreseen || !is_change(*message) || !fork_is_under_way()) {
     apply(*std::move(message), foreseen);
   } else {
     apply_in_doubt(*std::move(message));
   }
-  return false;
+  return foreseen && !moves ? Reading::kForeseen : Reading::kOther;
 }
 
-AddressSpace::Foresight AddressSpace::foresee(bool event_is_next) {
+AddressSpace::Foresight AddressSpace::foresee() {
   Foresight foresight;
   const bool at_stake = !departures_.empty() || map_.has_slots(kUserAddresses);
   const auto thread = at_stake ? any_thread() : std::nullopt;
@@ -126,25 +135,24 @@ AddressSpace::Foresight AddressSpace::foresee(bool event_is_next) {
   }
   const auto known = foothold();
   const auto calls = calls_.under_way(*thread, known ? known->helper->id() : 0, *memory);
-  foresight.is_obscure = event_is_next && calls.empty();
+  foresight.events = std::ranges::count_if(calls, &LayoutCall::awaits_reading);
   for (const LayoutCall& call : calls) {
-    if (has_cold_pages(call.may_move)) {
-      foresight.is_race |= order_matters(call.may_move);
-      foresight.moved.push_back(call.moves_only_part ? Range() : call.may_move);
+    foresight.is_race |= !call.may_move.empty() && order_matters(call.may_move);
+    if (!call.moves_only_part && has_cold_pages(call.may_move)) {
+      foresight.moved.push_back(call.may_move);
     }
     foresight.discarded.push_back(call.discards);
-    if (has_cold_pages(call.unmaps)) {
-      // The doorbell answers for any userfaultfd, and need not wait for the event to be read.
-      foresight.is_race |= !survivors_in(call.unmaps, *memory, ties_.doorbell).empty();
-      foresight.vacated.push_back(call.unmaps);
-    }
+    // The doorbell answers for any userfaultfd, and need not wait for the event to be read.
+    foresight.is_race |=
+        has_cold_pages(call.unmaps) && !survivors_in(call.unmaps, *memory, ties_.doorbell).empty();
+    foresight.vacated.push_back(call.unmaps);
   }
   return foresight;
 }
 
 bool AddressSpace::has_cold_pages(Range range) {
   finish_departure(range);
-  return map_.has_slots(range);
+  return map_.has_pages_out(range);
 }
 
 void AddressSpace::apply(Message event, bool foreseen) {
@@ -189,7 +197,7 @@ bool AddressSpace::order_matters(Range range) {
 
 // An event may overstate it, and only those that follow will tell: see Race::shorten_moves().
 bool AddressSpace::length_matters(const Remapped& move) {
-  bool matters = map_.has_slots(move.from);
+  bool matters = map_.has_pages_out(move.from);
   map_.for_each(move.destination(), [&](uintptr_t base, const Region& region) {
     matters |= !((region.out | region.doomed) & PageSet::within(base, move.destination())).empty();
   });

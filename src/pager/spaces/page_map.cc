@@ -44,6 +44,14 @@ bool PageMap::has_slots(Range range) {
                      [](const auto& entry) { return !entry.second.slots.empty(); });
 }
 
+bool PageMap::has_pages_out(Range range) {
+  bool found = false;
+  for_each(range, [&](uintptr_t base, const Region& region) {
+    found = found || !(region.out & PageSet::within(base, range)).empty();
+  });
+  return found;
+}
+
 std::vector<uintptr_t> PageMap::pages_out(Range range) {
   std::vector<uintptr_t> pages;
   for_each(range, [&](uintptr_t base, const Region& region) {

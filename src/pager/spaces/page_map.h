@@ -65,6 +65,7 @@ class PageMap {
   uintptr_t skip_regions(uintptr_t start, size_t count) const;
   size_t regions() const { return regions_.size(); }
   bool has_slots(Range range);
+  bool has_pages_out(Range range);
   std::vector<uintptr_t> pages_out(Range range);
 
   // Gives pages new slots, taking over the references, or kNoSlot. `slots` is indexed by page.

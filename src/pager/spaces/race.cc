@@ -114,19 +114,32 @@ Race::Aftermath Race::aftermath_of(Range reported, const Userfaultfd& faults) co
     after.stayed = without(std::move(after.stayed), move.destination());
     after.put_back &= !move.destination().overlaps(reported);
   }
+  for (const Range range : after.stayed) {
+    const auto move = std::ranges::find_if(moves_, [&](const Remapped& each) { return each.from.covers(range); });
+    const auto mapping = view_->mapping_from(range.start).value_or(Mapping{range});
+    after.looks_grown &= range != (move != moves_.end() ? move->from : mapping.range);
+  }
   return after;
 }
 
-std::vector<Range> Race::what_went(Range reported, PageMap& map) {
+std::vector<Range> Race::what_went(Range reported, bool heard_late, PageMap& map) {
   std::vector<Range> gone = {reported};
   const auto after = std::ranges::find(aftermaths_, reported, &Aftermath::reported);
-  if (after == aftermaths_.end() || after->stayed.empty() || has_succeeded(reported)) {
+  if (after == aftermaths_.end() || after->stayed.empty()) {
+    return gone;
+  }
+  // A thread that was not held in time may have gone on, as realloc() does. A failed call leaves
+  // the mappings split at the ends of its range, unless another has merged them since.
+  const bool went = has_call(reported, HeldCall::kSucceeded) ||
+                    (heard_late && after->looks_grown && !after->put_back);
+  if (went && !has_call(reported, HeldCall::kFailed)) {
     return gone;
   }
   for (const Range range : after->stayed) {
     gone = without(std::move(gone), range);
     if (!after->put_back) {
-      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped", range.start, range.end);
+      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped{}", range.start, range.end,
+                    heard_late ? ", having heard of it late" : "");
       map.lose(map.pages_out(range));
     }
   }
@@ -134,7 +147,7 @@ std::vector<Range> Race::what_went(Range reported, PageMap& map) {
 }
 
 std::vector<Range> Race::prelude(PageMap& map) {
-  return first_ && !opener() ? what_went(range_of(*first_), map) : std::vector<Range>();
+  return first_ && !opener() ? what_went(range_of(*first_), true, map) : std::vector<Range>();
 }
 
 std::vector<Race::Change> Race::confirmed(PageMap& map) {
@@ -145,7 +158,7 @@ std::vector<Race::Change> Race::confirmed(PageMap& map) {
       narrowed.push_back(change);
       continue;
     }
-    for (const Range gone : what_went(unmapped->range, map)) {
+    for (const Range gone : what_went(unmapped->range, false, map)) {
       narrowed.emplace_back(Unmapped{gone});
     }
   }
@@ -195,13 +208,10 @@ std::vector<uintptr_t> Race::pages_out_of_order(PageMap& map, bool forked) {
   return pages;
 }
 
-bool Race::has_succeeded(Range unmapping) {
-  const auto any_that = [&](HeldCall::Outcome outcome) {
-    return std::ranges::any_of(calls(), [&](const Call& call) {
-      return call.outcome == outcome && call.effect.unmaps.covers(unmapping);
-    });
-  };
-  return any_that(HeldCall::kSucceeded) && !any_that(HeldCall::kFailed);
+bool Race::has_call(Range unmapping, HeldCall::Outcome outcome) {
+  return std::ranges::any_of(calls(), [&](const Call& call) {
+    return call.outcome == outcome && call.effect.unmaps.covers(unmapping);
+  });
 }
 
 bool Race::was_held(const Change& change) {

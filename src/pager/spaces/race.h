@@ -45,6 +45,8 @@ class Race {
     Range reported;
     std::vector<Range> stayed;
     bool put_back = false;
+    // Each of those is part of something larger, as growth would be.
+    bool looks_grown = true;
   };
   struct Call {
     LayoutCall effect;
@@ -53,10 +55,10 @@ class Race {
 
   void shorten_moves(Range unmapped);
   Aftermath aftermath_of(Range reported, const Userfaultfd& faults) const;
-  std::vector<Range> what_went(Range reported, PageMap& map);
+  std::vector<Range> what_went(Range reported, bool heard_late, PageMap& map);
   bool ends_a_move(Range unmapped) const;
   bool is_entangled() const;
-  bool has_succeeded(Range unmapping);
+  bool has_call(Range unmapping, HeldCall::Outcome outcome);
   bool was_held(const Change& change);
   const std::vector<Call>& calls();
 

@@ -3,7 +3,8 @@
 // unmapping, and before each registration of the program's memory.
 //
 // With $PHANTOM_CHANGE, the layout also seems to be changing just before the long stall, as it does
-// while a fork is failing or the last event's thread has yet to run.
+// while a fork is failing or the last event's thread has yet to run. With $HIDDEN_MREMAP, a thread
+// in mremap() seems to be in munmap(), somewhere else, so that its event is a surprise.
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -12,7 +13,9 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
+#include <string_view>
 
 namespace {
 
@@ -20,6 +23,7 @@ constexpr useconds_t kLongStall = 300'000;
 constexpr useconds_t kBriefStall = 3'000;
 const char* const trigger = getenv("STALL_TRIGGER");
 const bool phantom_change = getenv("PHANTOM_CHANGE") != nullptr;
+const bool hidden_mremap = getenv("HIDDEN_MREMAP") != nullptr;
 
 }  // namespace
 
@@ -32,6 +36,15 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   const int event = message && got > 0 ? static_cast<uffd_msg*>(buffer)->event : 0;
   if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP) {
     usleep(kBriefStall);
+  }
+  return got;
+}
+
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
+  const ssize_t got = syscall(SYS_pread64, descriptor, buffer, length, offset);
+  auto* text = static_cast<char*>(buffer);
+  if (hidden_mremap && got > 0 && std::string_view(text, got).starts_with("25 0x")) {
+    return snprintf(text, length, "11 0x1000 0x1000");
   }
   return got;
 }

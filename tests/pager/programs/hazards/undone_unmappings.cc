@@ -1,5 +1,6 @@
 // Unmappings that the kernel reports and then undoes, and real ones that leave the same layout.
 
+#include <malloc.h>
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -7,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <random>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -160,6 +162,40 @@ HAZARD(moves_under_a_debugger) {
   }
   accept_sigbus();
   pages.check_all();
+}
+
+void resize_block(Pages& block, size_t count) {
+  const size_t before = block.count();
+  block.now_at(realloc(block.at(0), count * kPage), count);
+  for (size_t page = before; page < count; ++page) {
+    block.write(page);
+  }
+}
+
+// What an ordinary allocator does, all at once. No page may be called lost.
+HAZARD(threads_reallocate_trim_and_fork) {
+  constexpr size_t kWorkers = 8;
+  constexpr size_t kLargest = 200;
+  constexpr int kStepsForEachFork = 50;
+  mallopt(M_MMAP_THRESHOLD, kLargest / 8 * kPage);
+  in_threads(kWorkers, [](size_t) {
+    std::minstd_rand random(fresh_tag());
+    std::vector<Pages> blocks(2 * oversize_pages() / kLargest / kWorkers, Pages(nullptr, 0));
+    for (Pages& block : blocks) {
+      resize_block(block, 1 + random() % kLargest);
+    }
+    const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+    while (std::chrono::steady_clock::now() < end) {
+      Pages& block = blocks[random() % blocks.size()];
+      resize_block(block, 1 + random() % block.count());
+      resize_block(block, 1 + random() % kLargest);
+      block.check(random() % block.count());
+      if (random() % kStepsForEachFork == 0) {
+        malloc_trim(0);
+        join_child(in_child([&] { block.check_all(); }));
+      }
+    }
+  });
 }
 
 // Afterwards the layout is just as if the unmapping had failed.
