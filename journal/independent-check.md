@@ -245,3 +245,7 @@ cores and a disk that other work shared:
 |---|---|---|---|
 | 16001-4, which had failed | 4 of 4 | 14.3 s | 1.65 s |
 | 17101-8, new | 8 of 8 | 16.7 s | 1.63 s |
+| 17201-8, new, beside a second whole audit on the same disk | **4 of 8** | 18.9 s | 1.63 s |
+
+In those four, paged programs did not end within the audit's 180 s; nothing else was broken. They were
+[going at the disk's pace](write-behind.md#on-a-saturated-disk).

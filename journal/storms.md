@@ -7,7 +7,7 @@ checked. No run returned a wrong page.
 
 The machine was a virtual one with 32 cores, shared with other work (load average 10 to 45). Its disk
 wrote 1 to 3.4 GB/s and is probably cached by its host, which flatters parking. Two copies, 10 µs.
-The latest figures are [at the end](#repeated-at-5f529a7), and they miss two targets.
+The latest figures are [at the end](#repeated-at-5f529a7).
 
 ## Reclaim from 500 borrowers
 
@@ -201,7 +201,8 @@ passed it. There **42.1 GB came back in 0.27 s, and 41.9 GB in 0.30 s with a ten
 lost, at most 13 MiB left resident, no read over 80 ms, and protection whole after 15 and 16 s.
 
 The third row is unexplained. The donor lent a quarter of what it should have when the reclaim began,
-and had pages parked afterwards although no borrower was paused. Its logs were not kept.
+and had pages parked afterwards although no borrower was paused. Its logs were not kept. A disk that stalled
+for 5 s during the fill would do that, since an unfit donor sends its borrowers away. The benchmark now says if so.
 
 **Last copies**, `--only last-copies`. Seconds for the reclaim; nothing was dropped, and at most 11 MiB
 stayed resident. The longest read was 68 to 225 ms, and protection was whole within 17 s.
@@ -239,3 +240,35 @@ about 1 s in each of the others. That may be part of the cause. No control was r
 |---|---|---|---|
 | longest of about 5,000 reads | 5.8 ms | 10.4 ms | 10.4 ms |
 | longest write | 2.3 ms | 59 ms | 58 ms |
+
+## The rack's p99, traced
+
+Plotting the reads by fifths of a second showed two things, and neither was the host's other tenants.
+All along, the p99 was near 1.8x, from reads that met a move on one of their four links. And once or twice
+in a repair *everything* stood still for 0.2 to 0.5 s, with 300 threads runnable and the disk writing: the
+donors share one budget, so all 160 passed high water in the same moment and began to save.
+
+At 1/64, killed, three runs each on an idle machine of 32 cores:
+
+| | p99 over calm | longest read | whole after |
+|---|---|---|---|
+| before | 2.2, 3.3, 2.2 | 195 to 476 ms | 9.5 s |
+| a donor stops reading requests only when the *whole* budget is an eighth over | 2.2, 2.5, 2.4 | 163 to 330 ms | 9.5 s |
+| and only four donors save at a time | 1.85, 2.06, 1.96 | 11 ms | 9.3 s |
+| and **moves of two pages at the least, not four** (chosen) | 1.79, 1.59, 1.63 | 11 ms | 9.3 s |
+| instead, a deadline drawn from 7 to 11 s, so that volumes don't lease in step | 1.81, 1.84, 1.90 | 11 ms | 11.9 s |
+| both | 1.55, 1.68, 1.47 | 11 ms | 11.9 s |
+
+The drawn deadline was not worth 2.6 s of exposure. Three more runs of `--only rack`, with what was chosen:
+
+| links at | fault | whole after | p99 over calm | longest read |
+|---|---|---|---|---|
+| 1/64 | killed | 9.0 to 9.3 s | **1.55, 1.54, 1.59** | 11 ms |
+| 1/64 | silenced | 13.3 to 13.5 s | **1.64, 1.52, 1.56** | 11 ms |
+| 1/16 | killed | 10.3 to 12.6 s | 40, 222, 28 | 0.2 to 0.9 s |
+| 1/16 | silenced | 13.2 to 19.4 s | 60, 737, 11 | 0.1 to 3.1 s |
+
+**At 1/16 it still misses by far.** There 160 donors send 0.8 GB/s to one disk, and a donor that is swamped
+stops reading a volume's connection, reads and all. (A pager's faults have connections of their own.)
+Letting at most 16 donors save while writes are held gave 34, 31 and 5.6 times for a killed rack, and 190, 15
+and 4.9 for a silenced one, with reads of up to 2.5 s. Commit c61b364, run in turn with it, gave 28 to 140 times, and up to 1.4 s.

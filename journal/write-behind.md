@@ -159,3 +159,7 @@ Four trials at a time of only the episodes in which all reclaim, one run for eac
 The margin is real but finite. A reclaim has twice the time that it should need, and four clusters that all
 reclaim in the same second use most of that. A disk that others suddenly take nearly all of still counts
 as a [loss](../docs/fault-model.md).
+
+**Programs still go at the disk's pace.** With four clusters and no faults, the disk writes its full 1.3 GB/s
+and the busiest program pages out 40 MiB/s. Never rerouting a held write gained 5%, and not merging saves
+4%, in one run each; neither was kept. With eight clusters, programs take longer than the audit allows.

@@ -44,6 +44,9 @@ DiskGauge::~DiskGauge() {
 }
 
 void DiskGauge::measure(Instant now, uint64_t bytes_ever_saved, bool busy) {
+  if (seat_ != nullptr) {
+    seat_->saving = busy;
+  }
   const uint64_t own_bytes = bytes_ever_saved - std::exchange(bytes_reported_, bytes_ever_saved);
   const uint64_t total = totals_.saved_bytes += own_bytes;
   const uint64_t bytes = total - std::exchange(total_seen_, total);
@@ -72,7 +75,6 @@ DiskGauge::Others DiskGauge::exchange(Instant now, uint64_t unsaved_bytes, bool 
     return others;
   }
   seat_->unsaved_bytes = unsaved_bytes;
-  seat_->saving = was_busy_;
   seat_->reclaiming = reclaiming;
   seat_->updated_at = now;
   const size_t taken = std::min<size_t>(board_->seats_taken, board_->seats.size());

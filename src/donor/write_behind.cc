@@ -88,6 +88,7 @@ void WriteBehind::set_budget(uint64_t unsaved_by_others) {
     return std::min(minus_or_zero(saved_at(gauge_.rate()), unsaved_by_others),
                     saved_at(gauge_.own_rate() * 3 / 2));
   };
+  flood_water_ = level(9);
   allowance_ = level(8);
   page_out_water_ = level(7);
   high_water_ = level(6);
@@ -96,6 +97,11 @@ void WriteBehind::set_budget(uint64_t unsaved_by_others) {
 void WriteBehind::save_some(Instant now, size_t other_savers) {
   Saver& saver = ledger_.saver();
   const uint64_t size = ledger_.options().save_size;
+  // They all pass high water in the same moment, and hundreds saving at once stall their host.
+  // While writes wait, more may join, since those that are saving may be paused.
+  if (other_savers >= (unsaved() <= page_out_water_ ? kSharedSaves : kMaxSaves)) {
+    return;
+  }
   const size_t most =
       other_savers == 0 ? kMaxSaves : std::max<size_t>(kSharedSaves / (other_savers + 1), 1);
   for (auto next = saver.queue().begin(); next != saver.queue().end() &&

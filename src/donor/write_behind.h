@@ -43,7 +43,9 @@ class WriteBehind {
   // share of the disk.
   bool has_room_for_all() const { return !is_binding() || unsaved() <= floored(page_out_water_); }
   // So far beyond the budget that no more should even be received.
-  bool is_swamped() const { return is_binding() && unsaved() > limit() + limit() / 8; }
+  bool is_swamped() const {
+    return is_binding() && unsaved() > std::max(flood_water_, limit() + limit() / 8);
+  }
 
   // For Load::strain.
   uint64_t strain() const;
@@ -72,7 +74,8 @@ class WriteBehind {
   Host& host_;
   DiskGauge gauge_;
 
-  // This donor's part of the budget, and the levels below it. See set_budget().
+  // This donor's part of the budget, and the levels around it. See set_budget().
+  uint64_t flood_water_ = 0;
   uint64_t allowance_ = 0;
   uint64_t page_out_water_ = 0;
   uint64_t high_water_ = 0;

@@ -10,7 +10,7 @@ namespace {
 
 // Paced moves are small, so that a fault never queues behind much, and fewer while there are
 // faults.
-constexpr size_t kMinPacedPages = 4;
+constexpr size_t kMinPacedPages = 2;
 constexpr size_t kMaxPacedPages = 16;
 constexpr size_t kPacedMoves = 8;
 constexpr size_t kYieldingMoves = 2;

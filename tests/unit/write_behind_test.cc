@@ -209,6 +209,26 @@ TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
   EXPECT_EQ(report->dropped_bytes, 0);
 }
 
+TEST(SharedDisk, IsGivenWorkByOnlyAFewDonorsAtATime) {
+  const auto board = std::make_unique<DiskBoard>();
+  TestCluster cluster({.donors = 16, .racks = 16});
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.machine(i).disk().shared_board = board.get();
+    cluster.machine(i).disk().latency = 100ms;
+    cluster.start(i);
+  }
+  CheckedVolume volume(cluster, "14+2");
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
+  const auto seats = std::span(board->seats).first(cluster.size());
+  for (const Instant end = cluster.world().now() + 40s; cluster.world().now() < end;) {
+    cluster.world().run_for(20ms);
+    ASSERT_LE(std::ranges::count_if(seats, [](const auto& seat) { return !!seat.saving; }), 4);
+  }
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    EXPECT_EQ(cluster.donor(i).stats().unsaved_bytes, 0);
+  }
+}
+
 TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
   TestCluster cluster({.donors = 2});
   std::list<CheckedVolume> volumes;
