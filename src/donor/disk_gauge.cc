@@ -16,7 +16,7 @@ constexpr Duration kTimeToRise = 500ms;
 // A moment's stall must not hold up every write. A reclaim that meets one has slack.
 constexpr Duration kTimeToFall = 2s;
 // After a longer gap it was this process that stood still, which says nothing of the disk.
-constexpr Duration kPause = 250ms;
+constexpr Duration kLongestGap = 250ms;
 constexpr Duration kSeatLife = 3s;
 
 uint64_t follow(uint64_t rate, uint64_t sample_bytes, Seconds length) {
@@ -51,7 +51,7 @@ void DiskGauge::measure(Instant now, uint64_t bytes_ever_saved, bool busy) {
   const uint64_t total = totals_.saved_bytes += own_bytes;
   const uint64_t bytes = total - std::exchange(total_seen_, total);
   const Duration time = now - std::exchange(measured_at_, now);
-  if (!std::exchange(was_busy_, busy) || time > kPause) {
+  if (!std::exchange(was_busy_, busy) || time > kLongestGap) {
     return;
   }
   sample_bytes_ += bytes;

@@ -10,7 +10,7 @@
 namespace spillway {
 namespace {
 
-constexpr size_t kMaxCallerBatches = 64;
+constexpr size_t kMaxCallerReads = 64;
 // Far above a round trip and a few time slices, so that busy processors seldom set it off.
 constexpr Duration kHedgeAfter = 10ms;
 // Repair is what fills the links, and a hedge of a coded page asks for five more.
@@ -51,7 +51,7 @@ MemberMask awaited(const Stripe& stripe) {
 bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
                      Client client, Completion& done) {
   CHECK(pages.size() <= kMaxBatchPages);
-  if (client == Client::kCaller && caller_batches_ == kMaxCallerBatches) {
+  if (client == Client::kCaller && caller_batches_ == kMaxCallerReads) {
     return false;
   }
   if (idle_.empty()) {

@@ -115,7 +115,8 @@ Race::Aftermath Race::aftermath_of(Range reported, const Userfaultfd& faults) co
     after.put_back &= !move.destination().overlaps(reported);
   }
   for (const Range range : after.stayed) {
-    const auto move = std::ranges::find_if(moves_, [&](const Remapped& each) { return each.from.covers(range); });
+    const auto move =
+        std::ranges::find_if(moves_, [&](const Remapped& each) { return each.from.covers(range); });
     const auto mapping = view_->mapping_from(range.start).value_or(Mapping{range});
     after.looks_grown &= range != (move != moves_.end() ? move->from : mapping.range);
   }
