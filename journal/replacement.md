@@ -86,6 +86,8 @@ a busy machine. At full size and 20% over it changes little: in single runs, bef
 faults saved 6% of them and cost 10% more pages, so that was not kept. It stays slow: its collector
 visits the whole heap in random order, six times.
 
+Many of these constants were later [tuned together](small-changes.md), by wall time.
+
 ## Spreading a scan's misses
 
 A pass is seen only where it faults, so the victims behind one of `matmul`'s four threads led to more
