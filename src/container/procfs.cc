@@ -64,6 +64,7 @@ std::optional<TaskStat> read_stat(const Fd& file) {
                   .parent = static_cast<pid_t>(field(4)),
                   .flags = static_cast<uint32_t>(field(9)),
                   .page_faults = field(10),
+                  .system_ticks = field(15),
                   .threads = static_cast<uint32_t>(field(20)),
                   .virtual_bytes = field(23),
                   .resident_bytes = field(24) * kPageSize,

@@ -19,6 +19,7 @@ struct TaskStat {
   pid_t parent = 0;
   uint32_t flags = 0;  // The kernel's PF_ bits.
   uint64_t page_faults = 0;
+  uint64_t system_ticks = 0;
   uint32_t threads = 0;
   uint64_t virtual_bytes = 0;
   uint64_t resident_bytes = 0;

@@ -27,13 +27,16 @@ bool may_unmap(long call) {
 }
 
 // Until it has stopped, or waits for something other than the layout's lock. A thread that a fault
-// keeps from stopping never falls asleep, but shows as 'S' between its tries.
+// keeps from stopping never falls asleep. It may show as 'S' between its tries, and it uses more
+// time than ending a call takes.
 std::optional<SleepingCall> await_rest(pid_t thread, Instant since) {
   constexpr Duration kRunningPatience = 2s;
   constexpr Duration kSleepingPatience = 50ms;
+  const uint64_t spinning_at = thread_stat(thread).value_or(TaskStat{}).system_ticks + 2;
   for (;; std::this_thread::sleep_for(20us)) {
-    const char state = thread_stat(thread).value_or(TaskStat{}).state;
-    if (state != 'R' && state != 'D') {
+    const TaskStat now = thread_stat(thread).value_or(TaskStat{});
+    const char state = now.state;
+    if (state != 'D' && (state != 'R' || now.system_ticks >= spinning_at)) {
       return std::nullopt;
     }
     const auto call = state == 'D' ? sleeping_call(thread) : std::nullopt;
