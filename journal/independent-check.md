@@ -238,7 +238,7 @@ still goes into its digest.
 ## After the work on saturated disks
 
 Both open findings were [traced and mended](write-behind.md#on-a-saturated-disk), and `cluster up` sets no overtime any
-more. The audit was not changed. Those who made the fixes ran it themselves, four trials at a time, on 14 or 16
+more. The audit was not changed for that. Those who made the fixes ran it themselves, four trials at a time, on 14 or 16
 cores and a disk that other work shared:
 
 | seeds | kept every promise | longest recovery | longest reclaim |
@@ -246,6 +246,8 @@ cores and a disk that other work shared:
 | 16001-4, which had failed | 4 of 4 | 14.3 s | 1.65 s |
 | 17101-8, new | 8 of 8 | 16.7 s | 1.63 s |
 | 17201-8, new, beside a second whole audit on the same disk | **4 of 8** | 18.9 s | 1.63 s |
+| 17301-8, new, on 23b8b0f, after real programs and default slabs were added to the audit | **4 of 8** | 26.1 s | 1.67 s |
 
-In those four, paged programs did not end within the audit's 180 s; nothing else was broken. They were
-[going at the disk's pace](write-behind.md#on-a-saturated-disk).
+**Open:** in each of those eight failures, paged programs took longer than the audit's 180 s; nothing else was broken.
+In the last run that was one program in every trial within the model, and they ended rightly after 184 to 220 s. They
+[go at the disk's pace](write-behind.md#on-a-saturated-disk), and repairs now go before them.

@@ -162,4 +162,6 @@ as a [loss](../docs/fault-model.md).
 
 **Programs still go at the disk's pace.** With four clusters and no faults, the disk writes its full 1.3 GB/s
 and the busiest program pages out 40 MiB/s. Never rerouting a held write gained 5%, and not merging saves
-4%, in one run each; neither was kept. With eight clusters, programs take longer than the audit allows.
+4%, in one run each; neither was kept. With faults on top, some
+take longer than the audit allows. Not tried: merging reads across smaller gaps, which after a reclaim take a
+third of the disk.
