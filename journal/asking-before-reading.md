@@ -32,7 +32,7 @@ a limit that keeps half of the memory out, on a busy machine:
 
 A fault pays nothing, unless an event is on its way.
 
-## Why it is enough
+## What that proves
 
 A thread that is seen in a call stays in it until we read its event, however long we take.
 
@@ -75,8 +75,8 @@ Asking only the 64 latest callers of a larger process was one more source of sur
 - A hold restarts an `mmap` that has failed for want of memory. Once the failure itself caused the hold, that
   went round for ever.
 - Waiting for every thread to stop or sleep took its whole patience each time: a thread that faults inside a
-  call, with a stop pending, does neither. It retries for as long as we do not serve it. So the wait ends for a thread
-  that has used 20 ms of a processor.
+  call, with a stop pending, does neither. It retries for as long as we do not serve it. So the wait ends
+  for a thread that has used 20 ms of a processor.
 - A race assumes that none of its calls has returned, but a thread under a debugger cannot be held.
   `moves_under_a_debugger` made four moves in a row and read zeros. Now, where order matters, each change must
   be found in the registers of a held thread.
