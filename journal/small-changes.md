@@ -59,6 +59,11 @@ all that tells them apart. So it went. Never forgetting changed nothing (+0.1 ±
 on the programs at hand says nothing of the loss on another,** and the other winners deserve the same
 suspicion.
 
+`keep` proved it within the hour. It gave up a region's slots after one trip in vain, and a test program
+that reads its memory twice for each time that it writes then paged out 3.7 GiB instead of 1.7. Now that
+takes two such trips in a row, or four if the slots have once been of use, and it is back at 1.7. The figures
+above, and the README's, are from before that change.
+
 ## Fronts
 
 Python's arenas, and G1's young regions, lie in descending order and are each filled upwards. A

@@ -123,8 +123,12 @@ TEST(Rewrites, GivesUpSlotsThatAreKeptInVainButNoticesWhenTheWritingEnds) {
     return count;
   };
   EXPECT_EQ(trips_with_slots_kept(100, false), 100);
-  EXPECT_LT(trips_with_slots_kept(100, true), 10);
+  EXPECT_LT(trips_with_slots_kept(100, true), 12);
   EXPECT_GT(trips_with_slots_kept(100, false), 80);
+  for (int round = 0; round < 10; ++round) {
+    trips_with_slots_kept(1, true);
+    EXPECT_EQ(trips_with_slots_kept(2, false), 2);
+  }
 }
 
 TEST(Heat, FetchesNothingWholeWhileThatKeepsUndoingSweeps) {
