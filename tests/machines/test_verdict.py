@@ -27,7 +27,7 @@ def fault(name, time, seconds):
 
 def run(status, last_words=""):
     return {"time": 1, "kind": "run", "name": "job", "command": "job", "status": status,
-            "last_words": last_words, "paged_in": 0, "paged_out": 0}
+            "began": 0, "last_words": last_words, "paged_in": 0, "paged_out": 0}
 
 
 def reclaim(seconds, kept=0):
