@@ -21,17 +21,49 @@ and the sanitizers are targets of their own, which CI also makes. All passed:
 | tests with deadlines, one at a time | 141 |
 | **in all** | **1,118** |
 
-So it takes 15 minutes once built, and **from cold it misses by nearly four**. That is 1,945 seconds of
-processor time, so no better schedule would mend it. We looked for waste, and found none worth having:
+With more tests that became 1,337 s. The two cores are busy nearly throughout, so only less work helps. We
+gave each of pytest's workers a `cpuacct` cgroup, to learn each test's processor time, daemons included.
 
-- Real programs at twice their limit, and the guests, are 40% of the black-box tests' time. In a
-  profile of the programs and the hazards, no function has 4%. A quarter of a guest's time is in one
-  loop of qemu's, which we take to be the carry-less multiplication of our fingerprints.
-- More headers in the precompiled one, the standard library's or our own, made the build no faster.
-  Nor did `-O1` or `-g0`: most of the time goes on instantiating templates.
-- The test of memory compaction is not slow: it runs for 150 s by the clock, because
-  [20 s let the bug through](independent-check.md). It and the test of a paused pager run only with
-  `CI=true` or `SPILLWAY_TEST_EXHAUSTIVE=1`, and are not in these figures. Some two dozen tests have been added since.
+| change | processor seconds, before and after |
+|---|---|
+| Each folder is compiled as one unit, and the test programs share one copy of fmt's core. | 469, 258 |
+| Guests run one at a time, beside only the end of the build and the unit tests, at the lowest priority. A guest's processor spins while the other is kept waiting. | 422, 305 |
+| A program's tests go to one worker, which runs it unconstrained once, not up to three times. | 412, 358, with noise |
+| The planted bugs test the checkers, not the system. They are now `make test-planted`, which CI makes too. | moved |
+
+No fault test was changed. The machine's other cores were busy, at a load of 50 to 200:
+
+| seconds | cold, `/var/tmp` on a disk in memory | cold, on a disk that others saturated | built, on a disk in memory, cores shared |
+|---|---|---|---|
+| building the program | 96 | 101 | 1 |
+| guests, the rest of the build, unit tests | 222 | 212 | 282 |
+| black-box tests, three at a time | 482 | 594 | 533 |
+| tests with deadlines, one at a time | 125 | 147 | 135 |
+| **in all** | **925** | **1,054** | **951** |
+
+The first run passed. The other two have a few more tests, and four cases in them failed on a sample record that
+lacked a field. In the second, the test below also ran out of time. So **15 minutes is still missed,** in the
+best run by 25 s. It took 1,670 s of processor time, so no schedule can do
+better than 835, and nearly all that is left is fault and paging tests.
+
+What did not help: `-O1`, `-g0` or more precompiled headers; kernel options that spare a guest work, such
+as `norandmaps` and `init_on_alloc=0`; and hiding AES-NI from a guest's libgcrypt, which made it six times slower.
+A quarter of a guest's time is in one loop of qemu's, which we take to be carry-less multiplication.
+
+Two tests under qemu run only with `CI=true` or `SPILLWAY_TEST_EXHAUSTIVE=1`, and are not in these figures. That
+of a paused pager is one. That of memory compaction runs for 150 s by the clock, because
+[20 s let the bug through](independent-check.md).
+
+## A test that a busy disk stretches
+
+`sort` at twice its limit with the pool full took 87 to 235 s of the 240 that it may, and once more than that. Unconstrained it takes 0.6 s.
+Its last merges read the lines in random order, and of a limit of 33 MiB it keeps 21, since a quarter is the
+pager's reserve. So it takes some 290,000 faults, two at a time at most, and each is a read of the disk. They
+took 0.23 ms at the median, but 0.9 ms on average while others saturated the disk.
+
+On top of that, whole regions were fetched over and over, because [the guard against that was
+blind](replacement.md) under so small a limit. Mending it cut what is read from the disk from 6.0 to 4.0 GB, and
+halved the time from donors. The faults remain, so **this test can still fail on a saturated disk,** as it did in the run above.
 
 ## A fresh Debian 12
 
