@@ -196,6 +196,9 @@ void Mover::begin(std::optional<Job> job) {
 
 void Mover::work(Instant now) {
   const Job& job = *job_;
+  if (job.reason == Reason::kRepair) {
+    look_beyond_local_disk();
+  }
   pace_.note_demands(now, context_.pages_demanded.exchange(0));
   const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction;
   const uint64_t rate = paced_rate(now);
@@ -248,6 +251,15 @@ Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
   return {.moves = pace_.is_yielding(now) && !distant ? kYieldingMoves : kPacedMoves,
           .pages_each = std::clamp<size_t>(bytes / context_.options.page_size, least,
                                            distant ? kMaxBatchPages : kMaxPacedPages)};
+}
+
+// A stripe on local disk can have room for long after the donors have too, and is far slower to
+// repair into.
+void Mover::look_beyond_local_disk() {
+  if (layout_.room(Grade::kUncoded) == 0 && layout_.room(kAnyGrade) > 0 &&
+      !placer_.has_just_failed(Grade::kUncoded)) {
+    placer_.want(Grade::kUncoded);
+  }
 }
 
 bool Mover::has_pages_left() const {

@@ -72,6 +72,7 @@ class Mover {
   Window paced_window(Instant now, uint64_t rate) const;
   bool has_pages_left() const;
   void wait_for_room();
+  void look_beyond_local_disk();
   size_t start_move(size_t max_pages);
   void end_pass(Instant now);
 

@@ -8,7 +8,7 @@ namespace spillway {
 namespace {
 
 // All holders reclaim while the volume is paused, and then offer their memory again.
-void park_everything(TestCluster& cluster, CheckedVolume& volume) {
+void park_everything(TestCluster& cluster, CheckedVolume& volume, uint64_t offer = kGiB) {
   volume.machine().pause();
   std::vector<std::optional<ReclaimReport>> reports(cluster.size());
   const std::vector<size_t> holders = cluster.holders();
@@ -17,7 +17,7 @@ void park_everything(TestCluster& cluster, CheckedVolume& volume) {
   }
   cluster.world().run_for(2s);
   for (const size_t i : holders) {
-    cluster.donor(i).set_offer(kGiB);
+    cluster.donor(i).set_offer(offer);
   }
   volume.machine().resume();
 }
@@ -79,6 +79,20 @@ TEST(Repair, OfManyParkedStripesIsOnTimeWhileReadsQueueAtTheDisks) {
     page = (page + 1031) % kPages;
     volume.start_read(CheckedVolume::range(page, 1));
   }
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+}
+
+TEST(Repair, LeavesASlowLocalDiskAsSoonAsDonorsHaveRoomAgain) {
+  TestCluster cluster({.donors = 6, .racks = 6, .slab_size = 256 * kTestSlabSize});
+  CheckedVolume volume(cluster, "4+2");
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 128 * kTestSlabPages)));
+  volume.machine().disk().latency = 1s;
+  park_everything(cluster, volume, 0);
+  cluster.world().run_for(3s);
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.donor(i).set_offer(kGiB);
+  }
+  cluster.world().run_for(20s);
   EXPECT_EQ(volume.stats().degraded_bytes, 0);
 }
 
