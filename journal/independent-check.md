@@ -6,16 +6,18 @@ the documents alone and uses only the command line, NBD and the kernel's own cou
     make audit                                    # 40 trials, about an hour
     make audit OPTIONS="--trials 8 --parallel 4"  # about 6 minutes on 16 cores
 
+What follows is in order of time. [The last section](#with-real-programs-and-default-slabs) says how things stand.
+
 ## What is promised
 
 | | promise | held against the record as |
 |---|---|---|
-| P1 | An acknowledged page-out reads back, within the [fault model](../docs/fault-model.md). | No read fails, no program gets SIGBUS, and no status shows lost bytes. |
-| P2 | A read gives the latest acknowledged write, or fails visibly. | Every page of every read is a value that its history allows. No program reads a wrong word. Also beyond the model. |
+| P1 | An acknowledged page-out reads back, within the [fault model](../docs/fault-model.md). | No read fails, no program gets SIGBUS, and no status shows lost bytes. Beyond the model, only what lived through such a fault may fail. |
+| P2 | A read gives the latest acknowledged write, or fails visibly. | Every page of every read is a value that its history allows. No program reads a wrong word or prints a wrong result. In the end `lost_bytes` is exactly what fails to read, and writing mends it. Also beyond the model. |
 | P3 | A reclaim has the memory back in 2 s. | The command's wall time, and the agent's resident memory afterwards. |
 | P4 | With no remote room, no page-out is dropped. | No write or trim fails, also while every donor has reclaimed everything. |
 | P5 | A dead container's slabs are free in 30 s. | After a power cut, by the donors' status; after exits and crashes, by their resident memory. |
-| P6 | A fault costs time only. | Every request is answered, every program ends well, nothing crashes, and protection is whole 30 s after each episode. |
+| P6 | A fault costs time only. | Every request is answered, every program ends well within 180 s, nothing crashes, and protection is whole 30 s after each episode. |
 
 The documents also promise that trimmed and unwritten pages read as zeros, that all clients of a device
 see the same data, that borrowers run on through their agent's restart, and that parked slabs stay
@@ -28,7 +30,8 @@ is paged, which is what the review below attacks.
 Not checked here: the 100 ms bound on a stalled read, lying donors, disks that are full or give errors, quotas,
 whether shares come out fair, `attach`, writes to part of a page, and anything at fleet scale. Nor are
 a killed pager, streams and signals, the helper's privileges, the volume's long deadlines, clock drift,
-secrecy from donors, or placement in distinct racks. Other tests cover them.
+secrecy from donors, placement in distinct racks, or two losses in different racks. Other tests cover them.
+All donors here share a `disk_board`, which a fleet's do not, and the programs run on the host's cgroup version only.
 
 ## The method
 
@@ -36,7 +39,8 @@ A trial (`tests/audit`) starts 17 agents in 8 racks, in a network namespace of i
 (2, 2 and 3 copies, and 4+2) each get 24 overlapping requests at a time on three connections, skewed
 so that a few pages are fought over. Four containers run self-checking programs at up to 3x their
 limit: scans, strides and random visits, a model that forks and remaps, and races with the evictor and
-with a churning mapping. A seed orders seventeen episodes, which kill, restart, pause, cut off (nftables,
+with a churning mapping. A fifth runs nine real programs in turn, at 1.2 or 2 times their limit. Half
+the trials have slabs of 2 MiB, and half the default. A seed orders seventeen episodes, which kill, restart, pause, cut off (nftables,
 one way or both), reclaim, drain, rotate the secret, squeeze the pool and throttle disks (to 1 MiB/s,
 or to 4 KiB/s for a hang). Most aim at the rack that holds the most. Even seeds add three that go
 beyond the model, and run only the first two programs.
@@ -46,7 +50,7 @@ page came from. The checker then replays every page as a register: a value is st
 write has been acknowledged, or has been seen by any read.
 
 **It can fail.** Four of the patches in `sim/planted` are linked into programs of their own, so the
-shipped one has no switches. `make test` demands that each is caught:
+shipped one has no switches. `make test-planted` demands that each is caught:
 
 | planted bug | episode | first trial showed |
 |---|---|---|
@@ -248,6 +252,46 @@ cores and a disk that other work shared:
 | 17201-8, new, beside a second whole audit on the same disk | **4 of 8** | 18.9 s | 1.63 s |
 | 17301-8, new, on 23b8b0f, after real programs and default slabs were added to the audit | **4 of 8** | 26.1 s | 1.67 s |
 
-**Open:** in each of those eight failures, paged programs took longer than the audit's 180 s; nothing else was broken.
+In each of those eight failures, paged programs took longer than the audit's 180 s; nothing else was broken.
 In the last run that was one program in every trial within the model, and they ended rightly after 184 to 220 s. They
 [go at the disk's pace](write-behind.md#on-a-saturated-disk), and repairs now go before them.
+
+## With real programs and default slabs
+
+A fifth reviewer found the audit no weaker than before, but with gaps. It had never run a real program or
+the default slab size. It never asked whether `lost_bytes` was true, though a figure that is too high would hide an
+unfinished repair. And after one fault beyond the model, it excused every later loss. Those are closed. A build that
+doubles `lost_bytes` is caught, and so are the four planted bugs, on c9403e8 too.
+A late program now runs on, to show whether it ends rightly; it still fails the trial.
+
+Every whole run is listed, each on 16 of 32 cores and one disk. **None read a wrong page, or lost one within the model.**
+No reclaim took over 1.64 s, and no release over 21 s.
+
+| commit | seeds | at a time | load | kept every promise | longest program | longest recovery |
+|---|---|---|---|---|---|---|
+| 41c9660, the audit as it was | 23401-8 | 4, beside another audit | 115-225 | **4 of 8** | **9 over 180 s** | 22.5 s |
+| 69ebf2f | 24601-4 | 4, beside other tests | 85-130 | **2 of 4** | **3 over 180 s** | 21.3 s |
+| b2c00d9 | 28701-8 | 4 | 50-90 | **6 of 8** | 174 s | **2 over 30 s** |
+| b2c00d9 | 29801-4 | 2 | 40-50 | 4 of 4 | 100 s | 8.7 s |
+| c9403e8 | 31901-8 | 4 | 65-80 | 8 of 8 | 163 s | 26.2 s |
+| c9403e8 | 28701-4 again | 4 | | 4 of 4 | 166 s | 11.5 s |
+
+The run of 31901-8 is the repeat after the last fix: 148 episodes, 1.6 million requests, 8.4 million pages
+checked, 133 programs and 937 reclaims.
+
+| what happened | why | now |
+|---|---|---|
+| Seeds 28702 and 28703, P6: a 4+2 device was degraded for about 40 s after all donors had reclaimed. | While no donor had room it opened a stripe on local disk. With default slabs that had room for long, so the repair went on into it, page by scattered page, and asked no donor. | Fixed in c9403e8: it asks again. A unit test covers it. |
+| Programs took over 180 s. They were slow, not hung. | One cluster's load alone saturates the disk. With no faults at all, its donors took in about 1.4 GB/s; four clusters took in 0.7 together, since a rewritten page is then saved every time. Putting repairs first seems to cost a quarter more (one run each). | **Not cured.** It has not recurred with the disk to the audit alone, but the margins are thin: 166 s of 180, and 26 s of 30. Expect failures on a slower or busier disk. |
+
+| changed test | as strict? |
+|---|---|
+| `cluster up` sets no overtime. | Stricter, for every test that reclaims. |
+| Planted bugs moved from `make test` to `make test-planted`. | In CI, yes. `make test` alone no longer shows that the checkers can fail. |
+| What the harness pauses has a session of its own, and agents and Serf share one class. A dead load's broken pipe is passed over. | Yes: the same signals and waits, and that load's silence still fails. |
+| Guests in qemu are scheduled apart, and their hazards regrouped; a program's cases share a worker. | Yes: none was dropped. |
+| `futex_on_cold_pages` applies its pressure up to 20 times, until a futex is out. | Yes: that is its precondition, which is still demanded, and the checks are unchanged. |
+| `fork_straight_after_many_discards` has 80 idle threads, not one; the stalling pager stalls in more places. | Stricter. |
+| `discard_overtakes_fork` takes one more fault first. | The same checks, now also under a second deceit. But it always starts from a layout at rest, and the other start is no longer tried. |
+| Two new hazards accept SIGBUS, also in the soak. | New, and as [documented](../docs/limits.md). They end at the first lost page, so they check none after it. |
+| The test of strangers waits for spare slabs to go back. | Yes: the comparison is still exact. |
