@@ -124,7 +124,7 @@ those writes, so it took them for silent and waited for the slow disk. Now a don
 reclaim, and while it is that far behind it refuses writes to the slabs that it has recalled.
 `WriteBehind.HearsReleasesBehindWritesThatWaitForASlowDisk` took 3.3 s before, and takes under 0.5 s.
 
-The half hour was not repeated with that fix. In three minutes more, each rack in turn had its disks
+With that fix, in three minutes more, each rack in turn had its disks
 cut and then reclaimed, with no other disturbance, and then one lost power. All 24 reclaims ended
 within 1.0 s, and no promise was broken in 37 devices and 42 programs.
 
@@ -183,7 +183,7 @@ cut off. Losing one rack is within the model.
 The two `HiddenRacks` unit tests each lose pages without these. What is left is in
 [the model](../docs/fault-model.md): racks that refuse connections from a volume's start.
 
-The half hour was not repeated with that fix (821e46c). Six minutes were aimed at it, with `disturb` as
+Before the half hour was repeated, six minutes were aimed at that fix (821e46c), with `disturb` as
 before: three times the racks were parted two and two, the first time as all volumes began, and about 36 s
 after each a rack was lost. 23 volumes fell back on copies, and none put a stripe in too few racks. No
 promise was broken in 86 devices (21 million pages) and 83 programs.
@@ -204,6 +204,42 @@ them up. With it `matmul` pages in 590 GiB instead of 4, and takes 478 s even on
 its output is right. The one run that was looked at on the machines was paging steadily. The library was put
 right in mid-run. All seven late runs had begun before that, and the ten that ended of those begun
 after took 64 to 229 s.
+
+## The third half hour
+
+Commit 2659d69, with new seeds. Again 24 machines of two cores in four racks, for 36 minutes. The idle round
+trip was 1.4 ms (1.1 to 1.8 by machine). `disturb` struck 528 times. There were 32 larger faults, about a
+minute apart, in a random order but for the first. Eleven came with a lossy, slow or reordering link on one rack.
+
+| larger fault | times |
+|---|---|
+| racks were parted two and two, and one was lost: by power; by a reclaim on slow disks; by killing its agents | 4; 3; 1 |
+| a rack lost power, in two cases after being cut off | 4 |
+| a host lost power; a host was destroyed, and replaced with an empty disk | 2; 1 |
+| a rack's agents were killed; a rack was frozen | 1; 2 |
+| racks were parted both ways; one way; every link lost 5% | 1; 3; 1 |
+| a rack reclaimed everything; all hosts did; a rack did with full disks | 1; 2; 2 |
+| a rack reclaimed with disks just cut to 5 MiB/s; the same while another rack was cut off | 2; 2 |
+
+The first row is what lost pages before. 121 volumes began during those partitions, all of the first 48 among
+them. The rack went twice while the partition lasted, and twice each 3, 15 and 36 s after it.
+
+**No promise was broken.**
+
+| | 490 devices, 17 million requests, 122 million pages checked; 752 programs, 937 GiB out, 1,368 GiB in |
+|---|---|
+| P1, P2, P4 | No lost page, wrong byte, failed request or failed program. |
+| P3 | All 108 reclaims were on time, the longest in 1.90 s. Of the 42 on slow disks, 30 dropped unsaved pages; no other did. |
+| P5 | The longest release took 24 s. |
+| P6 | No crash or hang. The longest request took 33 s, and the longest recovery 19 s. |
+
+Every device and program was judged, except those that a power cut or the destroyed host took. Also:
+
+- Twenty programs, 14 of them `sqlite`, took longer than the 180 s that the audit allows on one machine; the
+  longest took 251 s. Here, as in the earlier runs, the programs are larger and the limit is 600 s.
+- In those 30 reclaims, donors logged 95 times that they had "dropped the last copy" of a volume's pages, and
+  none was missed. A donor knows only that the volume asked it to keep the slab, so the line says too much.
+- Later changes have not run on separate machines. One is to repair (c9403e8), and one to the pager (05ada9e).
 
 ## Scaling
 
