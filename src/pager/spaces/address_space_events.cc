@@ -13,13 +13,6 @@
 namespace spillway::pager {
 namespace {
 
-using Message = Userfaultfd::Message;
-using Forked = Userfaultfd::Forked;
-using Remapped = Userfaultfd::Remapped;
-using Removed = Userfaultfd::Removed;
-using Unmapped = Userfaultfd::Unmapped;
-using Change = LayoutRace::Change;
-
 constexpr Duration kCallerPatience = 200us;
 constexpr Duration kCallerPatienceAmidFaults = 10ms;
 constexpr Duration kRunOfRaces = 3ms;

@@ -12,8 +12,6 @@
 namespace spillway::pager {
 namespace {
 
-using Forked = Userfaultfd::Forked;
-
 constexpr Duration kEchoPatience = 1ms;
 
 }  // namespace

@@ -12,12 +12,7 @@
 namespace spillway::pager {
 namespace {
 
-using Message = Userfaultfd::Message;
 using Fault = Userfaultfd::Fault;
-using Forked = Userfaultfd::Forked;
-using Remapped = Userfaultfd::Remapped;
-using Unmapped = Userfaultfd::Unmapped;
-using Change = LayoutRace::Change;
 
 constexpr Duration kLingerStep = 200us;
 constexpr Duration kTimeToServe = 400us;

@@ -1,16 +1,6 @@
 #include "pager/spaces/changes.h"
 
 namespace spillway::pager {
-namespace {
-
-using Message = Userfaultfd::Message;
-using Forked = Userfaultfd::Forked;
-using Remapped = Userfaultfd::Remapped;
-using Removed = Userfaultfd::Removed;
-using Unmapped = Userfaultfd::Unmapped;
-using Change = LayoutRace::Change;
-
-}  // namespace
 
 bool is_change(const Message& message) {
   return !std::holds_alternative<Userfaultfd::Fault>(message) &&

@@ -9,9 +9,6 @@
 namespace spillway::pager {
 namespace {
 
-using Removed = Userfaultfd::Removed;
-using Unmapped = Userfaultfd::Unmapped;
-
 std::vector<Range> without(std::vector<Range> ranges, Range hole) {
   for (const Range range : std::exchange(ranges, {})) {
     ranges.push_back({range.start, std::min(range.end, hole.start)});
