@@ -58,6 +58,26 @@ Reading the filter again showed three more ways round it, now closed: the i386 a
 which it let through; a process that shares the memory but not the filter; and a filter of the
 program's own that refuses guards but not rings, which we took for ours.
 
+## A program's own userfaultfd
+
+On 6.12, `UFFDIO_UNREGISTER` does not ask whose registration it ends. A program that cleans up after a
+`UFFDIO_REGISTER` that we made fail took its memory from the pager, and read zeros on the first page.
+Reading the other ioctls for the same flaw showed a worse one, on 7.3 too: `UFFDIO_MOVE` checks only its
+destination, and when told to skip holes it skips cold pages. That is a legitimate call, and gave zeros.
+
+| way | why not |
+|---|---|
+| Notice afterwards that the memory is no longer registered | The program has read zeros by then. |
+| Deny the program any userfaultfd | Most that have one use neither call, and under `run` would lose it without ever being paged. |
+| Spare a process that cannot get a userfaultfd, as under Docker's profile | Not airtight: it can be sent `/dev/userfaultfd` later. And asking its filter can kill it. |
+| Add both to the filter | (chosen) |
+
+Since every kernel that we support can move pages, every paged process now has the filter, and `attach` on 6.12
+pays the same `no_new_privs` as on later ones. The rest is found by trying: unregistering is refused only if one
+userfaultfd of the pager's can undo another's work, and io_uring only if there are guards. The helper inherits
+the filter, and gets its own moves through with a fourth argument that the kernel ignores. That is no secret:
+a program that uses it harms only itself.
+
 ## A page that is held, but not pinned
 
 `UFFDIO_MOVE` refuses a pinned page, but not one with a plain reference, which is what

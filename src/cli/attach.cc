@@ -105,7 +105,7 @@ Result<int> attach(AttachOptions& options) {
   TRY(cgroup.throttle(*limit - *limit / 64));
   {
     Pager pager(cgroup, *limit, *loop, borrower->store(),
-                guard_ban::rings_if_trusted(options.trust_io_uring));
+                call_ban::rings_if_trusted(options.trust_io_uring));
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);

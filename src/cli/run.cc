@@ -42,7 +42,7 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   if (!options.trace.empty()) {
     TRY_ASSIGN(study.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
   }
-  const auto rings = guard_ban::rings_if_trusted(options.trust_io_uring);
+  const auto rings = call_ban::rings_if_trusted(options.trust_io_uring);
   const Instant start = monotonic_now();
   TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, rings));
   Pager pager(cgroup, options.memory, loop, store, rings, std::move(study));

@@ -44,11 +44,9 @@ sigset_t signals_to_pass_on() {
 }
 
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
-                         const sigset_t& mask, guard_ban::Rings rings) {
+                         const sigset_t& mask, call_ban::Rings rings) {
   const std::vector<char*> argv = to_argv(command);
-  if (guard_ban::is_needed()) {
-    guard_ban::impose_on_self(rings);  // While we have the privilege. Else adoption tries again.
-  }
+  call_ban::impose_on_self(rings);  // While we have the privilege. Else adoption tries again.
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
   if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);
@@ -62,7 +60,7 @@ sigset_t signals_to_pass_on() {
 }  // namespace
 
 Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                       guard_ban::Rings rings) {
+                       call_ban::Rings rings) {
   TRY_ASSIGN(const Fd entrance, cgroup.open_entrance());
   const sigset_t passed_on = signals_to_pass_on();
   sigset_t original;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "container/cgroups/cgroup.h"
-#include "container/helper/guard_ban.h"
+#include "container/helper/call_ban.h"
 
 namespace spillway::pager {
 
@@ -22,7 +22,7 @@ class Job {
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
   // that cannot be run exits with 126 or 127, as in a shell.
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                           guard_ban::Rings rings);
+                           call_ban::Rings rings);
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.

@@ -27,7 +27,7 @@ Status Pager::check_host() {
 }
 
 Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-             guard_ban::Rings rings, Study study)
+             call_ban::Rings rings, Study study)
     : services_(cgroup, limit, loop, store, rings, std::move(study)) {
   raise_descriptor_limit();
   keep_heap_small();

@@ -19,7 +19,7 @@ class Pager {
 
   // From now on the pager's own threads turn the loop and call the store.
   Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-        guard_ban::Rings rings, Study study = {});
+        call_ban::Rings rings, Study study = {});
   ~Pager();
 
   // Brings every page home and leaves the processes as they were found. If they do not fit, it

@@ -92,10 +92,14 @@ attach_and_let_go() {
   echo 32M >$cgroups/running/memory.max
   start_puppet start_inside $cgroups/running puppet
   tell grow 8
+  tell ring # This kernel has no guards, so that is no obstacle.
   spillway attach --cgroup $cgroups/running 3>&- 4<&- &
   local pager=$!
   eventually "the agent lists the pager" is_borrower $pager
   expect_paging_within $((32 << 20))
+  tell unregister
+  tell ring
+  tell check
   echo 256M >$cgroups/running/memory.max
   kill $pager
   wait $pager || fail "attach gave status $?"

@@ -96,8 +96,7 @@ def test_a_guard_over_cold_pages_does_not_bring_them_back(puppet, attach, tmp_pa
                                          ("ring-mapped", "--trust-io-uring"),
                                          ("ring-hidden", "--trust-io-uring"),
                                          ("twin", "shares its memory")])
-def test_a_process_with_a_way_round_the_guard_ban_is_not_paged(puppet, attach, tmp_path, way,
-                                                               reason):
+def test_a_process_with_a_way_round_the_ban_is_not_paged(puppet, attach, tmp_path, way, reason):
     puppet.do(way)
     attach()
     puppet.do("grow 32")

@@ -95,7 +95,9 @@ Status Helper::move(std::span<const Move> moves) {
     List list(*this);
     for (; !moves.empty() && !list.full(); moves = moves.subspan(1)) {
       const MoveArguments move{moves[0].to, moves[0].from.start, moves[0].from.bytes()};
-      list.add({SYS_ioctl, {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(move)}});
+      list.add(
+          {SYS_ioctl,
+           {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(move), kPagersOwnIoctl}});
     }
     TRY(run(list));
   }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "container/helper/anchor.h"
-#include "container/helper/guard_ban.h"
+#include "container/helper/call_ban.h"
 #include "container/range.h"
 #include "container/tracing/puppet.h"
 #include "os/fd.h"
@@ -43,9 +43,9 @@ class Helper {
   // Setting up, in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
   Result<Fd> new_userfaultfd();
-  // See guard_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
+  // See call_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
   enum class Ban : uint8_t { kImposed, kImposedWithNoNewPrivileges };
-  Result<Ban> ban_guards(guard_ban::Rings rings);
+  Result<Ban> ban_calls(call_ban::Rings rings);
   Status map_anchor(const Anchor& anchor);
   Status keep(const Fd& userfaultfd);
   // Gives up user, groups, capabilities, and every system call but those behind the methods below.
@@ -76,7 +76,7 @@ class Helper {
   Status start(Puppet& thread);
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor);
-  Status impose_guard_ban(guard_ban::Rings rings);
+  Status impose_call_ban(call_ban::Rings rings);
   Status drop_identity();
   Status run(const List& list);
   Result<uint64_t> run_one(List& list, const SystemCall& call);

@@ -14,13 +14,16 @@ class Helper::List {
   explicit List(const Helper& helper)
       : address_(helper.territory_.start + helper_code::kListOffset) {}
 
-  // Returns where the helper will find the value.
+  // These return where the helper will find the value.
+  uintptr_t attach_bytes(std::span<const std::byte> value) {
+    const size_t offset = data_.size();
+    data_.resize(round_up(offset + value.size(), sizeof(uint64_t)));
+    std::memcpy(&data_[offset], value.data(), value.size());
+    return address_ + sizeof(helper_code::ListHeader) + offset;
+  }
   template <typename T>
   uintptr_t attach(const T& value) {
-    const size_t offset = data_.size();
-    data_.resize(round_up(offset + sizeof value, sizeof(uint64_t)));
-    std::memcpy(&data_[offset], &value, sizeof value);
-    return address_ + sizeof(helper_code::ListHeader) + offset;
+    return attach_bytes(std::as_bytes(std::span(&value, 1)));
   }
 
   void add(const SystemCall& call) {

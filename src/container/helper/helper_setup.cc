@@ -17,7 +17,7 @@
 
 #include <thread>
 
-#include "container/helper/guard_ban.h"
+#include "container/helper/call_ban.h"
 #include "container/helper/helper.h"
 #include "container/helper/helper_list.h"
 #include "container/memory/memory_view.h"
@@ -215,27 +215,29 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
   return number;
 }
 
-Result<Helper::Ban> Helper::ban_guards(guard_ban::Rings rings) {
-  const Status imposed = impose_guard_ban(rings);
+Result<Helper::Ban> Helper::ban_calls(call_ban::Rings rings) {
+  const Status imposed = impose_call_ban(rings);
   if (imposed || imposed.error().code != EACCES) {
     TRY(imposed);
     return Ban::kImposed;
   }
   TRY(run_one({SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}}));  // It spreads with the filter.
-  TRY(impose_guard_ban(rings));
+  TRY(impose_call_ban(rings));
   return Ban::kImposedWithNoNewPrivileges;
 }
 
-Status Helper::impose_guard_ban(guard_ban::Rings rings) {
-  const guard_ban::Filter filter = guard_ban::filter(rings);
+Status Helper::impose_call_ban(call_ban::Rings rings) {
+  const std::vector<sock_filter> filter = call_ban::filter(rings);
   List list(*this);
-  const sock_fprog program{filter.size(), reinterpret_cast<sock_filter*>(list.attach(filter))};
+  const uintptr_t code = list.attach_bytes(std::as_bytes(std::span(filter)));
+  const sock_fprog program{static_cast<uint16_t>(filter.size()),
+                           reinterpret_cast<sock_filter*>(code)};
   constexpr uint64_t kOnAllThreads =
       SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
   const auto imposed =
       run_one(list, {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, kOnAllThreads, list.attach(program)}});
   if (!imposed && imposed.error().code == ESRCH && alive()) {
-    return failure("its threads have different seccomp filters, so MADV_GUARD_INSTALL stays open");
+    return failure("its threads have different seccomp filters, so it cannot be given one more");
   }
   TRY(imposed);
   return {};

@@ -75,8 +75,8 @@ Result<AddressSpaces::Pointer> find_or_make_space(Helper& helper, AddressSpaces&
   }
 }
 
-Status ban_guards(pid_t process, Helper& helper, guard_ban::Rings rings) {
-  TRY_ASSIGN(const Helper::Ban ban, helper.ban_guards(rings));
+Status ban_calls(pid_t process, Helper& helper, call_ban::Rings rings) {
+  TRY_ASSIGN(const Helper::Ban ban, helper.ban_calls(rings));
   if (ban == Helper::Ban::kImposedWithNoNewPrivileges) {
     spdlog::warn(
         "process {} and its future children now have no_new_privs, so sudo and other setuid "
@@ -140,7 +140,7 @@ bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& s
 }  // namespace
 
 Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
-                                     guard_ban::Rings rings, bool watch) {
+                                     call_ban::Rings rings, bool watch) {
   hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
   bool filtered = false;
@@ -148,7 +148,7 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
     filtered = has_seccomp_filter(thread);
     return Status();
   }));
-  const auto needs_ban = guard_ban::examine(hold, rings);
+  const auto needs_ban = call_ban::examine(hold, rings);
   const auto inject = [&](pid_t thread) -> Status {
     TRY_ASSIGN(helper, Helper::inject(thread));
     hold.spare(helper->id());
@@ -156,7 +156,7 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
   };
   const Status injected =
       needs_ban ? hold.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
-  const Status banned = injected && *needs_ban ? ban_guards(process, *helper, rings) : injected;
+  const Status banned = injected && *needs_ban ? ban_calls(process, *helper, rings) : injected;
   auto space = banned ? settle_in(process, helper, spaces) : banned.error();
   if (space && watch) {
     watch_new_mappings(**space, 0, Churn());

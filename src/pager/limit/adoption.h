@@ -9,7 +9,7 @@ namespace spillway::pager {
 // watches its mappings. That takes a millisecond or two. An error's
 // code is ESRCH if it has exited, and ENOMEM or ETIMEDOUT if another try may succeed.
 Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
-                                     guard_ban::Rings rings, bool watch);
+                                     call_ban::Rings rings, bool watch);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map.
 // It leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in

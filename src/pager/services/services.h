@@ -11,7 +11,7 @@ namespace spillway::pager {
 // What all of a pager's threads work on. Every part is thread-safe.
 struct Services {
   Services(const Cgroup& container, uint64_t limit, EventLoop& loop, PageStore& store,
-           guard_ban::Rings their_rings, Study study)
+           call_ban::Rings their_rings, Study study)
       : cgroup(container),
         rings(their_rings),
         demand_only(study.demand_only),
@@ -21,7 +21,7 @@ struct Services {
         spaces(container, tracer, backing.slots(), trace) {}
 
   const Cgroup& cgroup;
-  const guard_ban::Rings rings;
+  const call_ban::Rings rings;
   const bool demand_only;
   Trace trace;
   Tally tally;

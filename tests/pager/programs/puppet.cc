@@ -12,6 +12,7 @@
 //   stride N    reads and rewrites the last mapping in steps of N pages, column by column
 //   wander      reads and rewrites pages at random
 //   guard       installs and removes a guard over every page: they are zeros, unless refused
+//   unregister  asks a userfaultfd of its own to let go of every page, which must change none
 //   confine     takes on a seccomp filter that kills for io_uring_setup and io_uring_enter
 //   ring        makes an io_uring; "ring-mapped" then maps it and closes its descriptor
 //   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
@@ -23,7 +24,9 @@
 
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <signal.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -93,6 +96,13 @@ void guard_and_unguard(Pages& pages) {
     SYS(madvise(pages.at(0), pages.bytes(), kRemoveGuard));
     pages.now_zeros();
   }
+}
+
+void unregister(const Pages& pages) {
+  const int own = own_userfaultfd();
+  uffdio_range range{reinterpret_cast<uint64_t>(pages.at(0)), pages.bytes()};
+  ioctl(own, UFFDIO_UNREGISTER, &range);
+  SYS(close(own));
 }
 
 void forbid_io_uring() {
@@ -200,6 +210,8 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       visit_at_random(pages, pages.count());
     } else if (command == "guard") {
       guard_and_unguard(pages);
+    } else if (command == "unregister") {
+      unregister(pages);
     } else if (command == "out") {
       out += pages.pages_out() * kPage;
     } else {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -70,6 +72,13 @@ void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict) {
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
   install_filter(code);
+}
+
+int own_userfaultfd() {
+  const auto own = static_cast<int>(SYS(syscall(SYS_userfaultfd, O_NONBLOCK)));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_SIGBUS};
+  SYS(ioctl(own, UFFDIO_API, &api));
+  return own;
 }
 
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout) {

@@ -29,6 +29,9 @@ void install_filter(std::span<sock_filter> code);
 // The same, with a filter that gives `verdict` for those system calls and allows all others.
 void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict);
 
+// Ready for use. A missing page that it watches raises SIGBUS.
+int own_userfaultfd();
+
 // Zero once woken, else the errno.
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout);
 void futex_wake_all(const void* word);

@@ -1,8 +1,9 @@
-#include "container/helper/guard_ban.h"
+#include "container/helper/call_ban.h"
 
 #include <linux/audit.h>
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -11,16 +12,62 @@
 #include <cstddef>
 
 #include "container/memory/memory_view.h"
+#include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
 #include "container/tracing/puppet.h"
 
-namespace spillway::guard_ban {
+namespace spillway::call_ban {
 namespace {
 
 constexpr Duration kStopPatience = 1s;
-// The filter that denies rings is known by how it refuses a guard at this address.
+constexpr uint32_t kInstallGuard = 102;
+// The filter is known by how it refuses a guard at this address.
 constexpr uint32_t kSignatureAddress = 0x5911'1000;
-constexpr int kSignature = EALREADY;
+constexpr int signature(Rings rings) {
+  return rings == Rings::kDenied ? EALREADY : EINPROGRESS;
+}
+
+// A process can make its calls in any of these manners.
+struct Abi {
+  uint32_t architecture;
+  uint32_t base;  // Added to each number.
+  uint32_t madvise;
+  uint32_t ioctl;
+};
+constexpr Abi kNative{AUDIT_ARCH_X86_64, 0, SYS_madvise, SYS_ioctl};
+constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise, 514};
+constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54};
+
+// Of its low half, which is all that the kernel reads of a request or an advice.
+struct Argument {
+  size_t index;
+  uint32_t value;
+};
+
+// Adds a rule that applies unless an earlier one does. An error of zero allows the call.
+void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
+              std::initializer_list<Argument> arguments, uint32_t error) {
+  size_t tests_left = 2 + arguments.size();
+  const auto require = [&](size_t offset, uint32_t value) {
+    const auto to_next_rule = static_cast<uint8_t>(2 * --tests_left + 1);
+    code.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
+    code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, to_next_rule));
+  };
+  require(offsetof(seccomp_data, nr), abi.base + call);
+  require(offsetof(seccomp_data, arch), abi.architecture);
+  for (const auto [index, value] : arguments) {
+    require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value);
+  }
+  code.push_back(
+      BPF_STMT(BPF_RET | BPF_K, error == 0 ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | error));
+}
+
+// Where there are no guards, a ring can do no harm.
+Rings on_this_kernel(Rings wanted) {
+  const bool has_guards =
+      ::syscall(SYS_madvise, kSignatureAddress, 0, kInstallGuard) == 0 || errno != EINVAL;
+  return has_guards ? wanted : Rings::kTrusted;
+}
 
 Error ring_in_the_way(std::string_view how) {
   return failure(
@@ -60,11 +107,10 @@ Status check_visible_rings(pid_t thread) {
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Puppet thread, Puppet::take(stopped_thread, instruction, Puppet::Filter::kKept));
-  const auto tried = thread.call({SYS_madvise, {kSignatureAddress, 0, kInstallAdvice}});
+  const auto tried = thread.call({SYS_madvise, {kSignatureAddress, 0, kInstallGuard}});
   TRY(thread.give_back());
   const int error = tried ? 0 : tried.error().code;
-  const bool enough = error == kSignature || (error == EINVAL && rings == Rings::kTrusted);
-  return tried || (!enough && is_needed());
+  return error != signature(Rings::kDenied) && error != signature(rings);
 }
 
 // A ring needs neither a descriptor nor a mapping, and a request that it has been given can wait
@@ -105,55 +151,32 @@ Status check_unshared(pid_t thread) {
 
 }  // namespace
 
-// A process can make calls in the manner of i386 or x32 too. Only madvise has another number there.
-Filter filter(Rings rings) {
-  constexpr uint16_t kLoad = BPF_LD | BPF_W | BPF_ABS;
-  constexpr uint16_t kIfEqual = BPF_JMP | BPF_JEQ | BPF_K;
-  constexpr uint16_t kGive = BPF_RET | BPF_K;
-  constexpr uint32_t kI386Madvise = 219;
-  const bool trusted = rings == Rings::kTrusted;
-  // Where the jumps land.
-  enum : uint8_t {
-    kNative = 4,
-    kCommon = 7,
-    kThirdArgument = 13,
-    kAdvice = 14,
-    kRefuse = 18,
-    kRing = 19,
-    kAllow = 20
-  };
-  const auto from = [](uint8_t line, uint8_t to) { return static_cast<uint8_t>(to - line - 1); };
-  // clang-format off
-  return {{BPF_STMT(kLoad, offsetof(seccomp_data, arch)),
-           BPF_JUMP(kIfEqual, AUDIT_ARCH_X86_64, from(1, kNative), 0),
-           BPF_STMT(kLoad, offsetof(seccomp_data, nr)),
-           BPF_JUMP(kIfEqual, kI386Madvise, from(3, kThirdArgument), from(3, kCommon)),
-           // kNative:
-           BPF_STMT(kLoad, offsetof(seccomp_data, nr)),
-           BPF_STMT(BPF_ALU | BPF_AND | BPF_K, ~uint32_t{__X32_SYSCALL_BIT}),
-           BPF_JUMP(kIfEqual, SYS_madvise, from(6, kThirdArgument), 0),
-           // kCommon:
-           BPF_JUMP(kIfEqual, SYS_io_uring_setup, from(7, kRing), 0),
-           BPF_JUMP(kIfEqual, SYS_io_uring_enter, from(8, kRing), 0),
-           BPF_JUMP(kIfEqual, SYS_io_uring_register, from(9, kRing), 0),
-           BPF_JUMP(kIfEqual, SYS_process_madvise, 0, from(10, kAllow)),
-           BPF_STMT(kLoad, offsetof(seccomp_data, args[3])),
-           BPF_STMT(BPF_JMP | BPF_JA, from(12, kAdvice)),
-           // kThirdArgument:
-           BPF_STMT(kLoad, offsetof(seccomp_data, args[2])),
-           // kAdvice:
-           BPF_JUMP(kIfEqual, kInstallAdvice, 0, from(14, kAllow)),
-           BPF_STMT(kLoad, offsetof(seccomp_data, args[0])),
-           BPF_JUMP(kIfEqual, kSignatureAddress, 0, from(16, kRefuse)),
-           BPF_STMT(kGive, SECCOMP_RET_ERRNO | (trusted ? EINVAL : kSignature)),
-           // kRefuse, kRing and kAllow:
-           BPF_STMT(kGive, SECCOMP_RET_ERRNO | EINVAL),
-           BPF_STMT(kGive, trusted ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | ENOSYS),
-           BPF_STMT(kGive, SECCOMP_RET_ALLOW)}};
-  // clang-format on
+std::vector<sock_filter> filter(Rings rings) {
+  static const bool anyone_can_unwatch = Userfaultfd::anyone_can_unwatch();
+  rings = on_this_kernel(rings);
+  std::vector<sock_filter> code;
+  add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
+           signature(rings));
+  add_rule(code, kNative, SYS_ioctl, {{3, kPagersOwnIoctl}}, 0);
+  for (const Abi& abi : {kNative, kX32, kI386}) {
+    add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, EINVAL);
+    add_rule(code, abi, SYS_process_madvise, {{3, kInstallGuard}}, EINVAL);
+    add_rule(code, abi, abi.ioctl, {{1, kMoveIoctl}}, EINVAL);
+    if (anyone_can_unwatch) {
+      add_rule(code, abi, abi.ioctl, {{1, UFFDIO_UNREGISTER}}, EINVAL);
+    }
+    if (rings == Rings::kDenied) {
+      for (const uint32_t call : {SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
+        add_rule(code, abi, call, {}, ENOSYS);
+      }
+    }
+  }
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  return code;
 }
 
 Result<bool> examine(const Tracer::Hold& hold, Rings rings) {
+  rings = on_this_kernel(rings);
   pid_t any_thread = 0;
   bool lacking = false;
   TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
@@ -171,15 +194,11 @@ Result<bool> examine(const Tracer::Hold& hold, Rings rings) {
   return lacking;
 }
 
-bool is_needed() {
-  return ::madvise(nullptr, 0, kInstallAdvice) == 0;
-}
-
 bool impose_on_self(Rings rings) {
-  Filter instructions = filter(rings);
-  const sock_fprog program{instructions.size(), instructions.data()};
+  std::vector<sock_filter> code = filter(rings);
+  const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
   return ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW,
                    &program) == 0;
 }
 
-}  // namespace spillway::guard_ban
+}  // namespace spillway::call_ban
