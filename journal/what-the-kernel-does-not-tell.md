@@ -131,6 +131,23 @@ while evicting failed 10 times of 12 before. It then showed a second fault, in 1
 helper dead nothing can be evicted, the dump's page cache fills the limit, and the kernel stops writing
 but still says "core dumped". The pager now writes the rest. After that, 200 runs of 200 passed.
 
+### Where the file cannot be mended
+
+A dump into a pipe, or one that a paused pager sleeps through, had zeros, and only our log said so. Whoever opens
+the core does not have that log.
+
+| way | why not |
+|---|---|
+| Make the dump wait | In 6.12's `do_coredump` nothing waits that we could hold: userfaultfds are skipped, and ptrace's exit stop comes after the dump. |
+| Leave the memory out, by `coredump_filter` or `MADV_DONTDUMP` | We expected that to show. gdb 13 printed zeros for a mapping that was left out, and 1, its initial value, for a global that held 5. So it makes more wrong answers. |
+| `PR_SET_DUMPABLE` | `exec` resets it, which is just right. But the living process would lose its files in `/proc` to root. |
+| `RLIMIT_CORE` of 1, which stops a pipe too | (chosen, where we know that mending will fail) |
+| Map an empty file whose name is a warning | (chosen, for all the rest) |
+
+No ban can cover a pause that has not happened yet without forbidding the dumps that we can mend. The warning
+needs nobody to be awake: a child inherits it, `exec` drops it, and the kernel copies it into the core's list of files, which
+gdb tries to open, and names when it cannot. Mending ends by overwriting it. A tool that does not look at that list shows nothing.
+
 ## A move that shrinks
 
 On 6.12, `mremap` to a fixed place and a smaller size is reported with the old length. We moved that many

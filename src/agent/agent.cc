@@ -52,7 +52,7 @@ Status Agent::start_lending() {
 }
 
 Status Agent::start_scouting() {
-  launcher_.emplace(loop_, config_.socket, config_.trust_io_uring);
+  launcher_.emplace(loop_, config_);
   if (!config_.attach_under.empty()) {
     TRY_ASSIGN(scout_, Scout::start(loop_, config_.attach_under,
                                     std::bind_front(&Launcher::launch_if_new, &*launcher_)));

@@ -184,6 +184,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_borrowing(in, config.terms);
     in.path("attach_under", config.attach_under);
     in.flag("trust_io_uring", config.trust_io_uring);
+    in.flag("partial_cores", config.partial_cores);
     read_serf(in, config);
     read_link_model(in, config.terms.system.links);
   }));

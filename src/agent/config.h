@@ -24,6 +24,7 @@ struct AgentConfig {
   Path watched_cgroup;  // Empty to watch the whole host.
   Path attach_under;    // Empty to look for no containers.
   bool trust_io_uring = false;
+  bool partial_cores = false;
 };
 
 // Reads the file, and the secrets that it names. An error gives the line and the setting.

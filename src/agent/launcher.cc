@@ -16,22 +16,30 @@ namespace {
 
 constexpr Duration kRetryAfter = 30s;
 
-std::vector<std::string> command_for(const Path& program, const Path& agent_socket,
-                                     bool trust_io_uring, const AttachRequest& request) {
-  std::vector<std::string> words = {program,
-                                    "attach",
-                                    "--announce",
-                                    "--cgroup=" + request.cgroup.string(),
-                                    "--agent=" + agent_socket.string(),
-                                    fmt::format("--borrow-limit={}", request.borrow_limit),
-                                    fmt::format("--disk-limit={}", request.disk_limit)};
+// The program's path is taken now: after an upgrade, the link would name a deleted file.
+std::vector<std::string> common_command(const AgentConfig& config) {
+  std::vector<std::string> words = {std::filesystem::read_symlink("/proc/self/exe"), "attach",
+                                    "--announce", "--agent=" + config.socket.string()};
+  if (config.trust_io_uring) {
+    words.emplace_back("--trust-io-uring");
+  }
+  if (config.partial_cores) {
+    words.emplace_back("--partial-cores");
+  }
+  return words;
+}
+
+std::vector<std::string> command_for(std::vector<std::string> words, const AttachRequest& request) {
+  words.push_back("--cgroup=" + request.cgroup.string());
+  words.push_back(fmt::format("--borrow-limit={}", request.borrow_limit));
+  words.push_back(fmt::format("--disk-limit={}", request.disk_limit));
   if (!request.name.empty()) {
     words.push_back("--name=" + request.name);
   }
   if (!request.protection.empty()) {
     words.push_back("--protection=" + request.protection);
   }
-  if (trust_io_uring || request.trust_io_uring) {
+  if (request.trust_io_uring) {
     words.emplace_back("--trust-io-uring");
   }
   return words;
@@ -39,12 +47,8 @@ std::vector<std::string> command_for(const Path& program, const Path& agent_sock
 
 }  // namespace
 
-// The program's path is taken now: after an upgrade, the link would name a deleted file.
-Launcher::Launcher(EventLoop& loop, Path agent_socket, bool trust_io_uring)
-    : loop_(loop),
-      program_(std::filesystem::read_symlink("/proc/self/exe")),
-      agent_socket_(std::move(agent_socket)),
-      trust_io_uring_(trust_io_uring) {}
+Launcher::Launcher(EventLoop& loop, const AgentConfig& config)
+    : loop_(loop), command_(common_command(config)) {}
 
 Result<Launcher::CgroupId> Launcher::identify(const Path& cgroup) {
   struct stat status {};
@@ -105,9 +109,7 @@ Status Launcher::spawn(CgroupId id, Child& child) {
     return errno_failure("start a pager");
   }
   child.output.reset(ends[0]);
-  TRY_ASSIGN(child.pid, spawn_independent(command_for(program_, agent_socket_, trust_io_uring_,
-                                                      child.order.request),
-                                          Fd(ends[1])));
+  TRY_ASSIGN(child.pid, spawn_independent(command_for(command_, child.order.request), Fd(ends[1])));
   TRY_ASSIGN(child.process, open_pidfd(child.pid));
   TRY_ASSIGN(child.exit_watch,
              loop_.watch(child.process.get(), EPOLLIN, [this, id](uint32_t) { reap(id); }));

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/config.h"
 #include "control/messages.h"
 
 namespace spillway {
@@ -16,8 +17,7 @@ class Launcher {
   // Called once, when the pager is watching its container or has failed to.
   using Done = std::function<void(const Status&)>;
 
-  // `trust_io_uring` is for every container, whatever it asks.
-  Launcher(EventLoop& loop, Path agent_socket, bool trust_io_uring);
+  Launcher(EventLoop& loop, const AgentConfig& config);
 
   // A pager that this agent has already started for the cgroup is told to let go first, so that
   // what a container asks for outranks the defaults that it may have been given a moment earlier.
@@ -51,9 +51,7 @@ class Launcher {
   void reap(CgroupId id);
 
   EventLoop& loop_;
-  const Path program_;
-  const Path agent_socket_;
-  const bool trust_io_uring_;
+  const std::vector<std::string> command_;  // What is the same for every container.
   std::map<CgroupId, Child> children_;
   std::map<CgroupId, Instant> retry_at_;
 };

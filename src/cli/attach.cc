@@ -4,6 +4,7 @@
 
 #include "borrower/borrower.h"
 #include "cli/commands.h"
+#include "cli/leeway.h"
 #include "control/messages.h"
 #include "pager/guardian.h"
 #include "pager/pager.h"
@@ -17,7 +18,7 @@ using pager::Pager;
 struct AttachOptions {
   Path cgroup;
   bool announce = false;
-  bool trust_io_uring = false;
+  pager::Leeway leeway;
   BorrowerOptions borrower;
 };
 
@@ -104,8 +105,7 @@ Result<int> attach(AttachOptions& options) {
              Guardian::start(cgroup, Guardian::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
   {
-    Pager pager(cgroup, *limit, *loop, borrower->store(),
-                call_ban::rings_if_trusted(options.trust_io_uring));
+    Pager pager(cgroup, *limit, *loop, borrower->store(), options.leeway);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);
@@ -133,8 +133,7 @@ void add_attach_command(Command program) {
                "The most local disk to use; with that full too, the container waits");
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
-  command.flag("--trust-io-uring", options->trust_io_uring,
-               "Allow io_uring, on your word that MADV_GUARD_INSTALL is never sent through it");
+  add_leeway_flags(command, options->leeway);
   command.protection(options->borrower.protection);
   command.agent_socket(options->borrower.agent_socket);
   command.on_run([options] {

@@ -78,6 +78,7 @@ Result<int> examine(const DoctorOptions& options) {
   report.add("kernel", doctor::check_kernel());
   report.add("privileges", doctor::check_privileges());
   report.add("cgroups", doctor::check_cgroups());
+  report.add("cores", doctor::check_core_dumps());
   examine_agent(options, report);
   return report.exit_status();
 }

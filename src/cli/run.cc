@@ -4,6 +4,7 @@
 
 #include "borrower/borrower.h"
 #include "cli/commands.h"
+#include "cli/leeway.h"
 #include "pager/guardian.h"
 #include "pager/report.h"
 
@@ -24,7 +25,7 @@ struct RunOptions {
   Path report;
   Path trace;
   bool demand_only = false;
-  bool trust_io_uring = false;
+  pager::Leeway leeway;
   std::vector<std::string> command;
   BorrowerOptions borrower;
 };
@@ -42,10 +43,9 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   if (!options.trace.empty()) {
     TRY_ASSIGN(study.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
   }
-  const auto rings = call_ban::rings_if_trusted(options.trust_io_uring);
   const Instant start = monotonic_now();
-  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, rings));
-  Pager pager(cgroup, options.memory, loop, store, rings, std::move(study));
+  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, options.leeway.rings()));
+  Pager pager(cgroup, options.memory, loop, store, options.leeway, std::move(study));
   const Job::Outcome outcome = job.wait();
   if (!options.report.empty()) {
     TRY(write_file(options.report,
@@ -103,8 +103,7 @@ void add_run_command(Command program) {
   command.path("--trace", options->trace, "Write every fault, page-in and eviction here");
   command.flag("--demand-only", options->demand_only,
                "Never read ahead. Slow: for use with --trace");
-  command.flag("--trust-io-uring", options->trust_io_uring,
-               "Allow io_uring, on your word that MADV_GUARD_INSTALL is never sent through it");
+  add_leeway_flags(command, options->leeway);
   command.agent_socket(options->borrower.agent_socket);
   command.rest("command", options->command, "The command and its arguments, after --");
   command.on_run([options] { return run(*options); });

@@ -12,6 +12,8 @@
 
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
+#include "container/dumps/core_file.h"
+#include "container/dumps/dump_notices.h"
 #include "container/memory/memory_view.h"
 #include "os/threads.h"
 #include "pager/pager.h"
@@ -79,6 +81,21 @@ Findings check_kernel() {
                                fmt::format("echo madvise >{}", huge_pages.string())));
   }
   return findings;
+}
+
+Findings check_core_dumps() {
+  const auto banned = [](const Error& why, std::string_view remedy) -> Findings {
+    return {
+        warning(fmt::format("a paged program will not dump core: {}", why.message),
+                fmt::format("{}; or take cores with zeros in them, by --partial-cores", remedy))};
+  };
+  if (const auto pattern = CoreFile::pattern(); !pattern) {
+    return banned(pattern.error(), "set that sysctl to a path, such as /var/crash/core.%e.%p");
+  }
+  if (const auto notices = DumpNotices::subscribe(); !notices && may_trace()) {
+    return banned(notices.error(), "run Spillway in the host's PID and network namespaces");
+  }
+  return {good("a paged program's core dump will be complete")};
 }
 
 Findings check_privileges() {

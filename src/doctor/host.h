@@ -9,6 +9,7 @@ namespace spillway::doctor {
 Findings check_kernel();
 Findings check_privileges();
 Findings check_cgroups();
+Findings check_core_dumps();
 // `lendable_bytes` is what the agent might have to park there.
 Findings check_disk(const Path& directory, uint64_t lendable_bytes);
 

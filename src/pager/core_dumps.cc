@@ -15,6 +15,8 @@ namespace {
 using Notice = DumpNotices::Notice;
 
 constexpr size_t kClaimsRemembered = 64;
+// The pattern can be changed, and a program can change its own limit.
+constexpr Duration kReviewInterval = 1s;
 
 struct Death {
   bool dumped = false;
@@ -133,6 +135,7 @@ void complete_dump(pid_t thread, pid_t process, AddressSpace& space, Backing& ba
       TRY(put_latecomers(*core, map, range, view));
       TRY(put_cold_pages(*core, map, range, reader));
     }
+    TRY(core->withdraw_warning());
     return core->set_valid(true);
   }();
   if (!completed) {
@@ -143,33 +146,44 @@ void complete_dump(pid_t thread, pid_t process, AddressSpace& space, Backing& ba
 
 }  // namespace
 
-CoreDumps::CoreDumps(Services& services) : services_(services), closed_(::eventfd(0, EFD_CLOEXEC)) {
-  auto notices = DumpNotices::subscribe();
-  if (!notices) {
+CoreDumps::CoreDumps(Services& services)
+    : services_(services), notices_(DumpNotices::subscribe()), closed_(::eventfd(0, EFD_CLOEXEC)) {
+  if (!notices_ && services_.leeway.partial_cores) {
     spdlog::warn("core dumps from this container will have zeros for what is paged out: {}",
-                 notices.error().message);
-    return;
+                 notices_.error().message);
   }
-  thread_ = start_thread("core-dumps", [this, notices = *std::move(notices)] { listen(notices); });
+  review_ban();
+  thread_ = start_thread("core-dumps", [this] { listen(); });
   run_first(thread_.native_handle());  // The dump does not wait.
 }
 
 CoreDumps::~CoreDumps() {
-  if (thread_.joinable()) {
-    ::eventfd_write(closed_.get(), 1);
-    thread_.join();
-  }
+  ::eventfd_write(closed_.get(), 1);
+  thread_.join();
   attendants_.clear();
+  services_.core_ban.review(std::nullopt);
 }
 
-void CoreDumps::listen(const DumpNotices& notices) {
-  std::array waits = {pollfd{closed_.get(), POLLIN}, pollfd{notices.fd().get(), POLLIN}};
-  while (waits[0].revents == 0) {
-    ::poll(waits.data(), waits.size(), -1);
-    while (const auto notice = notices.read()) {
+void CoreDumps::listen() {
+  std::array waits = {pollfd{closed_.get(), POLLIN},
+                      pollfd{notices_ ? notices_->fd().get() : -1, POLLIN}};
+  for (Instant reviewed_at = monotonic_now(); waits[0].revents == 0;) {
+    ::poll(waits.data(), waits.size(), kReviewInterval / 1ms);
+    while (const auto notice = notices_ ? notices_->read() : std::nullopt) {
       consider(*notice);
     }
+    if (const Instant now = monotonic_now(); now - reviewed_at >= kReviewInterval) {
+      reviewed_at = now;
+      review_ban();
+    }
   }
+}
+
+void CoreDumps::review_ban() {
+  const auto mendable = notices_ ? CoreFile::pattern() : notices_.error();
+  services_.core_ban.review(mendable || services_.leeway.partial_cores
+                                ? std::nullopt
+                                : std::optional(mendable.error().message));
 }
 
 void CoreDumps::consider(const Notice& notice) {
@@ -182,6 +196,9 @@ void CoreDumps::consider(const Notice& notice) {
         services_.tally.paged_out > 0 && claim(notice.process)) {
       report_missed(notice.process);
     }
+  } else if (const auto reason = services_.core_ban.reason_for(notice.process)) {
+    spdlog::error("process {} has crashed, and is not to dump core because it is paged: {}",
+                  notice.process, *reason);
   } else if (std::ranges::count(services_.cgroup.processes(), notice.process) > 0) {
     attendants_.remove_if(
         [](const auto& attendant) { return attendant.wait_for(0s) == std::future_status::ready; });

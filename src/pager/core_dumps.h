@@ -12,20 +12,23 @@
 namespace spillway::pager {
 
 // A core dump does not wait for a pager, and writes cold pages as zeros. This puts them into the
-// file before the process's parent learns that it has died. Where it cannot, the log says so.
+// file before the process's parent learns that it has died. Where it knows that it could not, it
+// bans the dump. A dump that gets past both bears the warning of core_warning.h, and is logged.
 class CoreDumps {
  public:
   explicit CoreDumps(Services& services);
-  // Finishes with the dumps that have begun.
+  // Finishes with the dumps that have begun, and lifts the ban.
   ~CoreDumps();
 
  private:
-  void listen(const DumpNotices& notices);
+  void listen();
+  void review_ban();
   void consider(const DumpNotices::Notice& notice);
   void attend(pid_t thread, pid_t process);
   bool claim(pid_t process);
 
   Services& services_;
+  const Result<DumpNotices> notices_;
   Fd closed_;
   std::list<std::future<void>> attendants_;
   std::mutex mutex_;

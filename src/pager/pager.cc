@@ -26,9 +26,9 @@ Status Pager::check_host() {
   return MemoryView::check_support();
 }
 
-Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-             call_ban::Rings rings, Study study)
-    : services_(cgroup, limit, loop, store, rings, std::move(study)) {
+Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store, Leeway leeway,
+             Study study)
+    : services_(cgroup, limit, loop, store, leeway, std::move(study)) {
   raise_descriptor_limit();
   keep_heap_small();
   warden_.emplace(services_, [this] { engage(); });
@@ -126,6 +126,7 @@ Status Pager::let_go() {
   warden_.reset();
   for (const AddressSpaces::Pointer& space : services_.spaces.all()) {
     if (const auto foothold = space->foothold()) {
+      (void)foothold->helper->unmap(space->warning_page());
       foothold->helper->dismiss(0);
     }
   }

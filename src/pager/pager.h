@@ -18,8 +18,8 @@ class Pager {
   static Status check_host();
 
   // From now on the pager's own threads turn the loop and call the store.
-  Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-        call_ban::Rings rings, Study study = {});
+  Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store, Leeway leeway,
+        Study study = {});
   ~Pager();
 
   // Brings every page home and leaves the processes as they were found. If they do not fit, it

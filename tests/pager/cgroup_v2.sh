@@ -2,6 +2,7 @@
 # What test_cgroup_v2.py runs in the guest. It defines the checks; the test appends calls to them.
 set -e
 cgroups=/sys/fs/cgroup
+into_a_pipe="|/bin/busybox dd of=/tmp/piped bs=64k count=1"
 
 fail() {
   echo "FAILED: $*"
@@ -87,7 +88,15 @@ start_inside() {
   exec sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$@"
 }
 
+# has_core_limit PROCESS BYTES
+has_core_limit() {
+  grep -Eq "^Max core file size +$2 " "/proc/$1/limits"
+}
+
 attach_and_let_go() {
+  echo "$into_a_pipe" >/proc/sys/kernel/core_pattern
+  # shellcheck disable=SC3045 # Busybox has it.
+  ulimit -S -c 8
   mkdir $cgroups/running
   echo 32M >$cgroups/running/memory.max
   start_puppet start_inside $cgroups/running puppet
@@ -100,11 +109,17 @@ attach_and_let_go() {
   tell unregister
   tell ring
   tell check
+  local puppet
+  puppet=$(ask pid)
+  has_core_limit "$puppet" 1 || fail "it may dump core into a pipe"
+  eventually "a program that it starts may dump core" has_core_limit "$(ask spawn)" 4096
   echo 256M >$cgroups/running/memory.max
   kill $pager
   wait $pager || fail "attach gave status $?"
   [ "$(ask out)" = 0 ] || fail "pages are still out"
   [ "$(cat $cgroups/running/memory.high)" = max ] || fail "memory.high was not put back"
+  has_core_limit "$puppet" 4096 || fail "RLIMIT_CORE was not put back"
+  if grep "READS AS ZEROS" "/proc/$puppet/maps"; then fail "its core would bear a warning"; fi
   tell check
 }
 
@@ -126,10 +141,11 @@ run_from_a_busy_cgroup() {
   rmdir $cgroups/session || fail "something was left in the caller's cgroup"
 }
 
-# crash_with_pattern PATTERN: has the puppet dump core while pages are out.
+# crash_with_pattern PATTERN OPTION...: has the puppet dump core while pages are out.
 crash_with_pattern() {
   echo "$1" >/proc/sys/kernel/core_pattern
-  start_puppet spillway run --memory 32M -- sh -c 'ulimit -c unlimited; exec puppet'
+  shift
+  start_puppet spillway run --memory 32M "$@" -- sh -c 'ulimit -c unlimited; exec puppet'
   tell grow 48
   ask crash >/dev/null
   wait "$started" || true
@@ -139,6 +155,11 @@ crash_with_pattern() {
 core_patterns() {
   crash_with_pattern "/var/tmp/%e-%p.%t"
   [ "$(du -m /var/tmp/puppet-* | cut -f1)" -ge 48 ] || fail "the core has holes: $(cat /tmp/log)"
-  crash_with_pattern "|/bin/busybox dd of=/dev/null"
+  crash_with_pattern "$into_a_pipe"
+  grep "is not to dump core" /tmp/log || fail "nothing was said of a banned core"
+  [ ! -e /tmp/piped ] || fail "a core with zeros went into the pipe"
+  spillway doctor | grep "will not dump core" || fail "doctor says nothing of the pipe"
+  crash_with_pattern "$into_a_pipe" --partial-cores
   grep "has zeros for" /tmp/log || fail "nothing was said of a piped core"
+  grep -q "READS AS ZEROS" /tmp/piped || fail "the piped core bears no warning"
 }

@@ -1,30 +1,42 @@
-"""A core dump holds the pages that were out, or the log says that it does not."""
+"""A core dump holds the pages that were out, or says itself that it does not, or is not written."""
 
 import array
 import os
 import signal
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import MIB, process, wait_until
+from harness.cgroup import Cgroup
 from harness.puppet import PUPPET, Puppet
 
 PT_LOAD = 1
 
 
 @pytest.fixture
-def doomed(contain, tmp_path):
-    """A spilling puppet. When it dies, its parent at once copies the core to `copy`."""
+def doom(contain, tmp_path):
+    """Starts a spilling puppet. When it dies, its parent at once copies the core to `copy`."""
     if Path("/proc/sys/kernel/core_pattern").read_text() != "core\n":
         pytest.skip("CORE DUMPS ARE TESTED ONLY UNDER QEMU: kernel.core_pattern is not `core`")
-    script = f"cd {tmp_path}; ulimit -c unlimited; {PUPPET}; cp core* copy"
-    container = contain(64 * MIB, "sh", "-c", script)
-    puppet = Puppet(container.pager)
-    puppet.do("grow 96")
-    assert puppet.bytes_out() >= 32 * MIB
-    return container, puppet
+
+    def start(**how):
+        script = f"cd {tmp_path}; ulimit -c unlimited; {PUPPET}; cp core* copy"
+        container = contain(64 * MIB, "sh", "-c", script, **how)
+        puppet = Puppet(container.pager, Cgroup.own())  # It may have a PID namespace.
+        puppet.do("grow 96")
+        assert puppet.bytes_out() >= 32 * MIB
+        return container, puppet
+
+    return start
+
+
+def gdb_warns_of(core):
+    opened = subprocess.run(["gdb", "-nx", "-batch", PUPPET, core], capture_output=True, text=True)
+    assert "SIGABRT" in opened.stdout
+    return "PAGED-OUT MEMORY READS AS ZEROS" in opened.stderr
 
 
 def memory_in(core, address, length):
@@ -39,19 +51,30 @@ def memory_in(core, address, length):
     return memory
 
 
-def test_cold_pages_are_in_the_core_before_the_parent_hears(doomed, tmp_path):
-    container, puppet = doomed
+def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path):
+    container, puppet = doom()
     address, length, total = map(int, puppet.ask("crash").split())
     outcome = container.finish()
     assert outcome.status == 0
     assert "core dump of" not in outcome.log
     assert sum(array.array("Q", memory_in(tmp_path / "copy", address, length))) % 2**64 == total
+    assert not gdb_warns_of(tmp_path / "copy")
 
 
-def test_a_dump_that_the_pager_slept_through_is_reported(doomed):
-    container, puppet = doomed
+def test_a_dump_that_the_pager_slept_through_is_reported(doom, tmp_path):
+    container, puppet = doom()
     container.pager.send_signal(signal.SIGSTOP)
     os.kill(puppet.pid, signal.SIGABRT)
     wait_until(lambda: not process.state(puppet.pid), "the puppet has died")
     container.pager.send_signal(signal.SIGCONT)
     assert f"process {puppet.pid} dumped core" in container.finish().log
+    assert gdb_warns_of(tmp_path / "copy")
+
+
+@pytest.mark.parametrize("options", [[], ["--partial-cores"]], ids=["by_default", "partial_cores"])
+def test_a_pager_that_cannot_hear_of_dumps_allows_one_only_if_asked(doom, tmp_path, options):
+    deaf = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    container, puppet = doom(wrapper=deaf, options=options)
+    puppet.ask("crash")
+    assert "PID namespace" in container.finish().log
+    assert gdb_warns_of(tmp_path / "copy") if options else not list(tmp_path.glob("core*"))

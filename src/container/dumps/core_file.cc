@@ -9,10 +9,14 @@
 #include <cstring>
 
 #include "base/size.h"
+#include "container/dumps/core_warning.h"
 #include "container/procfs.h"
 
 namespace spillway {
 namespace {
+
+constexpr uint64_t kMostNoteBytes = 256 * kMiB;
+constexpr uint64_t kNoteBytesAtOnce = 64 * kKiB;
 
 // What each % stands for need not be worked out, since the file is known by its contents.
 std::string as_wildcards(std::string_view pattern) {
@@ -27,11 +31,7 @@ std::string as_wildcards(std::string_view pattern) {
 
 // The newest first.
 Result<std::vector<Path>> candidates(pid_t thread) {
-  TRY_ASSIGN(const std::string setting, read_file("/proc/sys/kernel/core_pattern"));
-  const std::string pattern(setting.begin(), std::ranges::find(setting, '\n'));
-  if (pattern.starts_with('|') || pattern.starts_with('@')) {
-    return failure("kernel.core_pattern hands it to a program, not to a file");
-  }
+  TRY_ASSIGN(const std::string pattern, CoreFile::pattern());
   const std::string wildcards =
       proc_path(thread, pattern.starts_with('/') ? "root" : "cwd/").string() +
       as_wildcards(pattern);
@@ -67,6 +67,14 @@ Result<T> read_at(const Fd& file, uint64_t offset) {
 }
 
 }  // namespace
+
+Result<std::string> CoreFile::pattern() {
+  TRY_ASSIGN(const std::string setting, read_file("/proc/sys/kernel/core_pattern"));
+  if (setting.starts_with('|') || setting.starts_with('@')) {
+    return failure("kernel.core_pattern hands dumps to a program, not to a file");
+  }
+  return setting.substr(0, setting.find('\n'));
+}
 
 Result<CoreFile> CoreFile::find(pid_t thread, uintptr_t address, std::span<const std::byte> mark) {
   TRY_ASSIGN(const std::vector<Path> paths, candidates(thread));
@@ -104,6 +112,9 @@ Result<CoreFile> CoreFile::open(const Path& path, uid_t owner) {
   for (uint64_t i = 0; i < count; ++i) {
     TRY_ASSIGN(const auto part,
                read_at<Elf64_Phdr>(core.file_, header.e_phoff + i * sizeof(Elf64_Phdr)));
+    if (part.p_type == PT_NOTE) {
+      core.notes_end_ = std::min({part.p_offset + part.p_filesz, size, kMostNoteBytes});
+    }
     const uint64_t pages = std::min(part.p_filesz, minus_or_zero(size, part.p_offset)) / kPageSize;
     if (part.p_type == PT_LOAD && pages > 0) {
       core.segments_.push_back({Range::of_pages(part.p_vaddr, pages), part.p_offset});
@@ -171,6 +182,22 @@ Status CoreFile::write(uintptr_t address, std::span<const std::byte> from) const
 
 Status CoreFile::set_valid(bool valid) const {
   return whole(::pwrite(file_.get(), valid ? ELFMAG : "PART", SELFMAG, 0), SELFMAG);
+}
+
+Status CoreFile::withdraw_warning() const {
+  std::string text;
+  for (uint64_t offset = 0; offset < notes_end_; offset += kNoteBytesAtOnce) {
+    text.resize(std::min(kNoteBytesAtOnce + kCoreWarning.size(), notes_end_ - offset));
+    TRY(whole(::pread(file_.get(), text.data(), text.size(), static_cast<off_t>(offset)),
+              text.size()));
+    for (size_t at = text.find(kCoreWarning); at != text.npos;
+         at = text.find(kCoreWarning, at + 1)) {
+      TRY(whole(::pwrite(file_.get(), kCoreAllClear.data(), kCoreAllClear.size(),
+                         static_cast<off_t>(offset + at)),
+                kCoreAllClear.size()));
+    }
+  }
+  return {};
 }
 
 }  // namespace spillway

@@ -11,6 +11,9 @@ namespace spillway {
 // A core dump that the kernel has just written, open for mending.
 class CoreFile {
  public:
+  // Fails unless kernel.core_pattern names a file.
+  static Result<std::string> pattern();
+
   // Looks wherever kernel.core_pattern may have put the core of `thread`, which must not have
   // exited yet, for the one in which `address` holds `mark`. That must be unique to the process.
   static Result<CoreFile> find(pid_t thread, uintptr_t address, std::span<const std::byte> mark);
@@ -28,6 +31,8 @@ class CoreFile {
 
   // A debugger refuses a file that is not valid.
   Status set_valid(bool valid) const;
+  // See core_warning.h.
+  Status withdraw_warning() const;
 
  private:
   struct Segment {
@@ -40,6 +45,7 @@ class CoreFile {
   Result<off_t> offset_of(uintptr_t address) const;
 
   Fd file_;
+  uint64_t notes_end_ = 0;
   std::vector<Segment> segments_;  // By address.
   std::vector<Segment> cut_off_;
 };

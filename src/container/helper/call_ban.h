@@ -19,9 +19,6 @@ namespace spillway::call_ban {
 
 // Trusted, if the operator vouches that no guard will go through one.
 enum class Rings : uint8_t { kDenied, kTrusted };
-constexpr Rings rings_if_trusted(bool trusted) {
-  return trusted ? Rings::kTrusted : Rings::kDenied;
-}
 
 // It bans only what this kernel makes necessary.
 std::vector<sock_filter> filter(Rings rings);

@@ -135,6 +135,11 @@ Status Helper::protect(Range range, int protection) {
   return {};
 }
 
+Status Helper::unmap(Range range) {
+  TRY(run_one({SYS_munmap, {range.start, range.bytes()}}));
+  return {};
+}
+
 bool Helper::alive() const {
   pollfd hangup{lists_.get(), 0};
   return ::poll(&hangup, 1, 0) == 0;

@@ -42,6 +42,8 @@ class Helper {
 
   // Setting up, in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
+  // In the place of one of those, where it shows by its name.
+  Status map_empty_file(uintptr_t page, std::string_view name);
   Result<Fd> new_userfaultfd();
   // See call_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
   enum class Ban : uint8_t { kImposed, kImposedWithNoNewPrivileges };
@@ -59,6 +61,7 @@ class Helper {
   Status unlock_staging();
 
   Status protect(Range range, int protection);
+  Status unmap(Range range);
 
   // Reserves the helper, so that this thread's calls wait for nobody else's.
   void lock() { mutex_.lock(); }

@@ -179,6 +179,19 @@ Result<Range> Helper::map_inherited_pages(uintptr_t hint, uint64_t pages) {
   return Range::of_pages(start, pages);
 }
 
+Status Helper::map_empty_file(uintptr_t page, std::string_view name) {
+  const Fd file(::memfd_create(std::string(name).c_str(), MFD_CLOEXEC));
+  if (!file) {
+    return errno_failure("make an empty file");
+  }
+  TRY_ASSIGN(const uint64_t lent, send_descriptor(file));
+  const auto mapped =
+      run_one({SYS_mmap, {page, kPageSize, PROT_NONE, MAP_PRIVATE | MAP_FIXED, lent}});
+  TRY(run_one({SYS_close, {lent}}));
+  TRY(mapped);
+  return {};
+}
+
 // Returns the descriptor's number in the helper's table.
 Result<int> Helper::send_descriptor(const Fd& descriptor) {
   const std::lock_guard lock(mutex_);

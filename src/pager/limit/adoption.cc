@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "container/dumps/core_warning.h"
 #include "container/procfs.h"
 
 namespace spillway::pager {
@@ -44,14 +45,16 @@ Result<Ties> make_ties(Helper& helper, AddressSpaces& spaces) {
   }
   TRY_ASSIGN(std::shared_ptr<Anchor> anchor, spaces.anchor());
   TRY(helper.map_anchor(*anchor));
-  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage, 2));
+  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
+  TRY(helper.map_empty_file(pages.start, kCoreWarning));
+  const uintptr_t name_page = pages.start + kPageSize;
   // A fork tells the userfaultfds in the order of their lowest pages, and the doorbell must be
   // last.
-  TRY(faults.watch(Range::of_pages(pages.start, 1)));
-  TRY(doorbell.watch(Range::of_pages(pages.start + kPageSize, 1)));
+  TRY(faults.watch(Range::of_pages(name_page, 1)));
+  TRY(doorbell.watch(Range::of_pages(name_page + kPageSize, 1)));
   anchor->hold(faults.fd());
   anchor->hold(doorbell.fd());
-  return Ties{std::move(faults), std::move(doorbell), pages.start, std::move(anchor)};
+  return Ties{std::move(faults), std::move(doorbell), name_page, std::move(anchor)};
 }
 
 // A forked child can run before its space is listed, or before there is memory for its name. It

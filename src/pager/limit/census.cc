@@ -201,7 +201,10 @@ void Census::consider_adopting(pid_t process, Member& member, const TaskStat& st
     member.adoption = std::async(
         std::launch::async,
         [this, process, watch](Tracer::Hold hold) {
-          auto space = adopt(process, hold, services_.spaces, services_.rings, watch);
+          auto space = adopt(process, hold, services_.spaces, services_.leeway.rings(), watch);
+          if (space) {
+            services_.core_ban.admit(process);
+          }
           on_news_();
           return space;
         },

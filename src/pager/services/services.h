@@ -1,7 +1,9 @@
 #pragma once
 
 #include "pager/services/backing.h"
+#include "pager/services/core_ban.h"
 #include "pager/services/exit_pages.h"
+#include "pager/services/leeway.h"
 #include "pager/services/room.h"
 #include "pager/services/tally.h"
 #include "pager/spaces/address_spaces.h"
@@ -11,9 +13,9 @@ namespace spillway::pager {
 // What all of a pager's threads work on. Every part is thread-safe.
 struct Services {
   Services(const Cgroup& container, uint64_t limit, EventLoop& loop, PageStore& store,
-           call_ban::Rings their_rings, Study study)
+           Leeway their_leeway, Study study)
       : cgroup(container),
-        rings(their_rings),
+        leeway(their_leeway),
         demand_only(study.demand_only),
         trace(std::move(study.trace)),
         room(container, limit),
@@ -21,7 +23,7 @@ struct Services {
         spaces(container, tracer, backing.slots(), trace) {}
 
   const Cgroup& cgroup;
-  const call_ban::Rings rings;
+  const Leeway leeway;
   const bool demand_only;
   Trace trace;
   Tally tally;
@@ -29,6 +31,7 @@ struct Services {
   Backing backing;
   Tracer tracer;
   AddressSpaces spaces;
+  CoreBan core_ban{cgroup, spaces};
   ExitPages exit_pages;
   // What the latest evictions have achieved, and so what making room for a page is likely to cost.
   std::atomic<Payoff> eviction_payoff = 0;

@@ -73,6 +73,7 @@ class AddressSpace {
     return ties_.doorbell.state_of(range) == Userfaultfd::State::kRegistered;
   }
   uintptr_t name_page() const { return ties_.name_page; }
+  Range warning_page() const { return ties_.warning_page(); }
   const Name& name() const { return name_; }
   uint32_t short_name() const { return std::bit_cast<std::array<uint32_t, 4>>(name_)[0]; }
   // It fails while the container has no memory left.

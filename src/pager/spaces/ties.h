@@ -22,6 +22,8 @@ struct Ties {
   std::shared_ptr<Anchor> anchor;
 
   Range doorbell_page() const { return Range::of_pages(name_page + kPageSize, 1); }
+  // See core_warning.h.
+  Range warning_page() const { return Range::of_pages(name_page - kPageSize, 1); }
   Range pages() const { return Range::of_pages(name_page, 2); }
 };
 

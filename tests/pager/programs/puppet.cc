@@ -17,6 +17,7 @@
 //   ring        makes an io_uring; "ring-mapped" then maps it and closes its descriptor
 //   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
 //   twin        starts a process that shares this one's memory
+//   spawn       starts another program, which sleeps, and answers with its process id
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
 //   churn       answers, then forks, reads and writes until it is killed
 //
@@ -166,6 +167,9 @@ void scatter(size_t count, std::vector<Pages>& memory) {
 std::string obey(const std::string& command, std::vector<Pages>& memory) {
   if (command == "pid") {
     return std::to_string(getpid());
+  }
+  if (command == "spawn") {
+    return std::to_string(in_child([] { SYS(execlp("sleep", "sleep", "60", nullptr)); }));
   }
   const std::map<std::string, std::function<void()>> preparations = {
       {"pin", [] { SYS(mlockall(MCL_CURRENT)); }},
