@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -27,6 +28,12 @@ inline uint64_t total_size(std::span<const Extent> extents) {
   return total;
 }
 
+// Where a slab begins in a file, which stays open for as long as its Disk lasts.
+struct FilePlace {
+  int file;
+  uint64_t position;
+};
+
 // A slab's worth of disk, which lasts no longer than the process. Its operations take effect in
 // the order they were asked for and report later, never from inside the call. Destroying it, which
 // a callback may do, frees the space and silences the callbacks that are still due.
@@ -48,6 +55,9 @@ class DiskSlab {
   // Ends all saves at once and for good, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;
+
+  // For other threads to read it by, in no order with the above. Only a real disk has one.
+  virtual std::optional<FilePlace> place() const { return std::nullopt; }
 };
 
 class Disk {

@@ -33,10 +33,9 @@ std::span<const Extent> first_run(std::span<const Extent> extents) {
   return extents.first(count);
 }
 
-Status write_at(const Fd& file, uint64_t position, Bytes data) {
+Status write_at(int file, uint64_t position, Bytes data) {
   while (!data.empty()) {
-    const ssize_t count =
-        ::pwrite(file.get(), data.data(), data.size(), static_cast<off_t>(position));
+    const ssize_t count = ::pwrite(file, data.data(), data.size(), static_cast<off_t>(position));
     if (count <= 0) {
       return errno_failure("write to disk");
     }
@@ -52,7 +51,7 @@ MutableBytes worker_buffer() {
 }
 
 // The memory may go as soon as `wanted` is false, so that is asked after each copy.
-Status save_at(const Fd& file, uint64_t position, Bytes memory, const std::atomic<bool>& wanted) {
+Status save_at(int file, uint64_t position, Bytes memory, const std::atomic<bool>& wanted) {
   for (size_t at = 0; at < memory.size() && wanted; at += kBufferSize) {
     const MutableBytes copy = worker_buffer().first(std::min(kBufferSize, memory.size() - at));
     std::memcpy(copy.data(), &memory[at], copy.size());
@@ -63,10 +62,9 @@ Status save_at(const Fd& file, uint64_t position, Bytes memory, const std::atomi
   return {};
 }
 
-Status read_at(const Fd& file, uint64_t position, MutableBytes data) {
+Status read_at(int file, uint64_t position, MutableBytes data) {
   while (!data.empty()) {
-    const ssize_t count =
-        ::pread(file.get(), data.data(), data.size(), static_cast<off_t>(position));
+    const ssize_t count = ::pread(file, data.data(), data.size(), static_cast<off_t>(position));
     if (count <= 0) {
       return count == 0 ? failure("the disk file was cut short") : errno_failure("read from disk");
     }
@@ -76,13 +74,13 @@ Status read_at(const Fd& file, uint64_t position, MutableBytes data) {
   return {};
 }
 
-Status read_run(const Fd& file, uint64_t position, std::span<const Extent> run, MutableBytes data) {
+Status read_run(FilePlace slab, std::span<const Extent> run, MutableBytes data) {
   const uint32_t start = run.front().offset;
   if (run.size() == 1) {
-    return read_at(file, position + start, data);
+    return read_at(slab.file, slab.position + start, data);
   }
   const MutableBytes all = worker_buffer().first(run.back().end() - start);
-  TRY(read_at(file, position + start, all));
+  TRY(read_at(slab.file, slab.position + start, all));
   auto next = data.begin();
   for (const auto [offset, size] : run) {
     next = std::ranges::copy(all.subspan(offset - start, size), next).out;
@@ -90,27 +88,25 @@ Status read_run(const Fd& file, uint64_t position, std::span<const Extent> run, 
   return {};
 }
 
-Status read_extents(const Fd& file, uint64_t position, std::span<const Extent> extents,
-                    MutableBytes data) {
-  while (!extents.empty()) {
-    const std::span<const Extent> run = first_run(extents);
-    TRY(read_run(file, position, run, data.first(total_size(run))));
-    data = data.subspan(total_size(run));
-    extents = extents.subspan(run.size());
-  }
-  return {};
-}
-
-Status write_extents(const Fd& file, uint64_t position, std::span<const Extent> extents,
-                     MutableBytes data) {
+Status write_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data) {
   for (const auto [offset, size] : extents) {
-    TRY(write_at(file, position + offset, data.first(size)));
+    TRY(write_at(slab.file, slab.position + offset, data.first(size)));
     data = data.subspan(size);
   }
   return {};
 }
 
 }  // namespace
+
+Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data) {
+  while (!extents.empty()) {
+    const std::span<const Extent> run = first_run(extents);
+    TRY(read_run(slab, run, data.first(total_size(run))));
+    data = data.subspan(total_size(run));
+    extents = extents.subspan(run.size());
+  }
+  return {};
+}
 
 class DirectDisk::Slab final : public DiskSlab {
  public:
@@ -145,13 +141,13 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   void save(std::span<const Extent> extents, Bytes memory, Written done) override {
-    const auto work = [&file = lane_.file, position = position_, memory, wanted = saves_wanted_,
+    const auto work = [slab = *place(), memory, wanted = saves_wanted_,
                        list = std::vector(extents.begin(), extents.end())]() -> Status {
       for (std::span<const Extent> rest = list; !rest.empty();) {
         const std::span<const Extent> run = first_run(rest);
         const uint32_t start = run.front().offset;
-        TRY(save_at(file, position + start, memory.subspan(start, run.back().end() - start),
-                    *wanted));
+        TRY(save_at(slab.file, slab.position + start,
+                    memory.subspan(start, run.back().end() - start), *wanted));
         rest = rest.subspan(run.size());
       }
       return {};
@@ -162,6 +158,8 @@ class DirectDisk::Slab final : public DiskSlab {
 
   void abandon_saves() override { *saves_wanted_ = false; }
 
+  std::optional<FilePlace> place() const override { return FilePlace{lane_.file.get(), position_}; }
+
  private:
   using Work = std::function<Status()>;
   using Flag = std::shared_ptr<std::atomic<bool>>;
@@ -169,9 +167,9 @@ class DirectDisk::Slab final : public DiskSlab {
   template <typename Operation>
   Work transfer(std::span<const Extent> extents, std::shared_ptr<Buffer> data,
                 Operation operation) {
-    return [&file = lane_.file, position = position_, data = std::move(data), operation,
+    return [slab = *place(), data = std::move(data), operation,
             list = std::vector(extents.begin(), extents.end())] {
-      return operation(file, position, list, data->bytes());
+      return operation(slab, list, data->bytes());
     };
   }
 

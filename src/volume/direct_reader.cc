@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/bits.h"
+#include "os/direct_disk.h"
 #include "volume/reader_line.h"
 
 namespace spillway {
@@ -37,8 +38,9 @@ class DirectReader final : public PageReader {
     if (meanwhile) {
       meanwhile();
     }
+    read_from_disk();
     const Instant start = monotonic_now();
-    const bool polls = urgency == Urgency::kDemand && may_poll();
+    const bool polls = urgency == Urgency::kDemand && !asked_.empty() && may_poll();
     const Instant heard_at = await(start, polls ? kPollTime : 0s, patience);
     if (polls) {
       note_poll(heard_at - start < kPollTime);
@@ -61,17 +63,32 @@ class DirectReader final : public PageReader {
       for (; end < count && pages_[end].slab == page.slab; ++end) {
         append_extent(run.extents, {pages_[end].offset, kPageSize});
       }
-      if (ReaderLine* line = usable_line_to(page.donor, now)) {
+      const Address* donor = std::get_if<Address>(&page.source);
+      ReaderLine* line = donor != nullptr ? usable_line_to(*donor, now) : nullptr;
+      if (line != nullptr || donor == nullptr) {
         run.slab = page.slab;
         run.space = {data + first * kPageSize, (end - first) * kPageSize};
         run.flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
         run.state = Run::State::kAwaited;
         first_pages_[run_count_++] = first;
+      }
+      if (line != nullptr) {
         line->ask(run);
       }
     }
     for (ReaderLine* line : asked_) {
       line->flush();
+    }
+  }
+
+  void read_from_disk() {
+    for (size_t r = 0; r < run_count_; ++r) {
+      if (const auto* slab = std::get_if<FilePlace>(&pages_[first_pages_[r]].source)) {
+        Run& run = runs_[r];
+        const Status read = read_extents(*slab, run.extents, run.space);
+        run.state = read ? Run::State::kArrived : Run::State::kOver;
+        run.due = {};
+      }
     }
   }
 

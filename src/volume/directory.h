@@ -1,18 +1,23 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/spin_mutex.h"
 #include "env/address.h"
+#include "env/disk.h"
 #include "protocol/messages.h"
 #include "volume/page_table.h"
 
 namespace spillway {
 
+// A slab's donor, or its place on the local disk.
+using SlabSource = std::variant<Address, FilePlace>;
+
 // What a Ticket holds.
 struct Whereabouts {
-  Address donor;
+  SlabSource source;
   SlabId slab;
   uint32_t offset;
   PageNumber page;
@@ -24,7 +29,7 @@ struct Whereabouts {
     return result;
   }
 };
-static_assert(sizeof(Whereabouts) <= sizeof(Ticket));
+static_assert(sizeof(Whereabouts) <= sizeof(Ticket) && std::is_trivially_copyable_v<Whereabouts>);
 
 // The page table, and for each column of each stripe a signpost to the slab to read it from: all
 // that a reader's thread needs. Only the volume's thread changes it, so that one reads it without
@@ -32,7 +37,7 @@ static_assert(sizeof(Whereabouts) <= sizeof(Ticket));
 class Directory {
  public:
   struct Signpost {
-    Address donor;
+    SlabSource source;
     SlabId slab;
   };
   // Read-ahead goes to another copy where there is one, so that no demand queues behind it.
@@ -73,7 +78,7 @@ class Directory {
       const Signposts& both = *signposts_[column_of(entry->place)];
       const Signpost& post = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
       const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
-      const Whereabouts found{post.donor, post.slab, row * page_size_, page, entry->seal};
+      const Whereabouts found{post.source, post.slab, row * page_size_, page, entry->seal};
       std::memcpy(tickets++, &found, sizeof found);
     }
     return true;

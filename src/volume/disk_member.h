@@ -21,6 +21,7 @@ class DiskMember final : public Member {
   Reach reach() const override { return Reach::kGood; }
   SlabId slab() const override { return id_; }
   DonorLink* link() const override { return nullptr; }
+  std::optional<FilePlace> place_on_disk() const override { return disk_->place(); }
 
  private:
   Outcome report(const Error& error) const;

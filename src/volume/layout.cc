@@ -1,5 +1,6 @@
 #include "volume/layout.h"
 
+#include <bit>
 #include <numeric>
 
 #include "volume/donor_link.h"
@@ -21,6 +22,20 @@ auto appeal_of(const Stripe& stripe) {
   const int64_t free = stripe.offered_pages;
   const bool roomy = is_roomy(stripe);
   return std::tuple(stripe.grade(), roomy, roomy ? -free : free);
+}
+
+// A reader cannot give up on the disk, so it is sent there only if nothing else could answer.
+std::optional<Directory::Signpost> signpost_to_disk(const Stripe& stripe, uint32_t column) {
+  const MemberMask left = stripe.members_left();
+  if (!std::has_single_bit(left) || (left & stripe.holders_of(column)) == 0) {
+    return std::nullopt;
+  }
+  const Member& member = stripe.member(std::countr_zero(left));
+  const std::optional<FilePlace> place = member.place_on_disk();
+  if (!place || member.damaged) {
+    return std::nullopt;
+  }
+  return Directory::Signpost{*place, member.slab()};
 }
 
 }  // namespace
@@ -78,6 +93,8 @@ void Layout::publish(const Stripe& stripe) {
                                    stripe.member(index).slab()};
       };
       signposts = {to(best), to(others != 0 ? stripe.best_to_read(others) : best)};
+    } else if (const auto post = signpost_to_disk(stripe, column)) {
+      signposts = {*post, *post};
     }
     directory_.set_signposts(place_of(stripe, {column, 0}), signposts);
   }

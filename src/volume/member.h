@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "env/disk.h"
 #include "env/network.h"
 #include "protocol/messages.h"
 #include "volume/page_store.h"
@@ -44,6 +45,7 @@ class Member {
   virtual SlabId slab() const = 0;
   // Null for local disk.
   virtual DonorLink* link() const = 0;
+  virtual std::optional<FilePlace> place_on_disk() const { return std::nullopt; }
 
   // Whether nothing may be staked on it. Only its standing is final: a refusal may yet end.
   bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kRefused; }

@@ -37,7 +37,7 @@ enum class Urgency : uint8_t { kDemand, kReadAhead };
 // Where a page lay when asked, and what its seal must say. Plain data, safe to pass to any thread.
 // The place is only a hint: if the page has moved since, the seal fails and nothing else happens.
 struct Ticket {
-  alignas(8) std::array<std::byte, 64> opaque;
+  alignas(8) std::array<std::byte, 72> opaque;
 };
 
 // Work that need not delay a request, and costs nothing while that is on the wire.
@@ -52,7 +52,8 @@ class PageReader {
 
   // Fetches up to kMaxBatchPages pages into `data`, one after another, and blocks until they are
   // there or `patience` has run out. Returns the pages that it did NOT get. `meanwhile`, if there
-  // is one, runs as soon as the requests have been sent.
+  // is one, runs as soon as the requests have been sent. A read of the local disk is waited for
+  // however long it takes, and wants `data` aligned to a page.
   virtual PageMask fetch(std::span<const Ticket> tickets, std::byte* data, Urgency urgency,
                          Duration patience, const Meanwhile& meanwhile) = 0;
 };
@@ -105,8 +106,8 @@ class PageStore {
   // For the statistics: a program had to wait this long for a page-in. Thread-safe.
   virtual void note_wait(Duration /*wait*/) {}
 
-  // Fills in each page's ticket for a PageReader. False if one has no copy on a responsive donor.
-  // Thread-safe, as are the two below.
+  // Fills in each page's ticket for a PageReader. False if one is neither on a responsive donor nor
+  // only on the local disk. Thread-safe, as are the two below.
   virtual bool locate(std::span<const PageNumber> pages, Urgency urgency,
                       Ticket* tickets) const = 0;
   virtual std::unique_ptr<PageReader> new_reader() = 0;

@@ -86,9 +86,10 @@ class DirectReader : public testing::Test, protected Completion {
  protected:
   static constexpr Duration kDelay = 2ms;
 
-  void SetUp() override {
-    const auto candidates = std::make_shared<std::vector<Candidate>>(
-        std::vector<Candidate>{{donors_[0]->address()}, {donors_[1]->address()}});
+  void SetUp() override { start_with({{donors_[0]->address()}, {donors_[1]->address()}}); }
+
+  void start_with(std::vector<Candidate> donors) {
+    const auto candidates = std::make_shared<std::vector<Candidate>>(std::move(donors));
     volume_ =
         *Volume::create(host_.system->environment(),
                         {.secrets = {"secret"}, .candidates = candidates, .slab_size = kSlabSize});
@@ -126,8 +127,8 @@ class DirectReader : public testing::Test, protected Completion {
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<PageReader> reader_;
   std::array<Ticket, kMaxBatchPages> tickets_;
-  std::vector<std::byte> written_ = std::vector<std::byte>(kMaxBatchPages * kPageSize);
-  std::vector<std::byte> fetched_ = written_;
+  std::array<std::byte, kMaxBatchPages * kPageSize> written_;
+  alignas(kPageSize) std::array<std::byte, kMaxBatchPages * kPageSize> fetched_;
   bool done_ = false;
 };
 
@@ -222,6 +223,19 @@ TEST_F(DirectReader, ReadsParkedSlabs) {
   }
   EXPECT_EQ(fetch(), 0);
   EXPECT_EQ(fetched_, written_);
+}
+
+class DirectReaderWithoutDonors : public DirectReader {
+  void SetUp() override { start_with({}); }
+};
+
+TEST_F(DirectReaderWithoutDonors, ReadsTheLocalDiskAndRejectsAPlaceThatHasBeenReused) {
+  EXPECT_EQ(fetch(), 0);
+  EXPECT_EQ(fetched_, written_);
+  for (size_t i = 0; i < 2 * kSlabSize / written_.size(); ++i) {
+    write();
+  }
+  EXPECT_EQ(fetch(), low_bits(kMaxBatchPages));
 }
 
 TEST(HugePageMemory, ReturnsSlabsToTheSystemAndClearsThem) {
