@@ -13,17 +13,17 @@ namespace {
 using Page = std::array<uint64_t, kPageSize / sizeof(uint64_t)>;
 
 // Each half must tell the pages apart by itself.
-class Fingerprints : public testing::Test {
+class Fingerprints : public testing::TestWithParam<decltype(&fingerprint_of)> {
  protected:
   bool is_new(const Page& page) {
-    const Fingerprint halves = fingerprint_of(std::as_bytes(std::span(page)).data());
+    const Fingerprint halves = GetParam()(std::as_bytes(std::span(page)).data());
     return seen_.insert(halves[0]).second && seen_.insert(halves[1]).second;
   }
 
   std::set<uint64_t> seen_;
 };
 
-TEST_F(Fingerprints, DependOnEveryBitAndOnNothingElse) {
+TEST_P(Fingerprints, DependOnEveryBitAndOnNothingElse) {
   ASSERT_TRUE(is_new({}));
   ASSERT_FALSE(is_new({}));
   for (size_t bit = 0; bit < 8 * kPageSize; ++bit) {
@@ -33,7 +33,7 @@ TEST_F(Fingerprints, DependOnEveryBitAndOnNothingElse) {
   }
 }
 
-TEST_F(Fingerprints, DoNotLetEqualChangesCancel) {
+TEST_P(Fingerprints, DoNotLetEqualChangesCancel) {
   ASSERT_TRUE(is_new({}));
   for (size_t other = 1; other < Page().size(); ++other) {
     Page page{};
@@ -41,6 +41,8 @@ TEST_F(Fingerprints, DoNotLetEqualChangesCancel) {
     ASSERT_TRUE(is_new(page)) << "word " << other;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(, Fingerprints, testing::Values(fingerprint_of, portable_fingerprint_of));
 
 }  // namespace
 }  // namespace spillway::pager

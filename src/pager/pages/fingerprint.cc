@@ -13,7 +13,17 @@
 namespace spillway::pager {
 namespace {
 
-using Key = std::array<std::byte, kPageSize>;
+using Wide = __uint128_t;
+
+struct alignas(64) Key {
+  std::array<std::byte, kPageSize> masks;
+  std::array<Wide, 4> narrowing;  // The last only fills the cache line.
+};
+
+const std::array<Key, 2>& keys() {
+  static const auto drawn = SystemRandom().draw<std::array<Key, 2>>();
+  return drawn;
+}
 
 // Modulo x^64 + x^4 + x^3 + x + 1, which is irreducible.
 [[gnu::target("pclmul")]] uint64_t reduce(__m128i sum) {
@@ -28,38 +38,51 @@ template <typename Vector>
   std::memcpy(&into, from, sizeof into);
 }
 
-[[gnu::target("pclmul")]] uint64_t narrow_hash(const std::byte* page, const Key& key) {
-  __m128i sum{};
-  for (size_t at = 0; at < kPageSize; at += sizeof sum) {
-    __m128i pair;
-    __m128i mask;
-    load(pair, page + at);
-    load(mask, &key[at]);
-    sum ^= _mm_clmulepi64_si128(pair ^ mask, pair ^ mask, 0x01);
-  }
-  return reduce(sum);
-}
-
-[[gnu::target("pclmul,vpclmulqdq,avx2")]] uint64_t wide_hash(const std::byte* page,
-                                                             const Key& key) {
+[[gnu::target("pclmul,vpclmulqdq,avx2")]] uint64_t carryless_hash(const std::byte* page,
+                                                                  const Key& key) {
   __m256i sums{};
 #pragma GCC unroll 4
   for (size_t at = 0; at < kPageSize; at += sizeof sums) {
     __m256i pairs;
     __m256i mask;
     load(pairs, page + at);
-    load(mask, &key[at]);
+    load(mask, &key.masks[at]);
     sums ^= _mm256_clmulepi64_epi128(pairs ^ mask, pairs ^ mask, 0x01);
   }
   return reduce(_mm256_castsi256_si128(sums) ^ _mm256_extracti128_si256(sums, 1));
 }
 
+// The same sum over the integers, which is UMAC's NH. Multiply-add-shift narrows it to 64 bits, and
+// adds another chance in 2^64 of a collision.
+uint64_t integer_hash(const std::byte* page, const Key& key) {
+  Wide sum = 0;
+#pragma GCC unroll 4
+  for (size_t at = 0; at < kPageSize; at += sizeof sum) {
+    const auto word = [&](size_t offset) {
+      uint64_t value = 0;
+      uint64_t mask = 0;
+      load(value, page + offset);
+      load(mask, &key.masks[offset]);
+      return value + mask;
+    };
+    sum += Wide{word(at)} * word(at + sizeof(uint64_t));
+  }
+  const auto& [low, high, constant, unused] = key.narrowing;
+  return (low * static_cast<uint64_t>(sum) + high * (sum >> 64) + constant) >> 64;
+}
+
 }  // namespace
 
 Fingerprint fingerprint_of(const std::byte* page) {
-  alignas(64) static const auto keys = SystemRandom().draw<std::array<Key, 2>>();
-  static const auto hash = __builtin_cpu_supports("vpclmulqdq") ? wide_hash : narrow_hash;
-  return {hash(page, keys[0]), hash(page, keys[1])};
+  static const bool has_wide_multiplier = __builtin_cpu_supports("vpclmulqdq");
+  if (!has_wide_multiplier) {
+    return portable_fingerprint_of(page);
+  }
+  return {carryless_hash(page, keys()[0]), carryless_hash(page, keys()[1])};
+}
+
+Fingerprint portable_fingerprint_of(const std::byte* page) {
+  return {integer_hash(page, keys()[0]), integer_hash(page, keys()[1])};
 }
 
 bool is_all_zeros(const std::byte* page) {
