@@ -63,7 +63,21 @@ took 0.23 ms at the median, but 0.9 ms on average while others saturated the dis
 
 On top of that, whole regions were fetched over and over, because [the guard against that was
 blind](replacement.md) under so small a limit. Mending it cut what is read from the disk from 6.0 to 4.0 GB, and
-halved the time from donors. The faults remain, so **this test can still fail on a saturated disk,** as it did in the run above.
+halved the time from donors.
+
+We blamed the disk for the rest, but on a quiet one a fault still took 0.25 ms, and the pager was busy for 60 s of 85.
+Read-ahead and batching did reach the disk. What did not was the short cut: each read went from the fault's thread to the
+volume's, to a disk worker and back, where it woke every waiting thread, and it queued behind that worker's read-ahead
+and writes. Now the fault's thread reads the file itself, and the seal catches a place that has been reused, as it does
+on a donor. Single runs on two cores, under `perf`:
+
+| | seconds | the pager's processor seconds | faults | wait, p50 / p99, µs | pager's peak, MiB |
+|---|---|---|---|---|---|
+| through the volume | 85 | 60 | 278,000 | 250 / 1,310 | 23 |
+| by the short cut | 34 | 24 | 321,000 | 80 / 434 | 29 |
+
+The memory is the buffers through which those threads read scattered pages. The faults remain, so a disk that
+takes 1.5 ms a read would still fail the test.
 
 ## A fresh Debian 12
 

@@ -59,6 +59,20 @@ checks of idle containers, eight at a time on four cores that others were using 
 harness says how the process ended and what its cgroup has counted, and the puppet tells a failed `read`
 from the end of its input.
 
+## `bad_alloc` in a flood
+
+Once, a flood whose pager was starved of processor time died of `std::bad_alloc`. That is the
+[lost race](holding-the-limit.md#how-often-the-race-is-lost) in another guise: at the limit, cgroup v1 refuses
+the `mmap` with which `malloc` makes a new thread's arena. To show it, we stopped the pager for 0.2 s within the
+first 20 ms of `flood_by_stores` and `flood_by_populate` at 48 MiB. In about a fifth of the runs the program died so.
+We then preloaded a `new_handler` that notes `errno`, waits for the pager and lets `new` try again. Of 166 runs, 25 called
+it, all with `ENOMEM`, and none threw; in 14 more the program's own `mmap` was refused. So no heap was damaged. It is
+[a limit](../docs/limits.md#the-limit) of cgroup v1, and is not mended.
+
+## `top` ignoring a resize
+
+This failed only while we profiled the tests. `perf record` leaves `SIGWINCH` blocked in what it starts.
+
 ## A load process that died in a two-minute pause
 
 Twice, the process that `test_a_borrower_silent_for_two_minutes[paused]` stops was dead when it should
