@@ -160,3 +160,7 @@ Write-protection would cost a fault for each page that is written. A fingerprint
 way in and again on the way out, and has no race. XXH3 would take a third of that, but by our reading
 its inner loop lets two opposite changes in one page cancel about once in 2^32, which a fleet would
 meet. A universal hash under a secret key has a proven bound.
+
+Without VPCLMULQDQ the hash used the narrow carry-less instruction, which some virtual processors hide and
+qemu emulates bit by bit. There it now multiplies integers, which on a Xeon takes 0.33 µs a page against 0.27.
+The wide instruction takes 0.13.

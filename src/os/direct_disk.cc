@@ -23,11 +23,11 @@ constexpr uint64_t kFirstFileSize = 1024 * kGiB;
 constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
 
-// As many of the first extents as ascend within kBufferSize, and at least one.
-std::span<const Extent> first_run(std::span<const Extent> extents) {
+// As many of the first extents as ascend within `reach` bytes, and at least one.
+std::span<const Extent> first_run(std::span<const Extent> extents, size_t reach) {
   size_t count = 1;
   while (count < extents.size() && extents[count].offset >= extents[count - 1].end() &&
-         extents[count].end() - extents[0].offset <= kBufferSize) {
+         extents[count].end() - extents[0].offset <= reach) {
     ++count;
   }
   return extents.first(count);
@@ -74,18 +74,23 @@ Status read_at(int file, uint64_t position, MutableBytes data) {
   return {};
 }
 
-Status read_run(FilePlace slab, std::span<const Extent> run, MutableBytes data) {
+Status read_run(FilePlace slab, std::span<const Extent> run, MutableBytes data,
+                MutableBytes scratch) {
   const uint32_t start = run.front().offset;
   if (run.size() == 1) {
     return read_at(slab.file, slab.position + start, data);
   }
-  const MutableBytes all = worker_buffer().first(run.back().end() - start);
+  const MutableBytes all = scratch.first(run.back().end() - start);
   TRY(read_at(slab.file, slab.position + start, all));
   auto next = data.begin();
   for (const auto [offset, size] : run) {
     next = std::ranges::copy(all.subspan(offset - start, size), next).out;
   }
   return {};
+}
+
+Status read_on_worker(FilePlace slab, std::span<const Extent> extents, MutableBytes data) {
+  return read_extents(slab, extents, data, worker_buffer());
 }
 
 Status write_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data) {
@@ -98,10 +103,11 @@ Status write_extents(FilePlace slab, std::span<const Extent> extents, MutableByt
 
 }  // namespace
 
-Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data) {
+Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data,
+                    MutableBytes scratch) {
   while (!extents.empty()) {
-    const std::span<const Extent> run = first_run(extents);
-    TRY(read_run(slab, run, data.first(total_size(run))));
+    const std::span<const Extent> run = first_run(extents, scratch.size());
+    TRY(read_run(slab, run, data.first(total_size(run)), scratch));
     data = data.subspan(total_size(run));
     extents = extents.subspan(run.size());
   }
@@ -129,7 +135,7 @@ class DirectDisk::Slab final : public DiskSlab {
     const auto hand_over = [data, done = std::move(done)](Status status) {
       done(status ? Result<Buffer>(std::move(*data)) : status.error());
     };
-    submit(transfer(extents, data, read_extents), hand_over, wanted_);
+    submit(transfer(extents, data, read_on_worker), hand_over, wanted_);
     if (extents.size() > 1) {
       free_buffer_when_idle();
     }
@@ -144,7 +150,7 @@ class DirectDisk::Slab final : public DiskSlab {
     const auto work = [slab = *place(), memory, wanted = saves_wanted_,
                        list = std::vector(extents.begin(), extents.end())]() -> Status {
       for (std::span<const Extent> rest = list; !rest.empty();) {
-        const std::span<const Extent> run = first_run(rest);
+        const std::span<const Extent> run = first_run(rest, kBufferSize);
         const uint32_t start = run.front().offset;
         TRY(save_at(slab.file, slab.position + start,
                     memory.subspan(start, run.back().end() - start), *wanted));

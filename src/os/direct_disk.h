@@ -14,7 +14,9 @@
 namespace spillway {
 
 // Blocks until `data`, which must be aligned to a page, holds the extents' bytes one after another.
-Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data);
+// Extents that fit in `scratch` together, gaps and all, take one read. It is aligned likewise.
+Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data,
+                    MutableBytes scratch);
 
 // Keeps slabs in nameless files, bypassing the page cache: both of its users turn to the disk
 // because memory is short. Each slab belongs to one worker, which keeps its I/O in order.

@@ -13,6 +13,8 @@ namespace {
 using Run = ReaderLine::Run;
 
 constexpr size_t kMaxLines = 64;
+// For scattered pages on the disk. A pager has some twenty readers, and little memory of its own.
+constexpr size_t kScratchSize = 128 * kKiB;
 
 // Long enough for a donor that was asleep. If polling keeps failing, the donor may be waiting for
 // this very processor, so more and more fetches go straight to sleep.
@@ -85,7 +87,7 @@ class DirectReader final : public PageReader {
     for (size_t r = 0; r < run_count_; ++r) {
       if (const auto* slab = std::get_if<FilePlace>(&pages_[first_pages_[r]].source)) {
         Run& run = runs_[r];
-        const Status read = read_extents(*slab, run.extents, run.space);
+        const Status read = read_extents(*slab, run.extents, run.space, scratch_.bytes());
         run.state = read ? Run::State::kArrived : Run::State::kOver;
         run.due = {};
       }
@@ -173,6 +175,7 @@ class DirectReader final : public PageReader {
   LinkModel* link_model_;
   Sealer sealer_;
   std::vector<std::unique_ptr<ReaderLine>> lines_;
+  Buffer scratch_{kScratchSize};
   unsigned misses_ = 0;
   uint64_t fetches_to_sleep_ = 0;
 
