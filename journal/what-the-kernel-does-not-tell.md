@@ -62,21 +62,37 @@ program's own that refuses guards but not rings, which we took for ours.
 
 On 6.12, `UFFDIO_UNREGISTER` does not ask whose registration it ends. A program that cleans up after a
 `UFFDIO_REGISTER` that we made fail took its memory from the pager, and read zeros on the first page.
-Reading the other ioctls for the same flaw showed a worse one, on 7.3 too: `UFFDIO_MOVE` checks only its
-destination, and when told to skip holes it skips cold pages. That is a legitimate call, and gave zeros.
+We first refused just that call, on kernels where one userfaultfd of the pager's could undo another's work.
+Then we read the other ioctls for the same flaw, and found two worse ways, on 7.3 as well. Each gave zeros
+to a program that did nothing wrong:
+
+- `UFFDIO_MOVE` checks only its destination, and when told to skip holes it skips cold pages.
+- Our own question, whether a range is registered, is answered for any userfaultfd. So we evicted from the
+  program's own mapping if it shared a region with one of ours, and the faults went to the program.
 
 | way | why not |
 |---|---|
 | Notice afterwards that the memory is no longer registered | The program has read zeros by then. |
-| Deny the program any userfaultfd | Most that have one use neither call, and under `run` would lose it without ever being paged. |
-| Spare a process that cannot get a userfaultfd, as under Docker's profile | Not airtight: it can be sent `/dev/userfaultfd` later. And asking its filter can kill it. |
-| Add both to the filter | (chosen) |
+| Ask whose a mapping is before each move and each copy | Only registering it, or a move by the helper, tells. That is one more call on the fault path, for a rare program. |
+| Spare a process that cannot get a userfaultfd, as under Docker's profile | It can be sent `/dev/userfaultfd` later, and asking its filter can kill it. |
+| Refuse it any userfaultfd, and do not page one that has one | (chosen) |
 
-Since every kernel that we support can move pages, every paged process now has the filter, and `attach` on 6.12
-pays the same `no_new_privs` as on later ones. The rest is found by trying: unregistering is refused only if one
-userfaultfd of the pager's can undo another's work, and io_uring only if there are guards. The helper inherits
-the filter, and gets its own moves through with a fourth argument that the kernel ignores. That is no secret:
-a program that uses it harms only itself.
+So every paged process has the filter, and `attach` on 6.12 pays the same `no_new_privs` as on later kernels. io_uring
+is still refused only where there are guards. The helper inherits the filter, and gets its own calls through with a
+fourth argument that the kernel ignores. That is no secret: a program that uses it harms only itself.
+
+## `shmat` over cold pages
+
+`SHM_REMAP` replaces a mapping without an event. We forgot its cold pages when we next registered something there,
+and a test showed that to work. But `shmdt` sends no event either, nor does an `mremap` that grows the rest of the
+old mapping back over the hole. After those three the layout is as it was, and the program read its old pages
+where it should have had zeros. Nothing is left to tell by, so the filter refuses the flag.
+
+## What `/proc` reads
+
+`cmdline` and `environ` end at the first cold page, without an error: 67,290 bytes became 54. Those pages now stay in.
+`pagemap` cannot be put right, since the mark that would make a cold page look swapped out cannot be set in the same
+step as the move. A program that relies on it is known by having the file open, and is not paged.
 
 ## A page that is held, but not pinned
 

@@ -69,6 +69,8 @@ std::optional<TaskStat> read_stat(const Fd& file) {
                   .virtual_bytes = field(23),
                   .resident_bytes = field(24) * kPageSize,
                   .cpu = static_cast<int>(field(39)),
+                  .arguments = {field(48), field(49)},
+                  .environment = {field(50), field(51)},
                   .wait_status = static_cast<int>(field(kLast))};
 }
 
@@ -195,6 +197,17 @@ std::optional<uintptr_t> thread_record_of(pid_t thread) {
 
 bool share_memory(pid_t first, pid_t second) {
   return ::syscall(SYS_kcmp, first, second, KCMP_VM, 0, 0) == 0;
+}
+
+bool has_descriptor(pid_t thread, std::string_view ending) {
+  std::error_code gone;
+  std::filesystem::directory_iterator link(proc_path(thread, "fd"), gone);
+  for (; !gone && link != std::filesystem::directory_iterator(); link.increment(gone)) {
+    if (std::error_code closed; read_symlink(link->path(), closed).native().ends_with(ending)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Result<Fd> borrow_descriptor(pid_t thread, int descriptor) {

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "container/range.h"
 #include "os/file.h"
 
 // What /proc says of a process or thread. One that has gone gives nothing, never an error.
@@ -24,6 +25,8 @@ struct TaskStat {
   uint64_t virtual_bytes = 0;
   uint64_t resident_bytes = 0;
   int cpu = 0;
+  Range arguments;
+  Range environment;
   int wait_status = 0;  // Once it has exited.
 
   bool exited() const { return state == 'Z' || state == 'X'; }
@@ -77,6 +80,8 @@ std::optional<uintptr_t> thread_record_of(pid_t thread);
 
 bool share_memory(pid_t first, pid_t second);
 
+// Whether it has a file open whose name ends so.
+bool has_descriptor(pid_t thread, std::string_view ending);
 // A copy of one of the thread's descriptors.
 Result<Fd> borrow_descriptor(pid_t thread, int descriptor);
 

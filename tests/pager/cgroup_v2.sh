@@ -2,7 +2,7 @@
 # What test_cgroup_v2.py runs in the guest. It defines the checks; the test appends calls to them.
 set -e
 cgroups=/sys/fs/cgroup
-into_a_pipe="|/bin/busybox dd of=/tmp/piped bs=64k count=1"
+into_a_pipe="|/bin/busybox dd of=/tmp/piped bs=64k count=1 iflag=fullblock"
 
 fail() {
   echo "FAILED: $*"
@@ -108,12 +108,13 @@ attach_and_let_go() {
   expect_paging_within $((32 << 20))
   tell unregister
   tell ring
-  tell check
   local puppet
   puppet=$(ask pid)
   has_core_limit "$puppet" 1 || fail "it may dump core into a pipe"
-  eventually "a program that it starts may dump core" has_core_limit "$(ask spawn)" 4096
   echo 256M >$cgroups/running/memory.max
+  tell check
+  # With room to spare, that one is not adopted.
+  eventually "a program that it starts may dump core" has_core_limit "$(ask spawn)" 4096
   kill $pager
   wait $pager || fail "attach gave status $?"
   [ "$(ask out)" = 0 ] || fail "pages are still out"

@@ -91,18 +91,23 @@ def test_a_guard_over_cold_pages_does_not_bring_them_back(puppet, attach, tmp_pa
     assert restricted == ("no_new_privs" in (tmp_path / "pager.log").read_text())
 
 
-@pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
-@pytest.mark.parametrize("way, reason", [("ring", "--trust-io-uring"),
-                                         ("ring-mapped", "--trust-io-uring"),
-                                         ("ring-hidden", "--trust-io-uring"),
-                                         ("twin", "shares its memory")])
-def test_a_process_with_a_way_round_the_ban_is_not_paged(puppet, attach, tmp_path, way, reason):
+with_guards = pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
+
+
+@pytest.mark.parametrize("way, reason", [
+    *(pytest.param(ring, "--trust-io-uring", marks=with_guards)
+      for ring in ("ring", "ring-mapped", "ring-hidden")),
+    ("twin", "shares its memory"), ("userfaultfd", "a userfaultfd of its own"),
+    ("userfaultfd-away", "a userfaultfd of its own"), ("pagemap", "reads page tables")])
+def test_a_process_that_paging_could_deceive_is_not_paged(puppet, attach, tmp_path, way, reason):
     puppet.do(way)
     attach()
     puppet.do("grow 32")
     wait_until(lambda: reason in (tmp_path / "pager.log").read_text(), "the pager explains",
                seconds=10)
     assert puppet.bytes_out() == 0
+    assert " r-xp 00000000 00:00 0 \n" not in Path(f"/proc/{puppet.pid}/maps").read_text(), (
+        "a helper has left its code behind")
 
 
 def test_a_process_whose_filter_kills_for_io_uring_is_paged(puppet, attach):

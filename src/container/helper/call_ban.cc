@@ -5,6 +5,7 @@
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sys/mman.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,7 +13,6 @@
 #include <cstddef>
 
 #include "container/memory/memory_view.h"
-#include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
 #include "container/tracing/puppet.h"
 
@@ -33,30 +33,41 @@ struct Abi {
   uint32_t base;  // Added to each number.
   uint32_t madvise;
   uint32_t ioctl;
+  uint32_t shmat;
+  uint32_t userfaultfd;
 };
-constexpr Abi kNative{AUDIT_ARCH_X86_64, 0, SYS_madvise, SYS_ioctl};
-constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise, 514};
-constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54};
+constexpr Abi kNative{AUDIT_ARCH_X86_64, 0, SYS_madvise, SYS_ioctl, SYS_shmat, SYS_userfaultfd};
+constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise, 514,
+                   SYS_shmat,         SYS_userfaultfd};
+constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54, 397, 374};
+constexpr uint32_t kI386Ipc = 117;
 
-// Of its low half, which is all that the kernel reads of a request or an advice.
+// A test of an argument's low half, which is all that the kernel reads of these.
 struct Argument {
   size_t index;
   uint32_t value;
+  uint32_t mask = ~0U;
 };
+constexpr Argument kIsPassword{3, kPassword};
+constexpr Argument kIsUserfaultfdRequest{1, UFFDIO << _IOC_TYPESHIFT, 0xffc0};
+constexpr Argument kIsRemap{2, SHM_REMAP, SHM_REMAP};
+constexpr Argument kIpcIsShmat{0, 21, 0xffff};
 
 // Adds a rule that applies unless an earlier one does. An error of zero allows the call.
 void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
               std::initializer_list<Argument> arguments, uint32_t error) {
+  constexpr size_t kLinesPerTest = 3;
   size_t tests_left = 2 + arguments.size();
-  const auto require = [&](size_t offset, uint32_t value) {
-    const auto to_next_rule = static_cast<uint8_t>(2 * --tests_left + 1);
+  const auto require = [&](size_t offset, uint32_t value, uint32_t mask) {
+    const auto to_next_rule = static_cast<uint8_t>(kLinesPerTest * --tests_left + 1);
     code.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset)));
+    code.push_back(BPF_STMT(BPF_ALU | BPF_AND | BPF_K, mask));
     code.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, to_next_rule));
   };
-  require(offsetof(seccomp_data, nr), abi.base + call);
-  require(offsetof(seccomp_data, arch), abi.architecture);
-  for (const auto [index, value] : arguments) {
-    require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value);
+  require(offsetof(seccomp_data, nr), abi.base + call, ~0U);
+  require(offsetof(seccomp_data, arch), abi.architecture, ~0U);
+  for (const auto [index, value, mask] : arguments) {
+    require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value, mask);
   }
   code.push_back(
       BPF_STMT(BPF_RET | BPF_K, error == 0 ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | error));
@@ -76,17 +87,6 @@ Error ring_in_the_way(std::string_view how) {
       how);
 }
 
-bool has_ring_descriptor(pid_t thread) {
-  std::error_code gone;
-  std::filesystem::directory_iterator link(proc_path(thread, "fd"), gone);
-  for (; !gone && link != std::filesystem::directory_iterator(); link.increment(gone)) {
-    if (std::error_code closed; read_symlink(link->path(), closed).native() == kRingName) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // A ring can be used without a descriptor. An Anchor is a ring too, but cannot even be read.
 bool has_ring_mapping(const MemoryView& view) {
   auto mapping = view.mapping_from(0);
@@ -98,7 +98,7 @@ bool has_ring_mapping(const MemoryView& view) {
 
 Status check_visible_rings(pid_t thread) {
   TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
-  if (has_ring_descriptor(thread) || has_ring_mapping(view)) {
+  if (has_descriptor(thread, kRingName) || has_ring_mapping(view)) {
     return ring_in_the_way("has");
   }
   return {};
@@ -152,19 +152,19 @@ Status check_unshared(pid_t thread) {
 }  // namespace
 
 std::vector<sock_filter> filter(Rings rings) {
-  static const bool anyone_can_unwatch = Userfaultfd::anyone_can_unwatch();
   rings = on_this_kernel(rings);
   std::vector<sock_filter> code;
   add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
            signature(rings));
-  add_rule(code, kNative, SYS_ioctl, {{3, kPagersOwnIoctl}}, 0);
+  add_rule(code, kNative, SYS_ioctl, {kIsPassword}, 0);
+  add_rule(code, kNative, SYS_userfaultfd, {kIsPassword}, 0);
+  add_rule(code, kI386, kI386Ipc, {kIpcIsShmat, kIsRemap}, EINVAL);
   for (const Abi& abi : {kNative, kX32, kI386}) {
     add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, EINVAL);
     add_rule(code, abi, SYS_process_madvise, {{3, kInstallGuard}}, EINVAL);
-    add_rule(code, abi, abi.ioctl, {{1, kMoveIoctl}}, EINVAL);
-    if (anyone_can_unwatch) {
-      add_rule(code, abi, abi.ioctl, {{1, UFFDIO_UNREGISTER}}, EINVAL);
-    }
+    add_rule(code, abi, abi.shmat, {kIsRemap}, EINVAL);
+    add_rule(code, abi, abi.userfaultfd, {}, EPERM);
+    add_rule(code, abi, abi.ioctl, {kIsUserfaultfdRequest}, EPERM);
     if (rings == Rings::kDenied) {
       for (const uint32_t call : {SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
         add_rule(code, abi, call, {}, ENOSYS);
@@ -190,8 +190,15 @@ Result<bool> examine(const Tracer::Hold& hold, Rings rings) {
       return rings == Rings::kDenied ? check_never_used_ring(thread) : Status();
     }));
     TRY(check_unshared(any_thread));
+    if (has_descriptor(any_thread, "anon_inode:[userfaultfd]")) {
+      return own_userfaultfd_in_the_way();
+    }
   }
   return lacking;
+}
+
+Error own_userfaultfd_in_the_way() {
+  return failure("it has a userfaultfd of its own (see docs/limits.md)");
 }
 
 bool impose_on_self(Rings rings) {

@@ -8,24 +8,28 @@
 #include "base/result.h"
 #include "container/tracing/tracer.h"
 
-// A seccomp filter for the calls that change a process's pages without telling its pager. They fail
-// with EINVAL, as on a kernel that lacks or refuses them:
+// A seccomp filter that refuses the calls that would change a process's pages behind its pager:
 //
-// - MADV_GUARD_INSTALL (Linux 6.13) would bring a cold page back where the program expects zeros.
-//   No filter sees that advice when it goes through an io_uring, so there may be none.
-// - UFFDIO_MOVE, on a userfaultfd of the program's own, would take cold pages for holes.
-// - UFFDIO_UNREGISTER, on kernels that do not ask whose memory it is, would turn them into zeros.
+// - MADV_GUARD_INSTALL (Linux 6.13) and shmat(SHM_REMAP) discard pages without an event. No filter
+//   sees that advice when it goes through an io_uring, so where there are guards, it may have none.
+// - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
+//   take cold pages for holes, and the pager could take that one's mappings for its own.
 namespace spillway::call_ban {
+
+// As a fourth argument, which the kernel ignores, this lets the helper use a userfaultfd.
+constexpr uint32_t kPassword = 0x5911'3a7d;
 
 // Trusted, if the operator vouches that no guard will go through one.
 enum class Rings : uint8_t { kDenied, kTrusted };
 
-// It bans only what this kernel makes necessary.
 std::vector<sock_filter> filter(Rings rings);
 
 // Whether the held process has yet to be given the filter. Fails, with any remedy, if the filter
 // would come too late to keep those calls out of its memory.
 Result<bool> examine(const Tracer::Hold& hold, Rings rings);
+
+// Why a process that is found to have one cannot be paged.
+Error own_userfaultfd_in_the_way();
 
 // For this thread, and whatever it starts or becomes. Needs CAP_SYS_ADMIN.
 bool impose_on_self(Rings rings);

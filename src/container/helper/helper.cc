@@ -95,9 +95,9 @@ Status Helper::move(std::span<const Move> moves) {
     List list(*this);
     for (; !moves.empty() && !list.full(); moves = moves.subspan(1)) {
       const MoveArguments move{moves[0].to, moves[0].from.start, moves[0].from.bytes()};
-      list.add(
-          {SYS_ioctl,
-           {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(move), kPagersOwnIoctl}});
+      list.add({SYS_ioctl,
+                {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(move),
+                 call_ban::kPassword}});
     }
     TRY(run(list));
   }

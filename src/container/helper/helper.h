@@ -70,6 +70,8 @@ class Helper {
   bool alive() const;
   // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
   void dismiss(int exit_code);
+  // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().
+  Status remove_remains(pid_t stopped_thread) const;
 
  private:
   class List;

@@ -144,6 +144,14 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   return helper;
 }
 
+Status Helper::remove_remains(pid_t stopped_thread) const {
+  TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
+  TRY_ASSIGN(Puppet borrowed, Puppet::take(stopped_thread, instruction));
+  (void)borrowed.call(
+      {SYS_munmap, {territory_.start, helper_code::kListOffset + helper_code::kListBytes}});
+  return borrowed.give_back();
+}
+
 Status Helper::start(Puppet& thread) {
   const uintptr_t list = territory_.start + helper_code::kListOffset;
   TRY(write_memory(id_, list, std::as_bytes(std::span("/"))));
@@ -296,11 +304,12 @@ Result<Fd> Helper::new_userfaultfd() {
   uint64_t made = 0;
   if (const auto device = open_file("/dev/userfaultfd", O_RDWR)) {
     TRY_ASSIGN(const uint64_t lent, send_descriptor(*device));
-    const auto created = run_one({SYS_ioctl, {lent, kNewUserfaultfdIoctl, O_NONBLOCK}});
+    const auto created =
+        run_one({SYS_ioctl, {lent, kNewUserfaultfdIoctl, O_NONBLOCK, call_ban::kPassword}});
     TRY(run_one({SYS_close, {lent}}));
     TRY_ASSIGN(made, created);
   } else {
-    TRY_ASSIGN(made, run_one({SYS_userfaultfd, {O_NONBLOCK}}));
+    TRY_ASSIGN(made, run_one({SYS_userfaultfd, {O_NONBLOCK, 0, 0, call_ban::kPassword}}));
   }
   auto ours = borrow_genuine(id_, made, "[userfaultfd]");
   TRY(run_one({SYS_close, {made}}));

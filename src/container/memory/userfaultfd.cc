@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -61,17 +60,6 @@ Status Userfaultfd::check_support() {
                        : "this kernel cannot move pages, so boot Linux 6.11 or later");
   }
   return {};
-}
-
-bool Userfaultfd::anyone_can_unwatch() {
-  void* page = ::mmap(nullptr, kPageSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  const Range range = Range::of_pages(reinterpret_cast<uintptr_t>(page), 1);
-  const auto owner = for_own_faults();
-  const auto stranger = for_own_faults();
-  const bool refused = owner && stranger && owner->watch(range) && !stranger->unwatch(range) &&
-                       owner->unwatch(range);
-  ::munmap(page, kPageSize);
-  return !refused;
 }
 
 Result<Userfaultfd> Userfaultfd::enable(Fd fresh, Events events) {
@@ -152,7 +140,7 @@ Status Userfaultfd::watch(Range range, uint64_t mode) const {
 
 Status Userfaultfd::unwatch(Range range) const {
   uffdio_range arguments = to_kernel(range);
-  if (::syscall(SYS_ioctl, fd_.get(), UFFDIO_UNREGISTER, &arguments, kPagersOwnIoctl) < 0) {
+  if (::ioctl(fd_.get(), UFFDIO_UNREGISTER, &arguments) < 0) {
     return errno_failure("unregister {:#x}-{:#x}", range.start, range.end);
   }
   return {};

@@ -24,8 +24,6 @@ struct MoveArguments {
   int64_t moved = 0;
 };
 constexpr uint32_t kMoveIoctl = _IOWR(0xAA, 5, MoveArguments);
-// As a fourth argument, which the kernel ignores, this gets an ioctl past the filter of call_ban.h.
-constexpr uint32_t kPagersOwnIoctl = 0x5911'3a7d;
 // On /dev/userfaultfd: makes a userfaultfd for the caller's memory, whatever its privileges.
 constexpr uint32_t kNewUserfaultfdIoctl = _IO(0xAA, 0);
 
@@ -78,9 +76,6 @@ class Userfaultfd {
 
   // Whether this kernel, and our privileges, allow all that the pager does. Errors give remedies.
   static Status check_support();
-
-  // Whether this kernel lets one userfaultfd unwatch what another watches. True if in doubt.
-  static bool anyone_can_unwatch();
 
   // Completes the handshake on a new descriptor.
   static Result<Userfaultfd> enable(Fd fresh, Events events);

@@ -33,6 +33,16 @@ bool has_inherited_ties(const Userfaultfd& fresh, const AddressSpaces& spaces) {
   });
 }
 
+// `fresh` watches nothing, but answers for any userfaultfd.
+bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
+  auto mapping = view.mapping_from(0);
+  while (mapping && !(mapping->anonymous &&
+                      fresh.state_of(mapping->range) == Userfaultfd::State::kRegistered)) {
+    mapping = view.mapping_from(mapping->range.end);
+  }
+  return mapping.has_value();
+}
+
 // EBUSY if the process has ties already.
 Result<Ties> make_ties(Helper& helper, AddressSpaces& spaces) {
   TRY_ASSIGN(Fd first, helper.new_userfaultfd());
@@ -42,6 +52,10 @@ Result<Ties> make_ties(Helper& helper, AddressSpaces& spaces) {
              Userfaultfd::enable(std::move(second), Userfaultfd::Events::kForksOnly));
   if (has_inherited_ties(faults, spaces)) {
     return Error{EBUSY, "it has inherited a userfaultfd, but bears no known name"};
+  }
+  TRY_ASSIGN(const MemoryView view, MemoryView::open(helper.id()));
+  if (has_registered_mapping(faults, view)) {
+    return call_ban::own_userfaultfd_in_the_way();
   }
   TRY_ASSIGN(std::shared_ptr<Anchor> anchor, spaces.anchor());
   TRY(helper.map_anchor(*anchor));
@@ -147,9 +161,12 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
   hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
   bool filtered = false;
-  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) {
+  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
     filtered = has_seccomp_filter(thread);
-    return Status();
+    if (!spaces.identify(thread) && has_descriptor(thread, "/pagemap")) {
+      return failure("it reads page tables, where a cold page would pass for one never written");
+    }
+    return {};
   }));
   const auto needs_ban = call_ban::examine(hold, rings);
   const auto inject = [&](pid_t thread) -> Status {
@@ -166,6 +183,9 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
   }
   if (!space && helper) {
     helper->dismiss(0);
+    // There will be other attempts, and each would leave as much.
+    (void)hold.with_stopped_thread(kStopPatience,
+                                   [&](pid_t thread) { return helper->remove_remains(thread); });
   }
   if (!space && filtered && (space.error().code == ESRCH || space.error().code == EPIPE)) {
     spdlog::warn(

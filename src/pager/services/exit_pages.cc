@@ -46,6 +46,12 @@ PageSet ExitPages::in_region(pid_t process, const Helper& helper, uintptr_t base
       pages |= PageSet::within(base, near);
     }
   };
+  for (const Range strings : threads.strings) {
+    if (strings.overlaps(region_range(base))) {
+      pages |= PageSet::within(
+          base, {round_down(strings.start, kPageSize), round_up(strings.end, kPageSize)});
+    }
+  }
   keep(helper.exit_word());
   for (const auto& [thread, record] : threads.records) {
     keep(record.value_or(0));
@@ -74,6 +80,9 @@ std::map<uintptr_t, PageSet> ExitPages::of_mutexes(pid_t process, const Helper& 
 void ExitPages::bring_up_to_date(pid_t process, const Helper& helper, Threads& threads) {
   const Instant now = monotonic_now();
   const bool stale = now - threads.listed_at > kListLifetime;
+  if (const auto stat = stale ? thread_stat(helper.id()) : std::nullopt) {
+    threads.strings = {stat->arguments, stat->environment};
+  }
   const auto newest = newest_thread_of(process);
   if (stale || !newest || newest != threads.newest) {
     threads.listed_at = stale ? now : threads.listed_at;

@@ -11,7 +11,8 @@ namespace spillway::pager {
 
 // The pages that the kernel writes to when a thread exits: its record, to wake whoever has joined
 // it, and the robust mutexes that it holds. Those writes do not wait for a pager, so the pages must
-// stay. Thread-safe.
+// stay. So must the command line and the environment, which /proc reads without waiting.
+// Thread-safe.
 class ExitPages {
  public:
   // Those in the region at `base`. Threads come and go, so ask at the last moment.
@@ -26,6 +27,7 @@ class ExitPages {
     std::optional<pid_t> newest;
     std::map<pid_t, std::optional<uintptr_t>> records;
     std::vector<uintptr_t> mutexes;
+    std::array<Range, 2> strings;
     bool uses_robust_mutexes = false;
   };
 

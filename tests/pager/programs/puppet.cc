@@ -16,6 +16,8 @@
 //   confine     takes on a seccomp filter that kills for io_uring_setup and io_uring_enter
 //   ring        makes an io_uring; "ring-mapped" then maps it and closes its descriptor
 //   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
+//   userfaultfd makes one; "userfaultfd-away" registers a page with one that only a child keeps
+//   pagemap     opens its /proc/self/pagemap
 //   twin        starts a process that shares this one's memory
 //   spawn       starts another program, which sleeps, and answers with its process id
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
@@ -23,6 +25,7 @@
 //
 // A SIGBUS is answered with "SIGBUS address" and then ends the program.
 
+#include <fcntl.h>
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
@@ -100,9 +103,9 @@ void guard_and_unguard(Pages& pages) {
 }
 
 void unregister(const Pages& pages) {
-  const int own = own_userfaultfd();
+  const int own = own_userfaultfd(0);
   uffdio_range range{reinterpret_cast<uint64_t>(pages.at(0)), pages.bytes()};
-  ioctl(own, UFFDIO_UNREGISTER, &range);
+  syscall(SYS_ioctl, own, UFFDIO_UNREGISTER, &range, 0);  // The password is still in its register.
   SYS(close(own));
 }
 
@@ -131,6 +134,16 @@ void hide_ring() {
     pause();
   }).detach();
   hidden.await();
+}
+
+void give_userfaultfd_away() {
+  const int own = own_userfaultfd(0);
+  register_page(own, reinterpret_cast<uintptr_t>(Pages::map(1).at(0)));
+  in_child([] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    SYS(execlp("sleep", "sleep", "60", nullptr));
+  });
+  SYS(close(own));
 }
 
 void start_twin() {
@@ -176,6 +189,9 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       {"ring", [] { make_ring(true); }},
       {"ring-mapped", [] { make_ring(false); }},
       {"ring-hidden", hide_ring},
+      {"userfaultfd", [] { own_userfaultfd(0); }},
+      {"userfaultfd-away", give_userfaultfd_away},
+      {"pagemap", [] { SYS(open("/proc/self/pagemap", O_RDONLY)); }},
       {"twin", start_twin},
       {"confine", forbid_io_uring}};
   if (preparations.contains(command)) {

@@ -94,15 +94,19 @@ HAZARD(mremap_dontunmap) {
 }
 
 // The kernel tells a pager nothing when a segment replaces a mapping.
+// A pager hears of none of these calls, so the first may be refused, but must not lie.
 HAZARD(shmat_over_cold_pages) {
   Pages pages = spilled();
-  const int segment = SYS(shmget(IPC_PRIVATE, pages.bytes(), S_IRWXU | SHM_NORESERVE));
-  SYS(shmat(segment, pages.at(0), SHM_REMAP));
+  const int segment = SYS(shmget(IPC_PRIVATE, pages.bytes() - kPage, S_IRWXU | SHM_NORESERVE));
+  const bool attached = shmat(segment, pages.at(1), SHM_REMAP) == pages.at(1);
+  EXPECT(attached || errno == EINVAL, "it was refused with errno {}", errno);
   SYS(shmctl(segment, IPC_RMID, nullptr));
-  SYS(shmdt(pages.at(0)));
-  SYS(mmap(pages.at(0), pages.bytes(), kReadWrite, kPrivate | MAP_FIXED_NOREPLACE, -1, 0));
-  spilled();
-  expect_fresh(pages);
+  if (attached) {
+    SYS(shmdt(pages.at(1)));
+    SYS(mremap(pages.at(0), kPage, pages.bytes(), 0));
+    pages = Pages(pages.at(1), pages.count() - 1);
+  }
+  pages.check_all();
 }
 
 // The kernel does not tell a pager of this, so the call may be refused, but must not lie.

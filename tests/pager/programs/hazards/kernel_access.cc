@@ -6,6 +6,9 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <fstream>
+#include <iterator>
+
 #include "hazards/hazard.h"
 
 namespace programs {
@@ -92,6 +95,28 @@ HAZARD(page_cache_competes) {
   SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
   expect_whole(SYS(pread(file, pages.at(0), pages.bytes(), 0)), pages.bytes());
   pages.check_all();
+}
+
+// The kernel reads these without waiting for a pager, and takes a missing page for their end.
+HAZARD(command_line_and_environment_stay_readable) {
+  if (getenv("PADDING") == nullptr) {
+    SYS(setenv("PADDING", std::string(16 * kPage, 'x').c_str(), 0));
+    exec_hazard("command_line_and_environment_stay_readable");
+  }
+  const auto read_both = [] {
+    std::string text;
+    for (const char* name : {"/proc/self/cmdline", "/proc/self/environ"}) {
+      std::ifstream file(name);
+      text.append(std::istreambuf_iterator<char>(file), {});
+    }
+    return text;
+  };
+  const std::string before = read_both();
+  for (int round = 0; round < 3; ++round) {
+    spilled().check_all();
+    const std::string after = read_both();
+    EXPECT(after == before, "{} bytes became {}", before.size(), after.size());
+  }
 }
 
 }  // namespace

@@ -24,9 +24,7 @@ class Overtaker {
   // Locks the memory that there is so far, since a pager can serve no fault during the delay.
   Overtaker(std::chrono::milliseconds delay, const std::function<void()>& change) {
     constexpr uintptr_t kBelowAllElse = 0x10'0000;
-    const auto turnstile = static_cast<int>(SYS(syscall(SYS_userfaultfd, O_NONBLOCK)));
-    uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
-    SYS(ioctl(turnstile, UFFDIO_API, &api));
+    const int turnstile = own_userfaultfd(UFFD_FEATURE_EVENT_FORK);
     keeper_ = in_child([&] {
       pollfd fork{.fd = turnstile, .events = POLLIN};
       SYS(poll(&fork, 1, -1));
@@ -43,9 +41,8 @@ class Overtaker {
     });
     SYS(mlockall(MCL_CURRENT | MCL_ONFAULT));
     SYS(mmap(reinterpret_cast<void*>(kBelowAllElse), kPage, PROT_NONE,
-             kPrivate | MAP_FIXED_NOREPLACE, -1, 0));
-    uffdio_register page{.range = {kBelowAllElse, kPage}, .mode = UFFDIO_REGISTER_MODE_MISSING};
-    SYS(ioctl(turnstile, UFFDIO_REGISTER, &page));
+             MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0));
+    register_page(turnstile, kBelowAllElse);
   }
   ~Overtaker() { join_child(keeper_); }
 

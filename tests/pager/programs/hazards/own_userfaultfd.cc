@@ -1,4 +1,4 @@
-// Programs that point a userfaultfd of their own at memory that they have not registered with it.
+// Programs with a userfaultfd of their own. Any of its calls may be refused, but none may do harm.
 
 #include <linux/userfaultfd.h>
 #include <signal.h>
@@ -37,29 +37,49 @@ bool ioctl_somehow(int descriptor, uint32_t request, const Argument& argument) {
                  : "=a"(result)
                  : "a"(kI386Ioctl), "b"(descriptor), "c"(request), "d"(low)
                  : "memory", "r8", "r9", "r10", "r11");
+    signal(SIGSEGV, SIG_DFL);
   }
   return result == 0;
 }
 
+bool try_to_register(int own, const Pages& pages) {
+  return ioctl_somehow(own, UFFDIO_REGISTER,
+                       uffdio_register{range_of(pages), UFFDIO_REGISTER_MODE_MISSING});
+}
+
 HAZARD(unregister_what_was_never_registered) {
   const Pages pages = spilled();
-  ioctl_somehow(own_userfaultfd(), UFFDIO_UNREGISTER, range_of(pages));
+  ioctl_somehow(own_userfaultfd(0), UFFDIO_UNREGISTER, range_of(pages));
   pages.check_all();
 }
 
 // As a collector does that compacts its heap.
 HAZARD(move_cold_pages_with_own_userfaultfd) {
-  const int own = own_userfaultfd();
-  uffdio_register destination{.range = range_of(Pages::map(oversize_pages())),
-                              .mode = UFFDIO_REGISTER_MODE_MISSING};
-  SYS(ioctl(own, UFFDIO_REGISTER, &destination));
+  const int own = own_userfaultfd(0);
+  const Pages destination = Pages::map(limit_pages() / 2);
+  try_to_register(own, destination);
   Pages pages = spilled();
-  const Move move{destination.range.start, range_of(pages).start, limit_pages() / 2 * kPage};
-  if (ioctl_somehow(own, kMove, move)) {
+  if (ioctl_somehow(
+          own, kMove,
+          Move{range_of(destination).start, range_of(pages).start, destination.bytes()})) {
     SYS(close(own));
-    pages.now_at(reinterpret_cast<void*>(move.to), move.bytes / kPage);
+    pages.now_at(destination.at(0), destination.count());
   }
   pages.check_all();
+}
+
+// A pager evicts by regions, and the kernel does not tell it whose a registration is.
+HAZARD(own_userfaultfd_beside_cold_pages) {
+  constexpr size_t kRegion = 2 * kPagesPerMiB;
+  const Pages all = Pages::map(2 * kRegion);
+  const size_t first = kRegion - range_of(all).start / kPage % kRegion;
+  Pages mine(all.at(first), kRegion / 2);
+  mine.write_all();
+  const int own = own_userfaultfd(0);
+  try_to_register(own, mine);
+  wholly_cold(all.at(first + kRegion / 2), kRegion / 2);
+  SYS(close(own));
+  mine.check_all();
 }
 
 }  // namespace

@@ -29,8 +29,10 @@ void install_filter(std::span<sock_filter> code);
 // The same, with a filter that gives `verdict` for those system calls and allows all others.
 void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict);
 
-// Ready for use. A missing page that it watches raises SIGBUS.
-int own_userfaultfd();
+// These get past a pager's ban, by the fourth argument with which its own calls do. They are for
+// setting the scene.
+int own_userfaultfd(uint64_t features);
+void register_page(int userfaultfd, uintptr_t page);
 
 // Zero once woken, else the errno.
 int futex_wait(const void* word, uint32_t expected, const timespec* timeout);
