@@ -154,6 +154,9 @@ A helper that shared only the memory would be invisible to `unshare` and to secc
 would keep the old memory alive after an `exec`, show up in `wait`, and be counted twice by anything
 that adds up resident sizes. A thread dies at the right moments by itself.
 
+`TSYNC` would also work if the helper had no filter of its own. But then a program that confined itself after adoption
+could make any call through the helper, whose list it can write. A visible error is the lesser harm.
+
 ## Telling that a page is unchanged
 
 Write-protection would cost a fault for each page that is written. A fingerprint costs 0.5 µs on the

@@ -94,6 +94,10 @@ where it should have had zeros. Nothing is left to tell by, so the filter refuse
 `pagemap` cannot be put right, since the mark that would make a cold page look swapped out cannot be set in the same
 step as the move. A program that relies on it is known by having the file open, and is not paged.
 
+A wrong guess: a write through `mem` holds its page by a plain reference, so we expected to lose some. 48 threads
+making such writes for 20 s on three cores lost none. The writer has the address space's lock throughout, and
+unregistering the staging area waits for that before we read the page.
+
 ## A page that is held, but not pinned
 
 `UFFDIO_MOVE` refuses a pinned page, but not one with a plain reference, which is what

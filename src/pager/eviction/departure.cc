@@ -121,6 +121,7 @@ void Departure::move_now(std::span<const Helper::Move> moves) {
   } else {
     moved_ = {};
   }
+  // This also waits for any write through /proc/PID/mem that had hold of a page as it moved.
   (void)space_.faults().unwatch(staging);
 }
 
