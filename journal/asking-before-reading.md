@@ -63,12 +63,41 @@ A thread that faults inside a call while a stop is pending raises and withdraws 
 deceived the first. And `userfaultfd_event_complete` wakes *every* thread that waits for an event, so after
 each read the others are running until they have had a processor.
 
-That is still too often for `realloc` to die of. So after a surprise, a mapping that reaches into the range from
-outside is taken to have grown. A failed call leaves its range split off, so to be wrong it takes a merge as well.
-It also takes a call that can fail with no hole in its range: a limit that has been lowered below what is mapped
-already, a reservation that is refused, or a kernel without memory. [limits.md](../docs/limits.md) lists it.
+That is still too often for `realloc` to die of. So for a while, after a surprise, a mapping that reached into the
+range from outside was taken to have grown. A failed call followed by a merge looks the same, and gave zeros.
 
 Asking only the 64 latest callers of a larger process was one more source of surprises, and has gone.
+
+## Never guessing
+
+That guess has gone. In its place, the layout is looked at as well as the threads: an unmapping that is queued has
+happened, so its cold pages lie in no registered mapping until we read it, whether or not we found its thread.
+If no call accounts for such pages, the process is held first. After a surprise, pages that were not seen vacant
+are lost.
+
+`threads_reallocate_trim_and_fork`, on two and four cores without real-time priority, showed what was left. Each
+row adds to the one before:
+
+| | unmappings of cold pages that were a surprise | runs that got `SIGBUS` |
+|---|---|---|
+| Look at 16 mappings, or all if events overlap | 17 | 6 of 150 |
+| Keep what was seen, and look again straight after a surprise | 12 | 2 of 200 |
+| Look at all mappings if there are several threads | 14 | 0 of 250 |
+| Read no faults ahead of a hold while such an unmapping waits; ask again if we were preempted before a read | 1, and that under a hold | 0 of 400 |
+
+We had blamed missed threads. Most surprises in fact came from reading the waiting faults before a hold: one was
+withdrawn, and an event came in its place.
+
+Thinking it through also found a second way to zeros. The range of a *failed* call is vacant too, if a thread that
+we see only as running has just moved it. So an unmapping of cold pages now holds the process unless every other
+thread is seen asleep. That is the one real price. The median `munmap` of one cold page, one run each:
+
+| other threads | none | 8 asleep | 3 running |
+|---|---|---|---|
+| before, µs | 68 | 86 | 89 |
+| after, µs | 65 | 105 | 893 |
+
+A marker in the page table for each cold page would leave no doubt at all, but costs a call for each run evicted.
 
 ## What it turned up
 

@@ -87,22 +87,29 @@ the fork at a userfaultfd of its own: all six variants then gave wrong bytes.
 | Have ptrace stop the child | That is decided before we hear of the fork. |
 | Write-protect the word in which the kernel stores the child's id, and then read its flags | (chosen) |
 
-So a child of glibc's `fork` stops before its first instruction. Any other child stops at its first use
-of the stack, which a call to `madvise` is. As that is less than a proof, its parent's flags must agree
-too, or the pages are lost. To deceive both, a child would have to make the system call from inline
-assembly, straight after the fork, while another thread made the same change to the same range.
+So a child of glibc's `fork` stops before its first instruction. Any other child used to stop at its first use
+of the stack, and was believed as far as its parent's flags agreed. That was less than a proof: a child that
+made the call from inline assembly, while another thread made the same change, read zeros.
 
-We looked again for a way to close that, and found none that we would run. Between the copy and the child's
-first instruction, `copy_process` takes nothing from the parent that we could still change, except its cgroup.
+Between the copy and the child's first instruction, `copy_process` takes nothing from the parent that we could
+still change, except its cgroup. So such a fork's parent is now moved into a frozen cgroup of version 2 beneath
+its own, the child is born there, and both are moved back once we have looked. Hosts on version 1 have that
+hierarchy too. A fork that names its child's cgroup has that one frozen instead.
+
+A raw fork, exit and wait, with half of 200 MiB out, went from 3.1 to 5.0 ms with one thread, and from 5.5 to 6.1 ms
+with nine (medians of 40, one run each, on a busy machine). We had expected 20 ms, for the kernel's lock on
+migration. The parent's `smaps` is no longer read, which pays for part of it.
 
 | way | why not |
 |---|---|
-| Freeze the container, so that the child is born frozen | It stops every process for each fork of a threaded musl program, and needs cgroup v2. |
+| Freeze the whole container | It interrupts every process's calls for each fork of a musl program. |
+| Believe a parent that has only one thread | The other may have made its change and exited. |
+| Refuse `MADV_KEEPONFORK`, so that flags change one way only | A TLS library's wiped page would still be in doubt, and the child would die of it. |
 | A write-protect marker for each cold page, which a wiped mapping does not inherit | One more call for each run evicted, and it is refused during just the fork that matters. |
 | Lose the pages if the child has made any call, which `rcx` shows | musl before 1.2.4 calls `gettid` there. |
 | Split the child's mapping, and see whether the halves merge again: a wiped one has no `anon_vma` | A mapping of one page, which is the usual case, cannot be split. |
 
-The parent no longer waits while `smaps` is read; the child does. The price is that all watched memory
+With glibc, the parent does not wait while `smaps` is read; the child does. The price is that all watched memory
 is registered for write-protection, which costs nothing until it is used.
 
 ## Who holds the userfaultfd

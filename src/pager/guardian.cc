@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "container/cgroups/nursery.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
@@ -62,7 +63,11 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Guardian::Ward& pager) {
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
 
   stand_in_while_stopped(cgroup, pager);
+  const std::vector<Path> nurseries = Nursery::places_for(cgroup.processes());
   cgroup.kill_all();
+  for (const Path& nursery : nurseries) {
+    Nursery::remove(nursery);
+  }
   thaw_if_left_frozen(cgroup, pager);
   if (afterwards == Guardian::Afterwards::kRestoreCgroup) {
     cgroup.unthrottle();

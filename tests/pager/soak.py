@@ -24,7 +24,7 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 
 HUNG_AFTER_SECONDS = 180
 MAY_LOSE_PAGES = ("forks_race_each_other_and_remaps", "fork_during_mremap_dontunmap",
-                  "wipe_on_fork_is_set_too_late_for_a_bare_fork", "fail_to_map_then_merge",
+                  "fail_to_map_then_merge", "fail_to_map_while_another_thread_moves",
                   "moves_under_a_debugger")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",

@@ -10,6 +10,7 @@ from harness import MIB
 from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading
 
 LIMIT_MIB = 48
+MMAP, MREMAP = 9, 25
 BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
@@ -83,8 +84,16 @@ def test_what_an_unmapping_did_is_not_guessed_though_the_pager_stalls(contain, h
 
 def test_a_mapping_that_grows_again_loses_nothing_though_its_shrinking_was_a_surprise(contain):
     command = (PROGRAMS / "hazards", "shrink_and_grow_again_at_once", LIMIT_MIB)
-    surprised = (*preloading("slow_reading"), "HIDDEN_MREMAP=1")
+    surprised = (*preloading("slow_reading"), f"HIDDEN_CALL={MREMAP}")
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=surprised))
+
+
+@pytest.mark.parametrize("hazard, deceit", [
+    ("fail_to_map_then_merge", f"HIDDEN_CALL={MMAP}"),
+    ("fail_to_map_while_another_thread_moves", f"RUNNING_CALL={MREMAP}")])
+def test_a_failed_call_gives_no_zeros_though_a_thread_was_missed(contain, hazard, deceit):
+    surprised = (*preloading("slow_reading"), deceit)
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=surprised))
 
 
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):

@@ -5,11 +5,12 @@ import os
 import random
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import MIB, PAGE, process, wait_until
-from harness.puppet import PUPPET, Puppet, preloading
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
 
 
 def guardians(container, puppet):
@@ -85,6 +86,23 @@ def test_killing_both_while_a_child_has_no_helper(contain, first):
     puppet.do(*first, "grow 48", "churn")
     wait_until(lambda: len(puppet.cgroup.pids()) > 1, "it has forked")
     kill_with_its_guardian(container, puppet)
+
+
+def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain):
+    command = (PROGRAMS / "hazards", "threads_make_bare_forks_at_once", 32)
+    container = contain(32 * MIB, *command, wrapper=preloading("slow_naming"))
+    unified = Path("/sys/fs/cgroup/unified")
+    root = unified if unified.exists() else unified.parent
+
+    def nurseries():
+        return [path for pid in container.members()
+                for path in root.rglob(f"spillway-nursery-{pid}")]
+
+    nursery = wait_until(nurseries, "a child is being born")[0]
+    container.pager.kill()
+    outcome = container.finish(seconds=10)
+    assert outcome.status == -signal.SIGKILL and "FAILED" not in outcome.log
+    wait_until(lambda: not nursery.exists(), "the frozen cgroup is removed")
 
 
 def test_a_paused_pager_only_costs_time(spilling):

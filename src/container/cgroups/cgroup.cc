@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "container/cgroups/delegation.h"
+#include "container/cgroups/hierarchy.h"
 
 namespace spillway {
 namespace {
@@ -28,44 +29,6 @@ uint64_t read_number(const Fd& file) {
   std::array<char, 32> text;
   const ssize_t length = ::pread(file.get(), text.data(), text.size(), 0);
   return to_number({text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))});
-}
-
-bool has_word(std::string_view list, char separator, std::string_view word) {
-  const auto words = split(list.substr(0, list.find('\n')), separator);
-  return std::ranges::find(words, word) != words.end();
-}
-
-// Where a cgroup of the given hierarchy appears in this mount namespace.
-Result<Path> mounted_path(std::string_view cgroup, bool unified) {
-  TRY_ASSIGN(const std::string mounts, read_file("/proc/self/mountinfo"));
-  for (const std::string_view line : split(mounts, '\n')) {
-    const auto fields = split(line, ' ');
-    const std::string_view type = *(std::ranges::find(fields, "-") + 1);
-    const std::string_view root = fields[3];
-    if ((unified ? type == "cgroup2"
-                 : type == "cgroup" && has_word(fields.back(), ',', "memory")) &&
-        cgroup.starts_with(root)) {
-      return Path(fields[4]) / Path(cgroup.substr(root.size())).relative_path();
-    }
-  }
-  return failure("no memory cgroup is mounted; mount cgroup2 on /sys/fs/cgroup");
-}
-
-Result<Path> cgroup_of(const Path& process) {
-  TRY_ASSIGN(const std::string membership, read_file(process / "cgroup"));
-  std::string_view unified;
-  for (std::string_view line : split(membership, '\n')) {
-    line.remove_prefix(line.find(':') + 1);
-    const std::string_view controllers = line.substr(0, line.find(':'));
-    const std::string_view cgroup = line.substr(controllers.size() + 1);
-    if (has_word(controllers, ',', "memory")) {
-      return mounted_path(cgroup, false);
-    }
-    if (controllers.empty()) {
-      unified = cgroup;
-    }
-  }
-  return mounted_path(unified, true);
 }
 
 // Children before their parents.
@@ -113,7 +76,7 @@ Result<Cgroup> Cgroup::open(const Path& path) {
 }
 
 Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
-  TRY_ASSIGN(const Path own, cgroup_of("/proc/self"));
+  TRY_ASSIGN(const Path own, path_of(::getpid()));
   TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
   const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its guardian.
@@ -133,7 +96,7 @@ Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
 }
 
 Result<Path> Cgroup::path_of(pid_t process) {
-  return cgroup_of(fmt::format("/proc/{}", process));
+  return cgroup_of(process, "memory");
 }
 
 bool Cgroup::is_claimed(const Path& path) {

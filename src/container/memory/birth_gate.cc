@@ -1,11 +1,14 @@
 #include "container/memory/birth_gate.h"
 
-#include <sched.h>
+#include <linux/sched.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/clock.h"
+#include "container/cgroups/hierarchy.h"
+#include "container/memory/memory_view.h"
 #include "container/procfs.h"
 
 namespace spillway {
@@ -13,11 +16,9 @@ namespace {
 
 constexpr Duration kStopPatience = 50ms;
 constexpr Duration kStopPause = 50us;
-constexpr uint64_t kStackPages = 4;
 
 // The arguments of clone().
 constexpr size_t kFlags = 0;
-constexpr size_t kNewStack = 1;
 constexpr size_t kChildId = 3;
 
 bool may_copy_memory(const SleepingCall& call) {
@@ -26,48 +27,93 @@ bool may_copy_memory(const SleepingCall& call) {
 }
 
 struct Forks {
-  std::vector<SleepingCall> calls;
+  std::vector<std::pair<pid_t, SleepingCall>> calls;
   bool complete = true;  // A thread that runs does not say what call it is in.
 };
 
-Forks forks_of(pid_t parent, pid_t helper) {
+Forks forks_now(pid_t parent, pid_t helper) {
   Forks forks;
   for (const pid_t thread : threads_of(parent)) {
     const char state = thread == helper ? 'S' : thread_stat(thread).value_or(TaskStat{}).state;
     const auto call = state == 'D' ? sleeping_call(thread) : std::nullopt;
     forks.complete &= state != 'R' && (state != 'D' || call);
     if (call && may_copy_memory(*call)) {
-      forks.calls.push_back(*call);
+      forks.calls.emplace_back(thread, *call);
     }
   }
   return forks;
 }
 
-}  // namespace
-
-BirthGate BirthGate::close(const Userfaultfd& child, pid_t parent, pid_t helper) {
-  Forks forks = forks_of(parent, helper);
+Forks forks_of(pid_t parent, pid_t helper) {
+  Forks forks = forks_now(parent, helper);
   for (const Instant until = monotonic_now() + kStopPatience;
-       !forks.complete && monotonic_now() < until; forks = forks_of(parent, helper)) {
+       !forks.complete && monotonic_now() < until; forks = forks_now(parent, helper)) {
     std::this_thread::sleep_for(kStopPause);
   }
+  return forks;
+}
+
+std::optional<uintptr_t> child_id_address(const SleepingCall& call) {
+  return call.number == SYS_clone && (call.arguments[kFlags] & CLONE_CHILD_SETTID) != 0
+             ? std::optional(call.arguments[kChildId])
+             : std::nullopt;
+}
+
+std::optional<Path> cgroup_named_by(pid_t thread, const SleepingCall& call) {
+  clone_args arguments{};
+  if (call.number != SYS_clone3 || call.arguments[1] < sizeof arguments ||
+      !peek_memory(thread, call.arguments[0], std::as_writable_bytes(std::span(&arguments, 1))) ||
+      (arguments.flags & (CLONE_INTO_CGROUP | CLONE_VM)) != CLONE_INTO_CGROUP) {
+    return std::nullopt;
+  }
+  // The descriptor's own name is in the program's mount namespace, and may not be writable there.
+  const auto folder = borrow_descriptor(thread, static_cast<int>(arguments.cgroup));
+  return folder ? cgroup_opened_as(*folder, thread) : std::nullopt;
+}
+
+}  // namespace
+
+BirthGate BirthGate::close(const Userfaultfd& child, std::span<const pid_t> parents, pid_t helper) {
   BirthGate gate;
-  gate.tight_ = forks.complete && !forks.calls.empty();
-  // Any of them may be the one that has made this child.
-  for (const SleepingCall& call : forks.calls) {
-    const bool cloning = call.number == SYS_clone;
-    if (cloning && (call.arguments[kFlags] & CLONE_CHILD_SETTID) != 0 &&
-        gate.protect(child, call.arguments[kChildId])) {
-      continue;
+  for (const pid_t parent : parents) {
+    const Forks forks = forks_of(parent, helper);
+    bool tight = forks.complete;
+    // Any of them may be the one that has made this child.
+    for (const auto& [thread, call] : forks.calls) {
+      const auto id = child_id_address(call);
+      tight &= id && gate.protect(child, *id);
+      if (const auto cgroup = cgroup_named_by(thread, call)) {
+        gate.keep(Nursery::in(*cgroup));
+      }
     }
-    gate.tight_ = false;
-    const uintptr_t stack =
-        cloning && call.arguments[kNewStack] != 0 ? call.arguments[kNewStack] : call.stack;
-    for (uint64_t page = 0; page < kStackPages; ++page) {
-      gate.protect(child, stack + kPageSize - page * kPageSize);
+    if (!tight) {
+      gate.keep(Nursery::around(parent));
     }
   }
+  if (gate.tight_ && gate.protected_.empty()) {
+    gate.tight_ = failure("no process of the container was seen to fork");
+  }
   return gate;
+}
+
+void BirthGate::keep(Result<Nursery> nursery) {
+  if (!nursery) {
+    tight_ = nursery.error();
+    return;
+  }
+  nurseries_.push_back(*std::move(nursery));
+  if (tight_) {
+    tight_ = failure("it was not born where it was expected");
+  }
+}
+
+Status BirthGate::has_stopped(pid_t child) const {
+  const auto has_child = [&](const Nursery& nursery) { return nursery.has(child); };
+  return std::ranges::any_of(nurseries_, has_child) ? Status() : tight_;
+}
+
+void BirthGate::release_parents() const {
+  std::ranges::for_each(nurseries_, &Nursery::release_parent);
 }
 
 // A page that is missing stops the child too, since nobody serves its faults yet.
@@ -80,13 +126,14 @@ bool BirthGate::protect(const Userfaultfd& child, uintptr_t address) {
   return child.write_protect(page);
 }
 
-void BirthGate::open(const Userfaultfd& child) const {
+void BirthGate::open(const Userfaultfd& child) {
   for (const Range page : protected_) {
     child.allow_writes(page);
   }
   for (const Range page : borrowed_) {
     (void)child.unwatch(page);
   }
+  nurseries_.clear();
 }
 
 }  // namespace spillway

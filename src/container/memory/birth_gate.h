@@ -2,32 +2,37 @@
 
 #include <sys/types.h>
 
+#include <span>
 #include <vector>
 
+#include "container/cgroups/nursery.h"
 #include "container/memory/userfaultfd.h"
 
 namespace spillway {
 
-// Stops a forked child before it can change its memory's flags, so that they show what the fork
-// saw. The child has no process yet when we hear of it, but its pages can be write-protected.
+// Stops a forked child before its first instruction, so that its memory's flags show what the fork
+// saw. The child has no process yet when we hear of it. But for glibc the kernel stores its id in a
+// page that we can write-protect, and any other child can be born in a Nursery.
 class BirthGate {
  public:
-  // For a fork that is waiting at a userfaultfd. `parent` is any thread of the process that makes
-  // it, and all others but `helper` must be about to stop.
-  static BirthGate close(const Userfaultfd& child, pid_t parent, pid_t helper);
+  // For a fork that is waiting at a userfaultfd. `parents` are the processes that share the memory.
+  // All their threads but `helper` should be about to stop.
+  static BirthGate close(const Userfaultfd& child, std::span<const pid_t> parents, pid_t helper);
 
-  // Whether the child stops before its first instruction, as the kernel stores its id for glibc.
-  // Otherwise it stops at its first use of the stack, if at all.
-  bool is_tight() const { return tight_; }
-
-  void open(const Userfaultfd& child) const;
+  // Says why not, if the child may have run.
+  Status has_stopped(pid_t child) const;
+  // For when the child needs memory that only its parent's helper can free.
+  void release_parents() const;
+  void open(const Userfaultfd& child);
 
  private:
   bool protect(const Userfaultfd& child, uintptr_t address);
+  void keep(Result<Nursery> nursery);
 
-  bool tight_ = false;
+  Status tight_;  // Whether write protection is enough.
   std::vector<Range> protected_;
   std::vector<Range> borrowed_;  // Watched only for this.
+  std::vector<Nursery> nurseries_;
 };
 
 }  // namespace spillway

@@ -69,7 +69,7 @@ LayoutCalls::~LayoutCalls() {
   }
 }
 
-std::vector<LayoutCall> LayoutCalls::under_way(pid_t member, pid_t helper, const MemoryView& view) {
+LayoutCalls::Answers LayoutCalls::under_way(pid_t member, pid_t helper, const MemoryView& view) {
   if (std::exchange(member_, member) != member) {
     folder_ = Fd(::open(proc_path(member, "task").c_str(), O_RDONLY | O_CLOEXEC));
   }
@@ -79,15 +79,16 @@ std::vector<LayoutCall> LayoutCalls::under_way(pid_t member, pid_t helper, const
   if (std::exchange(outdated_, false) || folder.st_nlink != threads_.size() + 2) {
     list_threads();
   }
-  std::vector<LayoutCall> calls;
+  Answers answers;
   // Returns whether the thread could begin one, or its next, at any moment.
   const auto note_call_of = [&](Thread& thread) {
     const auto asleep = ask(thread);
     if (auto call = asleep ? LayoutCall::of(*asleep, view) : std::nullopt) {
       call->awaits_reading = wait_channel(thread.id).starts_with("userfaultfd_event");
-      calls.push_back(*call);
+      answers.calls.push_back(*call);
       return true;
     }
+    answers.complete &= asleep.has_value();
     return !asleep || asleep->number < 0;
   };
   std::vector<Thread*> busy;
@@ -96,13 +97,14 @@ std::vector<LayoutCall> LayoutCalls::under_way(pid_t member, pid_t helper, const
       busy.push_back(&thread);
     }
   }
-  if (std::ranges::any_of(calls, &LayoutCall::awaits_reading)) {
-    calls.clear();
+  if (std::ranges::any_of(answers.calls, &LayoutCall::awaits_reading)) {
+    answers = {};
     for (Thread* thread : busy) {
       note_call_of(*thread);
     }
   }
-  return calls;
+  answers.threads = threads_.size() - std::ranges::count(threads_, helper, &Thread::id);
+  return answers;
 }
 
 void LayoutCalls::list_threads() {

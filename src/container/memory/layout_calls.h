@@ -24,13 +24,19 @@ struct LayoutCall {
 // its event to be read is. It costs about 2 µs a thread. Not thread-safe.
 class LayoutCalls {
  public:
+  struct Answers {
+    std::vector<LayoutCall> calls;
+    size_t threads = 0;
+    bool complete = true;  // A thread that runs does not say what call it is in.
+  };
+
   LayoutCalls() = default;
   LayoutCalls(const LayoutCalls&) = delete;
   ~LayoutCalls();
 
   // `member` is any thread of the process. Each read of an event stirs all the threads that wait,
   // and until one is asleep again, its call is missed.
-  std::vector<LayoutCall> under_way(pid_t member, pid_t helper, const MemoryView& view);
+  Answers under_way(pid_t member, pid_t helper, const MemoryView& view);
 
  private:
   struct Thread {

@@ -80,7 +80,7 @@ void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
   if (moves.empty() || !space_.faults().watch_briefly(staging)) {
     return;
   }
-  space_.begin_departure(base_, [this] { record(); });
+  space_.begin_departure(runs, [this] { record(); });
   if (may_be_held_by_plain_references(space_.process())) {
     move_with_lock_held(moves);
   } else {

@@ -133,15 +133,15 @@ void AddressSpace::finish_operations(Range concerning) {
   });
 }
 
-void AddressSpace::begin_departure(uintptr_t region, std::function<void()> finish) {
-  departures_.emplace_back(region, std::move(finish));
+void AddressSpace::begin_departure(std::span<const Range> runs, std::function<void()> finish) {
+  departures_.push_back({{runs.begin(), runs.end()}, std::move(finish)});
 }
 
 void AddressSpace::finish_departure(Range concerning) {
-  std::erase_if(departures_, [&](const auto& departure) {
-    const bool concerned = concerning.overlaps(region_range(departure.first));
+  std::erase_if(departures_, [&](const Departing& departure) {
+    const bool concerned = concerning.overlaps(region_range(region_of(departure.runs[0].start)));
     if (concerned) {
-      departure.second();
+      departure.finish();
     }
     return concerned;
   });

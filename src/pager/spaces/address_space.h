@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/spin_mutex.h"
+#include "container/memory/birth_gate.h"
 #include "container/memory/layout_calls.h"
 #include "container/tracing/tracer.h"
 #include "pager/pages/trace.h"
@@ -13,7 +14,6 @@
 #include "pager/patterns/spans.h"
 #include "pager/patterns/streams.h"
 #include "pager/patterns/strides.h"
-#include "pager/spaces/birth.h"
 #include "pager/spaces/inbox.h"
 #include "pager/spaces/layout_race.h"
 #include "pager/spaces/page_map.h"
@@ -39,9 +39,11 @@ class AddressSpace {
     virtual Tracer& tracer() = 0;
     virtual Trace& trace() = 0;
     // Does not wait for the birth, but the space is listed only after it.
-    virtual void add_child(std::shared_ptr<AddressSpace> space, std::optional<Birth> birth) = 0;
+    virtual void add_child(std::shared_ptr<AddressSpace> space, std::optional<BirthGate> gate) = 0;
     // Searches the cgroup if need be, and tells the space what it finds.
     virtual bool find_process_of(AddressSpace& space) const = 0;
+    // All those that run in the same memory as this thread, its own included.
+    virtual std::vector<pid_t> processes_sharing(pid_t thread) const = 0;
 
    protected:
     ~Family() = default;
@@ -126,9 +128,10 @@ class AddressSpace {
   // Waits for those that other threads are running, and records them.
   void finish_operations(Range concerning);
 
-  // Pages of `region` are being moved out, and `finish` will tell the map what became of them. It
-  // runs once, with the lock held, as soon as anybody needs the map to be right about them.
-  void begin_departure(uintptr_t region, std::function<void()> finish);
+  // These runs of one region are being moved out, and `finish` will tell the map what became of
+  // them. It runs once, with the lock held, as soon as anybody needs the map to be right about
+  // them.
+  void begin_departure(std::span<const Range> runs, std::function<void()> finish);
   void finish_departure(Range concerning = kUserAddresses);
 
   // Since when a process that has yet to be adopted has found no room. Needs no lock.
@@ -146,7 +149,11 @@ class AddressSpace {
   struct Child {
     Userfaultfd faults;
     std::optional<Userfaultfd> doorbell;  // Taking it lets the fork go on.
-    std::optional<Birth> birth;           // Only if there are cold pages for it to get wrong.
+    std::optional<BirthGate> gate;        // Only if there are cold pages for it to get wrong.
+  };
+  struct Departing {
+    std::vector<Range> runs;
+    std::function<void()> finish;
   };
   struct Foresight;
   enum class Reading : uint8_t { kFault, kForeseen, kOther };
@@ -172,6 +179,10 @@ class AddressSpace {
   bool read_if_foreseen(bool or_else_anyway, const FaultTaker& take_fault);
   Reading read_one(const Foresight& foresight, const FaultTaker& take_fault);
   Foresight foresee();
+  void finish_unmapped_departures();
+  std::vector<Range> cold_part_of(std::vector<Range> ranges, std::span<const Range> except);
+  bool may_be_moving(pid_t any, const MemoryView& memory);
+  LayoutCalls::Answers ask_threads(pid_t any, const MemoryView& memory);
   bool has_cold_pages(Range range);
   void apply(Userfaultfd::Message event, bool foreseen);
   bool order_matters(Range range);
@@ -180,7 +191,7 @@ class AddressSpace {
   void trace(const LayoutRace::Change& change);
 
   // Several at once: address_space_races.cc.
-  void settle_race(std::optional<Userfaultfd::Message> first);
+  void settle_race(std::optional<Userfaultfd::Message> first, std::vector<Range> vacancies = {});
   void gather(Userfaultfd::Message event, Race& race, std::vector<Child>& children);
   void apply_race(Race& race, std::vector<Child> children);
   void apply_in_doubt(Userfaultfd::Message event);
@@ -215,7 +226,7 @@ class AddressSpace {
   LayoutCalls calls_;
   Instant last_race_{};
   int races_in_a_row_ = 0;  // Since the layout was last seen at rest.
-  std::vector<std::pair<uintptr_t, std::function<void()>>> departures_;
+  std::vector<Departing> departures_;
   std::vector<Operation*> operations_;
 };
 

@@ -15,8 +15,12 @@ namespace {
 
 constexpr Duration kCallerPatience = 200us;
 constexpr Duration kCallerPatienceAmidFaults = 10ms;
+constexpr Duration kQuickestChange = 3us;
+constexpr int kMostQuestions = 3;
 constexpr Duration kRunOfRaces = 3ms;
 constexpr Duration kBreather = 300us;
+// Enough for a process of one thread, whose events can surprise us only if they come from outside.
+constexpr size_t kMappingsAtAGlance = 16;
 
 bool any_covers(std::span<const Range> ranges, Range range) {
   return std::ranges::any_of(ranges, [&](Range each) { return each.covers(range); });
@@ -41,6 +45,7 @@ struct AddressSpace::Foresight {
   std::vector<Range> moved;      // Whole, and by the only thread.
   std::vector<Range> discarded;  // By calls that have begun.
   std::vector<Range> vacated;    // No cold page there is registered any more.
+  std::vector<Range> unmapped;   // Whichever call did it. Only where there are cold pages.
 };
 
 void AddressSpace::forget_unregistered(Range range) {
@@ -50,9 +55,17 @@ void AddressSpace::forget_unregistered(Range range) {
 
 // For when a message has just been seen. It may not read them all.
 void AddressSpace::read_queued(const FaultTaker& take_fault) {
-  if (!layout_is_changing()) {  // So it is a fault, unless that is withdrawn just now.
-    read_one({}, take_fault);
-    return;
+  // At rest it is a fault, unless that is withdrawn and a change is made before we read. There is
+  // time for both only if we lose the processor, and then we ask again.
+  for (int tries = 1; true; ++tries) {
+    const Instant asked_at = monotonic_now();
+    if (layout_is_changing()) {
+      break;
+    }
+    if (monotonic_now() - asked_at < kQuickestChange || tries == kMostQuestions) {
+      read_one({}, take_fault);
+      return;
+    }
   }
   // Until a thread is found waiting for us, what a read brings could be an event that has only just
   // begun. No fault could be served before the layout is at rest anyway.
@@ -83,7 +96,9 @@ bool AddressSpace::read_if_foreseen(bool or_else_anyway, const FaultTaker& take_
     if (monotonic_now() - last_race_ < kRunOfRaces) {
       std::this_thread::sleep_for(kBreather);
     }
-    while (faults().has_faults() && read_one({}, take_fault) == Reading::kFault) {
+    // A fault can be withdrawn, and an event come in its place.
+    while (foresight.unmapped.empty() && faults().has_faults() &&
+           read_one({}, take_fault) == Reading::kFault) {
     }
     settle_race(std::nullopt);
   } else if (foresight.events > 0 || or_else_anyway) {
@@ -126,8 +141,7 @@ AddressSpace::Foresight AddressSpace::foresee() {
   if (!memory) {
     return foresight;
   }
-  const auto known = foothold();
-  const auto calls = calls_.under_way(*thread, known ? known->helper->id() : 0, *memory);
+  const auto [calls, threads, complete] = ask_threads(*thread, *memory);
   foresight.events = std::ranges::count_if(calls, &LayoutCall::awaits_reading);
   for (const LayoutCall& call : calls) {
     foresight.is_race |= !call.may_move.empty() && order_matters(call.may_move);
@@ -140,7 +154,51 @@ AddressSpace::Foresight AddressSpace::foresee() {
         has_cold_pages(call.unmaps) && !survivors_in(call.unmaps, *memory, ties_.doorbell).empty();
     foresight.vacated.push_back(call.unmaps);
   }
+  if (foresight.events > 0 || foresight.is_race) {
+    // An event may be queued whose thread we have missed. But if it has taken cold pages away, that
+    // shows until we read it.
+    finish_unmapped_departures();
+    const size_t steps = threads > 1 ? SIZE_MAX : kMappingsAtAGlance;
+    foresight.unmapped = cold_part_of(
+        vacancies_in(map_, kUserAddresses, steps, *memory, ties_.doorbell), foresight.moved);
+    foresight.is_race =
+        foresight.is_race || !cold_part_of(foresight.unmapped, foresight.vacated).empty() ||
+        (threads > 1 && !foresight.unmapped.empty() && may_be_moving(*thread, *memory));
+  }
   return foresight;
+}
+
+// The others are left alone, since a vetted page can go back only while its departure lasts.
+void AddressSpace::finish_unmapped_departures() {
+  std::vector<Range> unmapped;
+  for (const Departing& departure : departures_) {
+    std::ranges::copy_if(departure.runs, std::back_inserter(unmapped),
+                         [&](Range run) { return !is_surely_registered(run); });
+  }
+  for (const Range run : unmapped) {
+    finish_departure(run);
+  }
+}
+
+std::vector<Range> AddressSpace::cold_part_of(std::vector<Range> ranges,
+                                              std::span<const Range> except) {
+  for (const Range range : except) {
+    ranges = without(std::move(ranges), range);
+  }
+  std::erase_if(ranges, [&](Range range) { return !map_.has_pages_out(range); });
+  return ranges;
+}
+
+// If so, an unmapping may have failed, and its pages be gone only because they are being moved.
+bool AddressSpace::may_be_moving(pid_t any, const MemoryView& memory) {
+  const LayoutCalls::Answers answers = ask_threads(any, memory);
+  return !answers.complete ||
+         !std::ranges::all_of(answers.calls, &Range::empty, &LayoutCall::may_move);
+}
+
+LayoutCalls::Answers AddressSpace::ask_threads(pid_t any, const MemoryView& memory) {
+  const auto known = foothold();
+  return calls_.under_way(any, known ? known->helper->id() : 0, memory);
 }
 
 bool AddressSpace::has_cold_pages(Range range) {
@@ -171,7 +229,11 @@ void AddressSpace::apply(Message event, bool foreseen) {
   } else {
     const Range range = std::get<Unmapped>(change).range;
     if (!foreseen && has_cold_pages(range) && any_thread()) {
-      settle_race(std::move(event));
+      // Its thread is on its way, but may not have got far yet.
+      const auto memory = view();
+      settle_race(std::move(event),
+                  memory ? vacancies_in(map_, range, SIZE_MAX, *memory, ties_.doorbell)
+                         : std::vector<Range>());
       return;
     }
     map_.forget(range);

@@ -33,7 +33,8 @@ void AddressSpace::release_child(Child& child) {
     // If nobody is left to ask, the forking thread has been killed and its child will never run.
     if (const auto thread = map_.has_slots(kUserAddresses) ? any_thread() : std::nullopt) {
       const auto known = foothold();
-      child.birth.emplace(child.faults, *thread, known ? known->helper->id() : 0);
+      child.gate.emplace(BirthGate::close(child.faults, family_.processes_sharing(*thread),
+                                          known ? known->helper->id() : 0));
     }
     child.doorbell.emplace(answer_doorbell());
     ties_.anchor->hold(child.doorbell->fd());
@@ -48,7 +49,7 @@ void AddressSpace::add_child(Child child, PageMap map) {
   release_child(child);
   Ties ties{std::move(child.faults), *std::move(child.doorbell), name_page(), ties_.anchor};
   family_.add_child(std::make_shared<AddressSpace>(family_, std::move(ties), std::move(map)),
-                    std::move(child.birth));
+                    std::move(child.gate));
 }
 
 // The bell stays silent only if the fork has been killed, or the program has unmapped its page.

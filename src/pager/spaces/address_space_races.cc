@@ -21,13 +21,13 @@ constexpr Duration kTimeToServe = 400us;
 
 // With all threads stopped, no event that follows can be about anything that the calls now under
 // way have put in place.
-void AddressSpace::settle_race(std::optional<Message> first) {
+void AddressSpace::settle_race(std::optional<Message> first, std::vector<Range> vacancies) {
   const Tracer::Hold hold = hold_still();
   finish_departure();
   const auto memory = view();
   const auto first_change =
       first && is_change(*first) ? std::optional(change_in(*first)) : std::nullopt;
-  Race race(hold, memory.get(), first_change);
+  Race race(hold, memory.get(), first_change, std::move(vacancies));
   std::vector<Child> children;
   if (first && !first_change) {
     gather(*std::move(first), race, children);
@@ -71,7 +71,7 @@ void AddressSpace::apply_race(Race& race, std::vector<Child> children) {
   }
   const std::vector<Change> changes = race.confirmed(map_);
   const auto unknown = race.pages_out_of_order(map_, false);
-  const auto unknown_to_children = race.pages_out_of_order(map_, !children.empty());
+  const auto unknown_to_children = children.empty() ? unknown : race.pages_out_of_order(map_, true);
   const LayoutRace outcome(race.opener(), changes, layout_of(faults()));
   for (Child& child : children) {
     PageMap map = map_.copy(kUserAddresses, 0);

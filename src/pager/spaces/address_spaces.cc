@@ -1,6 +1,7 @@
 #include "pager/spaces/address_spaces.h"
 
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -14,6 +15,7 @@ namespace {
 // A level-triggered source would wake a second thread for each fault, at the first one's expense.
 constexpr uint32_t kNewMessages = EPOLLIN | EPOLLET;
 constexpr Duration kBirthPause = 1ms;
+constexpr Duration kParentPatience = 100ms;
 constexpr int kMostMisses = 100;
 
 void listen_to(const Fd& epoll, const Fd& source, uint32_t events) {
@@ -42,6 +44,20 @@ bool find_among(std::span<const pid_t> processes, AddressSpace& space) {
 bool name_waits_for_memory(const AddressSpace& space) {
   return !space.named() && space.faults().state_of(Range::of_pages(space.name_page(), 1)) ==
                                Userfaultfd::State::kRegistered;
+}
+
+// MADV_WIPEONFORK sends no event, and the parent's flags may have changed since the copy. The
+// child's have not, if it has yet to run.
+Status forget_what_was_wiped(PageMap& map, std::optional<pid_t> child, const BirthGate& gate) {
+  if (!child) {
+    return failure("it was not found");
+  }
+  TRY_ASSIGN(const std::vector<Range> wiped, ranges_wiped_on_fork(*child));
+  TRY(gate.has_stopped(*child));
+  for (const Range range : wiped) {
+    map.forget(range);
+  }
+  return {};
 }
 
 bool is_over(const std::future<void>& birth) {
@@ -83,19 +99,26 @@ void AddressSpaces::add(Pointer space) {
 }
 
 // The rest of the fork may need the pager, so each birth is awaited on a thread of its own.
-void AddressSpaces::add_child(Pointer space, std::optional<Birth> birth) {
-  if (!birth) {
+void AddressSpaces::add_child(Pointer space, std::optional<BirthGate> gate) {
+  if (!gate) {
     add(std::move(space));
     return;
   }
-  auto deliver = [this, space = std::move(space), birth = *std::move(birth)]() mutable {
+  auto deliver = [this, space = std::move(space), gate = *std::move(gate)]() mutable {
     ::pthread_setname_np(::pthread_self(), "birth");
     const Pointer child = std::move(space);
-    const auto thread = await_first_thread(*child);
-    if (!ending_ && !child->gone()) {
-      birth.complete(child->faults(), thread, child->map());
-      add(child);
+    BirthGate closed = std::move(gate);
+    const auto thread = await_first_thread(*child, closed);
+    if (ending_ || child->gone()) {
+      return;
     }
+    if (const Status told = forget_what_was_wiped(child->map(), thread, closed); !told) {
+      spdlog::warn("a forked child loses its cold pages, as the fork may have wiped some: {}",
+                   told.error().message);
+      child->map().lose(child->map().pages_out(kUserAddresses));
+    }
+    closed.open(child->faults());
+    add(child);
   };
   auto delivery = std::async(std::launch::async, std::move(deliver));
   const std::unique_lock lock(mutex_);
@@ -103,15 +126,22 @@ void AddressSpaces::add_child(Pointer space, std::optional<Birth> birth) {
   births_.push_back(std::move(delivery));
 }
 
-std::optional<pid_t> AddressSpaces::await_first_thread(AddressSpace& space) const {
+std::optional<pid_t> AddressSpaces::await_first_thread(AddressSpace& space,
+                                                       const BirthGate& gate) const {
+  const Instant start = monotonic_now();
   pollfd at_gate{space.faults().fd().get(), POLLIN};
   for (int misses = 0; !ending_ && !space.gone() && misses < kMostMisses;) {
+    // A child in a nursery takes no fault.
     const bool born = ::poll(&at_gate, 1, kBirthPause / 1ms) > 0;
+    const bool late = monotonic_now() - start > kParentPatience;
     // It may have been put into another cgroup straight away.
-    if (find_process_of(space) || (misses > 0 && find_among(all_processes(), space))) {
+    if (find_process_of(space) || ((misses > 0 || late) && find_among(all_processes(), space))) {
       return live_thread_of(space.process());
     }
-    if (born) {
+    if (late && !space.named()) {
+      gate.release_parents();
+    }
+    if (born || (late && !space.named())) {
       misses += name_waits_for_memory(space) ? 0 : 1;  // So would the child.
       std::this_thread::sleep_for(kBirthPause);
     }
@@ -173,6 +203,15 @@ AddressSpaces::Pointer AddressSpaces::identify(pid_t thread) const {
 bool AddressSpaces::find_process_of(AddressSpace& space) const {
   space.write_name();
   return find_among(std::array{space.process()}, space) || find_among(cgroup_.processes(), space);
+}
+
+std::vector<pid_t> AddressSpaces::processes_sharing(pid_t thread) const {
+  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
+  std::vector<pid_t> processes = cgroup_.processes();
+  std::erase_if(processes,
+                [&](pid_t other) { return other == own || !share_memory(thread, other); });
+  processes.push_back(own);
+  return processes;
 }
 
 std::optional<AddressSpaces::Call> AddressSpaces::wait_for_call() {

@@ -27,7 +27,7 @@ class AddressSpaces final : public AddressSpace::Family {
   Result<std::shared_ptr<Anchor>> anchor();
 
   void add(Pointer space);
-  void add_child(Pointer space, std::optional<Birth> birth) override;
+  void add_child(Pointer space, std::optional<BirthGate> gate) override;
   // How many children have cold pages and are not listed yet.
   size_t unborn() const;
   std::vector<Pointer> all() const;
@@ -40,6 +40,7 @@ class AddressSpaces final : public AddressSpace::Family {
   // The space that this thread runs in, if it is one of ours.
   Pointer identify(pid_t thread) const;
   bool find_process_of(AddressSpace& space) const override;
+  std::vector<pid_t> processes_sharing(pid_t thread) const override;
 
   struct Call {
     Pointer space;
@@ -57,7 +58,7 @@ class AddressSpaces final : public AddressSpace::Family {
   void set_listening(const AddressSpace& space, Listening listening);
 
  private:
-  std::optional<pid_t> await_first_thread(AddressSpace& space) const;
+  std::optional<pid_t> await_first_thread(AddressSpace& space, const BirthGate& gate) const;
 
   const Cgroup& cgroup_;
   Tracer& tracer_;

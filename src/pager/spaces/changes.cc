@@ -1,5 +1,8 @@
 #include "pager/spaces/changes.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace spillway::pager {
 
 bool is_change(const Message& message) {
@@ -24,6 +27,32 @@ LayoutRace::Layout layout_of(const Userfaultfd& faults) {
   return [&faults](uintptr_t page) {
     return faults.state_of(Range::of_pages(page, 1)) == Userfaultfd::State::kRegistered;
   };
+}
+
+std::vector<Range> without(std::vector<Range> ranges, Range hole) {
+  for (const Range range : std::exchange(ranges, {})) {
+    ranges.push_back({range.start, std::min(range.end, hole.start)});
+    ranges.push_back({std::max(range.start, hole.end), range.end});
+  }
+  std::erase_if(ranges, [](Range range) { return range.empty(); });
+  return ranges;
+}
+
+std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_steps,
+                                const MemoryView& view, const Userfaultfd& any) {
+  constexpr Mapping kEnd{{kUserAddresses.end, kUserAddresses.end}};
+  std::vector<Range> vacancies;
+  for (auto page = map.next_page_out(within.start);
+       page && within.contains(*page) && most_steps-- > 0;) {
+    const Range next = view.mapping_from(*page).value_or(kEnd).range;
+    const Range stretch{*page, next.contains(*page) ? next.end : next.start};
+    // A process that has gone seems to have no mappings, but then nothing is unregistered either.
+    if (any.state_of(Range::of_pages(*page, 1)) == Userfaultfd::State::kUnregistered) {
+      vacancies.push_back(stretch);
+    }
+    page = map.next_page_out(stretch.end);
+  }
+  return vacancies;
 }
 
 void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults) {

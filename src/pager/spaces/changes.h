@@ -1,5 +1,6 @@
 #pragma once
 
+#include "container/memory/memory_view.h"
 #include "pager/spaces/layout_race.h"
 
 // What a userfaultfd tells of a layout: the changes that it reports, and what it says when asked.
@@ -20,6 +21,12 @@ Range range_of(const Change& change);
 
 // Asks `faults` each time, so that must outlive it.
 LayoutRace::Layout layout_of(const Userfaultfd& faults);
+std::vector<Range> without(std::vector<Range> ranges, Range hole);
+
+// The stretches that begin with a cold page and have no registered mapping. Such pages have been
+// unmapped or moved. It looks no further than so many mappings and gaps.
+std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_steps,
+                                const MemoryView& view, const Userfaultfd& any);
 // Forgets the cold pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
 void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults);
 

@@ -52,6 +52,17 @@ bool PageMap::has_pages_out(Range range) {
   return found;
 }
 
+std::optional<uintptr_t> PageMap::next_page_out(uintptr_t from) const {
+  for (auto next = regions_.lower_bound(region_of(from)); next != regions_.end(); ++next) {
+    const auto& [base, region] = *next;
+    if (const size_t page = region.out.next(from > base ? index_in_region(from) : 0);
+        page < kRegionPages) {
+      return base + page * kPageSize;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<uintptr_t> PageMap::pages_out(Range range) {
   std::vector<uintptr_t> pages;
   for_each(range, [&](uintptr_t base, const Region& region) {

@@ -67,6 +67,7 @@ class PageMap {
   bool has_slots(Range range);
   bool has_pages_out(Range range);
   std::vector<uintptr_t> pages_out(Range range);
+  std::optional<uintptr_t> next_page_out(uintptr_t from) const;
 
   // Gives pages new slots, taking over the references, or kNoSlot. `slots` is indexed by page.
   void replace_slots(Region& region, const PageSet& pages, std::span<const Slot> slots);

@@ -7,18 +7,6 @@
 #include "pager/spaces/changes.h"
 
 namespace spillway::pager {
-namespace {
-
-std::vector<Range> without(std::vector<Range> ranges, Range hole) {
-  for (const Range range : std::exchange(ranges, {})) {
-    ranges.push_back({range.start, std::min(range.end, hole.start)});
-    ranges.push_back({std::max(range.start, hole.end), range.end});
-  }
-  std::erase_if(ranges, [](Range range) { return range.empty(); });
-  return ranges;
-}
-
-}  // namespace
 
 std::vector<Range> survivors_in(Range range, const MemoryView& view, const Userfaultfd& any) {
   std::vector<Range> survivors;
@@ -32,8 +20,9 @@ std::vector<Range> survivors_in(Range range, const MemoryView& view, const Userf
   return survivors;
 }
 
-Race::Race(const Tracer::Hold& hold, const MemoryView* view, std::optional<Change> first)
-    : hold_(hold), view_(view), first_(first) {
+Race::Race(const Tracer::Hold& hold, const MemoryView* view, std::optional<Change> first,
+           std::vector<Range> vacancies)
+    : hold_(hold), view_(view), first_(first), vacancies_(std::move(vacancies)) {
   if (first) {
     add(*first);
     changes_.clear();
@@ -44,6 +33,7 @@ void Race::add(const Change& change) {
   changes_.push_back(change);
   if (const auto* move = std::get_if<Remapped>(&change)) {
     moves_.push_back(*move);
+    vacancies_ = without(std::move(vacancies_), move->from);
     hold_.include_newcomers();
   } else if (const auto* unmapping = std::get_if<Unmapped>(&change)) {
     shorten_moves(unmapping->range);
@@ -111,33 +101,27 @@ Race::Aftermath Race::aftermath_of(Range reported, const Userfaultfd& faults) co
     after.stayed = without(std::move(after.stayed), move.destination());
     after.put_back &= !move.destination().overlaps(reported);
   }
-  for (const Range range : after.stayed) {
-    const auto move =
-        std::ranges::find_if(moves_, [&](const Remapped& each) { return each.from.covers(range); });
-    const auto mapping = view_->mapping_from(range.start).value_or(Mapping{range});
-    after.looks_grown &= range != (move != moves_.end() ? move->from : mapping.range);
-  }
   return after;
 }
 
-std::vector<Range> Race::what_went(Range reported, bool heard_late, PageMap& map) {
+std::vector<Range> Race::what_went(Range reported, PageMap& map) {
   std::vector<Range> gone = {reported};
   const auto after = std::ranges::find(aftermaths_, reported, &Aftermath::reported);
   if (after == aftermaths_.end() || after->stayed.empty()) {
     return gone;
   }
-  // A thread that was not held in time may have gone on, as realloc() does. A failed call leaves
-  // the mappings split at the ends of its range, unless another has merged them since.
-  const bool went = has_call(reported, HeldCall::kSucceeded) ||
-                    (heard_late && after->looks_grown && !after->put_back);
-  if (went && !has_call(reported, HeldCall::kFailed)) {
+  if (has_call(reported, HeldCall::kSucceeded) && !has_call(reported, HeldCall::kFailed)) {
     return gone;
   }
-  for (const Range range : after->stayed) {
+  // What is registered now where nothing was has grown there, as after realloc().
+  std::vector<Range> stayed = after->stayed;
+  for (const Range vacancy : vacancies_) {
+    stayed = without(std::move(stayed), vacancy);
+  }
+  for (const Range range : stayed) {
     gone = without(std::move(gone), range);
     if (!after->put_back) {
-      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped{}", range.start, range.end,
-                    heard_late ? ", having heard of it late" : "");
+      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped", range.start, range.end);
       map.lose(map.pages_out(range));
     }
   }
@@ -145,7 +129,7 @@ std::vector<Range> Race::what_went(Range reported, bool heard_late, PageMap& map
 }
 
 std::vector<Range> Race::prelude(PageMap& map) {
-  return first_ && !opener() ? what_went(range_of(*first_), true, map) : std::vector<Range>();
+  return first_ && !opener() ? what_went(range_of(*first_), map) : std::vector<Range>();
 }
 
 std::vector<Race::Change> Race::confirmed(PageMap& map) {
@@ -156,7 +140,7 @@ std::vector<Race::Change> Race::confirmed(PageMap& map) {
       narrowed.push_back(change);
       continue;
     }
-    for (const Range gone : what_went(unmapped->range, false, map)) {
+    for (const Range gone : what_went(unmapped->range, map)) {
       narrowed.emplace_back(Unmapped{gone});
     }
   }

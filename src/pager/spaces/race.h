@@ -21,8 +21,9 @@ class Race {
   using Remapped = LayoutRace::Remapped;
 
   // `view` is null if the process has gone. `first` was read before the hold, so its thread may
-  // have gone on to its next call.
-  Race(const Tracer::Hold& hold, const MemoryView* view, std::optional<Change> first);
+  // have gone on to its next call. `vacancies` were seen before the hold.
+  Race(const Tracer::Hold& hold, const MemoryView* view, std::optional<Change> first,
+       std::vector<Range> vacancies);
 
   void add(const Change& change);
   // Must come after the last add(), and holds good if the layout is then still at rest.
@@ -45,8 +46,6 @@ class Race {
     Range reported;
     std::vector<Range> stayed;
     bool put_back = false;
-    // Each of those is part of something larger, as growth would be.
-    bool looks_grown = true;
   };
   struct Call {
     LayoutCall effect;
@@ -55,7 +54,7 @@ class Race {
 
   void shorten_moves(Range unmapped);
   Aftermath aftermath_of(Range reported, const Userfaultfd& faults) const;
-  std::vector<Range> what_went(Range reported, bool heard_late, PageMap& map);
+  std::vector<Range> what_went(Range reported, PageMap& map);
   bool ends_a_move(Range unmapped) const;
   bool is_entangled() const;
   bool has_call(Range unmapping, HeldCall::Outcome outcome);
@@ -65,8 +64,9 @@ class Race {
   const Tracer::Hold& hold_;
   const MemoryView* const view_;
   std::optional<Change> first_;
-  std::vector<Change> changes_;  // Without the first.
-  std::vector<Remapped> moves_;  // With it.
+  std::vector<Range> vacancies_;  // Without those that a move may have left.
+  std::vector<Change> changes_;   // Without the first.
+  std::vector<Remapped> moves_;   // With it.
   std::vector<Aftermath> aftermaths_;
   std::optional<std::vector<Call>> calls_;  // Asked for only at need: the threads must stop first.
 };

@@ -3,8 +3,9 @@
 // unmapping, and before each registration of the program's memory.
 //
 // With $PHANTOM_CHANGE, the layout also seems to be changing just before the long stall, as it does
-// while a fork is failing or the last event's thread has yet to run. With $HIDDEN_MREMAP, a thread
-// in mremap() seems to be in munmap(), somewhere else, so that its event is a surprise.
+// while a fork is failing or the last event's thread has yet to run. A thread in the call numbered
+// $HIDDEN_CALL seems to be in munmap(), somewhere else, so that its event is a surprise. One in
+// $RUNNING_CALL seems to be running, and then the pager also stalls on finding a thread in mmap().
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -15,6 +16,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <string_view>
 
 namespace {
@@ -23,7 +25,13 @@ constexpr useconds_t kLongStall = 300'000;
 constexpr useconds_t kBriefStall = 3'000;
 const char* const trigger = getenv("STALL_TRIGGER");
 const bool phantom_change = getenv("PHANTOM_CHANGE") != nullptr;
-const bool hidden_mremap = getenv("HIDDEN_MREMAP") != nullptr;
+const char* const hidden_call = getenv("HIDDEN_CALL");
+const char* const running_call = getenv("RUNNING_CALL");
+
+bool tells_of_call(std::string_view text, const char* number) {
+  return number != nullptr && text.starts_with(number) &&
+         text.substr(strlen(number)).starts_with(" 0x");
+}
 
 }  // namespace
 
@@ -43,8 +51,15 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t length, off_t offset) {
   const ssize_t got = syscall(SYS_pread64, descriptor, buffer, length, offset);
   auto* text = static_cast<char*>(buffer);
-  if (hidden_mremap && got > 0 && std::string_view(text, got).starts_with("25 0x")) {
+  const std::string_view answer(text, got > 0 ? got : 0);
+  if (tells_of_call(answer, hidden_call)) {
     return snprintf(text, length, "11 0x1000 0x1000");
+  }
+  if (tells_of_call(answer, running_call)) {
+    return snprintf(text, length, "running");
+  }
+  if (running_call != nullptr && tells_of_call(answer, "9")) {
+    usleep(kBriefStall);
   }
   return got;
 }

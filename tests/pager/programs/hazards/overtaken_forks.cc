@@ -1,15 +1,18 @@
 // Changes that are made after a fork has copied the memory, and before a pager has heard of it.
 
 #include <fcntl.h>
+#include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <signal.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -96,25 +99,43 @@ HAZARD(discard_overtakes_fork) {
   join_child(child);
 }
 
-using Fork = pid_t (*)();
+// Forks, and has the child give the subject this advice as early as it can.
+using Fork = std::function<pid_t(int)>;
 
-// As other C libraries do it: the kernel stores no id in the child.
-pid_t bare_fork() {
-  return static_cast<pid_t>(syscall(SYS_fork));
+pid_t library_fork(int advice) {
+  const pid_t child = SYS(_Fork());
+  if (child == 0) {
+    advise_subject(advice);
+  }
+  return child;
+}
+
+// As other C libraries do it, the kernel stores no id in the child; nor does that touch any memory.
+pid_t bare_call(long number, const clone_args* arguments, int advice) {
+  size_t size = sizeof *arguments;
+  asm volatile(
+      "syscall; test %%rax, %%rax; jnz 1f;"
+      "mov %[madvise], %%eax; mov %[start], %%rdi; mov %[bytes], %%esi; syscall; 1:"
+      : "+a"(number), "+D"(arguments), "+S"(size)
+      : "d"(advice), [madvise] "i"(SYS_madvise), [start] "b"(kSubject), [bytes] "i"(kSubjectBytes)
+      : "rcx", "r11", "cc", "memory");
+  EXPECT(number >= 0, "the fork or the advice failed with {}", number);
+  return static_cast<pid_t>(number);
+}
+
+pid_t bare_fork(int advice) {
+  return bare_call(SYS_fork, nullptr, advice);
 }
 
 // The child must have what the flags said before the change, even if it makes the same change.
-void overtake_fork(int advice_before, const std::function<void()>& change, Fork fork = _Fork) {
+void overtake_fork(int advice_before, const std::function<void()>& change,
+                   const Fork& fork = library_fork) {
   const Overtaker overtaker(std::chrono::milliseconds(50), change);
   Pages pages = cold_subject();
   advise_subject(advice_before);
   const bool wiped = advice_before == MADV_WIPEONFORK;
-  const pid_t child = SYS(fork());
+  const pid_t child = fork(wiped ? MADV_KEEPONFORK : MADV_WIPEONFORK);
   if (child == 0) {
-    advise_subject(wiped ? MADV_KEEPONFORK : MADV_WIPEONFORK);
-    if (fork == bare_fork) {
-      accept_sigbus();
-    }
     if (wiped) {
       pages.now_zeros();
     }
@@ -124,6 +145,16 @@ void overtake_fork(int advice_before, const std::function<void()>& change, Fork 
   join_child(child);
 }
 
+// In the hierarchy of version 2.
+std::string own_cgroup() {
+  std::ifstream membership("/proc/self/cgroup");
+  std::string line;
+  while (std::getline(membership, line) && !line.starts_with("0::")) {
+  }
+  const bool hybrid = access("/sys/fs/cgroup/unified", F_OK) == 0;
+  return fmt::format("/sys/fs/cgroup{}{}", hybrid ? "/unified" : "", line.substr(3));
+}
+
 HAZARD(wipe_on_fork_is_set_too_late) {
   overtake_fork(MADV_KEEPONFORK, [] { advise_subject(MADV_WIPEONFORK); });
 }
@@ -131,6 +162,41 @@ HAZARD(wipe_on_fork_is_set_too_late) {
 HAZARD(wipe_on_fork_is_set_too_late_for_a_bare_fork) {
   overtake_fork(
       MADV_KEEPONFORK, [] { advise_subject(MADV_WIPEONFORK); }, bare_fork);
+}
+
+HAZARD(wipe_on_fork_is_cleared_too_late_for_a_bare_fork) {
+  const std::string home = own_cgroup();
+  overtake_fork(
+      MADV_WIPEONFORK, [] { advise_subject(MADV_KEEPONFORK); }, bare_fork);
+  EXPECT(own_cgroup() == home, "the parent was left in {}", own_cgroup());
+}
+
+HAZARD(wipe_on_fork_is_set_too_late_for_a_fork_into_a_cgroup) {
+  const std::string cgroup = fmt::format("{}/hazard-{}", own_cgroup(), getpid());
+  SYS(mkdir(cgroup.c_str(), S_IRWXU));
+  const clone_args arguments{.flags = CLONE_INTO_CGROUP,
+                             .exit_signal = SIGCHLD,
+                             .cgroup = static_cast<uint64_t>(SYS(open(cgroup.c_str(), O_PATH)))};
+  overtake_fork(
+      MADV_KEEPONFORK, [] { advise_subject(MADV_WIPEONFORK); },
+      [&](int advice) { return bare_call(SYS_clone3, &arguments, advice); });
+  SYS(rmdir(cgroup.c_str()));
+}
+
+HAZARD(threads_make_bare_forks_at_once) {
+  constexpr size_t kThreads = 4;
+  constexpr size_t kChildren = 10;
+  const Pages pages = cold_subject();
+  in_threads(kThreads, [&](size_t thread) {
+    for (size_t round = 0; round < kChildren; ++round) {
+      const pid_t child = bare_fork(MADV_WIPEONFORK);
+      if (child == 0) {
+        pages.check(thread * kChildren + round);
+        _exit(0);
+      }
+      join_child(child);
+    }
+  });
 }
 
 HAZARD(wipe_on_fork_is_cleared_too_late) {
@@ -156,9 +222,8 @@ HAZARD(child_of_a_bare_fork_sets_wipe_on_fork_at_once) {
   constexpr size_t kChildren = 20;
   const Pages pages = cold_subject();
   for (size_t round = 0; round < kChildren; ++round) {
-    const pid_t child = SYS(bare_fork());
+    const pid_t child = bare_fork(MADV_WIPEONFORK);
     if (child == 0) {
-      advise_subject(MADV_WIPEONFORK);
       pages.check(round);
       _exit(0);
     }

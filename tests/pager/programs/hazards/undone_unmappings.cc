@@ -1,13 +1,17 @@
 // Unmappings that the kernel reports and then undoes, and real ones that leave the same layout.
 
+#include <fcntl.h>
 #include <malloc.h>
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <random>
 #include <thread>
 
@@ -91,6 +95,34 @@ HAZARD(fail_to_map_then_merge) {
   const Pages pages = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
   if (fail_to_map_over(pages.at(kColdPages / 2), pages.bytes() / 2)) {
     SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+    accept_sigbus();
+    pages.check_all();
+  }
+}
+
+HAZARD(fail_to_map_while_another_thread_moves) {
+  Pages pages = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
+  void* const target = Pages::map(kColdPages).at(0);
+  const int call = SYS(open("/proc/thread-self/syscall", O_RDONLY));
+  std::atomic<bool> watching = false;
+  std::atomic<bool> failed = false;
+  void* moved = nullptr;
+  std::thread mover([&] {
+    for (long number = 0; number != SYS_mmap && !failed; watching = true) {
+      std::array<char, 8> text{};
+      SYS(pread(call, text.data(), text.size() - 1, 0));
+      number = strtol(text.data(), nullptr, 10);
+    }
+    moved =
+        mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, target);
+  });
+  while (!watching) {
+  }
+  fail_to_map_over(pages.at(0), pages.bytes());
+  failed = true;
+  mover.join();
+  if (moved != MAP_FAILED) {
+    pages.now_at(target, pages.count());
     accept_sigbus();
     pages.check_all();
   }

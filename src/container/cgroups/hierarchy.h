@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "os/file.h"
+
+namespace spillway {
+
+// The directory of a process's cgroup in the hierarchy of this version 1 controller, or failing
+// that, in the hierarchy of version 2.
+Result<Path> cgroup_of(pid_t process, std::string_view controller = {});
+
+// The directory of a cgroup of version 2 that the process has open, perhaps through another mount.
+std::optional<Path> cgroup_opened_as(const Fd& folder, pid_t process);
+
+}  // namespace spillway

@@ -1,0 +1,123 @@
+#include "container/cgroups/nursery.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/text.h"
+#include "container/cgroups/hierarchy.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kEmptyingPatience = 1s;
+
+struct Use {
+  int forks = 0;
+  bool was_frozen = false;
+};
+
+std::mutex uses_mutex;
+std::map<Path, Use> uses;
+
+Result<Path> place_for(pid_t parent) {
+  TRY_ASSIGN(const Path own, cgroup_of(parent));
+  const std::string name = fmt::format("spillway-nursery-{}", parent);
+  return own.filename() == name ? own : own / name;
+}
+
+Status move_to(const Path& cgroup, std::string_view process) {
+  return write_file(cgroup / "cgroup.procs", process);
+}
+
+// Both need the lock.
+Status begin_use(const Path& cgroup) {
+  if (!uses.contains(cgroup)) {
+    TRY_ASSIGN(const std::string frozen, read_file(cgroup / "cgroup.freeze"));
+    TRY(write_file(cgroup / "cgroup.freeze", "1"));
+    uses[cgroup].was_frozen = frozen.starts_with('1');
+  }
+  ++uses[cgroup].forks;
+  return {};
+}
+
+void end_use(const Path& cgroup, bool ours) {
+  if (--uses[cgroup].forks > 0) {
+    return;
+  }
+  const bool was_frozen = uses.extract(cgroup).mapped().was_frozen;
+  if (ours) {
+    Nursery::remove(cgroup);
+  } else if (!was_frozen) {
+    (void)write_file(cgroup / "cgroup.freeze", "0");
+  }
+}
+
+}  // namespace
+
+Result<Nursery> Nursery::around(pid_t parent) {
+  const std::lock_guard lock(uses_mutex);
+  TRY_ASSIGN(const Path path, place_for(parent));
+  if (::mkdir(path.c_str(), 0755) < 0 && errno != EEXIST) {
+    return errno_failure("cannot create the cgroup {}", path.string());
+  }
+  TRY(begin_use(path));
+  if (const Status moved = move_to(path, std::to_string(parent)); !moved) {
+    end_use(path, true);
+    return moved.error();
+  }
+  return Nursery(path, parent);
+}
+
+Result<Nursery> Nursery::in(const Path& cgroup) {
+  const std::lock_guard lock(uses_mutex);
+  TRY(begin_use(cgroup));
+  return Nursery(cgroup, 0);
+}
+
+std::vector<Path> Nursery::places_for(std::span<const pid_t> parents) {
+  std::vector<Path> places;
+  for (const pid_t parent : parents) {
+    if (const auto place = place_for(parent)) {
+      places.push_back(*place);
+    }
+  }
+  return places;
+}
+
+void Nursery::remove(const Path& place) {
+  // A process that has left the list may still be on its way out.
+  for (const Instant until = monotonic_now() + kEmptyingPatience;
+       ::rmdir(place.c_str()) < 0 && errno == EBUSY && monotonic_now() < until;
+       std::this_thread::yield()) {
+    const std::string members = read_file(place / "cgroup.procs").value_or("");
+    for (const std::string_view member : split(members, '\n')) {
+      (void)move_to(place.parent_path(), member);
+    }
+  }
+  (void)write_file(place / "cgroup.freeze", "0");
+}
+
+Nursery::~Nursery() {
+  if (!path_.empty()) {
+    const std::lock_guard lock(uses_mutex);
+    end_use(path_, parent_ != 0);
+  }
+}
+
+bool Nursery::has(pid_t child) const {
+  std::error_code gone;
+  return equivalent(cgroup_of(child).value_or({}), path_, gone);
+}
+
+void Nursery::release_parent() const {
+  if (parent_ != 0 && has(parent_)) {
+    (void)move_to(path_.parent_path(), std::to_string(parent_));
+  }
+}
+
+}  // namespace spillway
