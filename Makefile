@@ -5,7 +5,7 @@ INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-planted test-sanitized lint fuzz deb test-package audit demo bench bench-bound \
-	bench-faults bench-crowd bench-device bench-storms sim-chaos sim-fleet format clean
+	bench-faults bench-crowd bench-device bench-disks bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -61,6 +61,10 @@ bench-faults bench-crowd: bench-%: all
 	@$(INSTALL) workloads bench
 	@ninja -C build spillway_bench fault_timer
 	@$(PYTHON) -m bench.$* $(OPTIONS)
+
+bench-disks: all
+	@$(INSTALL) workloads bench
+	@$(PYTHON) -m bench.slow_disks $(OPTIONS)
 
 bench-bound: all
 	@$(INSTALL) workloads bench

@@ -43,6 +43,7 @@ things are now.
 | [protection](protection.md) | Why two copies are the default. |
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |
 | [placement-and-recalls](placement-and-recalls.md) | Choosing donors, and who lets go of a slab first. |
+| [slow-disks](slow-disks.md) | Writing less behind, and going round a slow disk. |
 | [write-behind](write-behind.md) | Saving last copies before anybody asks. |
 | [polling](polling.md) | When a donor polls, and why a volume has a home. |
 | [losing-the-home](losing-the-home.md) | Keeping faults quick when that donor dies, or answers late. |

@@ -272,3 +272,7 @@ The drawn deadline was not worth 2.6 s of exposure. Three more runs of `--only r
 stops reading a volume's connection, reads and all. (A pager's faults have connections of their own.)
 Letting at most 16 donors save while writes are held gave 34, 31 and 5.6 times for a killed rack, and 190, 15
 and 4.9 for a silenced one, with reads of up to 2.5 s. Commit c61b364, run in turn with it, gave 28 to 140 times, and up to 1.4 s.
+
+## Reads behind writes
+
+A donor no longer stops reading for its disk: [a held write does not count as unsaved](slow-disks.md#three-more-changes).

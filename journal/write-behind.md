@@ -54,8 +54,8 @@ It is now zero everywhere. The measured rate also falls four times slower than i
 page could dirty a block of 512 KiB, and `hotset` had 38 GB saved for 9.7 sent. Now holes count as room
 to write ahead into only if they are a good part of their stripe. With random 4 KiB writes over a 2 GiB
 device, asking for a third took the disk's writes from 6.5 to 2.5 times the pages' and leased 24% more
-memory. That is at the edge of setting off compaction, so a quarter was chosen. A log on disk would
-write each page once, but needs a cleaner; it was not tried.
+memory. That is at the edge of setting off compaction, so a quarter was chosen. [Gathering the pages on
+disk](slow-disks.md) came later, and did far more.
 
 **Everybody wrote to the emptiest donors, at the pace of their disks.** On 240 simulated hosts the herd
 took 55 s, and a rack that was lost just after a tenth of the donors had come back empty took 54 s to
@@ -123,7 +123,7 @@ The [audit](independent-check.md#the-repeat-after-the-last-fixes-not-clean) runs
 and kept every promise in 1 trial of 8: repairs took over 30 s, and reclaims dropped last copies. For a
 while `cluster up` hid the second with 30 s of overtime. It no longer does, so there is one default.
 
-**Could far less be written?** Not within the model. A rack may die, the borrower be paused and the other
+**Could far fewer pages be saved?** Not within the model. A rack may die, the borrower be paused and the other
 holder reclaim, so every copy must be ready to park by itself. That rules out saving on one holder, and
 handing pages on or back. Dead pages are a small part of what is lent. So programs that page without
 pause *will* saturate the disk, and the rest has to work while they do.
@@ -163,5 +163,4 @@ as a [loss](../docs/fault-model.md).
 **Programs still go at the disk's pace.** With four clusters and no faults, the disk writes its full 1.3 GB/s
 and the busiest program pages out 40 MiB/s. Never rerouting a held write gained 5%, and not merging saves
 4%, in one run each; neither was kept. With faults on top, some
-take longer than the audit allows. Not tried: merging reads across smaller gaps, which after a reclaim take a
-third of the disk.
+take longer than the audit allows. [What was done about that](slow-disks.md) has a page of its own.

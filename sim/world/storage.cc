@@ -14,7 +14,7 @@ constexpr Duration kUnmapTime = 1ms;
 class SimulatedDisk::Slab final : public DiskSlab {
  public:
   Slab(SimulatedDisk& disk, uint64_t size) : disk_(disk), contents_(size) { disk_.used_ += size; }
-  ~Slab() override { disk_.used_ -= contents_.size(); }
+  ~Slab() override { disk_.used_ -= contents_.size() + spare_; }
 
   void read(std::span<const Extent> extents, Read done) override {
     enqueue(extents, alive_, [this, done = std::move(done)](Extents list) {
@@ -52,6 +52,12 @@ class SimulatedDisk::Slab final : public DiskSlab {
     });
   }
 
+  bool start_gathering() override {
+    spare_ = disk_.used_ + contents_.size() <= disk_.limit / 2 ? contents_.size() : 0;
+    disk_.used_ += spare_;
+    return spare_ > 0;
+  }
+
   void abandon_saves() override { saves_wanted_.reset(); }
 
  private:
@@ -74,6 +80,7 @@ class SimulatedDisk::Slab final : public DiskSlab {
 
   SimulatedDisk& disk_;
   std::vector<std::byte> contents_;
+  uint64_t spare_ = 0;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   std::shared_ptr<void> saves_wanted_ = std::make_shared<bool>();
 };

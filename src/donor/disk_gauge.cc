@@ -10,8 +10,11 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// These count only the time for which the disk had work.
-constexpr Duration kShortestSample = 50ms;
+// A disk that is rationed has a burst in hand after a rest, and is quick until that is spent. This
+// much is allowed for, and a sample spans several such rations.
+constexpr Duration kRation = 100ms;
+constexpr Duration kShortestSample = 250ms;
+// These count only the time in samples.
 constexpr Duration kTimeToRise = 500ms;
 // A moment's stall must not hold up every write. A reclaim that meets one has slack.
 constexpr Duration kTimeToFall = 2s;
@@ -19,9 +22,12 @@ constexpr Duration kTimeToFall = 2s;
 constexpr Duration kLongestGap = 250ms;
 constexpr Duration kSeatLife = 3s;
 
-uint64_t follow(uint64_t rate, uint64_t sample_bytes, Seconds length) {
-  const double sample = static_cast<double>(sample_bytes) / length.count();
+// The truth lies between the rate while it worked, and the rate with its rests counted too.
+uint64_t follow(uint64_t rate, uint64_t sample_bytes, Seconds work, Seconds rest) {
+  const auto bytes = static_cast<double>(sample_bytes);
   const auto before = static_cast<double>(rate);
+  const Seconds length = work + rest;
+  const double sample = std::clamp(before, bytes / length.count(), bytes / work.count());
   const double weight = length / (length + (sample > before ? kTimeToRise : kTimeToFall));
   return std::max<uint64_t>(static_cast<uint64_t>(std::lerp(before, sample, weight)), 1);
 }
@@ -51,16 +57,22 @@ void DiskGauge::measure(Instant now, uint64_t bytes_ever_saved, bool busy) {
   const uint64_t total = totals_.saved_bytes += own_bytes;
   const uint64_t bytes = total - std::exchange(total_seen_, total);
   const Duration time = now - std::exchange(measured_at_, now);
-  if (!std::exchange(was_busy_, busy) || time > kLongestGap) {
+  if (!std::exchange(was_busy_, busy)) {
+    sample_rest_ += busy && !others_saving_ ? std::min(now - worked_at_, kRation) : Duration{};
+    return;
+  }
+  worked_at_ = now;
+  if (time > kLongestGap) {
     return;
   }
   sample_bytes_ += bytes;
   own_sample_bytes_ += own_bytes;
   sample_time_ += time;
-  if (sample_time_ >= kShortestSample) {
-    const Seconds length = std::exchange(sample_time_, {});
-    own_rate_ = follow(own_rate(), std::exchange(own_sample_bytes_, 0), length);
-    totals_.rate = follow(rate(), std::exchange(sample_bytes_, 0), length);
+  if (sample_time_ > 0s && sample_time_ + sample_rest_ >= kShortestSample) {
+    const Seconds work = std::exchange(sample_time_, {});
+    const Seconds rest = std::exchange(sample_rest_, {});
+    own_rate_ = follow(own_rate(), std::exchange(own_sample_bytes_, 0), work, rest);
+    totals_.rate = follow(rate(), std::exchange(sample_bytes_, 0), work, rest);
   }
 }
 
@@ -86,6 +98,7 @@ DiskGauge::Others DiskGauge::exchange(Instant now, uint64_t unsaved_bytes, bool 
       others.reclaiming |= seat.reclaiming;
     }
   }
+  others_saving_ = others.savers > 0;
   return others;
 }
 

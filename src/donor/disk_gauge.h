@@ -39,7 +39,10 @@ class DiskGauge {
   uint64_t total_seen_ = 0;
   Instant measured_at_{};
   bool was_busy_ = false;
+  bool others_saving_ = false;
+  Instant worked_at_{};
   Duration sample_time_{};
+  Duration sample_rest_{};
   uint64_t sample_bytes_ = 0;
   uint64_t own_sample_bytes_ = 0;
   uint64_t own_rate_ = 0;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <map>
 
 #include "donor/fair_share.h"
 #include "donor/ledger.h"
@@ -24,6 +24,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
       : clock_(env.clock),
         ledger_(env, std::move(options), [this] { write_behind_.wake(); }),
         write_behind_(ledger_, *this),
+        held_writes_(ledger_, write_behind_),
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
@@ -90,8 +91,8 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
     }
     const uint64_t id = next_session_id_++;
     Session::Host& host = *this;
-    sessions_.emplace(
-        id, std::make_unique<Session>(ledger_, write_behind_, host, id, std::move(stream)));
+    sessions_.emplace(id, std::make_unique<Session>(ledger_, write_behind_, held_writes_, host, id,
+                                                    std::move(stream)));
     strangers_.emplace(id, 0s);
     tick_timer_->set_no_later_than(clock_.now() + kTick);
   }
@@ -117,27 +118,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
     }
   }
 
-  void on_write_held(Session& session) override {
-    holding_.insert(session.id());
-    write_behind_.look_soon();
-  }
-
-  void on_within_budget() override {
-    for (const uint64_t id : std::exchange(holding_, {})) {
-      if (const auto found = sessions_.find(id); found != sessions_.end()) {
-        found->second->acknowledge_held_writes();
-      }
-    }
-  }
-
-  void on_reclaiming_over_budget() override {
-    for (const uint64_t id : std::vector(holding_.begin(), holding_.end())) {
-      if (const auto found = sessions_.find(id); found != sessions_.end()) {
-        found->second->listen_again();
-      }
-    }
-  }
-
+  void on_budget_changed() override { held_writes_.review(); }
   void on_fitness_changed() override { reclaimer_.review_standings(); }
 
   void on_ended(Session& session, const std::optional<Error>& violation) override {
@@ -225,11 +206,11 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   Clock& clock_;
   Ledger ledger_;
   WriteBehind write_behind_;
+  HeldWrites held_writes_;
   Reclaimer reclaimer_;
   FairShare fair_share_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::map<uint64_t, Duration> strangers_;  // The ages of the sessions not yet admitted.
-  std::set<uint64_t> holding_;              // The sessions with writes to acknowledge.
   uint64_t next_session_id_ = 0;
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;

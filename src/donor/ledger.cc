@@ -119,7 +119,7 @@ void Ledger::release_all(Tenant& tenant) {
 bool Ledger::can_park(const Slab& slab) const {
   const uint64_t window = std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
   return options_.has_disk &&
-         (slab.unsaved() == 0 || (!disk_is_failing() && parking_bytes_ < window));
+         (slab.unsaved_bytes == 0 || (!disk_is_failing() && parking_bytes_ < window));
 }
 
 void Ledger::park(Slab& slab) {
@@ -136,7 +136,7 @@ void Ledger::stop_parking(Slab& slab) {
 }
 
 void Ledger::continue_parking(Slab& slab) {
-  if (slab.saving != 0) {
+  if (slab.saving_bytes != 0) {
     return;
   }
   if (slab.dirty != 0) {
@@ -147,7 +147,7 @@ void Ledger::continue_parking(Slab& slab) {
 }
 
 void Ledger::seize(Slab& slab) {
-  if (slab.disk && (slab.ever_saved || slab.saving != 0 || slab.dirty == 0)) {
+  if (slab.disk && (slab.ever_saved || slab.saving_bytes != 0 || slab.dirty == 0)) {
     leave_on_disk(slab);
   } else {
     set_standing(slab, Standing::kGone);
@@ -156,7 +156,7 @@ void Ledger::seize(Slab& slab) {
 }
 
 void Ledger::leave_on_disk(Slab& slab) {
-  const Standing standing = slab.unsaved() == 0 ? Standing::kParked : Standing::kTorn;
+  const Standing standing = slab.unsaved_bytes == 0 ? Standing::kParked : Standing::kTorn;
   stop_parking(slab);
   saver_.forget(slab);
   slab.memory.reset();

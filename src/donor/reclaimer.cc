@@ -169,7 +169,7 @@ size_t Reclaimer::how_many_to_ask(const Triage& found, size_t unasked, size_t ne
 void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now) {
   // These give the most memory for the disk's time.
   const auto is_mostly_saved = [this](const Slab* slab) {
-    return ledger_.saver().size_of(slab->unsaved()) <= ledger_.options().slab_size / 2;
+    return slab->unsaved_bytes <= ledger_.options().slab_size / 2;
   };
   const auto first_full = std::partition(slabs.begin(), slabs.end(), is_mostly_saved);
   for (auto next = slabs.begin(); next != slabs.end() && needed > 0; ++next) {
@@ -211,15 +211,15 @@ void Reclaimer::drop_excess(Request& request) {
   });
   // What is saved costs nothing, and what is not known to be a last copy seldom does.
   std::ranges::stable_sort(slabs, std::less(), [](const Slab* slab) {
-    return std::tuple(slab->unsaved() != 0, slab->kept, std::popcount(slab->unsaved()));
+    return std::tuple(slab->unsaved_bytes != 0, slab->kept, slab->unsaved_bytes);
   });
   for (size_t i = 0; ledger_.stats().lent_bytes > request.target; ++i) {
     Slab& slab = *slabs[i];
-    if (slab.kept && slab.unsaved() != 0) {
-      spdlog::error("a reclaim dropped the last copy of pages of {}", slab.tenant.name);
+    if (slab.kept && slab.unsaved_bytes != 0) {
+      spdlog::error("a reclaim dropped pages of {} that may have been the last copy",
+                    slab.tenant.name);
     }
-    request.report.dropped_bytes +=
-        std::min(ledger_.saver().size_of(slab.unsaved()), ledger_.options().slab_size);
+    request.report.dropped_bytes += std::min(slab.unsaved_bytes, ledger_.options().slab_size);
     ledger_.seize(slab);
   }
 }

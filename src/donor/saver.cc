@@ -1,75 +1,124 @@
 #include "donor/saver.h"
 
-#include <limits>
-
 #include "base/bits.h"
 
 namespace spillway {
 namespace {
 
-constexpr uint64_t kMaxBlocks = std::numeric_limits<BlockMask>::digits;
+// Gathered pages go into holes on disk too, and about this part of them again is written with them.
+constexpr uint64_t kBystanderDivisor = 4;
 
 }  // namespace
 
 Saver::Saver(Clock& clock, uint64_t slab_size, Ended ended)
     : clock_(clock),
       grain_(slab_size % kPageSize == 0 ? kPageSize : 1),
-      block_size_(round_up(slab_size, kMaxBlocks * grain_) / kMaxBlocks),
+      block_size_(round_up(slab_size, kBlocksPerSlab * grain_) / kBlocksPerSlab),
       ended_(std::move(ended)) {}
 
 void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
-  BlockMask dirty = slab.dirty;
+  if (slab.ever_saved && extents.front().offset < slab.written_end &&
+      !std::exchange(slab.rewritten, true)) {
+    follow_pages(slab);
+  }
   for (const Extent& extent : extents) {
-    dirty |=
-        low_bits((extent.end() - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
+    mark(slab, extent);
     slab.written_end = std::max(slab.written_end, extent.end());
   }
-  set_blocks(slab, dirty, slab.saving);
+  recount(slab);
   slab.written_at = clock_.now();
-  queue_.splice(queue_.end(), queue_, slab.place_in_queue);
+  queue_.splice(queue_.end(), queue_, slab.place_in_queue.value());
+}
+
+void Saver::follow_pages(Slab& slab) {
+  if (block_size_ > grain_ && slab.disk->start_gathering()) {
+    slab.dirty_pages.resize(slab.memory->bytes().size() / grain_);
+    for (const unsigned block : SetBits(slab.dirty)) {
+      mark(slab, written_part_of(slab, block));
+    }
+  }
+}
+
+void Saver::mark(Slab& slab, Extent extent) const {
+  slab.dirty |=
+      low_bits((extent.end() - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
+  if (slab.dirty_pages.empty()) {
+    return;
+  }
+  for (uint64_t page = extent.offset / grain_; page * grain_ < extent.end(); ++page) {
+    slab.dirty_page_count += slab.dirty_pages[page] ? 0 : 1;
+    slab.dirty_pages[page] = true;
+  }
 }
 
 void Saver::save(Slab& slab, uint64_t most) {
-  CHECK(slab.dirty != 0 && slab.saving == 0);
-  const uint64_t end = round_up(slab.written_end, grain_);
-  BlockMask chosen = 0;
+  CHECK(slab.dirty != 0 && slab.saving_bytes == 0);
   std::vector<Extent> extents;
-  for (const unsigned block : SetBits(slab.dirty)) {
-    const uint64_t offset = block * block_size_;
-    append_extent(extents, {static_cast<uint32_t>(offset),
-                            static_cast<uint32_t>(std::min(block_size_, end - offset))});
-    chosen |= bit(block);
-    if (size_of(chosen) >= most) {
-      break;
-    }
+  while (slab.dirty != 0 && total_size(extents) < most) {
+    take_block(slab, *SetBits(slab.dirty), extents);
   }
-  set_blocks(slab, slab.dirty & ~chosen, chosen);
-  slab.disk->save(extents, slab.memory->bytes(), [this, &slab](const Status& saved) {
-    bytes_ever_saved_ += saved ? size_of(slab.saving) : 0;
-    slab.ever_saved |= static_cast<bool>(saved);
-    set_blocks(slab, saved ? slab.dirty : slab.unsaved(), 0);
+  set_saving(slab, round_up(total_size(extents), block_size_));
+  slab.disk->save(extents, slab.memory->bytes(), [this, &slab, extents](const Status& saved) {
+    if (saved) {
+      bytes_ever_saved_ += slab.saving_bytes;
+      slab.ever_saved = true;
+    } else {
+      std::ranges::for_each(extents, [&](Extent extent) { mark(slab, extent); });
+    }
+    set_saving(slab, 0);
     ended_(slab, saved);
   });
 }
 
-void Saver::forget(Slab& slab) {
-  if (slab.saving != 0) {
-    slab.disk->abandon_saves();
+// Makes the block clean, and adds what was dirty in it to the list.
+void Saver::take_block(Slab& slab, unsigned block, std::vector<Extent>& extents) const {
+  slab.dirty &= ~bit(block);
+  const Extent part = written_part_of(slab, block);
+  if (slab.dirty_pages.empty()) {
+    return append_extent(extents, part);
   }
-  set_blocks(slab, 0, 0);
+  for (uint32_t offset = part.offset; offset < part.end(); offset += grain_) {
+    if (slab.dirty_pages[offset / grain_]) {
+      slab.dirty_pages[offset / grain_] = false;
+      --slab.dirty_page_count;
+      append_extent(extents, {offset, static_cast<uint32_t>(grain_)});
+    }
+  }
 }
 
-void Saver::set_blocks(Slab& slab, BlockMask dirty, BlockMask saving) {
-  if (slab.dirty == 0 && dirty != 0) {
-    slab.place_in_queue = queue_.insert(queue_.begin(), &slab);
-  } else if (slab.dirty != 0 && dirty == 0) {
-    queue_.erase(slab.place_in_queue);
+Extent Saver::written_part_of(const Slab& slab, unsigned block) const {
+  const uint64_t offset = block * block_size_;
+  const uint64_t size = std::min(block_size_, round_up(slab.written_end, grain_) - offset);
+  return {static_cast<uint32_t>(offset), static_cast<uint32_t>(size)};
+}
+
+void Saver::forget(Slab& slab) {
+  if (slab.saving_bytes != 0) {
+    slab.disk->abandon_saves();
   }
-  unsaved_bytes_ += size_of(dirty | saving) - size_of(slab.unsaved());
-  bytes_in_flight_ += size_of(saving) - size_of(slab.saving);
-  saves_in_flight_ += size_t{saving != 0} - size_t{slab.saving != 0};
-  slab.dirty = dirty;
-  slab.saving = saving;
+  slab.dirty = slab.dirty_page_count = 0;
+  slab.dirty_pages = std::vector<bool>();
+  set_saving(slab, 0);
+}
+
+void Saver::set_saving(Slab& slab, uint64_t bytes) {
+  saves_in_flight_ += size_t{bytes != 0} - size_t{slab.saving_bytes != 0};
+  bytes_in_flight_ += bytes - std::exchange(slab.saving_bytes, bytes);
+  recount(slab);
+}
+
+void Saver::recount(Slab& slab) {
+  if (slab.dirty != 0 && !slab.place_in_queue) {
+    slab.place_in_queue = queue_.insert(queue_.begin(), &slab);
+  } else if (slab.dirty == 0 && slab.place_in_queue) {
+    queue_.erase(*std::exchange(slab.place_in_queue, std::nullopt));
+  }
+  uint64_t dirty_bytes = std::popcount(slab.dirty) * block_size_;
+  if (const uint64_t bytes = slab.dirty_page_count * grain_; bytes > 0) {
+    dirty_bytes = std::min(dirty_bytes, round_up(bytes + bytes / kBystanderDivisor, block_size_));
+  }
+  const uint64_t unsaved = dirty_bytes + slab.saving_bytes;
+  unsaved_bytes_ += unsaved - std::exchange(slab.unsaved_bytes, unsaved);
 }
 
 }  // namespace spillway

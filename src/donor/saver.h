@@ -9,6 +9,10 @@ namespace spillway {
 
 // Knows which blocks of the slabs exist only in memory, and copies them to disk when told to.
 // A slab stays writable meanwhile: a block that changes under the copy is simply dirty again.
+//
+// A slab that is rewritten gets pages in holes all over it, and saving their blocks would take
+// several times their size. So it is followed page by page, if its disk has the room to gather
+// them.
 class Saver {
  public:
   // Called when a save has ended. After a failure its blocks are dirty again.
@@ -16,7 +20,7 @@ class Saver {
 
   Saver(Clock& clock, uint64_t slab_size, Ended ended);
 
-  // Call it each time, before any bytes are put there.
+  // Call it once the bytes are there, and before they are acknowledged.
   void note_write(Slab& slab, std::span<const Extent> extents);
   // Starts on dirty blocks, about `most` bytes of them. The slab must have none on their way.
   void save(Slab& slab, uint64_t most);
@@ -25,14 +29,18 @@ class Saver {
 
   // The slabs with dirty blocks, the longest unwritten first.
   const std::list<Slab*>& queue() const { return queue_; }
-  uint64_t size_of(BlockMask blocks) const { return std::popcount(blocks) * block_size_; }
   uint64_t unsaved_bytes() const { return unsaved_bytes_; }
   size_t saves_in_flight() const { return saves_in_flight_; }
   uint64_t bytes_in_flight() const { return bytes_in_flight_; }
   uint64_t bytes_ever_saved() const { return bytes_ever_saved_; }
 
  private:
-  void set_blocks(Slab& slab, BlockMask dirty, BlockMask saving);
+  void follow_pages(Slab& slab);
+  void mark(Slab& slab, Extent extent) const;
+  void take_block(Slab& slab, unsigned block, std::vector<Extent>& extents) const;
+  Extent written_part_of(const Slab& slab, unsigned block) const;
+  void set_saving(Slab& slab, uint64_t bytes);
+  void recount(Slab& slab);
 
   Clock& clock_;
   uint64_t grain_;  // What the disk can address.

@@ -10,8 +10,6 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxDiskReads = 8;
 constexpr size_t kMaxDiskReadsInReclaim = 64;
 constexpr size_t kMaxHeldWrites = 1024;
-// A page-out gives way to repairs for no longer, since a program may be waiting for its room.
-constexpr Duration kLongestYield = 1s;
 // Hundreds of sessions are busiest during a reclaim, and must not keep what it frees.
 constexpr size_t kLargestIdleOutbox = 16 * kKiB;
 // Longer than TCP delays an acknowledgement, and shorter than a reclaim's slack.
@@ -19,10 +17,11 @@ constexpr Duration kTimeToTakeReply = 250ms;
 
 }  // namespace
 
-Session::Session(Ledger& ledger, WriteBehind& write_behind, Host& host, uint64_t id,
-                 std::unique_ptr<Stream> stream)
+Session::Session(Ledger& ledger, WriteBehind& write_behind, HeldWrites& held_writes, Host& host,
+                 uint64_t id, std::unique_ptr<Stream> stream)
     : ledger_(ledger),
       write_behind_(write_behind),
+      held_writes_(held_writes),
       host_(host),
       id_(id),
       challenge_(new_challenge(ledger.env().random)),
@@ -35,6 +34,9 @@ Session::~Session() {
   // Or a borrower could queue reads without end, by calling anew after each few.
   if (disk_reads_ > 0) {
     ledger_.parked_reads().abandon(this);
+  }
+  if (writes_held_ > 0) {
+    held_writes_.abandon(*this);
   }
   if (is_owner()) {
     tenant_->owner = nullptr;
@@ -52,13 +54,8 @@ void Session::notify(SlabReport report) {
 
 // A reclaim must hear releases and rescues, however many requests before them wait for the disk.
 bool Session::is_busy() const {
-  if (channel_.unsent_bytes() > kMaxUnsentBytes || held_writes_.size() >= kMaxHeldWrites) {
-    return true;
-  }
-  if (ledger_.is_reclaiming()) {
-    return disk_reads_ >= kMaxDiskReadsInReclaim;
-  }
-  return disk_reads_ >= kMaxDiskReads || (!held_writes_.empty() && write_behind_.is_swamped());
+  return channel_.unsent_bytes() > kMaxUnsentBytes || writes_held_ >= kMaxHeldWrites ||
+         disk_reads_ >= (ledger_.is_reclaiming() ? kMaxDiskReadsInReclaim : kMaxDiskReads);
 }
 
 Status Session::on_greeting(Bytes greeting) {
@@ -117,13 +114,10 @@ Status Session::on_payload(const Header& header, Bytes body) {
 
 std::span<const iovec> Session::payload_space() {
   Slab* const slab = tenant_->find(write_slab_);
-  if (slab == nullptr || !slab->is_writable() ||
-      (slab->standing == Standing::kRecalled && write_behind_.is_swamped())) {
+  if (slab == nullptr || !slab->is_writable()) {
     write_outcome_ = slab == nullptr ? Outcome::kNoSuchSlab : Outcome::kReadOnly;
     return {};
   }
-  ledger_.saver().note_write(*slab, extents_);
-  write_behind_.look_soon();
   return extents_within(*slab);
 }
 
@@ -181,34 +175,26 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 
 void Session::finish_write(const Header& request) {
   ledger_.stats().written_bytes += request.payload_size;
-  const HeldWrite write{request, ledger_.env().clock.now()};
-  if (write_outcome_ != Outcome::kOk || is_due(write)) {
-    reply(request, write_outcome_);
-    return;
+  const std::optional<Outcome> outcome =
+      write_outcome_ == Outcome::kOk ? held_writes_.submit(*this, *tenant_, request, extents_)
+                                     : write_outcome_;
+  if (outcome) {
+    reply(request, *outcome);
+  } else {
+    ++writes_held_;
   }
-  ++ledger_.stats().delayed_writes;
-  held_writes_.push_back(write);
-  host_.on_write_held(*this);
 }
 
-bool Session::is_due(const HeldWrite& write) const {
-  const bool goes_first = (write.request.flags & kFlagRepair) != 0 ||
-                          ledger_.env().clock.now() >= write.since + kLongestYield;
-  return goes_first ? write_behind_.may_acknowledge() : write_behind_.has_room_for_all();
+void Session::answer_held_write(const Header& request, Outcome outcome) {
+  --writes_held_;
+  reply(request, outcome);
+  channel_.flush();
 }
 
-void Session::acknowledge_held_writes() {
-  for (const HeldWrite& write : std::exchange(held_writes_, {})) {
-    if (is_due(write)) {
-      reply(write.request, Outcome::kOk);
-    } else {
-      held_writes_.push_back(write);
-    }
-  }
-  if (!held_writes_.empty()) {
-    host_.on_write_held(*this);
-  }
-  channel_.pump();
+void Session::tell_of_slow_disk(const Slab& slab) {
+  channel_.send({.kind = Kind::kNotice, .flags = kFlagSlowDisk},
+                bytes_of(SlabReport{slab.id, slab.standing}));
+  channel_.flush();
 }
 
 Load Session::load() const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "donor/held_writes.h"
 #include "donor/ledger.h"
 #include "donor/write_behind.h"
 #include "protocol/channel.h"
@@ -10,14 +11,12 @@
 namespace spillway {
 
 // A donor's end of one connection: it admits the borrower, and serves its requests in order.
-class Session final : public Owner, private Channel::Receiver {
+class Session final : public Owner, private Channel::Receiver, private HeldWrites::Writer {
  public:
   class Host {
    public:
     // The session is now its tenant's; an owner's predecessor must be destroyed.
     virtual void on_admitted(Session& session, Owner* superseded) = 0;
-    // The session has a write to acknowledge once the disk has caught up.
-    virtual void on_write_held(Session& session) = 0;
     // Must destroy the session.
     virtual void on_ended(Session& session, const std::optional<Error>& violation) = 0;
 
@@ -25,8 +24,8 @@ class Session final : public Owner, private Channel::Receiver {
     ~Host() = default;
   };
 
-  Session(Ledger& ledger, WriteBehind& write_behind, Host& host, uint64_t id,
-          std::unique_ptr<Stream> stream);
+  Session(Ledger& ledger, WriteBehind& write_behind, HeldWrites& held_writes, Host& host,
+          uint64_t id, std::unique_ptr<Stream> stream);
   ~Session();
 
   uint64_t id() const { return id_; }
@@ -38,29 +37,21 @@ class Session final : public Owner, private Channel::Receiver {
   const std::string& secret() const { return secret_; }
 
   void notify(SlabReport report) override;
-  // Those whose turn it is; the host hears again of any others. May end the session.
-  void acknowledge_held_writes();
-  // Takes what it was too busy for. May end the session.
-  void listen_again() { channel_.pump(); }
 
  private:
-  struct HeldWrite {
-    Header request;
-    Instant since;
-  };
-
   Status on_greeting(Bytes greeting) override;
   Status on_payload(const Header& header, Bytes body) override;
   std::span<const iovec> payload_space() override;
   Status on_frame(const Header& header, Bytes body) override;
   void on_end(const Channel::Ending& ending) override { host_.on_ended(*this, ending.violation); }
   bool is_busy() const override;
+  void answer_held_write(const Header& request, Outcome outcome) override;
+  void tell_of_slow_disk(const Slab& slab) override;
 
   bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
   void welcome();
   Status serve_owner(const Header& request, Bytes body);
   void finish_write(const Header& request);
-  bool is_due(const HeldWrite& write) const;
   Load load() const;
   Status lease(const Header& request, Bytes body);
   Status read(const Header& request, Bytes body);
@@ -74,6 +65,7 @@ class Session final : public Owner, private Channel::Receiver {
 
   Ledger& ledger_;
   WriteBehind& write_behind_;
+  HeldWrites& held_writes_;
   Host& host_;
   uint64_t id_;
   Challenge challenge_;
@@ -84,8 +76,8 @@ class Session final : public Owner, private Channel::Receiver {
   std::vector<iovec> parts_;
   SlabId write_slab_{};
   Outcome write_outcome_ = Outcome::kOk;
-  std::vector<HeldWrite> held_writes_;
 
+  size_t writes_held_ = 0;
   size_t disk_reads_ = 0;  // Requests that wait for the disk.
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Channel channel_;

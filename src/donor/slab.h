@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "env/environment.h"
 #include "protocol/messages.h"
@@ -11,8 +12,9 @@ namespace spillway {
 
 struct Tenant;
 
-// Bit i stands for the i-th of the at most 64 equal blocks of a slab.
+// Bit i stands for the i-th of the blocks of a slab.
 using BlockMask = uint64_t;
+static_assert(kBlocksPerSlab <= 8 * sizeof(BlockMask));
 
 struct Slab {
   Tenant& tenant;
@@ -26,10 +28,14 @@ struct Slab {
   // For the Saver.
   uint32_t written_end = 0;  // All beyond this is zero.
   Instant written_at{};
-  bool ever_saved = false;                      // Any part of it.
-  BlockMask dirty = 0;                          // Written since they last set out for the disk.
-  BlockMask saving = 0;                         // On their way there.
-  std::list<Slab*>::iterator place_in_queue{};  // While any block is dirty.
+  bool ever_saved = false;        // Any part of it.
+  bool rewritten = false;         // Since then.
+  BlockMask dirty = 0;            // Written since they last set out for the disk.
+  std::vector<bool> dirty_pages;  // The same, more exactly. Empty unless its disk gathers.
+  uint32_t dirty_page_count = 0;
+  uint64_t saving_bytes = 0;   // On their way there.
+  uint64_t unsaved_bytes = 0;  // What the disk has yet to write for it, those included.
+  std::optional<std::list<Slab*>::iterator> place_in_queue;  // While any block is dirty.
 
   // For the Reclaimer.
   Instant recalled_at{};
@@ -38,7 +44,6 @@ struct Slab {
   std::optional<Duration> ousted_for;
 
   bool is_writable() const { return memory && !parking; }
-  BlockMask unsaved() const { return dirty | saving; }
 };
 
 }  // namespace spillway

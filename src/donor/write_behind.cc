@@ -19,6 +19,9 @@ constexpr size_t kMaxSaves = 16;
 // a reclaim no way to get more of the disk than was measured.
 constexpr size_t kSharedSaves = 4;
 
+// Only a long spell of work shows how fast a disk is, so saving does not stop at high water.
+constexpr Duration kShortestSpell = 300ms;
+
 constexpr Duration kBusyStep = 20ms;
 constexpr Duration kIdleStep = 1s;
 constexpr Duration kCatchUpTime = 5s;
@@ -34,9 +37,8 @@ WriteBehind::WriteBehind(Ledger& ledger, Host& host)
   set_budget(0);
 }
 
-// On a shared disk it is zero: a volume would gain nothing by going to another of its donors.
 uint64_t WriteBehind::strain() const {
-  if (!is_binding() || ledger_.env().disk.board() != nullptr || unsaved() <= high_water_) {
+  if (!is_binding() || is_disk_shared() || unsaved() <= high_water_) {
     return 0;
   }
   return std::min(kFullStrain,
@@ -58,6 +60,7 @@ void WriteBehind::step() {
   const Saver& saver = ledger_.saver();
   const DiskGauge::Others others = gauge_.exchange(now, unsaved(), ledger_.is_reclaiming());
   set_budget(others.unsaved_bytes);
+  host_.on_budget_changed();
   // A reclaim has the disk to itself.
   const bool yielding = ledger_.is_reclaiming() || others.reclaiming;
   ledger_.parked_reads().set_yielding(yielding);
@@ -72,11 +75,6 @@ void WriteBehind::step() {
   } else if (unsaved() > 0 || !ledger_.disk_is_fit()) {
     wake_by(now + kIdleStep);
   }
-  if (may_acknowledge()) {
-    host_.on_within_budget();
-  } else if (ledger_.is_reclaiming()) {
-    host_.on_reclaiming_over_budget();
-  }
 }
 
 // A shared disk could save everybody's budget in time only if they all had a like part of it. One
@@ -88,7 +86,6 @@ void WriteBehind::set_budget(uint64_t unsaved_by_others) {
     return std::min(minus_or_zero(saved_at(gauge_.rate()), unsaved_by_others),
                     saved_at(gauge_.own_rate() * 3 / 2));
   };
-  flood_water_ = level(9);
   allowance_ = level(8);
   page_out_water_ = level(7);
   high_water_ = level(6);
@@ -97,6 +94,9 @@ void WriteBehind::set_budget(uint64_t unsaved_by_others) {
 void WriteBehind::save_some(Instant now, size_t other_savers) {
   Saver& saver = ledger_.saver();
   const uint64_t size = ledger_.options().save_size;
+  if (unsaved() > high_water_ && now >= spell_until_ && saver.saves_in_flight() == 0) {
+    spell_until_ = now + kShortestSpell;
+  }
   // They all pass high water in the same moment, and hundreds saving at once stall their host.
   // While writes wait, more may join, since those that are saving may be paused.
   if (other_savers >= (unsaved() <= page_out_water_ ? kSharedSaves : kMaxSaves)) {
@@ -108,18 +108,18 @@ void WriteBehind::save_some(Instant now, size_t other_savers) {
                                           saver.saves_in_flight() < most &&
                                           saver.bytes_in_flight() < kFullSaves * size;) {
     Slab& slab = **next++;
-    if (now < slab.written_at + quiet_time()) {
+    if (now < slab.written_at + quiet_time(now)) {
       return;
     }
-    if (slab.saving == 0) {
+    if (slab.saving_bytes == 0) {
       saver.save(slab, size);
     }
   }
 }
 
 // For how long a slab must not have been written before it is saved.
-Duration WriteBehind::quiet_time() const {
-  if (unsaved() <= high_water_) {
+Duration WriteBehind::quiet_time(Instant now) const {
+  if (unsaved() <= high_water_ && now >= spell_until_) {
     return kQuietTime;
   }
   return ledger_.stats().lent_bytes <= ledger_.options().unsaved_floor ? kShortQuietTime : 0s;

@@ -22,10 +22,8 @@ class WriteBehind {
  public:
   class Host {
    public:
-    // Writes may be acknowledged again. Called in every step for which that holds.
-    virtual void on_within_budget() = 0;
-    // Called in every step of a reclaim for which it doesn't.
-    virtual void on_reclaiming_over_budget() = 0;
+    // Called in every step: there may be room for more writes.
+    virtual void on_budget_changed() = 0;
     virtual void on_fitness_changed() = 0;
 
    protected:
@@ -42,11 +40,9 @@ class WriteBehind {
   // The last of the budget is kept for repairs, or busy programs would leave them no more than a
   // share of the disk.
   bool has_room_for_all() const { return !is_binding() || unsaved() <= floored(page_out_water_); }
-  // So far beyond the budget that no more should even be received.
-  bool is_swamped() const {
-    return is_binding() && unsaved() > std::max(flood_water_, limit() + limit() / 8);
-  }
 
+  // Then a volume would gain nothing by going to another of its donors.
+  bool is_disk_shared() const { return ledger_.env().disk.board() != nullptr; }
   // For Load::strain.
   uint64_t strain() const;
   void add_to(DonorStats& stats) const;
@@ -65,7 +61,7 @@ class WriteBehind {
   void step();
   void set_budget(uint64_t unsaved_by_others);
   void save_some(Instant now, size_t other_savers);
-  Duration quiet_time() const;
+  Duration quiet_time(Instant now) const;
   void judge_disk(Instant now);
   void probe_disk(Instant now);
 
@@ -75,10 +71,10 @@ class WriteBehind {
   DiskGauge gauge_;
 
   // This donor's part of the budget, and the levels around it. See set_budget().
-  uint64_t flood_water_ = 0;
   uint64_t allowance_ = 0;
   uint64_t page_out_water_ = 0;
   uint64_t high_water_ = 0;
+  Instant spell_until_{};
   Instant last_step_{};
   Duration over_budget_for_{};
   uint64_t saved_when_over_ = 0;

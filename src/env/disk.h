@@ -28,6 +28,9 @@ inline uint64_t total_size(std::span<const Extent> extents) {
   return total;
 }
 
+// A slab is saved in up to this many equal blocks.
+constexpr uint64_t kBlocksPerSlab = 64;
+
 // Where a slab begins in a file, which stays open for as long as its Disk lasts.
 struct FilePlace {
   int file;
@@ -50,8 +53,11 @@ class DiskSlab {
 
   // Writes extents from the same places in a MemorySlab, which may be destroyed only after
   // `done` or abandon_saves(). Bytes that change meanwhile may be saved either way, and so may
-  // those between the extents.
+  // those outside the extents.
   virtual void save(std::span<const Extent> extents, Bytes memory, Written done) = 0;
+  // Takes as much room again, unless that is scarce. From then on a save costs about as much as
+  // its bytes, and at least a block, however they are scattered; write() and place() are of no use.
+  [[nodiscard]] virtual bool start_gathering() = 0;
   // Ends all saves at once and for good, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;

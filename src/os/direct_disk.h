@@ -13,11 +13,6 @@
 
 namespace spillway {
 
-// Blocks until `data`, which must be aligned to a page, holds the extents' bytes one after another.
-// Extents that fit in `scratch` together, gaps and all, take one read. It is aligned likewise.
-Status read_extents(FilePlace slab, std::span<const Extent> extents, MutableBytes data,
-                    MutableBytes scratch);
-
 // Keeps slabs in nameless files, bypassing the page cache: both of its users turn to the disk
 // because memory is short. Each slab belongs to one worker, which keeps its I/O in order.
 class DirectDisk final : public Disk {
@@ -51,6 +46,7 @@ class DirectDisk final : public Disk {
 
   Status open(Lane& lane);
   Status check_room(const Lane& lane, uint64_t size) const;
+  Result<uint64_t> set_aside(Lane& lane, uint64_t size);             // Returns the position.
   void reserve(const Lane& lane, uint64_t position, uint64_t size);  // On its worker.
 
   EventLoop& loop_;

@@ -49,6 +49,9 @@ Status Call::on_frame(const Header& header, Bytes body) {
   const auto report = decode<SlabReport>(body);
   if (welcome_ && header.kind == Kind::kNotice && report && is_valid(*report)) {
     caller_.on_notice(*report);
+    if ((header.flags & kFlagSlowDisk) != 0) {
+      caller_.on_slow_disk();
+    }
     return {};
   }
   return failure("it sent an unexpected frame, of kind {}", static_cast<int>(header.kind));

@@ -23,6 +23,7 @@ class Call final : private Channel::Receiver {
     virtual MutableBytes payload_space() { return {}; }
     virtual Status on_reply(const Header& reply, Bytes body) = 0;
     virtual void on_notice(SlabReport /*report*/) {}
+    virtual void on_slow_disk() {}
     virtual void on_end(const Channel::Ending& ending) = 0;
 
    protected:

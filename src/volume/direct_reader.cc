@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/bits.h"
-#include "os/direct_disk.h"
+#include "os/direct_io.h"
 #include "volume/reader_line.h"
 
 namespace spillway {

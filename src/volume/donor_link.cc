@@ -10,6 +10,8 @@ namespace {
 // How long a link without slabs lives on: as a warning to placement, or to deliver releases.
 constexpr Duration kRememberTrouble = 30s;
 constexpr Duration kRememberDebts = 10min;
+// Trying such a donor again costs a fraction of a second.
+constexpr Duration kRememberSlowDisk = 10s;
 
 }  // namespace
 
@@ -119,7 +121,8 @@ bool DonorLink::is_dispensable() const {
   if (!requests_.empty() || (owes_releases_ && !refused_ && unused < kRememberDebts)) {
     return false;
   }
-  return unused > kRememberTrouble || (!is_distrusted() && (is_up() || refused_));
+  return unused > kRememberTrouble ||
+         (!is_distrusted() && !has_slow_disk() && (is_up() || refused_));
 }
 
 void DonorLink::ping() {
@@ -205,6 +208,12 @@ void DonorLink::on_notice(SlabReport report) {
     apply(report);
   } else {
     held_.hold({.header = {.kind = Kind::kNotice}, .notice = report});
+  }
+}
+
+void DonorLink::on_slow_disk() {
+  if (std::exchange(slow_disk_until_, context_.now() + kRememberSlowDisk) == Instant::min()) {
+    note_change();
   }
 }
 

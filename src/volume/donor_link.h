@@ -42,6 +42,8 @@ class DonorLink final : private Call::Caller {
   // last.
   bool is_distrusted() const { return distrusted_until_ != Instant::min(); }
   void distrust();
+  // It has lately held up a page-out for its disk. Pages go elsewhere, if there is anywhere else.
+  bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
   void condemn();
 
@@ -59,8 +61,7 @@ class DonorLink final : private Call::Caller {
 
  private:
   // Silence grows by one tick each time the timer fires, however late. So a borrower that was
-  // itself
-  // paused or starved does not wake to find that all its donors are dead.
+  // itself paused or starved does not wake to find that all its donors are dead.
   static constexpr Duration kTick = 250ms;
 
   struct Request {
@@ -77,6 +78,7 @@ class DonorLink final : private Call::Caller {
   MutableBytes payload_space() override { return payload_.bytes().first(payload_size_); }
   Status on_reply(const Header& reply, Bytes body) override;
   void on_notice(SlabReport report) override;
+  void on_slow_disk() override;
   void on_end(const Channel::Ending& ending) override;
 
   void connect();
@@ -114,6 +116,7 @@ class DonorLink final : private Call::Caller {
   bool refused_ = false;
   std::optional<Duration> awaited_for_;  // While refused. Counted like silence.
   Instant distrusted_until_ = Instant::min();
+  Instant slow_disk_until_ = Instant::min();
   bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.
   Duration silence_{};
   Duration call_silence_{};  // The same, since the current connection was started.

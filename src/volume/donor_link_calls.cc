@@ -72,6 +72,9 @@ void DonorLink::tick() {
   if (now >= distrusted_until_) {
     distrusted_until_ = Instant::min();
   }
+  if (now >= slow_disk_until_) {
+    slow_disk_until_ = Instant::min();
+  }
   ++ticks_;
   if (!requests_.empty() && ticks_ > requests_.front().sent_in_tick + kRequestPatience / kTick) {
     spdlog::warn("{} talks, but leaves requests unanswered; it gets no new slabs", describe());

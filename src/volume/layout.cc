@@ -17,11 +17,12 @@ bool is_roomy(const Stripe& stripe) {
   return stripe.offered_pages * kRoomyFraction >= stripe.capacity();
 }
 
-// The best grade; then the fullest that is roomy, so that sparse stripes can drain by themselves.
+// The best grade; then the quick; then the fullest that is roomy, so that sparse stripes can drain
+// by themselves.
 auto appeal_of(const Stripe& stripe) {
   const int64_t free = stripe.offered_pages;
   const bool roomy = is_roomy(stripe);
-  return std::tuple(stripe.grade(), roomy, roomy ? -free : free);
+  return std::tuple(stripe.grade(), !stripe.slow, roomy, roomy ? -free : free);
 }
 
 // A reader cannot give up on the disk, so it is sent there only if nothing else could answer.
@@ -105,7 +106,15 @@ uint64_t Layout::room(Grade floor) const {
 }
 
 uint64_t Layout::dense_room() const {
-  return roomy_pages_ + (current_ != nullptr && !is_roomy(*current_) ? current_->offered_pages : 0);
+  return roomy_pages_[false] + roomy_pages_[true] + holes_being_filled();
+}
+
+uint64_t Layout::quick_room() const {
+  return roomy_pages_[false] + (current_ != nullptr && !current_->slow ? holes_being_filled() : 0);
+}
+
+uint64_t Layout::holes_being_filled() const {
+  return current_ != nullptr && !is_roomy(*current_) ? current_->offered_pages : 0;
 }
 
 Stripe* Layout::pick(Grade floor) {
@@ -170,7 +179,11 @@ void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   const uint32_t index = unused_indexes_.back();
   unused_indexes_.pop_back();
   stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows_);
+  note_disks(*stripes_[index]);
   recount(*stripes_[index]);
+  if (current_ != nullptr && current_->slow) {
+    current_ = nullptr;
+  }
   publish(*stripes_[index]);
   ++stripes_ever_added_;
   context_.wake();
@@ -178,6 +191,7 @@ void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
 
 void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
+    note_disks(stripe);
     recount(stripe);
     publish(stripe);
     const auto is_unfit = [](const Member& member) {
@@ -210,9 +224,18 @@ void Layout::recount(Stripe& stripe) {
 
 void Layout::set_offer(Stripe& stripe, uint32_t pages) {
   uint64_t& room = room_[static_cast<size_t>(stripe.grade())];
-  roomy_pages_ -= is_roomy(stripe) ? stripe.offered_pages : 0;
+  roomy_pages_[stripe.slow] -= is_roomy(stripe) ? stripe.offered_pages : 0;
   room = room + pages - std::exchange(stripe.offered_pages, pages);
-  roomy_pages_ += is_roomy(stripe) ? pages : 0;
+  roomy_pages_[stripe.slow] += is_roomy(stripe) ? pages : 0;
+}
+
+// Call recount() afterwards.
+void Layout::note_disks(Stripe& stripe) {
+  if (stripe.slow != stripe.has_slow_disk()) {
+    set_offer(stripe, 0);
+    stripe.slow = !stripe.slow;
+    current_ = nullptr;
+  }
 }
 
 void Layout::free(Stripe& stripe) {
@@ -231,14 +254,14 @@ void Layout::add_to(VolumeStats& stats) const {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
     const MemberMask local = stripe.members_where([](Member& one) { return !one.link(); });
-    const MemberMask left = stripe.members_where([](Member& one) { return !one.is_gone(); });
+    const MemberMask present = stripe.members_where(std::not_fn(&Member::is_gone));
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
     stats.degraded_bytes += stripe.is_degraded() ? bytes : 0;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     stats.lost_bytes +=
-        stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
+        stripe.is_enough(present) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
     stats.metadata_bytes += stripe.memory_bytes();
   });
 }

@@ -34,6 +34,8 @@ class Layout {
   uint64_t room(Grade floor) const;
   // The same for any grade, but without the scattered holes.
   uint64_t dense_room() const;
+  // And of that, what is not on donors with slow disks.
+  uint64_t quick_room() const;
   uint32_t stripe_capacity() const { return stripe_capacity_; }
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
@@ -78,6 +80,8 @@ class Layout {
   // Keeps room_ right. Call it whenever a stripe may have changed.
   void recount(Stripe& stripe);
   void set_offer(Stripe& stripe, uint32_t pages);
+  void note_disks(Stripe& stripe);
+  uint64_t holes_being_filled() const;
   void free(Stripe& stripe);
 
   Context& context_;
@@ -90,7 +94,7 @@ class Layout {
   std::vector<uint32_t> unused_indexes_;
   std::array<uint64_t, kGrades> room_{};
   uint64_t stripes_ever_added_ = 0;
-  uint64_t roomy_pages_ = 0;
+  std::array<uint64_t, 2> roomy_pages_{};  // By whether their stripes are slow.
   Stripe* current_ = nullptr;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;

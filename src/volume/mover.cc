@@ -11,6 +11,7 @@ namespace {
 // Paced moves are small, so that a fault never queues behind much, and fewer while there are
 // faults.
 constexpr size_t kMinPacedPages = 2;
+constexpr size_t kThriftyPages = 8;  // Below this, messages cost the processors more than pages do.
 constexpr size_t kMaxPacedPages = 16;
 constexpr size_t kPacedMoves = 8;
 constexpr size_t kYieldingMoves = 2;
@@ -245,11 +246,15 @@ Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
   if (job_->has_deadline() && pace_.is_overdue(now)) {
     return {.moves = kPacedMoves, .pages_each = kMaxBatchPages};  // Its hosts are slow or busy.
   }
+  const VolumeOptions& options = context_.options;
   const bool distant = pace_.time_per_move() > kBurst;
   const uint64_t bytes = rate / (1s / kBurst) * (distant ? pace_.time_per_move() / kBurst : 1);
-  const size_t least = std::max<size_t>(kMinPacedPages, context_.options.protection.data);
+  // The rate limit says how fast the links are, and so how much a fault can afford to queue behind.
+  const uint64_t affordable = options.repair_rate / (1s / kBurst) / options.page_size;
+  const size_t least = std::max<size_t>(
+      std::clamp<size_t>(affordable, kMinPacedPages, kThriftyPages), options.protection.data);
   return {.moves = pace_.is_yielding(now) && !distant ? kYieldingMoves : kPacedMoves,
-          .pages_each = std::clamp<size_t>(bytes / context_.options.page_size, least,
+          .pages_each = std::clamp<size_t>(bytes / options.page_size, least,
                                            distant ? kMaxBatchPages : kMaxPacedPages)};
 }
 

@@ -227,7 +227,8 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
       link->suspect(Reach::kStalled, attempt.patience);
     }
   }
-  if (attempt.failed || (late && !attempt.stripe.is_sound())) {
+  const bool has_better = attempt.stripe.slow && layout_.quick_room() > 0;
+  if (attempt.failed || (late && (has_better || !attempt.stripe.is_sound()))) {
     if (!attempt.failed) {
       ++attempt.batch->stalls;
       attempt.batch->hopeful_until = now + kMovePatience;

@@ -66,12 +66,20 @@ void Placer::want_as_before() {
   }
 }
 
+void Placer::want_quick() {
+  if (!floor_ && context_.now() >= quick_retry_at_) {
+    only_quick_ = true;
+    want_as_before();
+  }
+}
+
 void Placer::step() {
   if (std::exchange(context_.disk_failed, false)) {
     disk_retry_at_ = context_.now() + kDiskRetry;
     disk_problem_ = "a write to it failed";
   }
   const std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
+  const bool only_quick = std::exchange(only_quick_, false);
   if (!floor) {
     end_search();
     return;
@@ -84,7 +92,7 @@ void Placer::step() {
     start(*floor);
   }
   context_.wake_by(context_.now() + kPoll);
-  advance(*floor);
+  advance(*floor, only_quick);
 }
 
 void Placer::start(Grade floor) {
@@ -99,12 +107,20 @@ void Placer::start(Grade floor) {
   decide_at_ = Instant::max();
 }
 
-void Placer::advance(Grade floor) {
+void Placer::advance(Grade floor, bool only_quick) {
   survey_->update();
   const Instant now = context_.now();
   const Planner planner(survey_->usable(), history_, context_.options.protection,
                         survey_->rack_count(), max_slabs_);
   std::optional<Plan> plan = planner.ideal();
+  if (only_quick && (!plan || plan->has_slow_disk())) {
+    survey_->widen();
+    if (may_settle()) {
+      quick_retry_at_ = now + kUpgradeRetry;
+      end_search();
+    }
+    return;
+  }
   if (plan && !survey_->is_exhausted() && survey_->sample_size() < plan->sample_worth_asking()) {
     survey_->widen();
     return;

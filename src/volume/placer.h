@@ -19,6 +19,8 @@ class Placer {
   void want(Grade floor) { floor_ = std::min(floor, floor_.value_or(floor)); }
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
+  // Likewise, but only if none of its donors has a slow disk. It must be the last wish.
+  void want_quick();
   void step();
 
   // The last search for any stripe at all found none.
@@ -28,7 +30,7 @@ class Placer {
 
  private:
   void start(Grade floor);
-  void advance(Grade floor);
+  void advance(Grade floor, bool only_quick);
   bool may_decide(Instant now);
   bool may_settle() const;
   bool reserve_disk();
@@ -45,6 +47,8 @@ class Placer {
 
   std::optional<Grade> floor_;
   std::array<Instant, kGrades> retry_at_{};
+  bool only_quick_ = false;
+  Instant quick_retry_at_{};
   Instant scarce_until_{};
   Instant disk_retry_at_{};
   std::string disk_problem_;

@@ -21,8 +21,10 @@ constexpr double kOverstayPenalty = 1.0 / 16;
 // pace. It drives no volume from a donor that it has just come to: strain comes and goes within a
 // second, and a volume that fled it would have a connection for nearly every slab.
 constexpr double kStrainPenalty = 0.5;
+// One that has really held up this volume comes after all the others.
+constexpr double kSlowDiskPenalty = 1.5;
 // Leases once asked for stay in the plan.
-constexpr double kLeasedBonus = 2;
+constexpr double kLeasedBonus = 4;
 
 // A small sample seldom includes the few donors that offer far more than the rest. Unless they are
 // sought out as the others fill, the last of the room is all theirs, in too few racks to use.
@@ -59,7 +61,8 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
   const auto strain = static_cast<double>(std::min(offer.load.strain, kFullStrain)) / kFullStrain;
   const double bonus = bonus_for_staying(offer, history, shape);
   const bool has_just_come = bonus > 0 && offer.link->slab_count() < kMaxIncumbentSlabs;
-  return fullness_of(offer) - leased - bonus + (has_just_come ? 0 : kStrainPenalty * strain);
+  const double slow = offer.link->has_slow_disk() ? kSlowDiskPenalty : 0;
+  return fullness_of(offer) - leased - bonus + slow + (has_just_come ? 0 : kStrainPenalty * strain);
 }
 
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
@@ -79,6 +82,10 @@ Grade grade_by_racks(const std::vector<Offer*>& donors, Protection shape) {
 }
 
 }  // namespace
+
+bool Plan::has_slow_disk() const {
+  return std::ranges::any_of(donors, [](const Offer* one) { return one->link->has_slow_disk(); });
+}
 
 size_t Plan::sample_worth_asking() const {
   double most_free = 0;

@@ -14,6 +14,7 @@ struct Plan {
   std::vector<Offer*> donors;  // One fewer than the shape's width if local disk is the last member.
 
   bool needs_disk() const { return donors.size() < shape.width(); }
+  bool has_slow_disk() const;
   // How many candidates to have asked before accepting this plan.
   size_t sample_worth_asking() const;
 };

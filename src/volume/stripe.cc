@@ -63,6 +63,10 @@ bool Stripe::is_sound() const {
   });
 }
 
+bool Stripe::has_slow_disk() const {
+  return members_where([](Member& one) { return one.link() && one.link()->has_slow_disk(); }) != 0;
+}
+
 bool Stripe::is_degraded() const {
   return std::ranges::any_of(members_, &Member::is_impaired);
 }

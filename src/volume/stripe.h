@@ -70,6 +70,7 @@ class Stripe {
   unsigned best_to_read(MemberMask among) const;
 
   bool is_sound() const;  // Every member would take a write now.
+  bool has_slow_disk() const;
   bool is_degraded() const;
   bool is_enough(MemberMask members) const;  // To read every page.
 
@@ -103,6 +104,7 @@ class Stripe {
 
   // For the Layout.
   uint32_t offered_pages = 0;
+  bool slow = false;  // As has_slow_disk() was at the last review.
   unsigned idle_ticks = 0;
   // For the Mover.
   Instant rest_until{};

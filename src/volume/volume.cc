@@ -171,6 +171,8 @@ class StripedVolume final : public Volume {
       parts.placer.want(kAnyGrade);
     } else if (parts.layout.dense_room() < reserve(parts)) {
       parts.placer.want_as_before();
+    } else if (parts.layout.quick_room() < reserve(parts)) {
+      parts.placer.want_quick();
     }
     parts.placer.step();
 

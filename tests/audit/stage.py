@@ -102,7 +102,7 @@ class Stage:
         throttles = contextlib.ExitStack()
         if throttle.can_throttle(self.cluster.directory):
             for host in hosts:
-                throttles.enter_context(throttle.throttled(host.pid, host.directory, rate))
+                throttles.enter_context(throttle.throttled([host.pid], host.directory, rate))
         else:
             print(f"SLOW DISKS ARE UNTESTED: that needs {throttle.NEEDS}")
         return throttles.close

@@ -12,7 +12,8 @@ from .program import SPILLWAY, spillway, wait_until
 
 
 def to_toml(settings):
-    return "\n".join(f"{key} = {json.dumps(value)}" for key, value in settings.items())
+    return "\n".join(f"{key} = {json.dumps(value)}" for key, value in settings.items()
+                     if value is not None)
 
 
 def http_get(url):
@@ -55,7 +56,7 @@ class Host(Daemon):
         self.command("reclaim", size)
 
     def configure(self, **settings):
-        """Changes agent.toml, for the next restart."""
+        """Changes agent.toml, for the next restart. None removes a setting."""
         text = self.config.read_text()
         for key in settings:
             text = re.sub(rf"^{key} = (\[.*?\]|.*?)\n", "", text, flags=re.MULTILINE | re.DOTALL)

@@ -1,4 +1,4 @@
-"""Makes a real disk slow for one process, with the kernel's block throttle."""
+"""Makes a real disk slow for some processes, with the kernel's block throttle."""
 
 import contextlib
 import os
@@ -36,8 +36,8 @@ def can_throttle(path):
 
 
 @contextlib.contextmanager
-def throttled(pid, path, bytes_a_second):
-    """Within the block, `pid` reads and writes the disk under `path` no faster than this."""
+def throttled(pids, path, bytes_a_second):
+    """Within the block, they together read and write the disk under `path` no faster than this."""
     if not can_throttle(path):
         pytest.skip(f"THIS IS UNTESTED: it needs {NEEDS}")
     parent, disk = _own_cgroup(), _disk_of(path)
@@ -49,7 +49,8 @@ def throttled(pid, path, bytes_a_second):
 
     try:
         limit(bytes_a_second)
-        (cgroup / "cgroup.procs").write_text(str(pid))
+        for pid in pids:
+            (cgroup / "cgroup.procs").write_text(str(pid))
         yield
     finally:
         limit(0)

@@ -36,7 +36,7 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
             for host in spares:
                 host.lend("1G")
             assert cgroup.uncached_bytes() - idle >= BORROWERS * SIZE
-            with throttled(donor.pid, donor.directory, disk_rate):
+            with throttled([donor.pid], donor.directory, disk_rate):
                 if borrowers == "paused":
                     load.pause(load.processes[0])
                 if other_holder == "crashes":

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "base/bits.h"
@@ -284,6 +285,50 @@ TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
     done = true;
   });
   host.run_until(done);
+}
+
+TEST(DirectDisk, ReadsBackWhatItHasGathered) {
+  constexpr uint32_t kPages = kSlabSize / kPageSize;
+  const RealHost host;
+  const auto slab = *host.system->environment().disk.allocate(kSlabSize);
+  const Buffer memory(kSlabSize);
+  std::ranges::fill(memory.bytes(), std::byte{0});
+  std::mt19937 random(1);
+  const auto draw_pages = [&] {
+    std::vector<Extent> extents(kMaxExtents);
+    std::ranges::generate(extents,
+                          [&] { return Extent(random() % kPages * kPageSize, kPageSize); });
+    return extents;
+  };
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(round != 2 || slab->start_gathering());
+    const std::vector<Extent> changed = draw_pages();
+    for (const auto [offset, size] : changed) {
+      std::ranges::generate(memory.bytes().subspan(offset, size),
+                            [&] { return std::byte(random()); });
+    }
+    slab->save(changed, memory.bytes(), [](const Status& saved) { EXPECT_TRUE(saved); });
+    const std::vector<Extent> asked = draw_pages();
+    bool done = false;
+    slab->read(asked, [&](const Result<Buffer>& data) {
+      for (size_t i = 0; i < asked.size(); ++i) {
+        EXPECT_TRUE(std::ranges::equal(data->bytes().subspan(i * kPageSize, kPageSize),
+                                       memory.bytes().subspan(asked[i].offset, kPageSize)));
+      }
+      done = true;
+    });
+    host.run_until(done);
+  }
+}
+
+TEST(DirectDisk, KeepsHalfItsRoomForLending) {
+  const RealHost host;
+  Disk& disk = host.system->environment().disk;
+  const auto slab = *disk.allocate(kSlabSize);
+  auto half = *disk.allocate(kGiB / 2);
+  EXPECT_FALSE(slab->start_gathering());
+  half.reset();
+  EXPECT_TRUE(slab->start_gathering());
 }
 
 TEST(ShapedLinks, ProcessesShareARacksLink) {

@@ -69,6 +69,40 @@ TEST_F(WriteBehind, LeavesTheDiskAloneUntilASmallLoanHasBeenQuiet) {
   EXPECT_EQ(stats().unsaved_bytes, 0);
 }
 
+TEST_F(WriteBehind, AnswersReadsAtOnceWhileWritesWaitForTheDisk) {
+  ASSERT_TRUE(volume_.write(kAll, 1min));
+  for (uint32_t first = kPages; first < 2 * kPages; first += kMaxBatchPages) {
+    while (!volume_.start_write(CheckedVolume::range(first, kMaxBatchPages))) {
+      ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
+      cluster_.world().run_for(5ms);
+    }
+  }
+  EXPECT_GT(volume_.longest_write(), 500ms);
+  EXPECT_LT(volume_.longest_read(), 1ms);
+}
+
+TEST_F(WriteBehind, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
+  ASSERT_TRUE(volume_.write(kAll, 1min));
+  disk(2).rate = disk(3).rate = kGiB;
+  offer_elsewhere(kGiB);
+  const uint64_t before = stats().written_bytes;
+  for (uint32_t first = 0; first < kPages; first += kTestSlabPages) {
+    volume_.discard(CheckedVolume::range(first, kTestSlabPages / 2));
+  }
+  for (uint32_t first = 0; first < kPages; first += kTestSlabPages) {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(first, kTestSlabPages / 2)));
+  }
+  EXPECT_LT(stats().written_bytes - before, 5 * kTestSlabSize);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(WriteBehind, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
+  }
+  EXPECT_LT(stats().lent_bytes, (kSlabs / 2 + 10) * kTestSlabSize);
+}
+
 class Overtime : public WriteBehind {
  protected:
   Overtime() : WriteBehind(30s) {}
@@ -189,6 +223,38 @@ TEST_P(UnsavedFloor, KeepsASmallLoanOffTheDiskAndCostsPagesOrElseOvertime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Overtime, UnsavedFloor, testing::Values<Duration>(0s, 30s));
+
+// With room to gather them on disk, and without.
+class ScatteredPages : public testing::TestWithParam<bool> {};
+
+TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
+  constexpr uint32_t kSlabPages = 1023;  // No multiple of a real page, so that blocks are small.
+  constexpr uint64_t kSize = kSlabPages * kTestPageSize;
+  TestCluster cluster({.donors = 2, .slabs_each = 1, .slab_size = kSize});
+  cluster.machine(0).disk().limit = GetParam() ? 4 * kSize : kSize;
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kSlabPages)));
+  cluster.world().run_for(1min);
+  CheckedVolume::Pages every_third;
+  for (uint32_t page = 0; page < kSlabPages; page += 3) {
+    every_third.push_back(PageNumber{page});
+  }
+  volume.discard(every_third);
+  ASSERT_TRUE(volume.write(every_third));
+
+  volume.machine().pause();
+  cluster.crash(1);
+  const uint64_t before = cluster.donor(0).stats().saved_bytes;
+  std::optional<ReclaimReport> report;
+  cluster.reclaim_all(0, report);
+  ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_NEAR(cluster.donor(0).stats().saved_bytes - before, GetParam() ? kSize / 3 : kSize,
+              kSize / 20);
+  volume.machine().resume();
+  EXPECT_TRUE(volume.read_all());
+}
+
+INSTANTIATE_TEST_SUITE_P(Room, ScatteredPages, testing::Bool());
 
 TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
   const auto board = std::make_unique<DiskBoard>();

@@ -1,0 +1,73 @@
+# Programs on slow disks
+
+[Writing behind](write-behind.md) made a busy donor disk the worst slowdown of all. `make bench-disks`
+repeats that with the kernel's throttle: one disk for all eight donors, one each, or a slow one for every
+third. The figures are from virtual machines of 8 cores, whose speeds differ, so old and new took turns on one.
+
+## What has to be written
+
+The other holder may crash, the borrower be paused and every donor reclaim, all within the model. So each
+copy must be on its own donor's disk, or within 0.8 s of it. **A program that keeps rewriting much more than
+that cannot outrun its donors' disks,** under any design that keeps the promises. What is left to win is how
+many bytes a page costs, and whose disks take them.
+
+Traces of where each page went, replayed against a budget of 100 MiB. Bytes saved for a byte paged out:
+
+| | `matmul` | `go` | `hotset` |
+|---|---|---|---|
+| blocks of 512 KiB, the oldest first (as it was) | 1.01 | 2.09 | 2.73 |
+| the newest first / at random | 1.13 / 1.00 | 2.51 / 2.17 | 3.61 / 2.96 |
+| told which pages are dead | 0.88 | 2.07 | 2.72 |
+| blocks of 64 KiB | 0.86 | 1.60 | 2.43 |
+| **single pages** | 0.84 | 0.93 | 0.87 |
+| single pages, and told which are dead | 0.76 | 0.82 | 0.62 |
+
+The guess had been that dead pages or the order mattered. It is the blocks: pages go into holes, and take
+their neighbours to disk with them.
+
+| single pages, saved | |
+|---|---|
+| in place | Thousands of small writes. The budget is in bytes, and a disk's time for them is not. |
+| in a log | Needs a cleaner, whose work may fall into a reclaim. |
+| **in the holes of the emptiest segment, in an area twice the slab's size** | Chosen. Every write is large, and its bystanders come from memory. They are at most half of it, and under a fifth for random pages. |
+
+It costs disk space, so only slabs that are rewritten get it, and only while room is plentiful. It also
+scatters a parked slab's pages, whose reads therefore go to the kernel all at once.
+
+## Three more changes
+
+**A held write does not count as unsaved.** It used to, so a donor far behind had to stop reading the
+connection, and [reads waited too](storms.md#reads-behind-writes). But nothing is promised of a write before
+its acknowledgement.
+
+**That alone made things worse** where only some disks are slow: `jvm` took 39 and 94 s, against 27 and 29.
+A donor that stopped reading had looked dead, and volumes had gone round it by accident. Now it says that its
+disk is slow. Saying so with the late answer gave 36 s; saying so while it holds the write, 23 s.
+Where every disk is at its limit the search is in vain: a simulated herd on 240 hosts takes 39 s instead
+of 33, and a container has 72 donors instead of 54.
+
+**The gauge was too hopeful, and that dropped pages.** A throttled disk works in bursts, ten a second. Samples
+of 50 ms saw a flood or nothing, and the estimate rose four times faster than it fell. Short spells of work
+saw only the floods. So a *steadily* slow disk was taken for up to twice as fast as it was. Now a sample is
+250 ms, a rest before it counts against a rise, and saving goes on for 0.3 s. With the pager stopped in
+mid-run and all eight donors reclaiming:
+
+| disks | before | now |
+|---|---|---|
+| one of 300 MiB/s | 0.84 to 1.62 s; **72 MiB dropped** in one of 12 | 0.34 to 0.71 s, 18 times |
+| 100 MiB/s each | 1.14 to 1.62 s; **64 MiB dropped** in one of 12 | 0.44 to 1.32 s, 12 times |
+
+The longest ones now come in a donor's first seconds of work, while it still assumes 256 MiB/s.
+
+## What it gave
+
+Seconds at 20% over, and GiB saved. With enough memory these take about 10 s.
+
+| disks | program | before | now |
+|---|---|---|---|
+| one, not throttled | `matmul` | 19.5, 16.7, 15.9; 1.4-1.6 | 20.4, 17.0, 15.5; 1.6-2.1 |
+| | `jvm` | 27.5, 25.8, 27.2; 7-9 | 29.4, 23.8, 25.8; 6-9 |
+| one of 300 MiB/s | `matmul` | 48.8, 22.1, 62.6; 4-17 | **22.8, 28.4, 23.0**; 4-6 |
+| | `jvm` | 119, 108; 31-34 | **43**; 12 |
+| 100 MiB/s each | `jvm` | 57.7, 53.7, 57.1; 18-22 | **33.8, 34.6, 37.1**; 10-11 |
+| every third 20 MiB/s | `matmul` | 20.5, 15.4, 20.6 | 15.8, 20.5, 14.5 |

@@ -1,0 +1,101 @@
+#include "os/slab_area.h"
+
+#include <algorithm>
+
+#include "os/direct_io.h"
+
+namespace spillway {
+namespace {
+
+static_assert(SlotMap::kSegmentSlots * kPageSize == kDiskBufferSize);
+
+Result<std::vector<uint32_t>> pages_in(SlabArea::Extents extents) {
+  std::vector<uint32_t> pages;
+  for (const Extent& extent : extents) {
+    if (extent.offset % kPageSize != 0 || extent.size % kPageSize != 0) {
+      return failure("the disk holds only whole pages");
+    }
+    for (uint32_t page = extent.offset / kPageSize; page < extent.end() / kPageSize; ++page) {
+      pages.push_back(page);
+    }
+  }
+  return pages;
+}
+
+}  // namespace
+
+bool SlabArea::can_gather(uint64_t size) {
+  return size % kDiskBufferSize == 0 && size <= SlotMap::kMaxPages * kPageSize;
+}
+
+void SlabArea::gather_into(uint64_t spare_position) {
+  spare_position_ = spare_position;
+  map_.emplace(size_ / kPageSize);
+}
+
+uint64_t SlabArea::position_of_slot(uint32_t slot) const {
+  const uint64_t offset = slot * kPageSize;
+  return offset < size_ ? place_.position + offset : spare_position_ + offset - size_;
+}
+
+Status SlabArea::read(Extents extents, MutableBytes data) const {
+  if (!map_) {
+    return read_extents(place_, extents, data, disk_buffer());
+  }
+  TRY_ASSIGN(const std::vector<uint32_t> pages, pages_in(extents));
+  std::vector<uint64_t> positions(pages.size());
+  std::ranges::transform(pages, positions.begin(),
+                         [this](uint32_t page) { return position_of_slot(map_->slot_of(page)); });
+  return read_pages(place_.file, positions, data);
+}
+
+Status SlabArea::write(Extents extents, Bytes data) const {
+  CHECK(!map_);
+  for (const auto [offset, size] : extents) {
+    TRY(write_at(place_.file, place_.position + offset, data.first(size)));
+    data = data.subspan(size);
+  }
+  return {};
+}
+
+Status SlabArea::save(Extents extents, Bytes memory, const std::atomic<bool>& wanted) {
+  return map_ ? save_gathered(extents, memory, wanted) : save_in_place(extents, memory, wanted);
+}
+
+Status SlabArea::save_in_place(Extents extents, Bytes memory,
+                               const std::atomic<bool>& wanted) const {
+  while (!extents.empty()) {
+    const Extents run = first_run(extents, kDiskBufferSize);
+    for (size_t at = run.front().offset; at < run.back().end() && wanted; at += kDiskBufferSize) {
+      const MutableBytes copy =
+          disk_buffer().first(std::min(kDiskBufferSize, run.back().end() - at));
+      std::copy_n(&memory[at], copy.size(), copy.data());
+      if (wanted) {
+        TRY(write_at(place_.file, place_.position + at, copy));
+      }
+    }
+    extents = extents.subspan(run.size());
+  }
+  return {};
+}
+
+// No write is smaller than a block, which is what the donor takes it for when it measures the disk.
+Status SlabArea::save_gathered(Extents extents, Bytes memory, const std::atomic<bool>& wanted) {
+  TRY_ASSIGN(const std::vector<uint32_t> pages, pages_in(extents));
+  for (std::span<const uint32_t> rest = pages; !rest.empty() && wanted;) {
+    const SlotMap::Write write = map_->plan(rest, size_ / kBlocksPerSlab / kPageSize);
+    std::byte* next = disk_buffer().data();
+    for (const uint32_t page : write.pages) {
+      next = page == SlotMap::kNoPage ? std::fill_n(next, kPageSize, std::byte{0})
+                                      : std::copy_n(&memory[page * kPageSize], kPageSize, next);
+    }
+    if (wanted) {
+      TRY(write_at(place_.file, position_of_slot(write.first_slot), {disk_buffer().data(), next}));
+      map_->commit(write);
+    }
+    rest = rest.subspan(write.newcomers);
+  }
+  return {};
+}
+
+}  // namespace spillway
