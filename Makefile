@@ -4,8 +4,9 @@ PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-planted test-sanitized lint fuzz deb test-package audit demo bench bench-bound \
-	bench-faults bench-crowd bench-device bench-disks bench-storms sim-chaos sim-fleet format clean
+.PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb test-package audit demo \
+	bench bench-bound bench-faults bench-crowd bench-device bench-disks bench-storms sim-chaos \
+	sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -15,6 +16,10 @@ all:
 test:
 	@$(INSTALL) build workloads test
 	@scripts/run-tests plain
+
+test-repeats:
+	@$(INSTALL) build workloads test
+	@scripts/run-tests repeats
 
 test-planted:
 	@$(INSTALL) build test

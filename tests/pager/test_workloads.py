@@ -1,6 +1,7 @@
 """Real programs give their unconstrained output, in calm and while hosts fail.
 
-Each kind of failure meets two programs; with SPILLWAY_TEST_EXHAUSTIVE=1, it meets them all.
+Each kind of failure meets two programs; with SPILLWAY_TEST_EXHAUSTIVE=1, it meets them all. The
+costliest of the second meetings are left to `make test-repeats`.
 """
 
 import functools
@@ -46,6 +47,7 @@ def fill_the_pool(cluster):
 
 FAULTS = [kill_a_donor, pause_a_donor, reclaim_from_a_donor, restart_own_agent, fill_the_pool]
 PAIRS = itertools.product(PROMISED, FAULTS) if EXHAUSTIVE else zip(PROMISED + ["sort"], 2 * FAULTS)
+REPEATS = [("jvm", kill_a_donor), ("go", pause_a_donor), ("sort", fill_the_pool)]
 
 
 @functools.cache
@@ -55,7 +57,10 @@ def reference(name):
 
 def case(name, *rest):
     """A program's cases go to one worker, so that its reference is run once."""
-    return pytest.param(name, *rest, marks=[pytest.mark.xdist_group(name), pytest.mark.lengthy])
+    marks = [pytest.mark.xdist_group(name), pytest.mark.lengthy]
+    if (name, *rest) in REPEATS:
+        marks.append(pytest.mark.repeats)
+    return pytest.param(name, *rest, marks=marks)
 
 
 def start(contain, name, overrun):
