@@ -71,6 +71,22 @@ is not.
 In the last case 105,000 reads set off one hedge, and nothing was rerouted or repaired. The 10 ms
 before a hedge is above the scheduler's usual worst, and repair takes 3 s of silence.
 
+## A second wrong guess: it is enough to time the yields
+
+On two cores, `jvm` at twice its limit kept its donors busy for 32 and 40 s, against 19 with polling off, while a dozen of
+its threads wanted those cores. Faulting threads run in bursts far shorter than a time slice, and take the core when
+they wake, not when it is offered. Now every empty poll is timed, and short absences count too, at half their length.
+
+Seconds for 26 paging tests, three at a time on two cores of a busy machine, in turn:
+
+| as it was | donors never poll | nobody polls | **every empty poll is timed** |
+|---|---|---|---|
+| 131, 105, 104 | 91 | 90, 88 | 94, 89 |
+
+Alone on two cores, at 8% of their size, programs lost nothing that three pairs of runs can show. `sort` went from 18, 25 and 24 s to
+17, 23 and 18, `go` from 4.5, 5.5 and 5.0 to 5.0, 3.6 and 3.5, and `matmul` stayed at 7.3. `sqlite` went from 9.5, 11.5 and 9.9 to 19.6,
+10.0 and 9.0; the slow run took twice the faults, at the same median wait. It was not measured on more cores.
+
 ## A crowd
 
 `make bench-crowd` has 25 containers spill at once. Thirteen fault as fast as they can, and twelve

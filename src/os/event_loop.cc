@@ -113,6 +113,9 @@ void EventLoop::turn(Duration max_wait) {
 
 Duration EventLoop::prepare_to_wait(Duration max_wait) {
   const Instant start = now();
+  if (const auto since = std::exchange(polling_since_, std::nullopt); since && was_idle_) {
+    governor_.note_empty_poll(start, start - *since);
+  }
   Instant until = start + std::min(max_wait, kLongestSleep);
   if (!timers_.empty()) {
     until = std::min(until, timers_.begin()->first);
@@ -124,6 +127,7 @@ Duration EventLoop::prepare_to_wait(Duration max_wait) {
     governor_.note_yield(start, away);
   }
   if (governor_.should_poll(start)) {
+    polling_since_ = start;
     return was_idle_ && governor_.should_yield(start) ? kYield : 0s;
   }
   asleep_until_ = until;

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -90,7 +91,8 @@ class EventLoop final : public Clock {
   uint64_t next_watch_id_ = 0;
   TimerQueue timers_;
   PollGovernor governor_;
-  bool was_idle_ = false;  // In the last turn.
+  bool was_idle_ = false;                 // In the last turn.
+  std::optional<Instant> polling_since_;  // Set for the length of one poll.
   std::atomic<Duration> yielded_for_{};
   std::atomic<Instant> asleep_until_{Instant::min()};
 

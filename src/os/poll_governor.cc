@@ -15,7 +15,8 @@ constexpr Duration kPollForReply = 60us;
 constexpr Duration kUntakenYield = 5us;
 constexpr Duration kBetweenUntakenYields = 20us;
 
-// A shorter absence is a peer on the same core taking its turn, which is no reason to sleep.
+constexpr Duration kLongestPoll = 10us;
+// A shorter absence may be a peer on the same core taking its turn, so it counts half.
 constexpr Duration kTimeSlice = 500us;
 constexpr Duration kWindow = 40ms;
 constexpr Duration kTolerableAbsence = kWindow / 8;
@@ -40,14 +41,17 @@ void PollGovernor::expect_reply(Instant now) {
 
 void PollGovernor::note_yield(Instant now, Duration away) {
   next_yield_ = away < kUntakenYield ? now + kBetweenUntakenYields : now;
-  if (away < kTimeSlice) {
+}
+
+void PollGovernor::note_empty_poll(Instant now, Duration took) {
+  if (took <= kLongestPoll) {
     return;
   }
   if (now - window_start_ > kWindow) {
     window_start_ = now;
     away_ = {};
   }
-  away_ += away;
+  away_ += took < kTimeSlice ? took / 2 : took;
   if (away_ > kTolerableAbsence) {
     const bool still_scarce = now - rest_until_ < 2 * kWindow;
     rest_ = still_scarce ? std::min(2 * rest_, kLongestRest) : kShortestRest;

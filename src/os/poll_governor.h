@@ -18,6 +18,9 @@ class PollGovernor {
   void expect_reply(Instant now);
   // Between polls the thread offers its processor to others, and this time it was away for `away`.
   void note_yield(Instant now, Duration away);
+  // A poll has found nothing. If it took long, others had the core meanwhile: they need not wait
+  // for a yield, and one seldom helps those in another scheduling group.
+  void note_empty_poll(Instant now, Duration took);
 
   bool should_poll(Instant now) const { return now < poll_until_ && now >= rest_until_; }
   bool should_yield(Instant now) const { return now >= next_yield_; }

@@ -40,12 +40,26 @@ TEST(PollGovernorTest, WaitsOnlyForTheRestOfABurst) {
 TEST(PollGovernorTest, RestsWhenOthersWantTheCore) {
   PollGovernor governor;
   Instant now = Instant() + 1h;
-  governor.note_yield(now += 3ms, 3ms);
-  governor.note_yield(now += 3ms, 3ms);
+  governor.note_empty_poll(now += 3ms, 3ms);
+  governor.note_empty_poll(now += 3ms, 3ms);
   governor.expect_reply(now);
   EXPECT_FALSE(governor.should_poll(now));
   governor.expect_reply(now += 1s);
   EXPECT_TRUE(governor.should_poll(now));
+}
+
+TEST(PollGovernorTest, RestsWhenOthersOftenWantTheCoreBriefly) {
+  const auto polls_after_turns_every = [](Duration period) {
+    PollGovernor governor;
+    Instant now = Instant() + 1h;
+    for (const Instant end = now + 25ms; now < end;) {
+      governor.note_empty_poll(now += period, 50us);
+    }
+    governor.expect_reply(now);
+    return governor.should_poll(now);
+  };
+  EXPECT_TRUE(polls_after_turns_every(500us));
+  EXPECT_FALSE(polls_after_turns_every(100us));
 }
 
 }  // namespace
