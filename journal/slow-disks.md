@@ -31,7 +31,8 @@ their neighbours to disk with them.
 | in a log | Needs a cleaner, whose work may fall into a reclaim. |
 | **in the holes of the emptiest segment, in an area twice the slab's size** | Chosen. Every write is large, and its bystanders come from memory. They are at most half of it, and under a fifth for random pages. |
 
-It costs disk space, so only slabs that are rewritten get it, and only while room is plentiful. It also
+It costs disk space, so only slabs that are rewritten get it, and only until a third of the room is
+taken: at most a sixth less can be lent. At first each donor counted only its own files, and 160 filled their one disk. It also
 scatters a parked slab's pages, whose reads therefore go to the kernel all at once.
 
 ## Three more changes

@@ -20,6 +20,8 @@ constexpr uint64_t kFirstFileSize = 1024 * kGiB;
 // What is left to the disk's other users: this much, or this part of a small disk.
 constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
+// Room is better spent on lending, so slabs gather only until this part of it is taken.
+constexpr uint64_t kPlentyDivisor = 3;
 
 }  // namespace
 
@@ -70,11 +72,8 @@ class DirectDisk::Slab final : public DiskSlab {
     free_buffer_when_idle();
   }
 
-  // The room is better spent on lending, so this never takes the last half of it.
   bool start_gathering() override {
-    const uint64_t taken = disk_.allocated_ + size_;
-    if (!SlabArea::can_gather(size_) || taken > disk_.limit_ / 2 ||
-        !disk_.check_room(lane_, taken)) {
+    if (!SlabArea::can_gather(size_) || !disk_.has_plenty(lane_, size_)) {
       return false;
     }
     const Result<uint64_t> spare = disk_.set_aside(lane_, size_);
@@ -135,7 +134,11 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size) {
   }
   Lane& lane = lanes_[next_lane_++ % lanes_.size()];
   TRY(open(lane));
-  TRY(check_room(lane, size));
+  const uint64_t room = room_for(lane);
+  if (room < size) {
+    return failure("the disk of {} is full", directory_.string());
+  }
+  most_room_ = std::max(most_room_, room);
   TRY_ASSIGN(const uint64_t position, set_aside(lane, size));
   return std::make_unique<Slab>(*this, lane, position, size);
 }
@@ -179,16 +182,19 @@ Status DirectDisk::open(Lane& lane) {
   return {};
 }
 
-Status DirectDisk::check_room(const Lane& lane, uint64_t size) const {
+uint64_t DirectDisk::room_for(const Lane& lane) const {
   struct statvfs usage {};
   if (::fstatvfs(lane.file.get(), &usage) != 0 || usage.f_blocks == 0) {
-    return {};
+    return limit_;
   }
   const uint64_t spared = std::min(kSparedBytes, usage.f_blocks * usage.f_frsize / kSparedDivisor);
-  if (usage.f_bavail * usage.f_frsize < size + unreserved_ + spared) {
-    return failure("the disk of {} is full", directory_.string());
-  }
-  return {};
+  return minus_or_zero(usage.f_bavail * usage.f_frsize, unreserved_ + spared);
+}
+
+// It goes by what is left of the file system too, since other donors may be filling that.
+bool DirectDisk::has_plenty(const Lane& lane, uint64_t size) const {
+  return allocated_ + size <= limit_ / kPlentyDivisor &&
+         minus_or_zero(most_room_, room_for(lane)) + size <= most_room_ / kPlentyDivisor;
 }
 
 uint64_t DirectDisk::Lane::take_position(uint64_t size) {

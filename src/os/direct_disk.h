@@ -45,7 +45,8 @@ class DirectDisk final : public Disk {
   };
 
   Status open(Lane& lane);
-  Status check_room(const Lane& lane, uint64_t size) const;
+  uint64_t room_for(const Lane& lane) const;  // In its file system.
+  bool has_plenty(const Lane& lane, uint64_t size) const;
   Result<uint64_t> set_aside(Lane& lane, uint64_t size);             // Returns the position.
   void reserve(const Lane& lane, uint64_t position, uint64_t size);  // On its worker.
 
@@ -53,6 +54,7 @@ class DirectDisk final : public Disk {
   Path directory_;
   uint64_t limit_;
   uint64_t allocated_ = 0;
+  uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
   std::shared_ptr<void> board_;
 

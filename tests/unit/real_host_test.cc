@@ -321,7 +321,7 @@ TEST(DirectDisk, ReadsBackWhatItHasGathered) {
   }
 }
 
-TEST(DirectDisk, KeepsHalfItsRoomForLending) {
+TEST(DirectDisk, KeepsMostOfItsRoomForLending) {
   const RealHost host;
   Disk& disk = host.system->environment().disk;
   const auto slab = *disk.allocate(kSlabSize);
