@@ -41,7 +41,8 @@ def test_hazard_in_a_static_program(contain, hazard):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards_static", hazard, LIMIT_MIB))
 
 
-@pytest.mark.parametrize("program, threads", [("model", 1), ("model", 8), ("model_static", 4)])
+@pytest.mark.parametrize("program, threads", [
+    ("model", 1), ("model", 8), pytest.param("model_static", 4, marks=pytest.mark.repeats)])
 def test_random_steps_match_the_model(contain, program, threads):
     seed = model_seed()
     steps = 5000 // threads

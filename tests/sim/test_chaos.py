@@ -6,13 +6,14 @@ from bench.chaos import failures, run_all, run_seeds, total_counts
 from harness import ROOT
 
 SLICE = 150
+FURTHER_SLICES = [pytest.param(n * SLICE, marks=pytest.mark.repeats) for n in (1, 2, 3)]
 PLANTED_BUGS = sorted((ROOT / "sim/planted").glob("*.patch"))
 RARE_PATHS = ("hedged_reads", "rerouted_writes", "pages_repaired", "pages_moved", "leases_expired",
               "damaged_copies_caught", "slabs_parked_by_reclaims", "pages_lost_beyond_model",
               "writes_delayed_for_the_disk")
 
 
-@pytest.mark.parametrize("first", range(0, 4 * SLICE, SLICE))
+@pytest.mark.parametrize("first", [0, *FURTHER_SLICES])
 def test_mixed_faults_break_no_promise(first):
     verdicts = run_all(range(first, first + SLICE))
     assert failures(verdicts) == []

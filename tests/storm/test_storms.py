@@ -49,6 +49,7 @@ def test_a_herd_spreads_by_free_memory_and_uses_the_disk_only_when_it_must(fulln
         assert figures["pool_used"] > 0.9
 
 
+@pytest.mark.lengthy
 @pytest.mark.parametrize("fault", ["kill", "silence"])
 def test_a_lost_rack_is_repaired_within_30_seconds(fault):
     figures = rack_loss(hosts=30, volumes=24, volume_size=12 * MIB, fault=fault, processes=2,
