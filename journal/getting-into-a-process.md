@@ -96,6 +96,12 @@ still change, except its cgroup. So such a fork's parent is now moved into a fro
 its own, the child is born there, and both are moved back once we have looked. Hosts on version 1 have that
 hierarchy too. A fork that names its child's cgroup has that one frozen instead.
 
+The move had costs that only ordinary programs showed. On version 2, a listing of the container's cgroups could miss
+the parent on its way down. The census then forgot it, and never watched its new mappings; `attach` could have taken
+the container for empty. So a listing now includes whoever has moved meanwhile. A process whose first thread has
+exited is in no nursery's `cgroup.procs`, and was left there, after a second's wait for each fork. And a thread of
+glibc's that waited in `posix_spawn` passed for a bare fork, until we read the flags of its `clone3`.
+
 A raw fork, exit and wait, with half of 200 MiB out, went from 3.1 to 5.0 ms with one thread, and from 5.5 to 6.1 ms
 with nine (medians of 40, one run each, on a busy machine). We had expected 20 ms, for the kernel's lock on
 migration. The parent's `smaps` is no longer read, which pays for part of it.

@@ -142,6 +142,21 @@ run_from_a_busy_cgroup() {
   rmdir $cgroups/session || fail "something was left in the caller's cgroup"
 }
 
+# A parent that moves to its nursery must not seem to have left the container.
+forks_while_being_listed() {
+  start_puppet env STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_listing.so \
+    spillway run --memory 32M -- env -u LD_PRELOAD puppet
+  tell grow 48
+  touch /tmp/stall
+  tell bare-forks
+  rm /tmp/stall
+  tell grow 32
+  tell check
+  exec 3>&- 4<&-
+  wait "$started" || fail "run gave status $?"
+  if grep "stays resident" /tmp/log; then fail "the pager lost track of the parent"; fi
+}
+
 # crash_with_pattern PATTERN OPTION...: has the puppet dump core while pages are out.
 crash_with_pattern() {
   echo "$1" >/proc/sys/kernel/core_pattern

@@ -30,7 +30,8 @@ def machine_can_page():
 
 
 def test_run_attach_and_kill():
-    checks = "killed_pager; attach_and_let_go; run_from_a_busy_cgroup; core_patterns"
+    checks = ("killed_pager; attach_and_let_go; forks_while_being_listed; run_from_a_busy_cgroup; "
+              "core_patterns")
     assert run_in_vm(CHECKS + checks) == 0
 
 

@@ -49,6 +49,13 @@ def test_random_steps_match_the_model(contain, program, threads):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / program, seed, 3 * LIMIT_MIB, threads, steps))
 
 
+def test_a_fork_by_glibc_needs_no_frozen_cgroup_though_another_thread_spawns(contain):
+    without_version_2 = ("unshare", "--mount", "sh", "-c",
+                         'umount /sys/fs/cgroup/unified; exec "$@"', "sh")
+    command = (PROGRAMS / "hazards", "fork_beside_a_slow_spawn", LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_version_2))
+
+
 def test_a_child_that_runs_before_it_is_listed_gets_no_second_address_space(contain):
     command = (PROGRAMS / "hazards", "child_grows_at_once", LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_naming")))

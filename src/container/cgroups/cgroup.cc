@@ -14,6 +14,7 @@
 #include "base/text.h"
 #include "container/cgroups/delegation.h"
 #include "container/cgroups/hierarchy.h"
+#include "container/cgroups/nursery.h"
 
 namespace spillway {
 namespace {
@@ -202,6 +203,7 @@ Result<Fd> Cgroup::open_entrance() const {
 }
 
 std::vector<pid_t> Cgroup::processes() const {
+  const Instant start = monotonic_now();
   std::vector<pid_t> all;
   for_each_cgroup(here_, [&](const Path& path) {
     const std::string text = read_file(path / "cgroup.procs").value_or("");
@@ -212,6 +214,12 @@ std::vector<pid_t> Cgroup::processes() const {
       }
     }
   });
+  // One that has moved down meanwhile may have been missed in both places.
+  for (const pid_t process : Nursery::entrants_since(start)) {
+    if (std::ranges::count(all, process) == 0) {
+      all.push_back(process);
+    }
+  }
   return all;
 }
 

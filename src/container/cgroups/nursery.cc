@@ -10,11 +10,13 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
+#include "container/procfs.h"
 
 namespace spillway {
 namespace {
 
 constexpr Duration kEmptyingPatience = 1s;
+constexpr Duration kEntrantsRemembered = 1min;
 
 struct Use {
   int forks = 0;
@@ -24,8 +26,24 @@ struct Use {
 std::mutex uses_mutex;
 std::map<Path, Use> uses;
 
+// Apart, since a move takes milliseconds, and nobody who lists processes should wait for it.
+std::mutex entrants_mutex;
+std::map<pid_t, Instant> entered_by;
+
+void note_entrant(pid_t process, Instant by) {
+  const Instant long_ago = monotonic_now() - kEntrantsRemembered;
+  const std::lock_guard lock(entrants_mutex);
+  std::erase_if(entered_by, [&](const auto& entry) { return entry.second < long_ago; });
+  entered_by[process] = by;
+}
+
+// A first thread that has exited stays behind when its process moves.
+Result<Path> whereabouts_of(pid_t process) {
+  return cgroup_of(live_thread_of(process).value_or(process));
+}
+
 Result<Path> place_for(pid_t parent) {
-  TRY_ASSIGN(const Path own, cgroup_of(parent));
+  TRY_ASSIGN(const Path own, whereabouts_of(parent));
   const std::string name = fmt::format("spillway-nursery-{}", parent);
   return own.filename() == name ? own : own / name;
 }
@@ -66,7 +84,10 @@ Result<Nursery> Nursery::around(pid_t parent) {
     return errno_failure("cannot create the cgroup {}", path.string());
   }
   TRY(begin_use(path));
-  if (const Status moved = move_to(path, std::to_string(parent)); !moved) {
+  note_entrant(parent, Instant::max());
+  const Status moved = move_to(path, std::to_string(parent));
+  note_entrant(parent, monotonic_now());
+  if (!moved) {
     end_use(path, true);
     return moved.error();
   }
@@ -77,6 +98,17 @@ Result<Nursery> Nursery::in(const Path& cgroup) {
   const std::lock_guard lock(uses_mutex);
   TRY(begin_use(cgroup));
   return Nursery(cgroup, 0);
+}
+
+std::vector<pid_t> Nursery::entrants_since(Instant start) {
+  const std::lock_guard lock(entrants_mutex);
+  std::vector<pid_t> entrants;
+  for (const auto& [process, by] : entered_by) {
+    if (by >= start) {
+      entrants.push_back(process);
+    }
+  }
+  return entrants;
 }
 
 std::vector<Path> Nursery::places_for(std::span<const pid_t> parents) {
@@ -94,9 +126,13 @@ void Nursery::remove(const Path& place) {
   for (const Instant until = monotonic_now() + kEmptyingPatience;
        ::rmdir(place.c_str()) < 0 && errno == EBUSY && monotonic_now() < until;
        std::this_thread::yield()) {
-    const std::string members = read_file(place / "cgroup.procs").value_or("");
-    for (const std::string_view member : split(members, '\n')) {
-      (void)move_to(place.parent_path(), member);
+    // Only a process whose first thread is here is in cgroup.procs. Any thread takes the others
+    // along.
+    for (const char* list : {"cgroup.procs", "cgroup.threads"}) {
+      const std::string members = read_file(place / list).value_or("");
+      for (const std::string_view member : split(members, '\n')) {
+        (void)move_to(place.parent_path(), member);
+      }
     }
   }
   (void)write_file(place / "cgroup.freeze", "0");
@@ -111,7 +147,7 @@ Nursery::~Nursery() {
 
 bool Nursery::has(pid_t child) const {
   std::error_code gone;
-  return equivalent(cgroup_of(child).value_or({}), path_, gone);
+  return equivalent(whereabouts_of(child).value_or({}), path_, gone);
 }
 
 void Nursery::release_parent() const {

@@ -21,8 +21,13 @@ constexpr Duration kStopPause = 50us;
 constexpr size_t kFlags = 0;
 constexpr size_t kChildId = 3;
 
-bool may_copy_memory(const SleepingCall& call) {
-  return call.number == SYS_fork || call.number == SYS_clone3 ||
+bool may_copy_memory(pid_t thread, const SleepingCall& call) {
+  if (call.number == SYS_clone3) {  // As glibc starts threads and programs.
+    uint64_t flags = 0;
+    return !peek_memory(thread, call.arguments[0], std::as_writable_bytes(std::span(&flags, 1))) ||
+           (flags & CLONE_VM) == 0;
+  }
+  return call.number == SYS_fork ||
          (call.number == SYS_clone && (call.arguments[kFlags] & CLONE_VM) == 0);
 }
 
@@ -37,7 +42,7 @@ Forks forks_now(pid_t parent, pid_t helper) {
     const char state = thread == helper ? 'S' : thread_stat(thread).value_or(TaskStat{}).state;
     const auto call = state == 'D' ? sleeping_call(thread) : std::nullopt;
     forks.complete &= state != 'R' && (state != 'D' || call);
-    if (call && may_copy_memory(*call)) {
+    if (call && may_copy_memory(thread, *call)) {
       forks.calls.emplace_back(thread, *call);
     }
   }

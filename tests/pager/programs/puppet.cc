@@ -19,6 +19,7 @@
 //   userfaultfd makes one; "userfaultfd-away" registers a page with one that only a child keeps
 //   pagemap     opens its /proc/self/pagemap
 //   twin        starts a process that shares this one's memory
+//   bare-forks  forks many times as other C libraries do; each child exits at once
 //   spawn       starts another program, which sleeps, and answers with its process id
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
 //   churn       answers, then forks, reads and writes until it is killed
@@ -146,6 +147,16 @@ void give_userfaultfd_away() {
   SYS(close(own));
 }
 
+void make_bare_forks() {
+  for (int round = 0; round < 30; ++round) {
+    const auto child = static_cast<pid_t>(SYS(syscall(SYS_fork)));
+    if (child == 0) {
+      _exit(0);
+    }
+    join_child(child);
+  }
+}
+
 void start_twin() {
   const Pages stack = Pages::map(kPagesPerMiB);
   const auto idle = [](void*) { return prctl(PR_SET_PDEATHSIG, SIGKILL) + pause(); };
@@ -193,6 +204,7 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       {"userfaultfd-away", give_userfaultfd_away},
       {"pagemap", [] { SYS(open("/proc/self/pagemap", O_RDONLY)); }},
       {"twin", start_twin},
+      {"bare-forks", make_bare_forks},
       {"confine", forbid_io_uring}};
   if (preparations.contains(command)) {
     preparations.at(command)();

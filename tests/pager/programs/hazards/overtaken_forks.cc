@@ -5,12 +5,14 @@
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <signal.h>
+#include <spawn.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <fstream>
 #include <thread>
@@ -147,7 +149,7 @@ void overtake_fork(int advice_before, const std::function<void()>& change,
 
 // In the hierarchy of version 2.
 std::string own_cgroup() {
-  std::ifstream membership("/proc/self/cgroup");
+  std::ifstream membership("/proc/thread-self/cgroup");
   std::string line;
   while (std::getline(membership, line) && !line.starts_with("0::")) {
   }
@@ -197,6 +199,49 @@ HAZARD(threads_make_bare_forks_at_once) {
       join_child(child);
     }
   });
+}
+
+HAZARD(bare_fork_after_the_main_thread_has_exited) {
+  std::thread([main_thread = pthread_self(), pages = cold_subject()] {
+    pthread_join(main_thread, nullptr);
+    const std::string home = own_cgroup();
+    const pid_t child = bare_fork(MADV_WIPEONFORK);
+    if (child == 0) {
+      pages.check_all();
+      _exit(0);
+    }
+    join_child(child);
+    EXPECT(own_cgroup() == home, "the parent was left in {}", own_cgroup());
+    _exit(0);
+  }).detach();
+  pthread_exit(nullptr);
+}
+
+// The spawning thread waits in clone3() for as long as its child waits to open the FIFO.
+HAZARD(fork_beside_a_slow_spawn) {
+  const Pages pages = cold_subject();
+  const std::string fifo = fmt::format("/tmp/hazard-{}", getpid());
+  SYS(mkfifo(fifo.c_str(), S_IRWXU));
+  std::atomic<pid_t> spawner = 0;
+  std::thread spawning([&] {
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, fifo.c_str(), O_RDONLY, 0);
+    const std::array<char*, 2> arguments = {const_cast<char*>("true")};
+    pid_t child = 0;
+    spawner = gettid();
+    EXPECT(posix_spawnp(&child, "true", &actions, nullptr, arguments.data(), environ) == 0,
+           "cannot spawn");
+    join_child(child);
+  });
+  for (long call = 0; call != SYS_clone3 && call != SYS_clone;) {
+    std::ifstream(fmt::format("/proc/self/task/{}/syscall", spawner.load())) >> call;
+  }
+  const pid_t child = in_child([&] { pages.check_all(); });
+  SYS(open(fifo.c_str(), O_WRONLY));
+  SYS(unlink(fifo.c_str()));
+  spawning.join();
+  join_child(child);
 }
 
 HAZARD(wipe_on_fork_is_cleared_too_late) {
