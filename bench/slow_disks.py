@@ -26,7 +26,8 @@ def slow_cluster(disks, rate):
         alone = [[host] for host in cluster.hosts]
         groups = {"own": alone, "some": alone[1::3], "shared": [cluster.hosts]}[disks]
         for group in groups:
-            throttles.enter_context(throttled([host.pid for host in group], cluster.directory, rate))
+            pids = [host.pid for host in group]
+            throttles.enter_context(throttled(pids, cluster.directory, rate))
         yield cluster
 
 
