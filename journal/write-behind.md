@@ -164,3 +164,12 @@ as a [loss](../docs/fault-model.md).
 and the busiest program pages out 40 MiB/s. Never rerouting a held write gained 5%, and not merging saves
 4%, in one run each; neither was kept. With faults on top, some
 take longer than the audit allows. [What was done about that](slow-disks.md) has a page of its own.
+
+## Decoding from busy disks
+
+Once in a few times that all donors reclaimed, the audit's 4+2 device still took over 30 s to repair, at 0.5 MiB/s.
+**Wrong guess: that [gathered pages](slow-disks.md) were too scattered to read.** The code from before did it too.
+By all signs it is when the volume has released a member with data, and not one with parity, so that pages must be
+decoded. The 256 rows for that were handed on as they came free, so the batches crumbled into a request for each
+page, and a busy disk answers some 30 a second. Now they are handed on 64 at a time. With four clusters on one disk,
+the slow cases took 17.6 s, in two of eleven such episodes; the rest took under 10 s.

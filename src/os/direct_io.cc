@@ -14,7 +14,7 @@ namespace spillway {
 namespace {
 
 constexpr uint64_t kLargestGap = 8 * kPageSize;
-constexpr size_t kMaxReads = 32;
+constexpr size_t kMaxReads = 64;
 
 struct Read {
   uint64_t position;

@@ -81,7 +81,9 @@ void PageIns::step(bool members_changed) {
     return;
   }
   const Instant now = context_.now();
-  const bool rows_freed = rows_were_short_ && rows_gathering_ < kMaxRowsGathering;
+  // Rows that were handed out as they came free would make a request each, and a busy disk answers
+  // only so many a second.
+  const bool rows_freed = rows_were_short_ && rows_gathering_ + kMaxBatchPages <= kMaxRowsGathering;
   rows_were_short_ &= !rows_freed;
   for (const auto& batch : active_) {
     if (members_changed || rows_freed) {
@@ -213,7 +215,7 @@ MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberM
   if (!stripe.is_enough(connected & ~bit(location.cell.column))) {
     return holders;
   }
-  if (rows_gathering_ == kMaxRowsGathering) {
+  if (rows_were_short_ || rows_gathering_ == kMaxRowsGathering) {
     rows_were_short_ = true;
     return holders;
   }

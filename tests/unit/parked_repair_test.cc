@@ -82,6 +82,30 @@ TEST(Repair, OfManyParkedStripesIsOnTimeWhileReadsQueueAtTheDisks) {
   EXPECT_EQ(volume.stats().degraded_bytes, 0);
 }
 
+TEST(Repair, DecodesInBatchesWhileAProgramCompetesForTheRows) {
+  constexpr uint32_t kPages = 64 * kTestSlabPages;
+  TestCluster cluster({.donors = 8, .racks = 8, .slab_size = kPages * kTestPageSize});
+  CheckedVolume volume(cluster, "4+2");
+  for (uint32_t page = 0; page < kPages; ++page) {  // So that all lie on the first member.
+    ASSERT_TRUE(volume.write(CheckedVolume::range(page, 1)));
+  }
+  const Address first = volume.volume().placement().front().donors.front();
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    if (cluster.donor(i).address() == first) {
+      cluster.crash(i);
+    }
+  }
+  park_everything(cluster, volume);
+  for_each_disk(cluster, [](sim::SimulatedDisk& disk) { disk.latency = 20ms; });
+  sim::World& world = cluster.world();
+  uint32_t page = 0;
+  for (const Instant end = world.now() + 20s; world.now() < end; world.run_for(30ms)) {
+    page = (page + 1031) % kPages;
+    volume.start_read(CheckedVolume::range(page, 1));
+  }
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+}
+
 TEST(Repair, LeavesASlowLocalDiskAsSoonAsDonorsHaveRoomAgain) {
   TestCluster cluster({.donors = 6, .racks = 6, .slab_size = 256 * kTestSlabSize});
   CheckedVolume volume(cluster, "4+2");
