@@ -55,5 +55,6 @@ WORKLOADS = {workload.name: workload for workload in [
     Workload("backprop", "held-out"),
     Workload("merge", "held-out"),
     Workload("records", "held-out"),
+    Workload("strings", "held-out"),
 ]}
 KINDS = ("gentle", "hard", "forking", "held-out")
