@@ -29,6 +29,7 @@ things are now.
 | | |
 |---|---|
 | [replacement](replacement.md) | What to evict and what to fetch, without accessed bits. |
+| [pointer-walks](pointer-walks.md) | Reading the next faults out of the program's own arrays. |
 | [small-changes](small-changes.md) | Sixty changes too small to time one by one, tried all at once. |
 | [fault-path](fault-path.md) | On whose core a fault is served. |
 | [first-touches](first-touches.md) | Memory that is freed and touched again. |

@@ -1,12 +1,15 @@
 #include "container/memory/fault_ring.h"
 
+#include <asm/perf_regs.h>
 #include <linux/perf_event.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
+#include "base/bits.h"
 #include "base/size.h"
 #include "os/fd.h"
 
@@ -14,13 +17,16 @@ namespace spillway {
 namespace {
 
 // Only the last sample matters, but the kernel interrupts itself each time round.
-constexpr uint64_t kSampleBytes = 4 * kPageSize;
+constexpr uint64_t kSampleBytes = 16 * kPageSize;
 constexpr uint64_t kMappedBytes = kPageSize + kSampleBytes;
 
 struct Sample {
   perf_event_header header;
   uint64_t address;
+  uint64_t abi;
+  decltype(FaultSample::registers) registers;
 };
+constexpr uint64_t kRegisters = low_bits(PERF_REG_X86_IP) | low_bits(8) << PERF_REG_X86_R8;
 
 }  // namespace
 
@@ -30,7 +36,8 @@ Result<FaultRing> FaultRing::open(pid_t thread) {
   every_fault.type = PERF_TYPE_SOFTWARE;
   every_fault.config = PERF_COUNT_SW_PAGE_FAULTS;
   every_fault.sample_period = 1;
-  every_fault.sample_type = PERF_SAMPLE_ADDR;
+  every_fault.sample_type = PERF_SAMPLE_ADDR | PERF_SAMPLE_REGS_USER;
+  every_fault.sample_regs_user = kRegisters;
   every_fault.watermark = 1;
   every_fault.wakeup_watermark = kSampleBytes;
   const Fd counter(static_cast<int>(
@@ -52,15 +59,20 @@ bool FaultRing::has_news() const {
   return __atomic_load_n(&ring_->data_head, __ATOMIC_RELAXED) != seen_;
 }
 
-std::optional<uintptr_t> FaultRing::latest() {
+std::optional<FaultSample> FaultRing::latest() {
   const uint64_t end = __atomic_load_n(&ring_->data_head, __ATOMIC_ACQUIRE);
-  if (std::exchange(seen_, end) == end || end % sizeof(Sample) != 0) {
+  if (std::exchange(seen_, end) == end || end < sizeof(Sample)) {
     return std::nullopt;
   }
   const auto* const samples = reinterpret_cast<const std::byte*>(ring_.get()) + kPageSize;
   Sample last{};
-  std::memcpy(&last, samples + (end - sizeof last) % kSampleBytes, sizeof last);
-  return last.header.type == PERF_RECORD_SAMPLE ? std::optional(last.address) : std::nullopt;
+  const size_t start = (end - sizeof last) % kSampleBytes;
+  const size_t unwrapped = std::min(sizeof last, kSampleBytes - start);
+  std::memcpy(&last, samples + start, unwrapped);
+  std::memcpy(reinterpret_cast<std::byte*>(&last) + unwrapped, samples, sizeof last - unwrapped);
+  return last.header.type == PERF_RECORD_SAMPLE && last.header.size == sizeof last
+             ? std::optional(FaultSample{last.address, last.registers})
+             : std::nullopt;
 }
 
 }  // namespace spillway

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -11,6 +12,13 @@ struct perf_event_mmap_page;
 
 namespace spillway {
 
+struct FaultSample {
+  uintptr_t stack() const { return registers[7]; }
+
+  uintptr_t address = 0;
+  std::array<uint64_t, 16> registers{};  // The general ones, in the kernel's order.
+};
+
 // The addresses at which one thread takes page faults, as the kernel's performance counters write
 // them to shared memory. Asking costs no system call and, unlike reading a userfaultfd, changes
 // nothing. It is only a hint: most faults are the kernel's own to serve, and some are not reported.
@@ -19,8 +27,8 @@ class FaultRing {
   // The first on a machine takes tens of milliseconds; others, while it is open, microseconds.
   static Result<FaultRing> open(pid_t thread);
 
-  // The address of the thread's latest fault, if it has taken any since the last call.
-  std::optional<uintptr_t> latest();
+  // The thread's latest fault, if it has taken any since the last call.
+  std::optional<FaultSample> latest();
   bool has_news() const;
 
  private:

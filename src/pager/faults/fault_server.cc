@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "os/threads.h"
+#include "pager/policy/pointer_plan.h"
 
 namespace spillway::pager {
 namespace {
@@ -95,7 +96,7 @@ class FaultServer::Server {
 
   // Likewise. Bringing in a page that is out is right whether or not anybody is waiting for it.
   bool serve_hinted(pid_t thread) {
-    const uintptr_t address = *shadow_->hint();
+    const uintptr_t address = shadow_->hint()->address;
     const Fault fault{round_down(address, kPageSize), thread,
                       static_cast<uint16_t>(address % kPageSize)};
     std::unique_lock lock(*space_);
@@ -111,12 +112,13 @@ class FaultServer::Server {
     if (!region->arriving.has(index)) {
       space_->inbox().forestall(fault);
     }
-    serve(fault, std::move(lock));
+    serve(fault, std::move(lock), &*shadow_->hint());
     space_->inbox().withdraw(fault);
     return true;
   }
 
-  void serve(const Fault& fault, std::unique_lock<AddressSpace> lock) {
+  void serve(const Fault& fault, std::unique_lock<AddressSpace> lock,
+             const FaultSample* sample = nullptr) {
     if (is_in_hand(fault)) {
       return;
     }
@@ -124,6 +126,9 @@ class FaultServer::Server {
     lock.unlock();
     ahead_ = std::move(plan.ahead);
     demand_ = std::move(plan.demand);
+    if (sample != nullptr && plan.lone) {
+      fetch_along_pointers(*sample);
+    }
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
       read_ahead_.submit(std::exchange(ahead_, {}));  // If no request was sent.
@@ -132,6 +137,16 @@ class FaultServer::Server {
       if (demand_) {
         installer_.install(*demand_, kWaitForRoom);
       }
+    }
+  }
+
+  void fetch_along_pointers(const FaultSample& sample) {
+    if (const std::vector<Transfer> transfers =
+            plan_for_pointers(space_, shadow_->walks(), sample, services_.backing.slots());
+        !transfers.empty()) {
+      shadow_->step_up();
+      installer_.install_together(transfers);
+      std::ranges::for_each(transfers, PageInstaller::wake);
     }
   }
 

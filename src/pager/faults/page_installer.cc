@@ -47,6 +47,29 @@ bool PageInstaller::install(const Transfer& transfer, Duration patience_for_room
   if (admission == Admission::kGrantedToEndTheCall) {
     fail_call_and_copy_in(transfer, fetched);
   }
+  end(transfer, fetched, admitted);
+  return admitted;
+}
+
+void PageInstaller::install_together(std::span<const Transfer> transfers) {
+  std::array<Slot, kMaxBatchPages> slots;
+  size_t count = 0;
+  for (const Transfer& transfer : transfers) {
+    CHECK(!transfer.zeros() && count + transfer.pages.size() <= slots.size());
+    std::copy_n(transfer.slots.begin(), transfer.pages.size(), slots.begin() + count);
+    count += transfer.pages.size();
+  }
+  const bool admitted = services_.room.take(count, 0s);
+  const PageMask lost =
+      admitted ? reader_.read(std::span(slots).first(count), buffer_.data(), Urgency::kDemand) : 0;
+  for (const Transfer& transfer : transfers) {
+    end(transfer, admitted ? take_delivery(transfer, lost >> first_) : PageSet(), admitted);
+    first_ += transfer.pages.size();
+  }
+  first_ = 0;
+}
+
+void PageInstaller::end(const Transfer& transfer, const PageSet& fetched, bool admitted) {
   {
     const std::lock_guard lock(*transfer.space);
     copy_in(transfer, fetched);
@@ -61,7 +84,6 @@ bool PageInstaller::install(const Transfer& transfer, Duration patience_for_room
     services_.room.settle(transfer.pages.size());
   }
   services_.backing.slots().release(std::span(transfer.slots).first(transfer.pages.size()));
-  return admitted;
 }
 
 void PageInstaller::wake(const Transfer& transfer) {
@@ -109,15 +131,18 @@ PageSet PageInstaller::fetch(const Transfer& transfer, const Meanwhile& meanwhil
     return transfer.pages;
   }
   const size_t count = transfer.pages.size();
-  const PageMask lost =
-      reader_.read(std::span(transfer.slots).first(count), buffer_.data(),
-                   transfer.demand ? Urgency::kDemand : Urgency::kReadAhead, meanwhile);
+  return take_delivery(
+      transfer, reader_.read(std::span(transfer.slots).first(count), buffer_.data(),
+                             transfer.demand ? Urgency::kDemand : Urgency::kReadAhead, meanwhile));
+}
+
+PageSet PageInstaller::take_delivery(const Transfer& transfer, PageMask lost) {
   PageSet fetched;
   size_t rank = 0;
   transfer.pages.for_each([&](size_t page) {
     if ((lost >> rank & 1) == 0) {
       fetched.add(page);
-      fingerprints_[rank] = fingerprint_of(buffer_.data() + rank * kPageSize);
+      fingerprints_[rank] = fingerprint_of(buffer_.data() + (first_ + rank) * kPageSize);
     }
     ++rank;
   });
@@ -156,7 +181,7 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
 }
 
 Userfaultfd::Progress PageInstaller::copy_run(const Transfer& transfer, Range run) {
-  const size_t offset = rank_of(transfer, index_in_region(run.start)) * kPageSize;
+  const size_t offset = (first_ + rank_of(transfer, index_in_region(run.start))) * kPageSize;
   const std::byte* data = transfer.zeros() ? zeros.data() : buffer_.data() + offset;
   Userfaultfd::Progress progress;
   const auto copy = [&] { progress = transfer.space->faults().copy(run, data); };

@@ -17,10 +17,15 @@ class PageInstaller {
   // It may run `meanwhile`, any number of times, where it has to wait.
   bool install(const Transfer& transfer, Duration patience_for_room,
                const Meanwhile& meanwhile = {});
+  // Ends several that nobody has faulted on yet, with one round trip, if there is room just now.
+  // They may have kMaxBatchPages between them.
+  void install_together(std::span<const Transfer> transfers);
   static void wake(const Transfer& transfer);
 
  private:
   void fail_call_and_copy_in(const Transfer& transfer, const PageSet& pages);
+  void end(const Transfer& transfer, const PageSet& fetched, bool admitted);
+  PageSet take_delivery(const Transfer& transfer, PageMask lost);
   PageSet fetch(const Transfer& transfer, const Meanwhile& meanwhile);
   void copy_in(const Transfer& transfer, PageSet pages);
   Userfaultfd::Progress copy_run(const Transfer& transfer, Range run);
@@ -30,6 +35,7 @@ class PageInstaller {
   Services& services_;
   Backing::Reader reader_;
   Buffer buffer_;
+  size_t first_ = 0;  // Where in it the transfer at hand begins, in pages.
   std::array<Fingerprint, kMaxBatchPages> fingerprints_{};
 };
 

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "container/memory/fault_ring.h"
+#include "pager/patterns/pointer_walks.h"
 #include "pager/spaces/address_spaces.h"
 
 namespace spillway::pager {
@@ -33,9 +34,10 @@ class Shadow {
   // Runs `wake`, and returns when there may be another fault to serve. False if it is time to end.
   bool step_aside(Manner manner, const std::function<void()>& wake);
   // Where the thread has faulted meanwhile, if that is known.
-  std::optional<uintptr_t> hint() const { return hint_; }
+  const std::optional<FaultSample>& hint() const { return hint_; }
   // Whether it has faulted again since.
   bool has_newer_hint() const { return ring_ && ring_->has_news(); }
+  PointerWalks& walks() { return walks_; }
   // Leaves the idle class, if it is in it.
   void step_up();
 
@@ -65,7 +67,8 @@ class Shadow {
   Fd stat_;
   int cpu_ = -1;
   std::optional<FaultRing> ring_;
-  std::optional<uintptr_t> hint_;
+  std::optional<FaultSample> hint_;
+  PointerWalks walks_;
   bool idle_ = false;
 
   std::atomic<uint64_t> steps_ = 0;

@@ -214,6 +214,7 @@ class Planner {
   void fetch_around(Region& region) {
     if (paged_out_) {
       ++space_->lone_faults;
+      plan_.lone = true;
       space_->strides.note_alone(fault_.thread, fault_.page + fault_.offset);
     }
     const size_t pages = paged_out_

@@ -9,6 +9,7 @@ struct FaultPlan {
   Userfaultfd::Fault fault;
   std::optional<Transfer> demand;  // None if the thread should wait for read-ahead.
   std::vector<Transfer> ahead;     // Most urgent first.
+  bool lone = false;  // It is for a page that is out, and belongs to no stream or stride.
 };
 
 // What bringing in more than the faulting page would cost just now.

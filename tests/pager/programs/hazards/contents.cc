@@ -4,6 +4,9 @@
 #include <signal.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <random>
+
 #include "hazards/hazard.h"
 
 namespace programs {
@@ -20,6 +23,27 @@ HAZARD(clean_pages_dirtied) {
   Pages pages = spilled();
   for (size_t round = 0; round < 3; ++round) {
     for (size_t i = 0; i < pages.count(); ++i) {
+      pages.check(i);
+      if (i % 3 == round) {
+        pages.write(i);
+      }
+    }
+  }
+  pages.check_all();
+}
+
+// A pager may see which pages come next, and fetch scattered ones together.
+HAZARD(pages_behind_an_array_of_pointers) {
+  Pages pages = spilled();
+  std::vector<const char*> pointers;
+  for (size_t i = 0; i < pages.count(); ++i) {
+    pointers.push_back(pages.at(i));
+  }
+  std::ranges::shuffle(pointers, std::minstd_rand(fresh_tag()));
+  for (size_t round = 0; round < 3; ++round) {
+    for (const char* const page : pointers) {
+      (void)*static_cast<const volatile char*>(page);
+      const size_t i = (page - pages.at(0)) / kPage;
       pages.check(i);
       if (i % 3 == round) {
         pages.write(i);
