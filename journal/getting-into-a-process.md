@@ -93,8 +93,8 @@ made the call from inline assembly, while another thread made the same change, r
 
 Between the copy and the child's first instruction, `copy_process` takes nothing from the parent that we could
 still change, except its cgroup. So such a fork's parent is now moved into a frozen cgroup of version 2 beneath
-its own, the child is born there, and both are moved back once we have looked. Hosts on version 1 have that
-hierarchy too. A fork that names its child's cgroup has that one frozen instead.
+its own, the child is born there, and both are moved back once we have looked. Where that is not mounted we first
+lost the pages, and so killed every child of a musl program; version 1's freezer now stands in. A fork that names its child's cgroup has that one frozen instead.
 
 The move had costs that only ordinary programs showed. On version 2, a listing of the container's cgroups could miss
 the parent on its way down. The census then forgot it, and never watched its new mappings; `attach` could have taken

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "container/cgroups/nursery.h"
@@ -63,11 +64,9 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Guardian::Ward& pager) {
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
 
   stand_in_while_stopped(cgroup, pager);
-  const std::vector<Path> nurseries = Nursery::places_for(cgroup.processes());
+  // First, since version 1 cannot kill what is frozen. A child's faults go on waiting.
+  std::ranges::for_each(Nursery::places_for(cgroup.processes()), Nursery::remove);
   cgroup.kill_all();
-  for (const Path& nursery : nurseries) {
-    Nursery::remove(nursery);
-  }
   thaw_if_left_frozen(cgroup, pager);
   if (afterwards == Guardian::Afterwards::kRestoreCgroup) {
     cgroup.unthrottle();

@@ -50,3 +50,9 @@ class Puppet:
 
     def bytes_out(self):
         return int(self.ask("out"))
+
+
+def without_cgroups(*hierarchies):
+    """A wrapper that hides these mounts of a host on version 1."""
+    mounts = " ".join(f"/sys/fs/cgroup/{name}" for name in hierarchies)
+    return "unshare", "--mount", "sh", "-c", f'umount {mounts}; exec "$@"', "sh"

@@ -7,7 +7,7 @@ import random
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading
+from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading, without_cgroups
 
 LIMIT_MIB = 48
 MMAP, MREMAP = 9, 25
@@ -50,10 +50,15 @@ def test_random_steps_match_the_model(contain, program, threads):
 
 
 def test_a_fork_by_glibc_needs_no_frozen_cgroup_though_another_thread_spawns(contain):
-    without_version_2 = ("unshare", "--mount", "sh", "-c",
-                         'umount /sys/fs/cgroup/unified; exec "$@"', "sh")
     command = (PROGRAMS / "hazards", "fork_beside_a_slow_spawn", LIMIT_MIB)
-    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_version_2))
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_cgroups("unified", "freezer")))
+
+
+@pytest.mark.parametrize("hazard", ["wipe_on_fork_is_set_too_late_for_a_bare_fork",
+                                    "threads_make_bare_forks_at_once"])
+def test_a_bare_fork_needs_no_cgroup_of_version_2(contain, hazard):
+    command = (PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_cgroups("unified")))
 
 
 def test_a_child_that_runs_before_it_is_listed_gets_no_second_address_space(contain):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import MIB, PAGE, process, wait_until
-from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading, without_cgroups
 
 
 def guardians(container, puppet):
@@ -88,15 +88,15 @@ def test_killing_both_while_a_child_has_no_helper(contain, first):
     kill_with_its_guardian(container, puppet)
 
 
-def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain):
+@pytest.mark.parametrize("wrapper", [(), without_cgroups("unified")], ids=["any", "version_1"])
+def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain, wrapper):
     command = (PROGRAMS / "hazards", "threads_make_bare_forks_at_once", 32)
-    container = contain(32 * MIB, *command, wrapper=preloading("slow_naming"))
-    unified = Path("/sys/fs/cgroup/unified")
-    root = unified if unified.exists() else unified.parent
+    container = contain(32 * MIB, *command, wrapper=(*wrapper, *preloading("slow_naming")))
 
     def nurseries():
-        return [path for pid in container.members()
-                for path in root.rglob(f"spillway-nursery-{pid}")]
+        names = {f"spillway-nursery-{pid}" for pid in container.members()}
+        return [Path(top, name) for top, folders, _ in os.walk("/sys/fs/cgroup")
+                for name in names.intersection(folders)]
 
     nursery = wait_until(nurseries, "a child is being born")[0]
     container.pager.kill()

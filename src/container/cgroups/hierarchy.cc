@@ -29,8 +29,8 @@ Result<Path> mounted_path(std::string_view cgroup, std::string_view controller) 
       return Path(fields[4]) / Path(cgroup.substr(root.size())).relative_path();
     }
   }
-  return failure("no {} is mounted; mount cgroup2 on /sys/fs/cgroup, or beneath it",
-                 controller.empty() ? "cgroup of version 2" : "memory cgroup");
+  return failure("no {} cgroup is mounted; mount cgroup2 on /sys/fs/cgroup, or beneath it",
+                 controller.empty() ? "version 2" : controller);
 }
 
 }  // namespace

@@ -39,7 +39,16 @@ void note_entrant(pid_t process, Instant by) {
 
 // A first thread that has exited stays behind when its process moves.
 Result<Path> whereabouts_of(pid_t process) {
-  return cgroup_of(live_thread_of(process).value_or(process));
+  const pid_t thread = live_thread_of(process).value_or(process);
+  const Result<Path> unified = cgroup_of(thread);
+  return unified && ::access(unified->c_str(), W_OK) == 0 ? unified : cgroup_of(thread, "freezer");
+}
+
+Status set_frozen(const Path& cgroup, bool frozen) {
+  const Path version_1 = cgroup / "freezer.state";
+  return ::access(version_1.c_str(), F_OK) == 0
+             ? write_file(version_1, frozen ? "FROZEN" : "THAWED")
+             : write_file(cgroup / "cgroup.freeze", frozen ? "1" : "0");
 }
 
 Result<Path> place_for(pid_t parent) {
@@ -55,9 +64,9 @@ Status move_to(const Path& cgroup, std::string_view process) {
 // Both need the lock.
 Status begin_use(const Path& cgroup) {
   if (!uses.contains(cgroup)) {
-    TRY_ASSIGN(const std::string frozen, read_file(cgroup / "cgroup.freeze"));
-    TRY(write_file(cgroup / "cgroup.freeze", "1"));
-    uses[cgroup].was_frozen = frozen.starts_with('1');
+    const bool was_frozen = read_file(cgroup / "cgroup.freeze").value_or("").starts_with('1');
+    TRY(set_frozen(cgroup, true));
+    uses[cgroup].was_frozen = was_frozen;
   }
   ++uses[cgroup].forks;
   return {};
@@ -71,11 +80,17 @@ void end_use(const Path& cgroup, bool ours) {
   if (ours) {
     Nursery::remove(cgroup);
   } else if (!was_frozen) {
-    (void)write_file(cgroup / "cgroup.freeze", "0");
+    (void)set_frozen(cgroup, false);
   }
 }
 
 }  // namespace
+
+Status Nursery::check_support() {
+  TRY_ASSIGN(const Path own, whereabouts_of(::getpid()));
+  return ::access(own.c_str(), W_OK) < 0 ? errno_failure("cannot write in {}", own.string())
+                                         : Status();
+}
 
 Result<Nursery> Nursery::around(pid_t parent) {
   const std::lock_guard lock(uses_mutex);
@@ -135,7 +150,7 @@ void Nursery::remove(const Path& place) {
       }
     }
   }
-  (void)write_file(place / "cgroup.freeze", "0");
+  (void)set_frozen(place, false);
 }
 
 Nursery::~Nursery() {
