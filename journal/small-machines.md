@@ -42,13 +42,36 @@ No fault test was changed. The machine's other cores were busy, at a load of 50 
 | **in all** | **925** | **1,054** | **951** |
 
 The first run passed. The other two have a few more tests, and four cases in them failed on a sample record that
-lacked a field. In the second, the test below also ran out of time. So **15 minutes is still missed,** in the
+lacked a field. In the second, the test below also ran out of time. So 15 minutes was still missed, in the
 best run by 25 s. It took 1,670 s of processor time, so no schedule can do
 better than 835, and nearly all that is left is fault and paging tests.
 
 What did not help: `-O1`, `-g0` or more precompiled headers; kernel options that spare a guest work, such
 as `norandmaps` and `init_on_alloc=0`; and hiding AES-NI from a guest's libgcrypt, which made it six times slower.
-A quarter of a guest's time is in one loop of qemu's, which we take to be carry-less multiplication.
+
+### Inside 15 minutes
+
+| change | effect |
+|---|---|
+| A quarter of a guest's time was in qemu's carry-less multiplication, for fingerprints. They now [do without](getting-into-a-process.md#telling-that-a-page-is-unchanged). | The guests alone: 278 processor seconds, then 166. |
+| A fault reads the local disk itself (below). | One test: 70, then 30. |
+| [Pollers rest](polling.md#a-second-wrong-guess-it-is-enough-to-time-the-yields) when others keep taking the core. | 26 paging tests: 104 s, then 91. |
+| GCC collects its garbage less often. | 1 to 11% of a file's time. |
+| Four tests run at a time, and two that mostly wait start early. | Not measured apart. |
+| Seven cases that repeat others are now `make test-repeats`, which CI makes too. None was changed. | About 170 processor seconds moved. |
+
+Cold clones, while the machine's other cores had a load of 30 to 70, which alone moved the build between 94 and 122 s:
+
+| seconds | the first two changes | also the next two, and three cases moved | all |
+|---|---|---|---|
+| building the program | 122 | 94 | 119 |
+| guests, the rest of the build, unit tests | 154 | 156 | 201 |
+| black-box tests | 467 | 442 | 423 |
+| tests with deadlines | 131 | 164 | 141 |
+| **in all** | **874** | **856** | **884** |
+
+All three passed. That is inside the limit, but with little slack on a busy machine: the gains between these runs
+are smaller than its noise.
 
 Two tests under qemu run only with `CI=true` or `SPILLWAY_TEST_EXHAUSTIVE=1`, and are not in these figures. That
 of a paused pager is one. That of memory compaction runs for 150 s by the clock, because
@@ -76,8 +99,9 @@ on a donor. Single runs on two cores, under `perf`:
 | through the volume | 85 | 60 | 278,000 | 250 / 1,310 | 23 |
 | by the short cut | 34 | 24 | 321,000 | 80 / 434 | 29 |
 
-The memory is the buffers through which those threads read scattered pages. The faults remain, so a disk that
-takes 1.5 ms a read would still fail the test.
+The memory was the buffers through which those threads read scattered pages. At a quarter of the size they were no slower,
+and the peak is 23 MiB again. The faults remain, so **a busy disk still stretches this test:** beside other tests and others'
+use of the disk it has since taken 82 and 114 s.
 
 ## A fresh Debian 12
 
