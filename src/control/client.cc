@@ -7,15 +7,20 @@ namespace {
 
 constexpr std::chrono::seconds kPatience = 20s;
 
+Error agent_away(std::string_view how) {
+  return {kAgentAway,
+          fmt::format("{}. Start one with `spillway agent --config FILE` or `spillway cluster "
+                      "up`, and name its socket with --agent or $SPILLWAY_AGENT",
+                      how)};
+}
+
 }  // namespace
 
 Result<AgentClient> AgentClient::connect(const Path& socket) {
   Result<Fd> connection = connect_to_rightful(socket, kPatience);
   if (!connection) {
-    return Error{kAgentAway, fmt::format("no agent at {} ({}). Start one with `spillway agent "
-                                         "--config FILE` or `spillway cluster "
-                                         "up`, and name its socket with --agent or $SPILLWAY_AGENT",
-                                         socket.string(), connection.error().message)};
+    return agent_away(
+        fmt::format("no agent at {} ({})", socket.string(), connection.error().message));
   }
   return AgentClient(socket, *std::move(connection));
 }
@@ -44,7 +49,8 @@ Result<std::string> AgentClient::receive_line() {
       return failure("the agent at {} was silent for {} s; is it paused?", path_.string(),
                      kPatience.count());
     } else if (got == 0 || errno != EINTR) {
-      return Error{kAgentAway, fmt::format("the agent at {} hung up; see its log", path_.string())};
+      return agent_away(
+          fmt::format("the agent at {} hung up, and its log should say why", path_.string()));
     }
   }
   return line;

@@ -214,8 +214,8 @@ std::vector<pid_t> Cgroup::processes() const {
       }
     }
   });
-  // One that has moved down meanwhile may have been missed in both places.
-  for (const pid_t process : Nursery::entrants_since(start)) {
+  // The kernel can leave out one that moves meanwhile, even in another hierarchy.
+  for (const pid_t process : Nursery::moved_since(start)) {
     if (std::ranges::count(all, process) == 0) {
       all.push_back(process);
     }

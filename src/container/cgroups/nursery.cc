@@ -16,7 +16,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kEmptyingPatience = 1s;
-constexpr Duration kEntrantsRemembered = 1min;
+constexpr Duration kMovesRemembered = 1min;
 
 struct Use {
   int forks = 0;
@@ -27,15 +27,25 @@ std::mutex uses_mutex;
 std::map<Path, Use> uses;
 
 // Apart, since a move takes milliseconds, and nobody who lists processes should wait for it.
-std::mutex entrants_mutex;
-std::map<pid_t, Instant> entered_by;
+std::mutex moves_mutex;
+std::map<pid_t, Instant> moved_by;
 
-void note_entrant(pid_t process, Instant by) {
-  const Instant long_ago = monotonic_now() - kEntrantsRemembered;
-  const std::lock_guard lock(entrants_mutex);
-  std::erase_if(entered_by, [&](const auto& entry) { return entry.second < long_ago; });
-  entered_by[process] = by;
-}
+// Marks a process as on the move for as long as it exists.
+class Journey {
+ public:
+  explicit Journey(pid_t process) : process_(process) { ends_by(Instant::max()); }
+  ~Journey() { ends_by(monotonic_now()); }
+
+ private:
+  void ends_by(Instant end) const {
+    const Instant long_ago = monotonic_now() - kMovesRemembered;
+    const std::lock_guard lock(moves_mutex);
+    std::erase_if(moved_by, [&](const auto& entry) { return entry.second < long_ago; });
+    moved_by[process_] = end;
+  }
+
+  const pid_t process_;
+};
 
 // A first thread that has exited stays behind when its process moves.
 Result<Path> whereabouts_of(pid_t process) {
@@ -99,10 +109,8 @@ Result<Nursery> Nursery::around(pid_t parent) {
     return errno_failure("cannot create the cgroup {}", path.string());
   }
   TRY(begin_use(path));
-  note_entrant(parent, Instant::max());
-  const Status moved = move_to(path, std::to_string(parent));
-  note_entrant(parent, monotonic_now());
-  if (!moved) {
+  const Journey journey(parent);
+  if (const Status moved = move_to(path, std::to_string(parent)); !moved) {
     end_use(path, true);
     return moved.error();
   }
@@ -115,15 +123,15 @@ Result<Nursery> Nursery::in(const Path& cgroup) {
   return Nursery(cgroup, 0);
 }
 
-std::vector<pid_t> Nursery::entrants_since(Instant start) {
-  const std::lock_guard lock(entrants_mutex);
-  std::vector<pid_t> entrants;
-  for (const auto& [process, by] : entered_by) {
+std::vector<pid_t> Nursery::moved_since(Instant start) {
+  const std::lock_guard lock(moves_mutex);
+  std::vector<pid_t> moved;
+  for (const auto& [process, by] : moved_by) {
     if (by >= start) {
-      entrants.push_back(process);
+      moved.push_back(process);
     }
   }
-  return entrants;
+  return moved;
 }
 
 std::vector<Path> Nursery::places_for(std::span<const pid_t> parents) {
@@ -156,6 +164,7 @@ void Nursery::remove(const Path& place) {
 Nursery::~Nursery() {
   if (!path_.empty()) {
     const std::lock_guard lock(uses_mutex);
+    const auto journey = parent_ != 0 ? std::make_optional<Journey>(parent_) : std::nullopt;
     end_use(path_, parent_ != 0);
   }
 }
@@ -167,6 +176,8 @@ bool Nursery::has(pid_t child) const {
 
 void Nursery::release_parent() const {
   if (parent_ != 0 && has(parent_)) {
+    const std::lock_guard lock(uses_mutex);
+    const Journey journey(parent_);
     (void)move_to(path_.parent_path(), std::to_string(parent_));
   }
 }

@@ -24,8 +24,8 @@ class Nursery {
   static Result<Nursery> around(pid_t parent);
   // For a fork that names the child's cgroup.
   static Result<Nursery> in(const Path& cgroup);
-  // The processes that around() may have moved since then.
-  static std::vector<pid_t> entrants_since(Instant start);
+  // The parents that may have gone in or come out since then.
+  static std::vector<pid_t> moved_since(Instant start);
   // Where around() would put each. For tidying up after a pager that has died.
   static std::vector<Path> places_for(std::span<const pid_t> parents);
   // Whoever is still there goes back, and thaws.

@@ -113,9 +113,12 @@ void Census::update_members() {
       members_[process].adopt_after = stirred_at_.load() + kYouth;
     }
   }
-  // An adoption is waited for when it is destroyed, and the census must not wait.
+  // An adoption is waited for when it is destroyed, and the census must not wait. And one that
+  // still has its helper has not gone: the list can leave out a process that is changing cgroups.
   for (auto& [process, member] : before) {
-    if (member.adoption.valid()) {
+    const AddressSpaces::Pointer space = member.space.lock();
+    const auto foothold = space && space->process() == process ? space->foothold() : nullptr;
+    if (member.adoption.valid() || (foothold && foothold->helper->alive())) {
       members_.emplace(process, std::move(member));
     } else {
       services_.tracer.forget(process);
