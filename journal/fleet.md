@@ -2,7 +2,7 @@
 
 Everything here is **simulated**: the shipped donor and volume, on 2,400 hosts in 60 racks, with 3,000
 containers that keep 20 TB out. `make sim-fleet OPTIONS=NAME` repeats a run (`bench/fleet.py` lists
-them); a full-sized one takes 8 to 25 minutes of one core, and 5 to 10 GB. Each figure is from one seed.
+them); a full-sized one takes 10 to 40 minutes of one core, and 5 to 14 GB. Each figure is from one seed.
 
 ## What is abstracted
 
@@ -85,26 +85,27 @@ left is two fifths passes over stripes, and the rest is spread thinly over the s
 
 | at full size | 2 copies | 4+2 |
 |---|---|---|
-| **Herd**, 3,000 in one second: 20 TB out after | 52.5 s | 28.5 s |
-| to local disk / first acknowledgement, p99 | none / 35 ms | none / 24 ms |
-| lent / fullest donor over its share / donors a container | 40 TB / 1.33 / 63 | 31 TB / 1.10 / 44 |
-| **Rack** of 40 loses power: degraded / lost | 477 GB / 0 | 1,721 GB / 0 |
-| nine tenths repaired / whole after | 10.5 / 13.5 s | 11 / 14.5 s |
-| **Reclaim** by the fullest donor, a tenth of its borrowers paused | 46 GB from 178 | 34 GB from 145 |
-| took / parked / dropped / lost | 0.015 s / 4.2 GB / 0 / 0 | 0.017 s / 4.0 GB / 0 / 0 |
-| whole after | 8.5 s | 8.5 s |
-| **A tenth of the donors** reclaim everything at once | 4.0 TB | 3.2 TB |
-| longest reclaim / parked / dropped / lost | 0.19 s / 399 GB / 0 / 0 | 0.15 s / 254 GB / 0 / 0 |
-| nine tenths repaired / whole after | 7 / 13.7 s | 18 / 27.2 s |
-| **Rack during the herd**: degraded / lost | 176 GB / 0 | 558 GB / 0 |
-| nine tenths repaired / whole after | 12 / 24 s | 11 / 13.5 s |
+| **Herd**, 3,000 in one second: 20 TB out after | 61.5 s | 28 s |
+| to local disk / first acknowledgement, p99 | none / 33 ms | none / 23 ms |
+| lent / fullest donor over its share / donors a container | 40 TB / 1.46 / 72 | 33 TB / 1.10 / 57 |
+| **Rack** of 40 loses power: degraded / lost | 581 GB / 0 | 1,924 GB / 0 |
+| nine tenths repaired / whole after | 10.5 / 14 s | 10.5 / 15 s |
+| **Reclaim** by the fullest donor, a tenth of its borrowers paused | 45 GB from 272 | 29 GB from 285 |
+| took / parked / dropped / lost | 0.023 s / 4.5 GB / 0 / 0 | 0.021 s / 3.1 GB / 0 / 0 |
+| whole after | 9 s | 8 s |
+| **A tenth of the donors** reclaim everything at once | 4.1 TB | 3.3 TB |
+| longest reclaim / parked / dropped / lost | 0.23 s / 375 GB / 0 / 0 | 0.13 s / 308 GB / 0 / 0 |
+| nine tenths repaired / whole after | 7.7 / 13.2 s | 22 / **33.1 s** |
+| **Rack during the herd**: degraded / lost | 171 GB / 0 | 580 GB / 0 |
+| nine tenths repaired / whole after | 11 / 17 s | 11 / 13.5 s |
 | All 20 TB read back afterwards: wrong / lost | 0 / 0 | 0 / 0 |
 
-The rack during the herd is a run of its own. The others are one run, in that order, from just before
-a volume came to keep a home that answers late; the fullest donor with 2 copies was at 1.52 nine seconds
-after the herd. The reclaims are so short because a simulated unmapping takes 1 ms.
+The rack during the herd is a run of its own. The others are one run, in that order. All are from 34e48e6, which
+[goes round slow disks](slow-disks.md) and measures them more warily. Before it the herd with 2 copies took 52.5 s, and
+4+2 was whole 27.2 s after a tenth had reclaimed; **now that takes over 30 s.** It was not run again after
+[decoding was mended](write-behind.md#decoding-from-busy-disks). The reclaims are so short because a simulated unmapping takes 1 ms.
 
-With 3 copies the herd took 72.5 s, sent nothing to disk, and left 60 TB lent, the fullest donor at 1.10
+With 3 copies, in an earlier version, the herd took 72.5 s, sent nothing to disk, and left 60 TB lent, the fullest donor at 1.10
 times its share. Its other storms were run only on 240 hosts, and before the cures above: nothing was lost,
 and protection was whole 16 s after a tenth reclaimed and 19 s after a rack died.
 
@@ -115,12 +116,12 @@ page is lost, and the mean loss. One rack alone never lost any.
 
 | | 2 copies | 2 copies, copysets | 3 copies | 4+2 |
 |---|---|---|---|---|
-| two hosts | 5.9%, 0.006 GB | 0.5%, 0.007 GB | 0 | 0 |
-| a rack and one host | **85%, 0.27 GB** | 18%, 0.28 GB | 0 | 0 |
-| a rack and two hosts | 98%, 0.56 GB | 33%, 0.57 GB | 0.4%, 0.0004 GB | 1.8%, 0.008 GB |
-| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | 12%, 0.017 GB | 54%, 0.34 GB |
+| two hosts | 6.5%, 0.007 GB | 0.5%, 0.007 GB | 0 | 0 |
+| a rack and one host | **86%, 0.27 GB** | 18%, 0.28 GB | 0 | 0 |
+| a rack and two hosts | 98%, 0.56 GB | 33%, 0.57 GB | 0.4%, 0.0004 GB | 2.9%, 0.009 GB |
+| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | 12%, 0.017 GB | 64%, 0.34 GB |
 
-So with two copies, a rack and one more host usually lose pages, of 2.4 containers on average, beside
+So with two copies, a rack and one more host usually lose pages, of 2.8 containers on average, beside
 the 51 or so that ran on those hosts. The columns for copysets and 3 copies are from before writing
 behind, when a volume had half as many donors: 2 copies then stood at 70%, 0.28 GB and 1.3 containers.
 
@@ -138,16 +139,16 @@ TCP's headers. There are 1.25 containers a host, of 512 MiB each so that 10,000 
 
 | hosts | 100 | 1,000 | 2,400 | 10,000 |
 |---|---|---|---|---|
-| calm, bytes a second | 783 | 858 | 892 | 875 |
-| in the herd, kB a second | 21.1 | 21.9 | 18.8 | 19.0 |
+| calm, bytes a second | 874 | 859 | 885 | 851 |
+| in the herd, kB a second | 22.0 | 19.7 | 19.7 | 19.7 |
 
-With the full 6.7 GB a container it is 7.6 kB a second in calm, and 20 kB in the herd. Membership is not
+With the full 6.7 GB a container it is 7.9 kB a second in calm, and 20 kB in the herd. Membership is not
 simulated, so Serf's traffic is not in these.
 
 Before writing behind, calm was 225 to 304 bytes a second, and after it 1,560 to 1,680. There were two causes.
 One was the scatter above, since each donor of a volume gets a renewal every 2 s. The other is that a volume
 now leases a fresh stripe instead of filling scattered holes, and each placement costs a few handshakes:
-with that rule taken out, 783 falls to 372. It stays, since it saves the disks far more. The simulation
+with that rule taken out, 783 fell to 372. It stays, since it saved the disks far more; it was not tried again once pages were gathered. The simulation
 also overstates it, because each of its faults rewrites a sixteenth of a slab.
 
 With so little lent (1.5% of the pool) the fullest donor has up to 4 times its share, since a home

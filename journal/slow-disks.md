@@ -69,6 +69,19 @@ Seconds at 20% over, and GiB saved. With enough memory these take about 10 s.
 | one, not throttled | `matmul` | 19.5, 16.7, 15.9; 1.4-1.6 | 20.4, 17.0, 15.5; 1.6-2.1 |
 | | `jvm` | 27.5, 25.8, 27.2; 7-9 | 29.4, 23.8, 25.8; 6-9 |
 | one of 300 MiB/s | `matmul` | 48.8, 22.1, 62.6; 4-17 | **22.8, 28.4, 23.0**; 4-6 |
-| | `jvm` | 119, 108; 31-34 | **43**; 12 |
+| | `jvm` | 119, 108, 118; 31-34 | **43, 48, 52**; 12-13 |
 | 100 MiB/s each | `jvm` | 57.7, 53.7, 57.1; 18-22 | **33.8, 34.6, 37.1**; 10-11 |
 | every third 20 MiB/s | `matmul` | 20.5, 15.4, 20.6 | 15.8, 20.5, 14.5 |
+
+The [audit](independent-check.md), two trials at a time on a capped disk. All kept every promise.
+
+| the disk | longest program, before / now | longest recovery, before / now |
+|---|---|---|
+| 400 MiB/s | 173 / 143 s | 7.7 / 5.4 s |
+| 2,000 operations a second | 122 / 111 s | 13 / **18 s** |
+
+So where a disk counts operations, gathered pages are slower to repair from. Four trials at a time (seeds 31901-4), on
+a disk and 16 cores that had other work too, first kept 2 of 4. One [repair took 34 s](write-behind.md#decoding-from-busy-disks),
+which is mended. And one program was started just as its agent was killed, and was refused in words that the audit does
+not allow for. After that repair was mended they kept 4 of 4, with a longest program of 150 s and a longest recovery of 21 s.
+**The audit's margins are wider, but not wide:** its programs rewrite far more than one disk takes.

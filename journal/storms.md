@@ -7,7 +7,7 @@ checked. No run returned a wrong page.
 
 The machine was a virtual one with 32 cores, shared with other work (load average 10 to 45). Its disk
 wrote 1 to 3.4 GB/s and is probably cached by its host, which flatters parking. Two copies, 10 µs.
-The latest figures are [at the end](#repeated-at-5f529a7).
+The latest figures are [at the end](#reads-behind-writes).
 
 ## Reclaim from 500 borrowers
 
@@ -276,3 +276,37 @@ and 4.9 for a silenced one, with reads of up to 2.5 s. Commit c61b364, run in tu
 ## Reads behind writes
 
 A donor no longer stops reading for its disk: [a held write does not count as unsaved](slow-disks.md#three-more-changes).
+That ended the stalls of seconds. And a move is now as large as the repair rate carries in a millisecond, from 2 to 8
+pages, so at 1/16 there are a quarter as many messages. All the runs of 200 hosts on 16 cores, which had other work at times:
+
+| links at | fault | whole after | p99 over calm | longest read |
+|---|---|---|---|---|
+| 1/64 | killed | 9.4 s | **1.13** | 11 ms |
+| 1/64 | silenced | 12.9 s | **1.06** | 11 ms |
+| 1/16 | killed | 9.9 to 10.4 s | 2.1, 16, 5.2 | 11, 28, 11 ms |
+| 1/16 | silenced | 14.1 to 16.5 s | 27, 3.0, 2.6 | 97, 64, 10 ms |
+
+**At 1/16 the p99 still misses, for want of processors.** On a machine of 8 cores that ran nothing else, each host
+with the same links at 1/16 and as much to repair:
+
+| hosts | cores busy | p99 over calm | with no link caps | longest read |
+|---|---|---|---|---|
+| 25 | 15-17% | 1.8, 2.0 | | 10 ms |
+| 50 | 22-27% | 1.8, 1.6, 1.5, 1.8 | | 11 ms |
+| 100 | 43% | 2.8 | 2.7 | 11 ms |
+| 200 | 71% | 17 | 24 | 39 ms |
+
+The miss follows the cores' load, and stays when the caps go. A noisier machine of the same size gave 1.3 to 2.2 for
+25 and 50 hosts, once 4.5, and for 200 reads of up to 99.7 ms. Eight cores are too few for 200 hosts at 1/64 as well:
+3.3 to 5.9 times, before these changes and after, and with the disks turned off.
+
+The other storms, repeated on 16 busy cores just before b406989. None lost a page or returned a wrong one.
+
+| | |
+|---|---|
+| Reclaim, `--reclaim-gib 42`, none paused | 42.0 GB in 0.30 s; 10 MiB left resident; longest read 62 ms; whole after 18 s |
+| a tenth paused | **41.9 GB in 0.29 s**; 15 MiB; 107 ms; 18.5 s |
+| Herd at 25%, 90% and 130% | 1.37, 1.06 and 1.00 times the share; none, none and 19% on disk; first acknowledgement p99 2.0, 3.2 and 7.8 s |
+| A donor killed, paused or cut off | longest read 10.2, 10.4 and 10.2 ms |
+
+The run that lent only a quarter did not recur, and stays unexplained.
