@@ -45,6 +45,7 @@ def summary(record):
             f"{sum(len(read.values) for read in reads if read.ok)} pages checked, "
             f"{sum(not read.ok for read in reads)} reads failed; {len(record.runs)} programs, "
             f"{sum(run.status != 0 for run in record.runs)} failed, "
+            f"{len(record.refusals)} refused, "
             f"longest {max((run.ended - run.began for run in record.runs), default=0):.0f} s; "
             f"{len(record.reclaims)} reclaims, longest {longest(record.reclaims)}, "
             f"most kept {kept / MIB:.1f} MiB; "
@@ -89,8 +90,9 @@ def main():
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
-    parser.add_argument("--programs", nargs="*", choices=PROGRAMS, default=PROGRAMS,
-                        help="to run beside the NBD clients, instead of all")
+    parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
+                        default=[program.__name__ for program in programs.USUAL],
+                        help="to run beside the NBD clients, instead of the first five")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
 

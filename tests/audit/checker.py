@@ -116,6 +116,13 @@ def failed_runs(record):
             yield Violation(run.ended, "P1", evidence)
 
 
+def wrongful_refusals(record):
+    for host, began, ended, last_words in record.refusals:
+        if not any(outage.host == host and outage.began < ended and began < outage.ended
+                   for outage in record.outages):
+            yield Violation(ended, "P6", f"{host}'s agent was up, and yet: {last_words[-1500:]}")
+
+
 def late_runs(record):
     for run in record.runs:
         if (seconds := run.ended - run.began) > RUN_SECONDS:
@@ -141,6 +148,6 @@ def violations(record):
     for device, requests in record.requests.items():
         found += wrong_reads(device, requests)
         found += failed_requests(device, requests, record.beyond_model)
-    for check in (failed_runs, late_runs, false_accounts, missed_deadlines):
+    for check in (failed_runs, wrongful_refusals, late_runs, false_accounts, missed_deadlines):
         found += check(record)
     return sorted(found)

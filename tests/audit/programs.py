@@ -13,7 +13,7 @@ from harness import MIB
 from harness.container import Container
 from harness.puppet import PROGRAMS, PUPPET
 
-from .record import Run
+from .record import Refusal, Run
 
 LIMIT_MIB = 64
 PATIENCE_SECONDS = 400  # Long past the checker's limit, to tell a slow run from a hung one.
@@ -56,14 +56,33 @@ def model(seed):
     return Job([PROGRAMS / "model", seed, 3 * LIMIT_MIB, 4, 1250])
 
 
-def real(seed):
+def workload(name, overrun):
     """A program that knows nothing of Spillway, and must print what it does with enough memory."""
-    command = WORKLOADS[REAL_PROGRAMS[seed % len(REAL_PROGRAMS)]].command(1, PERCENT)
+    command = WORKLOADS[name].command(1, PERCENT)
     unlimited = reference(*command)
-    return Job(command, "", unlimited.limit(OVERRUNS[seed % len(OVERRUNS)]), unlimited.output)
+    return Job(command, "", unlimited.limit(overrun), unlimited.output)
 
 
-ALL = (puppet, walker, model, hazard, real)
+def real(seed):
+    return workload(REAL_PROGRAMS[seed % len(REAL_PROGRAMS)], OVERRUNS[seed % len(OVERRUNS)])
+
+
+def pointers(_seed):
+    """Scattered pages, which are read ahead along an array of pointers and then rewritten."""
+    return Job([PROGRAMS / "hazards", "pages_behind_an_array_of_pointers", LIMIT_MIB])
+
+
+def real_pointers(seed):
+    return workload(("strings", "sort")[seed % 2], max(OVERRUNS))
+
+
+def bare_forks(_seed):
+    """Forks without glibc, whose children are born frozen."""
+    return Job([PROGRAMS / "hazards", "threads_make_bare_forks_at_once", LIMIT_MIB])
+
+
+USUAL = (puppet, walker, model, hazard, real)
+ALL = (*USUAL, pointers, real_pointers, bare_forks)
 FIT_FOR_LOSS = (puppet, walker)  # The others can't tell a child's rightful SIGBUS from a wrong one.
 
 
@@ -105,7 +124,8 @@ class ProgramLoop:
                 status = self.container.pager.returncode
             log = self.container.log()
         if "Start one with" in log and not output:
-            return time.sleep(0.1)  # Its agent was down, so it was rightly refused.
+            self._record.refusals.append(Refusal(self.host.name, began, time.monotonic(), log))
+            return time.sleep(0.1)
         if status == 0 and job.output not in (None, output):
             status, log = 1, log + f"wrong data: {output!r} instead of {job.output!r}"
         self._record.runs.append(Run(" ".join(map(str, job.command)), began, time.monotonic(),

@@ -28,6 +28,23 @@ class Run(NamedTuple):
     last_words: str
 
 
+class Refusal(NamedTuple):
+    """A `spillway run` that gave up for want of an agent."""
+
+    host: str
+    began: float
+    ended: float
+    last_words: str
+
+
+class Outage(NamedTuple):
+    """From just before an agent was killed until the next one answered."""
+
+    host: str
+    began: float
+    ended: float
+
+
 class Reclaim(NamedTuple):
     host: str
     began: float
@@ -68,6 +85,8 @@ class Record:
     faults: list = field(default_factory=list)  # Of (time, description).
     requests: dict = field(default_factory=dict)  # A list of Requests for each device.
     runs: list = field(default_factory=list)
+    refusals: list = field(default_factory=list)
+    outages: list = field(default_factory=list)
     reclaims: list = field(default_factory=list)
     recoveries: list = field(default_factory=list)
     releases: list = field(default_factory=list)

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import MIB, Cluster, Device, process, throttle, wait_until
 
 from .network import Network
-from .record import Account, Reclaim, Recovery, Release
+from .record import Account, Outage, Reclaim, Recovery, Release
 
 RACKS = 8
 OFFER = "256M"
@@ -72,8 +72,14 @@ class Stage:
     def kill(self, hosts):
         """Kills the agents; their hosts' borrowers run on. Returns what restarts them, empty."""
         self.note("kill", hosts)
+        began = time.monotonic()
         at_once(lambda host: host.kill(), hosts)
-        return lambda: at_once(self.start, hosts)
+
+        def restart(host):
+            self.start(host)
+            self.record.outages.append(Outage(host.name, began, time.monotonic()))
+
+        return lambda: at_once(restart, hosts)
 
     def pause(self, hosts):
         """Stops the agents and their hosts' borrowers. Returns what resumes them."""

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from audit.checker import failed_requests, wrong_reads
-from audit.record import GARBAGE, ZEROS, Request
+from audit.checker import failed_requests, violations, wrong_reads
+from audit.record import GARBAGE, ZEROS, Outage, Record, Refusal, Request
 from harness import ROOT
 from harness.checks import give_up
 
@@ -75,3 +75,12 @@ def test_the_checker_knows_which_reads_are_wrong(requests, wrong):
 def test_only_a_page_that_met_faults_beyond_the_model_may_fail(written, failed, excused):
     requests = [write(1, written, written + 1), read(ZEROS, failed, failed + 1)._replace(ok=False)]
     assert any(failed_requests("a device", requests, beyond_model=[(10, 20)])) != excused
+
+
+@pytest.mark.parametrize("host, began, excused", [
+    ("dead", 5, False), ("dead", 9, True), ("dead", 19, True), ("dead", 21, False),
+    ("live", 15, False)])
+def test_a_program_may_be_refused_only_while_its_agent_is_down(host, began, excused):
+    record = Record(0, outages=[Outage("dead", 10, 20)],
+                    refusals=[Refusal(host, began, began + 2, "the agent hung up")])
+    assert any(violations(record)) != excused
