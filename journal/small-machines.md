@@ -113,3 +113,7 @@ such a root does not list. The harness now consults that archive by itself if ap
 
 On a second fresh root, at cd94192, all three passed. `make test` took 498 s on 16 shared cores, after `make`
 and the installing of its packages, and skipped only the two tests named above.
+
+On a third, at 8dcbbb2 and on two cores, `make demo` passed and no package was missing. `make test` took 768 s from a cold
+build, after 110 s of installing, and **one test failed:** in a guest, the end of an earlier child interrupted the script's
+own opening of a pipe. The script now opens it again. Only that test was repeated afterwards.

@@ -31,7 +31,9 @@ start_puppet() {
   mkfifo /tmp/to /tmp/from
   "$@" </tmp/to >/tmp/from 2>/tmp/log &
   started=$!
-  exec 3>/tmp/to 4</tmp/from
+  # The end of an earlier child interrupts the wait for a pipe's other end.
+  until command exec 3>/tmp/to; do :; done
+  until command exec 4</tmp/from; do :; done
   container=$cgroups$(cut -d: -f3 "/proc/$(ask pid)/cgroup")
 }
 
