@@ -137,7 +137,7 @@ bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& s
   const bool all_at_once = stretch.unwatched.empty() || space.faults().watch(stretch.with_holes);
   for (const Range range : stretch.unwatched) {
     if (const Status alone = all_at_once ? Status() : space.faults().watch(range); !alone) {
-      complete &= alone.error().code == EBUSY;  // The program has a userfaultfd of its own there.
+      complete &= alone.error().code == EBUSY;  // Another userfaultfd has it, for good.
     }
   }
   if (!stretch.unwatched.empty()) {

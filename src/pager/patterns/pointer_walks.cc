@@ -74,7 +74,7 @@ Words places_named_by(const FaultSample& fault, PointerWalks::Memory& memory) {
     return place < kLargestIndex || place % kWord != 0 || place - fault.stack() < kStackBytes;
   });
   std::ranges::sort(places);
-  places.erase(std::ranges::unique(places).begin(), places.end());
+  places.erase(std::unique(places.begin(), places.end()), places.end());
   return places;
 }
 

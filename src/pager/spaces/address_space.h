@@ -117,7 +117,7 @@ class AddressSpace {
   // Applies changes until none is on its way. Threads whose faults it meets fault again.
   void settle_layout();
 
-  // For mappings that went without an event, as under shmat(SHM_REMAP).
+  // For mappings that are about to be watched: a page still noted there would come back in them.
   void forget_unregistered(Range range);
 
   // Lets go of the lock for a moment if a fault is waiting to be read. Call it before deciding on
