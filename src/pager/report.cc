@@ -46,6 +46,7 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
         {"total", microseconds(waits.total())}}},
       {"paged_out_bytes", tally.paged_out * kPageSize},
       {"paged_in_bytes", tally.paged_in * kPageSize},
+      {"along_pointers_bytes", tally.along_pointers * kPageSize},
       {"evicted_unchanged_bytes", tally.evicted_unchanged * kPageSize},
       {"evicted_zero_bytes", tally.evicted_zeros * kPageSize},
       {"zero_filled_bytes", tally.zero_filled * kPageSize},

@@ -31,6 +31,15 @@ def schedule(seed):
     return random.Random(seed).sample(episodes, len(episodes))
 
 
+def exposure(record):
+    """What the faults met. A run that paged nothing, or fell between faults, proves little."""
+    struck = [run for run in record.runs if run.report.get("paged_out_bytes") and any(
+        run.began < time < run.ended for time, _ in record.faults)]
+    ahead = sum(run.report["along_pointers_bytes"] for run in struck)
+    return (f"paged through a fault: {dict(collections.Counter(run.program for run in struck))}, "
+            f"with {ahead / MIB:.0f} MiB read along pointers")
+
+
 def summary(record):
     requests = [request for requests in record.requests.values() for request in requests]
     reads = [request for request in requests if request.kind == "read"]
@@ -47,6 +56,7 @@ def summary(record):
             f"{sum(run.status != 0 for run in record.runs)} failed, "
             f"{len(record.refusals)} refused, "
             f"longest {max((run.ended - run.began for run in record.runs), default=0):.0f} s; "
+            f"{exposure(record)}; "
             f"{len(record.reclaims)} reclaims, longest {longest(record.reclaims)}, "
             f"most kept {kept / MIB:.1f} MiB; "
             f"{sum(account.lost_bytes for account in record.accounts) / MIB:.1f} MiB left lost; "
@@ -90,9 +100,8 @@ def main():
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
-    parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
-                        default=[program.__name__ for program in programs.USUAL],
-                        help="to run beside the NBD clients, instead of the first five")
+    parser.add_argument("--programs", nargs="*", choices=PROGRAMS, default=PROGRAMS,
+                        help="to run beside the NBD clients, instead of all")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
 

@@ -81,9 +81,9 @@ def bare_forks(_seed):
     return Job([PROGRAMS / "hazards", "threads_make_bare_forks_at_once", LIMIT_MIB])
 
 
-USUAL = (puppet, walker, model, hazard, real)
-ALL = (*USUAL, pointers, real_pointers, bare_forks)
-FIT_FOR_LOSS = (puppet, walker)  # The others can't tell a child's rightful SIGBUS from a wrong one.
+ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks)
+# The others can't tell a child's rightful SIGBUS from a wrong one.
+FIT_FOR_LOSS = (puppet, walker, pointers)
 
 
 class ProgramLoop:
@@ -111,22 +111,22 @@ class ProgramLoop:
         try:
             while not self._stopping:
                 seed += 1
-                self._run(program(seed), wrapper)
+                self._run(program.__name__, program(seed), wrapper)
         except Exception as error:  # Or the trial would pass for want of load.
             self._record.crashes.append((time.monotonic(), f"{program.__name__}: {error!r}"))
 
-    def _run(self, job, wrapper):
+    def _run(self, name, job, wrapper):
         began = time.monotonic()
         with Container(self.host, job.limit, job.command, wrapper=wrapper) as self.container:
             status, output = None, ""
             with contextlib.suppress(subprocess.TimeoutExpired):
                 output, _ = self.container.pager.communicate(job.script, PATIENCE_SECONDS)
                 status = self.container.pager.returncode
-            log = self.container.log()
+            log, report = self.container.log(), self.container.report()
         if "Start one with" in log and not output:
             self._record.refusals.append(Refusal(self.host.name, began, time.monotonic(), log))
             return time.sleep(0.1)
         if status == 0 and job.output not in (None, output):
             status, log = 1, log + f"wrong data: {output!r} instead of {job.output!r}"
         self._record.runs.append(Run(" ".join(map(str, job.command)), began, time.monotonic(),
-                                     status, output[-100:] + log))
+                                     status, output[-100:] + log, name, report))

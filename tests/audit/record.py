@@ -26,6 +26,8 @@ class Run(NamedTuple):
     ended: float
     status: int | None  # None if it hung.
     last_words: str
+    program: str = ""  # The function of programs.py that chose the command.
+    report: dict = {}  # The pager's.
 
 
 class Refusal(NamedTuple):

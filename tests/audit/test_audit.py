@@ -33,7 +33,7 @@ def audit(*options, program="spillway"):
 
 @pytest.mark.alone
 def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
-    programs = ("--programs", "puppet", "model")  # All five would take minutes on two cores.
+    programs = ("--programs", "puppet", "model")  # All of them would take minutes on two cores.
     assert audit(*programs, "--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
                  "kill_the_only_rack_in_reach", "reclaim_after_power_cut").returncode == 0
     assert audit(*programs, "--episodes", "kill_many").returncode == 0

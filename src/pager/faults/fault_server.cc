@@ -146,7 +146,10 @@ class FaultServer::Server {
         !transfers.empty()) {
       shadow_->step_up();
       installer_.install_together(transfers);
-      std::ranges::for_each(transfers, PageInstaller::wake);
+      for (const Transfer& transfer : transfers) {
+        PageInstaller::wake(transfer);
+        services_.tally.along_pointers += transfer.pages.size();
+      }
     }
   }
 

@@ -25,6 +25,7 @@ class Tally {
 
   // In pages.
   std::atomic<uint64_t> paged_in = 0;
+  std::atomic<uint64_t> along_pointers = 0;
   std::atomic<uint64_t> zero_filled = 0;
   std::atomic<uint64_t> paged_out = 0;
   std::atomic<uint64_t> evicted_unchanged = 0;
