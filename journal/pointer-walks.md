@@ -60,3 +60,19 @@ ranges overlap, and four more pairs of `hashjoin` alone gave 8.5, 7.4, 7.7, 7.6 
 We had expected far more from a quarter of the faults. But a scattered page still costs about 10 µs, as it is
 copied in and evicted by a call of its own. And **`strings` is still 13 times slower than with enough memory**:
 what is left is reached through an array of indices, a hash table, or the allocator's free lists.
+
+## On busy cores
+
+All of that was measured on quiet cores. On busy ones a lone thread gets no shadow, so nothing was read along its
+pointers, and [the audit](independent-check.md#with-pointer-walks-and-bare-forks) found `strings` too slow. Now whichever
+server takes such a thread's fault borrows its ring. `strings 1 8` at twice its limit, one run each:
+
+| | seconds, before / now | thousands of faults |
+|---|---|---|
+| 8 quiet cores | 23 / 24 | 380 / 380 |
+| 4 cores, each with a busy loop | 88 / **55** | 897 / **369** |
+
+A crowd that has no such arrays may lose 5% by it. In turn, `make bench-crowd OPTIONS="--cores 8"` gave its faster
+half 46, 42 and 47 thousand faults a second before, and 43, 45 and 40 after.
+
+An array is not found while its mapping is unwatched, as a small new one can be for long.

@@ -1,8 +1,10 @@
 """A program can't tell that it is paged. The programs do the checking: see programs/."""
 
+import ctypes
 import errno
 import os
 import random
+import subprocess
 
 import pytest
 
@@ -10,7 +12,7 @@ from harness import MIB
 from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading, without_cgroups
 
 LIMIT_MIB = 48
-MMAP, MREMAP = 9, 25
+MMAP, MREMAP, PERF_EVENT_OPEN = 9, 25, 298
 BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
@@ -28,6 +30,7 @@ def expect_pass(container):
     assert outcome.status == 0
     assert "FAILED" not in outcome.log
     assert outcome.report["paged_out_bytes"] > 0
+    return outcome.report
 
 
 @pytest.mark.parametrize("hazard", hazard_names())
@@ -113,6 +116,20 @@ def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     crowded = ("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
     hazard = "faults_are_served_while_another_thread_never_stops_remapping"
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=crowded))
+
+
+def test_pointers_are_followed_though_others_want_the_core(contain):
+    ctypes.CDLL(None, use_errno=True).syscall(PERF_EVENT_OPEN, None, 0, -1, -1, 0)
+    if ctypes.get_errno() != errno.EFAULT:
+        pytest.skip("READING ALONG POINTERS IS UNTESTED: it needs perf_event_open")
+    crowded = ("taskset", "--cpu-list", str(max(os.sched_getaffinity(0))))
+    command = (PROGRAMS / "hazards", "pages_behind_an_array_of_pointers", LIMIT_MIB)
+    with subprocess.Popen([*crowded, "yes"], stdout=subprocess.DEVNULL) as rival:
+        try:
+            report = expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=crowded))
+        finally:
+            rival.kill()
+    assert report["along_pointers_bytes"] > report["paged_in_bytes"] / 4
 
 
 def test_a_hazard_fails_unless_its_pages_were_out(contain):

@@ -126,8 +126,10 @@ class FaultServer::Server {
     lock.unlock();
     ahead_ = std::move(plan.ahead);
     demand_ = std::move(plan.demand);
-    if (sample != nullptr && plan.lone) {
-      fetch_along_pointers(*sample);
+    if (plan.lone && sample != nullptr) {
+      fetch_along_pointers(shadow_->walks(), *sample);
+    } else if (plan.lone && shadow_ == nullptr) {
+      fetch_along_pointers_unshadowed(fault);
     }
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
@@ -140,11 +142,23 @@ class FaultServer::Server {
     }
   }
 
-  void fetch_along_pointers(const FaultSample& sample) {
+  void fetch_along_pointers_unshadowed(const Fault& fault) {
+    if (auto spare = shadows_.borrow_ring(*space_, fault.thread)) {
+      if (const auto sample = spare.mapped().ring.latest();
+          sample && round_down(sample->address, kPageSize) == fault.page) {
+        fetch_along_pointers(spare.mapped().walks, *sample);
+      }
+      shadows_.return_ring(std::move(spare));
+    }
+  }
+
+  void fetch_along_pointers(PointerWalks& walks, const FaultSample& sample) {
     if (const std::vector<Transfer> transfers =
-            plan_for_pointers(space_, shadow_->walks(), sample, services_.backing.slots());
+            plan_for_pointers(space_, walks, sample, services_.backing.slots());
         !transfers.empty()) {
-      shadow_->step_up();
+      if (shadow_ != nullptr) {
+        shadow_->step_up();
+      }
       installer_.install_together(transfers);
       for (const Transfer& transfer : transfers) {
         PageInstaller::wake(transfer);

@@ -10,6 +10,7 @@ using Listening = AddressSpaces::Listening;
 
 constexpr Duration kOften = 2ms;
 constexpr int kStreakForShadow = 3;
+constexpr int kStreakForRing = 16;
 
 constexpr Duration kSentryRound = 1ms;
 constexpr Duration kStarvedAfter = 500us;
@@ -61,10 +62,16 @@ Shadows::~Shadows() {
   sentry_.join();
 }
 
+Shadows::Sighting& Shadows::sighting_of(pid_t inner_thread) {
+  return sightings_[static_cast<size_t>(inner_thread) % sightings_.size()];
+}
+
 bool Shadows::faults_often(const AddressSpace& space, pid_t inner_thread, Instant now) {
-  Sighting& last = sightings_[static_cast<size_t>(inner_thread) % sightings_.size()];
-  const bool again = last.space == &space && last.thread == inner_thread && now - last.at < kOften;
-  last = {&space, inner_thread, now, again ? last.streak + 1 : 1};
+  Sighting& last = sighting_of(inner_thread);
+  if (last.space != &space || last.thread != inner_thread) {
+    last = {&space, inner_thread};
+  }
+  last.streak = now - std::exchange(last.at, now) < kOften ? last.streak + 1 : 1;
   return last.streak >= kStreakForShadow;
 }
 
@@ -108,6 +115,48 @@ Shadow* Shadows::consider(const AddressSpaces::Pointer& space, pid_t inner_threa
 std::optional<FaultRing> Shadows::take_spare_ring(pid_t thread) {
   auto spare = spare_rings_.extract(thread);
   return spare ? std::optional(std::move(spare.mapped().ring)) : std::nullopt;
+}
+
+Shadows::SpareRings::node_type Shadows::borrow_ring(const AddressSpace& space, pid_t inner_thread) {
+  if (manner() == Shadow::Manner::kIdleClass) {
+    return {};
+  }
+  std::unique_lock lock(mutex_);
+  Sighting& last = sighting_of(inner_thread);
+  const auto is_shadowed = [&](const Post& post) {
+    return post.shadow.space().get() == &space && post.shadow.inner_thread() == inner_thread;
+  };
+  if (last.space != &space || last.thread != inner_thread ||
+      std::ranges::any_of(posts_, is_shadowed)) {
+    return {};
+  }
+  const bool due = last.streak % kStreakForRing == 0;
+  if (due && !last.outer_thread) {
+    last.outer_thread = outer_id(space, inner_thread);
+  }
+  const std::optional<pid_t> thread = last.outer_thread;
+  if (!thread) {
+    return {};
+  }
+  if (const auto [first, end] = spare_rings_.equal_range(*thread); first != end) {
+    return spare_rings_.extract(std::prev(end));  // The newest, so that any other expires.
+  }
+  lock.unlock();
+  if (!due) {
+    return {};
+  }
+  Result<FaultRing> ring = FaultRing::open(*thread);
+  SpareRings fresh;
+  return ring ? fresh.extract(fresh.emplace(*thread, SpareRing{*std::move(ring)}))
+              : SpareRings::node_type();
+}
+
+void Shadows::return_ring(SpareRings::node_type ring) {
+  ring.mapped().since = monotonic_now();
+  const std::lock_guard lock(mutex_);
+  if (!sentry_rests_) {
+    spare_rings_.insert(std::move(ring));
+  }
 }
 
 void Shadows::end(Shadow& shadow) {
@@ -175,10 +224,12 @@ bool Shadows::wait_for_posts(std::unique_lock<std::mutex>& lock) {
   const auto needed = [&] { return closed_ || !posts_.empty(); };
   if (!changed_.wait_for(lock, kSpareRingLifetime, needed)) {
     SpareRings expired = std::exchange(spare_rings_, {});
+    sentry_rests_ = true;
     lock.unlock();
     expired.clear();
     lock.lock();
     changed_.wait(lock, needed);
+    sentry_rests_ = false;
   }
   return !closed_;
 }

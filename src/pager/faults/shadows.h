@@ -15,6 +15,15 @@ namespace spillway::pager {
 // they yield instead for a while: with the cores busy, there is no free one to lose a thread to.
 class Shadows {
  public:
+  // A thread that has lost its shadow usually gets another soon.
+  struct SpareRing {
+    FaultRing ring;
+    Instant since;
+    PointerWalks walks{};
+  };
+
+  using SpareRings = std::multimap<pid_t, SpareRing>;
+
   Shadows(AddressSpaces& spaces, size_t most);
   ~Shadows();
 
@@ -22,6 +31,11 @@ class Shadows {
   // must then call end().
   Shadow* consider(const AddressSpaces::Pointer& space, pid_t inner_thread);
   void end(Shadow& shadow);
+
+  // On busy cores a thread may have no shadow, so any server may borrow its ring for one fault.
+  // Empty if that does not seem worthwhile.
+  SpareRings::node_type borrow_ring(const AddressSpace& space, pid_t inner_thread);
+  void return_ring(SpareRings::node_type ring);
 
   Shadow::Manner manner() const;
 
@@ -42,17 +56,11 @@ class Shadows {
     pid_t thread = 0;
     Instant at{};
     int streak = 0;
+    std::optional<pid_t> outer_thread;
   };
-
-  // A thread that has lost its shadow usually gets another soon.
-  struct SpareRing {
-    FaultRing ring;
-    Instant since;
-  };
-
-  using SpareRings = std::multimap<pid_t, SpareRing>;
 
   std::optional<FaultRing> take_spare_ring(pid_t thread);
+  Sighting& sighting_of(pid_t inner_thread);
   bool faults_often(const AddressSpace& space, pid_t inner_thread, Instant now);
   bool several_fault(Instant now) const;
   void note_starved(Shadow& shadow, Instant now);
@@ -74,6 +82,7 @@ class Shadows {
   std::array<Sighting, 64> sightings_{};
   int64_t credit_ = 0;  // In faults: what shadows have gained lately, less what starving has cost.
   Duration yield_for_{};
+  bool sentry_rests_ = false;  // Then nobody would close a spare ring.
   bool closed_ = false;
   std::thread sentry_;
 };
