@@ -7,28 +7,33 @@ from there is in [replacement.md](replacement.md), [fault-path.md](fault-path.md
 ## Against the baseline
 
 Seconds at 20% over, the two versions taken in turn on a 32-core EPYC that ran nothing else. "Now" is
-commit 05ada9e. Build each, and run
-`make bench OPTIONS="gentle hard --rivals none --reuse --seed 9433 --parallel 4"`.
+commit b4ecbe8. Build each, and run
+`make bench OPTIONS="gentle hard --rivals none --reuse --seed 2267 --parallel 4"`.
 
-| | enough memory | baseline | now | ratio of medians |
+| | enough memory, twice | baseline | now | ratio of medians |
 |---|---|---|---|---|
-| sort | 9.7 | 14.2, 12.1, 15.5 | 12.7, 12.5, 13.2 | 0.89 |
-| pandas | 15.2 | 18.8, 12.7, 14.4 | 12.3, 12.3, 12.6 | 0.85 |
-| sqlite | 19.5 | 45.3, 44.6, 52.8 | 26.5, 28.0, 25.9 | 0.58 |
-| matmul | 9.5 | 43.5, 39.6, 47.5 | 13.8, 12.8, 13.0 | 0.30 |
-| redis | 31.3 | 43.0, 38.8, 48.6 | 38.4, 36.9, 40.2 | 0.89 |
-| jvm | 9.3 | 52.0, 51.2, 60.7 | 26.5, 26.9, 28.7 | 0.52 |
-| go | 8.3 | 26.3, 25.2, 33.6 | 13.1, 14.0, 18.0 | 0.53 |
-| graph | 12.6 | 18.8, 19.4, 25.2 | 17.0, 16.9, 17.7 | 0.88 |
-| hashjoin | 7.5 | 47.1, 45.1, 64.7 | 26.3, 26.0, 26.7 | 0.56 |
-| columns | 13.5 | 36.9, 33.4, 43.7 | 16.8, 16.3, 19.1 | 0.46 |
-| hotset | 11.5 | 100.0, 104.8, 119.3 | 70.6, 66.6, 68.1 | 0.65 |
-| pipeline | 7.1 | 17.8, 16.4, 21.5 | 9.5, 10.3, 10.8 | 0.58 |
-| **geometric mean** | | 33.2, 30.6, 38.3 | 19.9, 19.9, 21.1 | **0.60** |
+| sort | 9.9, 11.2 | 14.0, 14.9, 15.4 | 14.3, 13.8, 13.5 | 0.93 |
+| pandas | 17.6, 11.5 | 15.8, 14.6, 13.7 | 14.3, 13.8, 12.7 | 0.95 |
+| sqlite | 19.2, 22.7 | 49.0, 86.2, 48.5 | 33.4, 31.9, 30.4 | 0.65 |
+| matmul | 9.6, 7.6 | 43.9, 52.1, 41.2 (see below) | 14.6, 14.1, 13.1 | 0.32 |
+| redis | 32.1, 33.0 | 41.9, 60.8, 40.1 | 41.0, 40.5, 43.5 | 0.98 |
+| jvm | 9.6, 9.3 | 55.5, 80.0, 54.5 | 29.6, 27.1, 29.2 | 0.53 |
+| go | 8.9, 8.6 | 23.8, 35.2, 26.5 | 16.9, 15.9, 15.1 | 0.60 |
+| graph | 13.9, 13.4 | 20.4, 22.1, 19.8 | 16.9, 18.1, 18.4 | 0.89 |
+| hashjoin | 8.2, 8.1 | 46.8, 53.6, 46.5 | 25.8, 28.0, 29.4 | 0.60 |
+| columns | 13.3, 12.5 | 34.7, 42.2, 34.4 | 17.1, 20.0, 20.3 | 0.58 |
+| hotset | 11.4, 10.6 | 119.9, 106.4, 117.0 | 44.0, 77.1, 70.4 | 0.60 |
+| pipeline | 6.6, 6.9 | 16.7, 21.2, 17.0 | 9.5, 10.7, 10.9 | 0.63 |
+| **geometric mean** | | 33.1, 40.4, 32.8 | 20.7, 22.0, 21.7 | **0.66** |
 
-That ratio flatters us, since the baseline had a slow run. Earlier versions, on other seeds, had 20.2, 20.0
-and 21.2 (commit a3faaa4) and 21.1, 20.2 and 21.1 (7763669), against a baseline of about 31. So **these twelve have
-gained only some 5% since the last of those,** chiefly `jvm` and `go`.
+During the baseline's second run the machine's host was very busy, and its `matmul` gave
+[a wrong output](unexplained-failures.md).
+
+Earlier versions, on other seeds, had 21.1, 20.2, 21.1 (commit 7763669), 20.2, 20.0, 21.2 (a3faaa4) and 19.9, 19.9,
+21.1 (05ada9e). That looked like a loss of 8%, so the last of those, with a few fixes (98ef928), took turns with
+32cc2bb on seed 5113: 22.1, 21.6, 23.2 against 23.0, 20.3, 23.0. No loss shows, and no gain either: **on these twelve,
+the later work has been for safety and for slow disks, not for speed.** `jvm` now takes an eighth more faults, and
+`sort`'s median fault waits 135 µs instead of 57, since it brings a batch along; neither moved the wall time.
 A fault costs more on this machine than on the README's: `hashjoin` is at 3.5 here, and `hotset` near 6.
 
 ## Against the aims

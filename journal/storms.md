@@ -300,6 +300,19 @@ The miss follows the cores' load, and stays when the caps go. A noisier machine 
 25 and 50 hosts, once 4.5, and for 200 reads of up to 99.7 ms. Eight cores are too few for 200 hosts at 1/64 as well:
 3.3 to 5.9 times, before these changes and after, and with the disks turned off.
 
+On 32 cores that ran nothing else, in turn with the version before these changes. The p99 over calm, and the
+longest read of the three runs; nothing was lost or wrong:
+
+| links at | fault | 98ef928 | c055cf6 | whole after, now |
+|---|---|---|---|---|
+| 1/64 | killed | 1.56, 1.54, 1.64; 11 ms | 1.75, 1.63, 1.56; 11 ms | 9.5 s |
+| 1/64 | silenced | 1.53, 1.47, 1.57; 11 ms | 1.52, 1.50, 1.48; 14 ms | 13.1 to 13.5 s |
+| 1/16 | killed | 28, 5.9, 15; 677 ms | **5.0, 2.7, 2.8**; 78 ms | 9.9 to 14.3 s |
+| 1/16 | silenced | 8.7, 3.9, 7.7; 12 ms | **22, 2.4, 3.1**; 80 ms | 13.3 to 22.4 s |
+
+So the 1.1 above did not repeat: at 1/64 these changes gained nothing. At 1/16 they save a fifth of the whole
+storm's processor time, and it is still a miss. In the first of the new runs, the machine's host was busy.
+
 The other storms, repeated on 16 busy cores just before b406989. None lost a page or returned a wrong one.
 
 | | |
