@@ -20,6 +20,8 @@ from harness.container import Container
 from harness.program import CRASH
 
 PROTECTIONS = ("2", "2", "3", "4+2")
+SELF_CHECKING = (programs.puppet, programs.model, programs.pointers, programs.bare_forks)
+REAL_PROGRAMS = (*programs.REAL_PROGRAMS, "strings")
 DEVICE_SIZE = 128 * MIB
 DEVICE_SECONDS = (45, 150)
 REQUESTS_PER_SECOND = 400
@@ -31,10 +33,10 @@ EXAMPLES = 10
 
 def draw_program(draws):
     """Its name and its Job."""
-    if draws.random() < 0.4:
-        program = draws.choice((programs.puppet, programs.model))
+    if draws.random() < 0.5:
+        program = draws.choice(SELF_CHECKING)
         return program.__name__, program(draws.getrandbits(30))
-    name = draws.choice(programs.REAL_PROGRAMS)
+    name = draws.choice(REAL_PROGRAMS)
     command = WORKLOADS[name].command(1, PERCENT)
     unlimited = programs.reference(*command)
     return name, programs.Job(command, "", unlimited.limit(OVERRUN), unlimited.output)
@@ -49,6 +51,11 @@ def unique_name(book):
     link.unlink()
 
 
+def note_refusal(book, began, last_words):
+    book.note("refusal", began=began, last_words=last_words)
+    time.sleep(1)
+
+
 def run_program(book, draws):
     name, (command, script, limit, expected) = draw_program(draws)
     protection, began = draws.choice(PROTECTIONS), book.now()
@@ -60,7 +67,7 @@ def run_program(book, draws):
             status, report = container.pager.returncode, container.report()
         log = container.log()
     if "Start one with" in log and not output:
-        return time.sleep(1)  # Its agent was down, so it was rightly refused.
+        return note_refusal(book, began, log)
     if status == 0 and expected not in (None, output):
         status, log = 1, log + f"wrong data: {output!r} instead of {expected!r}"
     book.keep_log(f"{name}, {protection}, from {began:.0f}", log)
@@ -91,7 +98,7 @@ def run_device(book, draws):
     except RuntimeError as refusal:
         if "Start one with" not in str(refusal):
             raise
-        return time.sleep(1)
+        return note_refusal(book, began, str(refusal))
     name, log = f"device-{device.process.pid}", device.log.read_text()
     book.keep_log(f"{name}, {protection}, from {began:.0f}", log)
     found = [*wrong_reads(name, requests), *failed_requests(name, requests)]

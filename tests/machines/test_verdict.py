@@ -30,6 +30,10 @@ def run(status, last_words=""):
             "began": 0, "last_words": last_words, "paged_in": 0, "paged_out": 0}
 
 
+def refusal(time):
+    return {"time": time, "kind": "refusal", "began": time, "last_words": ""}
+
+
 def reclaim(seconds, kept=0):
     return {"time": seconds, "kind": "reclaim", "began": 0, "seconds": seconds, "kept": kept,
             "lent": 0}
@@ -47,6 +51,8 @@ def reclaim(seconds, kept=0):
     ("P5", borrowing(5), [*lending(40), fault("jump_clock", 0, 40)]),
     (None, borrowing(5), [*lending(40), fault("fill_disk", 0, 20)]),
     ("P6", [run(None)], []),
+    (None, [*statuses(5), refusal(6), {"time": 7, "kind": "agent"}], []),
+    ("P6", [*statuses(5), refusal(2), {"time": 7, "kind": "agent"}], []),
     ("P6", [], [{"time": 1, "kind": "agent ended", "status": -6}]),
     ("P6", borrowing(40, degraded=1), []),
     (None, [*borrowing(40, degraded=1), fault("cut_off", 0, 20)], []),

@@ -8,8 +8,8 @@ import signal
 from typing import NamedTuple
 
 from audit.checker import (RECOVERY_SECONDS, RELEASE_SECONDS, Violation, failed_runs,
-                           missed_deadlines)
-from audit.record import Reclaim, Record, Run
+                           missed_deadlines, wrongful_refusals)
+from audit.record import Outage, Reclaim, Record, Refusal, Run
 from harness import GIB, MIB
 
 from .logbook import read_events
@@ -45,6 +45,13 @@ def calm_since(faults, time, names):
                default=-math.inf)
 
 
+def outages(machine):
+    """From the last answer of each agent until the first of the next."""
+    asked = [status["asked"] for status in machine.events["status"]]
+    for start in (agent["time"] for agent in machine.events["agent"]):
+        yield Outage(machine.name, max((time for time in asked if time < start), default=0), start)
+
+
 def own_violations(machine):
     """P1 to P4 and P6, which one machine's borrowers and agent show."""
     events = machine.events
@@ -55,7 +62,11 @@ def own_violations(machine):
         began = max(each["began"], calm_since(machine.faults, each["time"], ("pause",)))
         seconds = each["seconds"] - (began - each["began"])
         record.reclaims.append(Reclaim("its agent", began, seconds, each["kept"]))
+    record.outages = list(outages(machine))
+    record.refusals = [Refusal(machine.name, each["began"], each["time"], each["last_words"])
+                       for each in events["refusal"]]
     yield from failed_runs(record)
+    yield from wrongful_refusals(record)
     yield from missed_deadlines(record)
     yield from (Violation(*found) for device in events["device"] for found in device["violations"])
     yield from (Violation(each["time"], "P6", each["error"]) for each in events["load failed"])
