@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import MIB
+from harness.container import Container
 from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading, without_cgroups
 
 LIMIT_MIB = 48
@@ -118,17 +119,28 @@ def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=crowded))
 
 
-def test_pointers_are_followed_though_others_want_the_core(contain):
+@pytest.fixture
+def pointer_walker():
     ctypes.CDLL(None, use_errno=True).syscall(PERF_EVENT_OPEN, None, 0, -1, -1, 0)
     if ctypes.get_errno() != errno.EFAULT:
         pytest.skip("READING ALONG POINTERS IS UNTESTED: it needs perf_event_open")
+    return [PROGRAMS / "hazards", "pages_behind_an_array_of_pointers", LIMIT_MIB]
+
+
+def test_pointers_are_followed_though_others_want_the_core(contain, pointer_walker):
     crowded = ("taskset", "--cpu-list", str(max(os.sched_getaffinity(0))))
-    command = (PROGRAMS / "hazards", "pages_behind_an_array_of_pointers", LIMIT_MIB)
     with subprocess.Popen([*crowded, "yes"], stdout=subprocess.DEVNULL) as rival:
         try:
-            report = expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=crowded))
+            report = expect_pass(contain(LIMIT_MIB * MIB, *pointer_walker, wrapper=crowded))
         finally:
             rival.kill()
+    assert report["along_pointers_bytes"] > report["paged_in_bytes"] / 4
+
+
+def test_pointers_are_followed_though_faults_take_milliseconds(start_cluster, pointer_walker):
+    cluster = start_cluster(hosts=3, delay_us=2500)
+    with Container(cluster[0], LIMIT_MIB * MIB, pointer_walker) as container:
+        report = expect_pass(container)
     assert report["along_pointers_bytes"] > report["paged_in_bytes"] / 4
 
 

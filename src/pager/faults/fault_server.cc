@@ -126,13 +126,15 @@ class FaultServer::Server {
     lock.unlock();
     ahead_ = std::move(plan.ahead);
     demand_ = std::move(plan.demand);
-    if (plan.lone && sample != nullptr) {
-      fetch_along_pointers(shadow_->walks(), *sample);
-    } else if (plan.lone && shadow_ == nullptr) {
-      fetch_along_pointers_unshadowed(fault);
+    if (plan.lone) {
+      fetch_along_pointers(fault, sample);
     }
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
+      const Instant began = monotonic_now();
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
+      if (plan.lone && shadow_ == nullptr) {
+        shadows_.note_lone_fetch(monotonic_now() - began);
+      }
       read_ahead_.submit(std::exchange(ahead_, {}));  // If no request was sent.
     } else {
       do_chores();
@@ -142,20 +144,20 @@ class FaultServer::Server {
     }
   }
 
-  void fetch_along_pointers_unshadowed(const Fault& fault) {
-    if (auto spare = shadows_.borrow_ring(*space_, fault.thread)) {
-      if (const auto sample = spare.mapped().ring.latest();
-          sample && round_down(sample->address, kPageSize) == fault.page) {
-        fetch_along_pointers(spare.mapped().walks, *sample);
-      }
-      shadows_.return_ring(std::move(spare));
+  void fetch_along_pointers(const Fault& fault, const FaultSample* hint) {
+    Slots& slots = services_.backing.slots();
+    std::vector<Transfer> transfers;
+    if (hint != nullptr) {
+      transfers = plan_for_pointers(space_, shadow_->walks(), *hint, slots);
+    } else {
+      shadows_.use_trail(*space_, fault.thread, [&](Trail& trail) {
+        const auto sample = trail.ring.latest();
+        if (sample && round_down(sample->address, kPageSize) == fault.page) {
+          transfers = plan_for_pointers(space_, trail.walks, *sample, slots);
+        }
+      });
     }
-  }
-
-  void fetch_along_pointers(PointerWalks& walks, const FaultSample& sample) {
-    if (const std::vector<Transfer> transfers =
-            plan_for_pointers(space_, walks, sample, services_.backing.slots());
-        !transfers.empty()) {
+    if (!transfers.empty()) {
       if (shadow_ != nullptr) {
         shadow_->step_up();
       }

@@ -23,26 +23,26 @@ void set_policy(pid_t thread, int policy) {
 }  // namespace
 
 Shadow::Shadow(AddressSpaces::Pointer space, pid_t inner_thread, pid_t thread,
-               std::optional<FaultRing> ring)
+               std::optional<Trail> trail)
     : space_(std::move(space)),
       inner_thread_(inner_thread),
       thread_(thread),
       self_(::gettid()),
       stat_(open_thread_stat(thread)),
-      ring_(std::move(ring)) {
-  if (ring_) {
-    ring_->latest();  // That fault has been served.
+      trail_(std::move(trail)) {
+  if (trail_) {
+    trail_->ring.latest();  // That fault has been served.
   }
 }
 
 bool Shadow::step_aside(Manner manner, const std::function<void()>& wake) {
   const uint64_t step = steps_++;
-  if ((step == 0 || (!ring_ && step % kStepsBetweenLooks == 0)) && !follow()) {
+  if ((step == 0 || (!trail_ && step % kStepsBetweenLooks == 0)) && !follow()) {
     return false;
   }
-  if (!ring_ && step == kStepsBeforeRing) {
+  if (!trail_ && step == kStepsBeforeRing) {
     if (auto ring = FaultRing::open(thread_)) {
-      ring_ = *std::move(ring);
+      trail_ = Trail{*std::move(ring)};
     }
   }
   if (manner == Manner::kYield) {
@@ -78,8 +78,8 @@ bool Shadow::follow() {
 }
 
 bool Shadow::sees_fault() {
-  hint_ = ring_ ? ring_->latest() : std::nullopt;
-  return ring_ ? hint_.has_value() : space_->faults().has_message();
+  hint_ = trail_ ? trail_->ring.latest() : std::nullopt;
+  return trail_ ? hint_.has_value() : space_->faults().has_message();
 }
 
 bool Shadow::yield_until_fault() {

@@ -8,6 +8,12 @@
 
 namespace spillway::pager {
 
+// Where one thread has faulted, and the arrays that it is walking.
+struct Trail {
+  FaultRing ring;
+  PointerWalks walks;
+};
+
 // A server thread, while it serves one busily faulting thread from that thread's own core.
 //
 // Waking an idle core costs more than fetching a page, and an ordinary fault does it twice: once
@@ -27,17 +33,18 @@ class Shadow {
 
   // These are for the shadow's own thread.
   Shadow(AddressSpaces::Pointer space, pid_t inner_thread, pid_t thread,
-         std::optional<FaultRing> ring);
+         std::optional<Trail> trail);
   // For the thread's next shadow.
-  std::optional<FaultRing> bequeath_ring() { return std::exchange(ring_, std::nullopt); }
+  std::optional<Trail> bequeath_trail() { return std::exchange(trail_, std::nullopt); }
 
   // Runs `wake`, and returns when there may be another fault to serve. False if it is time to end.
   bool step_aside(Manner manner, const std::function<void()>& wake);
   // Where the thread has faulted meanwhile, if that is known.
   const std::optional<FaultSample>& hint() const { return hint_; }
   // Whether it has faulted again since.
-  bool has_newer_hint() const { return ring_ && ring_->has_news(); }
-  PointerWalks& walks() { return walks_; }
+  bool has_newer_hint() const { return trail_ && trail_->ring.has_news(); }
+  // Only while there is a hint.
+  PointerWalks& walks() { return trail_->walks; }
   // Leaves the idle class, if it is in it.
   void step_up();
 
@@ -66,9 +73,8 @@ class Shadow {
   const pid_t self_;
   Fd stat_;
   int cpu_ = -1;
-  std::optional<FaultRing> ring_;
+  std::optional<Trail> trail_;
   std::optional<FaultSample> hint_;
-  PointerWalks walks_;
   bool idle_ = false;
 
   std::atomic<uint64_t> steps_ = 0;

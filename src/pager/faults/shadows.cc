@@ -10,7 +10,6 @@ using Listening = AddressSpaces::Listening;
 
 constexpr Duration kOften = 2ms;
 constexpr int kStreakForShadow = 3;
-constexpr int kStreakForRing = 16;
 
 constexpr Duration kSentryRound = 1ms;
 constexpr Duration kStarvedAfter = 500us;
@@ -18,10 +17,14 @@ constexpr Duration kStarvedAfter = 500us;
 constexpr Duration kLostAfter = 5ms;
 constexpr Duration kUnneededAfter = 10ms;
 // An open ring adds a microsecond or two to every fault, the kernel's own included.
-constexpr Duration kSpareRingLifetime = 500ms;
+constexpr Duration kSpareTrailLifetime = 500ms;
 // From this many faults in a round, shadows read so often that nobody else needs to.
 constexpr uint64_t kBusySteps = 4;
 constexpr Duration kUnreadTooLong = 400us;
+
+constexpr Duration kSlowFetch = 300us;
+constexpr int kMostSlowness = 64;
+constexpr uint64_t kMissesPerTrail = 16;  // One may never be used again, or be refused.
 
 // A fault that waits for the sentry loses what so many gain by a shadow.
 constexpr int64_t kCostOfStarving = 64;
@@ -62,16 +65,10 @@ Shadows::~Shadows() {
   sentry_.join();
 }
 
-Shadows::Sighting& Shadows::sighting_of(pid_t inner_thread) {
-  return sightings_[static_cast<size_t>(inner_thread) % sightings_.size()];
-}
-
 bool Shadows::faults_often(const AddressSpace& space, pid_t inner_thread, Instant now) {
-  Sighting& last = sighting_of(inner_thread);
-  if (last.space != &space || last.thread != inner_thread) {
-    last = {&space, inner_thread};
-  }
-  last.streak = now - std::exchange(last.at, now) < kOften ? last.streak + 1 : 1;
+  Sighting& last = sightings_[static_cast<size_t>(inner_thread) % sightings_.size()];
+  const bool again = last.space == &space && last.thread == inner_thread && now - last.at < kOften;
+  last = {&space, inner_thread, now, again ? last.streak + 1 : 1};
   return last.streak >= kStreakForShadow;
 }
 
@@ -109,69 +106,82 @@ Shadow* Shadows::consider(const AddressSpaces::Pointer& space, pid_t inner_threa
   if (posts_.empty()) {
     changed_.notify_one();
   }
-  return &posts_.emplace_back(space, inner_thread, *thread, take_spare_ring(*thread)).shadow;
+  return &posts_.emplace_back(space, inner_thread, *thread, take_spare_trail(*thread)).shadow;
 }
 
-std::optional<FaultRing> Shadows::take_spare_ring(pid_t thread) {
-  auto spare = spare_rings_.extract(thread);
-  return spare ? std::optional(std::move(spare.mapped().ring)) : std::nullopt;
+std::optional<Trail> Shadows::take_spare_trail(pid_t thread) {
+  auto spare = spare_trails_.extract(thread);
+  return spare ? std::optional(std::move(spare.mapped().trail)) : std::nullopt;
 }
 
-Shadows::SpareRings::node_type Shadows::borrow_ring(const AddressSpace& space, pid_t inner_thread) {
-  if (manner() == Shadow::Manner::kIdleClass) {
-    return {};
+// Closing a ring takes milliseconds, so the caller drops these without the lock.
+Shadows::SpareTrails Shadows::take_expired_trails(Instant now) {
+  SpareTrails expired;
+  for (auto next = spare_trails_.begin(); next != spare_trails_.end();) {
+    if (const auto spare = next++; now - spare->second.since > kSpareTrailLifetime) {
+      expired.insert(spare_trails_.extract(spare));
+    }
   }
+  return expired;
+}
+
+void Shadows::note_lone_fetch(Duration took) {
+  slowness_ = std::clamp(slowness_ + (took > kSlowFetch ? 1 : -1), 0, kMostSlowness);
+}
+
+void Shadows::use_trail(const AddressSpace& space, pid_t inner_thread,
+                        const std::function<void(Trail&)>& use) {
+  if (slowness_ < kMostSlowness / 2 && manner() == Shadow::Manner::kIdleClass) {
+    return;
+  }
+  if (auto spare = take_or_open_trail(space, inner_thread)) {
+    use(spare.mapped().trail);
+    spare.mapped().since = monotonic_now();
+    const std::lock_guard lock(mutex_);
+    spare_trails_.insert(std::move(spare));
+    if (sentry_is_off_duty_) {
+      changed_.notify_one();
+    }
+  }
+}
+
+Shadows::SpareTrails::node_type Shadows::take_or_open_trail(const AddressSpace& space,
+                                                            pid_t inner_thread) {
   std::unique_lock lock(mutex_);
-  Sighting& last = sighting_of(inner_thread);
-  const auto is_shadowed = [&](const Post& post) {
+  const auto spare = std::ranges::find_if(spare_trails_, [&](const auto& each) {
+    return each.second.space == &space && each.second.inner_thread == inner_thread;
+  });
+  if (spare != spare_trails_.end()) {
+    return spare_trails_.extract(spare);
+  }
+  const auto has_it = [&](const Post& post) {
     return post.shadow.space().get() == &space && post.shadow.inner_thread() == inner_thread;
   };
-  if (last.space != &space || last.thread != inner_thread ||
-      std::ranges::any_of(posts_, is_shadowed)) {
+  if (spare_trails_.size() >= most_ || std::ranges::any_of(posts_, has_it) ||
+      ++trails_missed_ % kMissesPerTrail != 0) {
     return {};
-  }
-  const bool due = last.streak % kStreakForRing == 0;
-  if (due && !last.outer_thread) {
-    last.outer_thread = outer_id(space, inner_thread);
-  }
-  const std::optional<pid_t> thread = last.outer_thread;
-  if (!thread) {
-    return {};
-  }
-  if (const auto [first, end] = spare_rings_.equal_range(*thread); first != end) {
-    return spare_rings_.extract(std::prev(end));  // The newest, so that any other expires.
   }
   lock.unlock();
-  if (!due) {
-    return {};
+  SpareTrails opened;
+  if (const auto thread = outer_id(space, inner_thread)) {
+    if (auto ring = FaultRing::open(*thread)) {
+      return opened.extract(
+          opened.emplace(*thread, SpareTrail{{*std::move(ring)}, &space, inner_thread}));
+    }
   }
-  Result<FaultRing> ring = FaultRing::open(*thread);
-  SpareRings fresh;
-  return ring ? fresh.extract(fresh.emplace(*thread, SpareRing{*std::move(ring)}))
-              : SpareRings::node_type();
-}
-
-void Shadows::return_ring(SpareRings::node_type ring) {
-  ring.mapped().since = monotonic_now();
-  const std::lock_guard lock(mutex_);
-  if (!sentry_rests_) {
-    spare_rings_.insert(std::move(ring));
-  }
+  return {};
 }
 
 void Shadows::end(Shadow& shadow) {
   shadow.dismiss(all_cores_);
   const AddressSpaces::Pointer space = shadow.space();
   const Instant now = monotonic_now();
-  SpareRings expired;  // Closing a ring takes milliseconds, so it is not done under the lock.
+  SpareTrails expired;
   const std::lock_guard lock(mutex_);
-  for (auto next = spare_rings_.begin(); next != spare_rings_.end();) {
-    if (const auto spare = next++; now - spare->second.since > kSpareRingLifetime) {
-      expired.insert(spare_rings_.extract(spare));
-    }
-  }
-  if (auto ring = shadow.bequeath_ring()) {
-    spare_rings_.emplace(shadow.thread(), SpareRing{*std::move(ring), now});
+  expired = take_expired_trails(now);
+  if (auto trail = shadow.bequeath_trail()) {
+    spare_trails_.emplace(shadow.thread(),
+                          SpareTrail{*std::move(trail), space.get(), shadow.inner_thread(), now});
   }
   posts_.remove_if([&](const Post& post) { return &post.shadow == &shadow; });
   if (std::ranges::none_of(posts_,
@@ -222,14 +232,14 @@ void Shadows::arrange_listening(const AddressSpace& space, uint64_t steps, Insta
 // False once it is time to close.
 bool Shadows::wait_for_posts(std::unique_lock<std::mutex>& lock) {
   const auto needed = [&] { return closed_ || !posts_.empty(); };
-  if (!changed_.wait_for(lock, kSpareRingLifetime, needed)) {
-    SpareRings expired = std::exchange(spare_rings_, {});
-    sentry_rests_ = true;
+  while (!changed_.wait_for(lock, kSpareTrailLifetime, needed)) {
+    SpareTrails expired = take_expired_trails(monotonic_now());
     lock.unlock();
     expired.clear();
     lock.lock();
-    changed_.wait(lock, needed);
-    sentry_rests_ = false;
+    sentry_is_off_duty_ = true;
+    changed_.wait(lock, [&] { return needed() || !spare_trails_.empty(); });
+    sentry_is_off_duty_ = false;
   }
   return !closed_;
 }

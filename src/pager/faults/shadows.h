@@ -15,15 +15,6 @@ namespace spillway::pager {
 // they yield instead for a while: with the cores busy, there is no free one to lose a thread to.
 class Shadows {
  public:
-  // A thread that has lost its shadow usually gets another soon.
-  struct SpareRing {
-    FaultRing ring;
-    Instant since;
-    PointerWalks walks{};
-  };
-
-  using SpareRings = std::multimap<pid_t, SpareRing>;
-
   Shadows(AddressSpaces& spaces, size_t most);
   ~Shadows();
 
@@ -32,18 +23,19 @@ class Shadows {
   Shadow* consider(const AddressSpaces::Pointer& space, pid_t inner_thread);
   void end(Shadow& shadow);
 
-  // On busy cores a thread may have no shadow, so any server may borrow its ring for one fault.
-  // Empty if that does not seem worthwhile.
-  SpareRings::node_type borrow_ring(const AddressSpace& space, pid_t inner_thread);
-  void return_ring(SpareRings::node_type ring);
-
   Shadow::Manner manner() const;
+
+  // A thread may have no shadow because the cores are busy, or its faults slow. Its pointers are
+  // worth following all the same, so then any server may use its trail for one fault.
+  void note_lone_fetch(Duration took);
+  void use_trail(const AddressSpace& space, pid_t inner_thread,
+                 const std::function<void(Trail&)>& use);
 
  private:
   struct Post {
     Post(const AddressSpaces::Pointer& space, pid_t inner_thread, pid_t thread,
-         std::optional<FaultRing> ring)
-        : shadow(space, inner_thread, thread, std::move(ring)) {}
+         std::optional<Trail> trail)
+        : shadow(space, inner_thread, thread, std::move(trail)) {}
 
     Shadow shadow;
     uint64_t steps_at_round = 0;
@@ -56,11 +48,21 @@ class Shadows {
     pid_t thread = 0;
     Instant at{};
     int streak = 0;
-    std::optional<pid_t> outer_thread;
   };
 
-  std::optional<FaultRing> take_spare_ring(pid_t thread);
-  Sighting& sighting_of(pid_t inner_thread);
+  // A thread that has lost its shadow usually gets another soon.
+  struct SpareTrail {
+    Trail trail;
+    const AddressSpace* space;
+    pid_t inner_thread;
+    Instant since;
+  };
+
+  using SpareTrails = std::multimap<pid_t, SpareTrail>;
+
+  std::optional<Trail> take_spare_trail(pid_t thread);
+  SpareTrails::node_type take_or_open_trail(const AddressSpace& space, pid_t inner_thread);
+  SpareTrails take_expired_trails(Instant now);
   bool faults_often(const AddressSpace& space, pid_t inner_thread, Instant now);
   bool several_fault(Instant now) const;
   void note_starved(Shadow& shadow, Instant now);
@@ -73,16 +75,18 @@ class Shadows {
   const size_t most_;
   cpu_set_t all_cores_{};
   std::atomic<Instant> yield_until_{};
+  std::atomic<int> slowness_ = 0;  // Slow fetches lately, less quick ones.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::list<Post> posts_;
-  SpareRings spare_rings_;
+  SpareTrails spare_trails_;
   std::vector<const AddressSpace*> left_to_shadows_;  // No other server listens to these.
   std::array<Sighting, 64> sightings_{};
   int64_t credit_ = 0;  // In faults: what shadows have gained lately, less what starving has cost.
   Duration yield_for_{};
-  bool sentry_rests_ = false;  // Then nobody would close a spare ring.
+  uint64_t trails_missed_ = 0;
+  bool sentry_is_off_duty_ = false;
   bool closed_ = false;
   std::thread sentry_;
 };
