@@ -1,6 +1,7 @@
 """The ways to run a job under a limit. Each returns a record of one run.
 
-A record has `seconds` and `failure`: None, or why the run does not count.
+A record has `seconds` and `failure`: None, or why the run does not count. If its output was
+wrong, it also has `output` and `expected_output`.
 """
 
 import subprocess
@@ -32,9 +33,13 @@ class Trial:
         return Cluster(hosts=HOSTS, lend="8G", delay_us=self.delay_us)
 
     def verdict(self, status, output):
+        """The part of a record that says whether the run was right."""
         if status != 0:
-            return f"exit status {status}"
-        return None if output == self.reference.output else "WRONG OUTPUT"
+            return {"failure": f"exit status {status}"}
+        if output != self.reference.output:
+            return {"failure": "WRONG OUTPUT", "output": output,
+                    "expected_output": self.reference.output}
+        return {"failure": None}
 
 
 def _kill_a_donor_near_the_peak(trial, cluster, container):
@@ -58,13 +63,13 @@ def run_spillway(trial, kill_donor=False):
                 return {"seconds": trial.patience_seconds, "failure": "hung",
                         "log": container.log()}
         seconds = time.monotonic() - start
-        failure = trial.verdict(outcome.status, outcome.output)
+        verdict = trial.verdict(outcome.status, outcome.output)
         if kill_donor and not killed:
-            failure = failure or "ended before the kill"
+            verdict["failure"] = verdict["failure"] or "ended before the kill"
         donor_cpu = sum(process.cpu_seconds(host.pid) - idle_cpu[host]
                         for host in cluster.serving())
-    return outcome.report | {"seconds": seconds, "failure": failure, "log": outcome.log,
-                             "donor_cpu_seconds": donor_cpu}
+    return outcome.report | verdict | {"seconds": seconds, "log": outcome.log,
+                                       "donor_cpu_seconds": donor_cpu}
 
 
 def run_swap(trial, rival):
@@ -76,8 +81,9 @@ def run_swap(trial, rival):
             output, _ = job.communicate(timeout=trial.patience_seconds)
         except subprocess.TimeoutExpired:
             return {"seconds": trial.patience_seconds, "failure": "hung"}
-        failure = "OOM-killed" if cgroup.oom_kills() else trial.verdict(job.returncode, output)
-        return {"seconds": time.monotonic() - start, "failure": failure}
+        verdict = ({"failure": "OOM-killed"} if cgroup.oom_kills()
+                   else trial.verdict(job.returncode, output))
+        return verdict | {"seconds": time.monotonic() - start}
 
 
 def run_contender(name, trial):

@@ -93,6 +93,8 @@ def print_progress(result, contender, run):
     print(f"{result['name']}, {result['peak_bytes'] // MIB} MiB in {result['limit_bytes'] // MIB}, "
           f"{contender}: {run['seconds']:.1f} s against {result['unconstrained_seconds'][-1]:.1f} s "
           f"{run['failure'] or ''}", file=sys.stderr)
+    if "output" in run:
+        print(f"it printed {run['output']!r}, not {run['expected_output']!r}", file=sys.stderr)
     if run["failure"]:
         print(run.get("log", ""), end="", file=sys.stderr)
 
