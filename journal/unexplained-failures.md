@@ -3,6 +3,45 @@
 Each could have been a bug that loses data, so each was hunted on crowded cores. One is still unexplained:
 [the silent container](#a-container-that-fell-silent).
 
+## A wrong answer from the baseline
+
+On a virtual machine whose host was crowded, the [baseline](speed.md) (038b54a) gave `WRONG OUTPUT` for
+`matmul` in one run of three. The output was not kept; now the benchmark prints both, and saves them. That verdict
+needs exit status 0, so it was no crash, and the other two runs matched the cached reference. Without Spillway,
+20 runs with stalled threads agreed to the last bit.
+
+It came back at once. We ran up to 20 jobs at a time on 16 cores of Linux 7.3, with seed 2267, each with a cluster of its own on
+tmpfs. Meanwhile cgroup v1's freezer stopped single threads of job, pager and donors at random, for 1 ms to 1 s.
+About half of the small runs were 50% over, and compared their matrix with a fresh one at the end; the rest were 20% over.
+
+| wrong outputs | `matmul` at 15% of its size | at full size |
+|---|---|---|
+| the baseline | **20 of 52** | **5 of 6** |
+| the baseline, with no thread stopped | **4 of 42** | |
+| the baseline, with only the mend below | 0 of 46 | 0 of 6 |
+| 32cc2bb | 0 of 222 | 0 of 26 |
+| 32cc2bb, with only that mend undone | **13 of 85**, and one `SIGSEGV` | |
+
+The cause is [one that we knew](getting-into-a-process.md): the baseline asked which pages were *present* in
+staging, and one that the kernel is migrating is not, so it was thrown away. Commit 933f90f mended that. Of 22 wrong
+runs that checked their matrix, 21 had 1 to 21 whole pages of zeros in it, and no other damage. Nobody asked for compaction:
+`kcompactd` did it by itself. In the 40 runs of broken code during which `pgmigrate_success` stood still, nothing went
+wrong. A processor that is descheduled in mid-migration would widen the gap. The first failure left no record, so this is
+a cause that gives the same symptom at will, not proof that it was that one.
+
+Reading the baseline for other ways gave one more: it took a failed look at staging for an empty one. Since 933f90f
+the pager looks again. Its races of `fork` and `mremap` need calls that `matmul`'s threads do not race.
+
+Under the same treatment 32cc2bb was also right in 438 runs of `columns`, `fft`, `backprop`, `sort`, `jvm`, `go`, `node`
+and `ledger`, at 15% of their size and 30 to 100% over. Pages migrated during 365 of its 686 runs in all. It was right too in five small runs on Linux 6.12
+under qemu, with constant compaction and the guest's processors stopped at random. One more run never began:
+setting the cgroup's limit failed with `EINTR`, presumably since we froze that thread, and `spillway run` said so and gave up. That is not mended.
+
+**The test that guarded this can miss it.** With the mend undone, `test_pages_survive_the_kernel_compacting_memory`
+failed four times of four on idle cores, but passed its one run on crowded ones. So there is now also
+`MemoryView.SeesPagesWhileTheyMigrate`, which scans a huge page while the kernel splits it. Without the mend it failed 20 times of 20,
+on 1 to 16 crowded cores.
+
 ## A socket's stream out of step
 
 The soak met this twice, in a hazard that did not check what `recv` returned. Either that call had
