@@ -4,9 +4,9 @@ The other tests were written with the code, so they share its blind spots. This 
 the documents alone and uses only the command line, NBD and the kernel's own counts.
 
     make audit                                    # 40 trials, about an hour
-    make audit OPTIONS="--trials 8 --parallel 4"  # about 6 minutes on 16 cores
+    make audit OPTIONS="--trials 8 --parallel 4"  # about 8 minutes on 16 cores
 
-What follows is in order of time. [The last section](#with-real-programs-and-default-slabs) says how things stand.
+What follows is in order of time. [The last section](#with-pointer-walks-and-bare-forks) says how things stand.
 
 ## What is promised
 
@@ -39,11 +39,12 @@ A trial (`tests/audit`) starts 17 agents in 8 racks, in a network namespace of i
 (2, 2 and 3 copies, and 4+2) each get 24 overlapping requests at a time on three connections, skewed
 so that a few pages are fought over. Four containers run self-checking programs at up to 3x their
 limit: scans, strides and random visits, a model that forks and remaps, and races with the evictor and
-with a churning mapping. A fifth runs nine real programs in turn, at 1.2 or 2 times their limit. Half
+with a churning mapping. A fifth runs nine real programs in turn, at 1.2 or 2 times their limit. Three more walk
+arrays of pointers (one of them `sort` and `strings` at 2x) and make bare forks. Half
 the trials have slabs of 2 MiB, and half the default. A seed orders seventeen episodes, which kill, restart, pause, cut off (nftables,
 one way or both), reclaim, drain, rotate the secret, squeeze the pool and throttle disks (to 1 MiB/s,
 or to 4 KiB/s for a hang). Most aim at the rack that holds the most. Even seeds add three that go
-beyond the model, and run only the first two programs.
+beyond the model, and run only the first two programs and the small pointer walk.
 
 The clients judge nothing. They note when each request was sent and answered, and which write each
 page came from. The checker then replays every page as a register: a value is stale once a later
@@ -295,3 +296,39 @@ checked, 133 programs and 937 reclaims.
 | `discard_overtakes_fork` takes one more fault first. | The same checks, now also under a second deceit. But it always starts from a layout at rest, and the other start is no longer tried. |
 | Two new hazards accept SIGBUS, also in the soak. | New, and as [documented](../docs/limits.md). They end at the first lost page, so they check none after it. |
 | The test of strangers waits for spare slabs to go back. | Yes: the comparison is still exact. |
+
+## With pointer walks and bare forks
+
+A sixth reviewer found that these ran only if asked for, and never beyond the model. Now they always run, which makes
+eight programs, not five. Each trial says which of them paged through a fault, and how much was read along pointers.
+
+**Four at a time, the audit fails, on time alone.** No run read a wrong page, or lost one within the model. No reclaim
+took over 1.64 s, no recovery over 18 s, and no release over 26 s. Every run is listed. Each had 16 of 32 cores, and
+other work kept the load at 130 to 245.
+
+| commit | seeds | at a time | kept every promise | programs over 180 s |
+|---|---|---|---|---|
+| 4058801, less one change for the linter | 41101-8 | 4 | **5 of 8** | `strings`: 189, 198, 204 s |
+| 25b5621 | 41101-8 | 4 | **6 of 8** | `strings`: 181, 197 s |
+| 25b5621, a control on tmpfs | 41101-4 | 4 | 4 of 4 | none; longest 145 s |
+| 25b5621, a control | 41101-4 | 2 | 4 of 4 | none; longest 116 s |
+| 4961d0a | 41101-8 | 4 | **6 of 8** | `strings`: 202, 204 s; `jvm`: 187 s |
+
+The last had 148 episodes, 10.6 million pages checked, 470 programs and 928 reclaims. 113 runs of bare forks and 104 of
+pointer walks paged through a fault, and 38 GiB were read along pointers.
+
+| why they were late | now |
+|---|---|
+| On busy cores nothing was read along a lone thread's pointers, so `strings` took a million faults. | [Fixed](pointer-walks.md#on-busy-cores), with a test. It takes under half as many. |
+| It also pages out 3.8 GiB, and four clusters keep the one disk busy all the time, at 900 MiB/s. | **Open.** The limit and the load were left as they were. |
+
+| changed test | as strict? |
+|---|---|
+| The guest's pipes are opened again after `EINTR`. | Yes: nothing is checked there, and a loop without end meets the guest's deadline. |
+| An agent that hangs up gives the remedy, so the audit takes that for a refusal. | Looser by that one message, which a pager gives only before its program starts. |
+| A refusal is excused only while that agent is down. | Stricter. |
+| Three pairings, the static model and 450 seeds moved to `make test-repeats`. | In CI, yes. `make test` alone no longer has `jvm` or `go` meet a fault. |
+| `shmat_over_cold_pages` accepts a refusal. | Yes: that is documented, and every page is checked either way. |
+| A core into a pipe is expected only with `--partial-cores`; a bare fork's child may lose no page. | Stricter. |
+| `fail_to_map_while_another_thread_moves` checked nothing if its move failed, or after a lost page. | **Mended:** the move must succeed, and each page be right or lost. Without the pager's defence it fails 20 of 20. |
+| `pages_behind_an_array_of_pointers` now makes its array before it spills. | The same checks. Before, the pager followed pointers in only 5 of 8 runs; now in 20 of 20. This reviewer made that change and the one above. |
