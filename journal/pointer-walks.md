@@ -76,3 +76,13 @@ A crowd that has no such arrays may lose 5% by it. In turn, `make bench-crowd OP
 half 46, 42 and 47 thousand faults a second before, and 43, 45 and 40 after.
 
 An array is not found while its mapping is unwatched, as a small new one can be for long.
+
+## When faults are slow
+
+A thread gets a shadow only if its faults come within 2 ms of each other, and what a shadow had learned ended with it. So
+[on separate machines](separate-machines.md#slow-faults-were-not-read-ahead-of) little was read ahead, where it pays most. Now a
+thread's ring and walks pass from one shadow to the next, and any server uses them while the cores are busy or most lone faults take over 300 µs.
+
+With 2.5 ms added to each round trip, `test_pointers_are_followed_though_faults_take_milliseconds` was given up after 120 s
+before, and takes 8 s. With 10 µs, in single runs on four busy cores, `strings 1 8` at twice its limit took 25 s before and 21 s after,
+and `sort` 5.3 s both times.

@@ -11,7 +11,7 @@ say how Spillway scales and whether it stays right, not how fast it is.
 
 ## To repeat it
 
-On each machine, as root: a built tree with `ninja -C build model puppet`, the packages of
+On each machine, as root: a built tree with `ninja -C build spillway model puppet hazards`, the packages of
 `scripts/install-packages workloads test`, one secret, and a file system of its own for the agent,
 since it will be filled. The faults change the machine's clock and firewall.
 
@@ -27,7 +27,7 @@ $machines disturb $HERE --seed 1 --until $UNIX_TIME --mean-gap 90 &
 | command | does |
 |---|---|
 | `serve` | Runs the agent, and notes its status each second. |
-| `load` | Keeps two borrowers going, each with 2 or 3 copies or 4+2. One is a device of 128 MiB: filled, given 400 overlapping requests a second for 45 to 150 s, read whole, and killed. The other is a program: one of nine real ones at 20% over its limit, whose output must match, or the self-checking `model` or `puppet` at three times or twice theirs. |
+| `load` | Keeps two borrowers going, each with 2 or 3 copies or 4+2. One is a device of 128 MiB: filled, given 400 overlapping requests a second for 45 to 150 s, read whole, and killed. The other is a program: one of ten real ones at 20% over its limit, whose output must match, or one that checks itself: `model`, `puppet`, a walk along pointers, or bare forks. |
 | `disturb` | Now and then, for up to 25 s: pauses agent and borrowers, drops their packets (all, all incoming, or 1 to 20%), fills the disk, or sets the clock off by 40 s to 400 days. |
 | `strike` | One of those, a reclaim, or the agent's death, at once. |
 | `measure`, `table` | The throughput below. |
@@ -49,7 +49,7 @@ $machines check records/* --outside faults.json
 | P3 | A reclaim of over 2 s, or one after which the kernel counts over 8 MiB more than the idle agent had. |
 | P4 | A failed write. |
 | P5 | A donor lending to a volume 30 s after its host last saw it. As the model says, the time starts again when that donor has been silent or without its disk. |
-| P6 | A crash, a hang, or a volume degraded 30 s after the last fault on its host or its donors. |
+| P6 | A crash, a program that takes over 600 s, a refusal while the agent is up, or a volume degraded 30 s after the last fault on its host or its donors. |
 
 A device's requests are judged when it ends, so a power cut takes the last two minutes of that
 host's own record with it. Devices are told apart by their process ids, so two with the same id on
@@ -239,9 +239,52 @@ Every device and program was judged, except those that a power cut or the destro
   longest took 251 s. Here, as in the earlier runs, the programs are larger and the limit is 600 s.
 - In those 30 reclaims, donors logged 95 times that they had "dropped the last copy" of a volume's pages, and
   none was missed. A donor knows only that the volume asked it to keep the slab, so the line says too much.
-- Later changes have not run on separate machines. One is to repair (c9403e8), and one to the pager (05ada9e).
+
+## The fourth half hour
+
+Commit 32cc2bb, with new seeds, after changes to writing behind, to the repair of 4+2 and to the pager. The load gained
+`strings`, a walk along pointers and bare forks (9de16b0). Again 24 machines of two cores in four racks, for 40 minutes. The idle
+round trip was 1.3 ms (1.0 to 2.9 by machine). `disturb` struck 580 times. There were 36 larger faults in a random order,
+about a minute apart. Fourteen came with a lossy, slow or reordering link on one rack.
+
+| larger fault | times |
+|---|---|
+| racks were parted two and two, and one was lost: by power; by a reclaim on slow disks; by killing its agents | 2; 2; 1 |
+| a rack lost power, in two cases after being cut off | 4 |
+| a host lost power; a host was destroyed, and replaced with an empty disk | 2; 1 |
+| a rack's agents were killed; a rack was frozen; a rack's disks were slow for 40 s | 2; 2; 2 |
+| racks were parted both ways; one way; every link lost 5% | 2; 3; 1 |
+| a rack reclaimed everything; all hosts did; a rack did with full disks | 1; 3; 2 |
+| a rack reclaimed with disks just cut to 5 MiB/s; the same while another rack was cut off | 3; 3 |
+
+**The verdict was "broken": no run of `strings` ended in time.** Nothing else was.
+
+| | 554 devices, 19 million requests, 137 million pages checked; 678 programs, 432 GiB out, 959 GiB in |
+|---|---|
+| P1, P2, P4 | No lost page, wrong byte or failed request. |
+| P3 | All 138 reclaims were on time, the longest in 1.65 s. Of the 48 on slow disks, 19 dropped unsaved pages; no other did. |
+| P5 | The longest release took 18 s. |
+| P6 | **All 19 runs of `strings` were given up after 600 s.** No other program took over 248 s. No crash. The longest request took 36 s, and the longest recovery 10 s. |
+
+What still ran 140 s after the last larger fault was not judged. Of that, only six more `strings` had begun before it.
+
+### Slow faults were not read ahead of
+
+The ten runs of `strings` that were looked at had not hung. They took about 600 faults a second, and little was read ahead.
+Only a shadow [followed pointers](pointer-walks.md#when-faults-are-slow), and a thread whose faults take milliseconds keeps none.
+
+With that mended (4961d0a), the first 18 minutes were repeated with the same seeds and 17 larger faults. No new load began after the
+fifteenth minute. The walk along pointers took 11 s instead of 109, at the median. Five runs of `strings` ended rightly, in 395 to 588 s, and five
+had not ended. **One was again given up after 600 s, so the verdict is still "broken", and that is open.** The run of 588 s still
+took 262,000 faults of 2 ms each. The test was left as it is.
+
+No other promise was broken in 218 devices (54 million pages) and 333 programs. The longest of 60 reclaims took 1.64 s,
+the longest release 17 s, and the longest recovery 11 s.
 
 ## Scaling
+
+This was measured before the second half hour, and not since. An attempt on 4961d0a gave no figures: its machines lacked
+`python3-pytest` and `nftables`, which `serve` needs.
 
 128 machines of one core formed 16 clusters of 8, then 4 of 32, then one, always in four racks. So
 the processors and the load on whatever lies beneath them were the same each time. Every machine
