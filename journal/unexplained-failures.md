@@ -35,7 +35,7 @@ the pager looks again. Its races of `fork` and `mremap` need calls that `matmul`
 Under the same treatment 32cc2bb was also right in 438 runs of `columns`, `fft`, `backprop`, `sort`, `jvm`, `go`, `node`
 and `ledger`, at 15% of their size and 30 to 100% over. Pages migrated during 365 of its 686 runs in all. It was right too in five small runs on Linux 6.12
 under qemu, with constant compaction and the guest's processors stopped at random. One more run never began:
-setting the cgroup's limit failed with `EINTR`, presumably since we froze that thread, and `spillway run` said so and gave up. That is not mended.
+setting the cgroup's limit failed with `EINTR`, presumably since we froze that thread, and `spillway run` said so and gave up. Now it tries again; no test forces that.
 
 **The test that guarded this can miss it.** With the mend undone, `test_pages_survive_the_kernel_compacting_memory`
 failed four times of four on idle cores, but passed its one run on crowded ones. So there is now also

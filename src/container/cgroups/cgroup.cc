@@ -137,8 +137,10 @@ std::optional<uint64_t> Cgroup::limit() const {
 
 Status Cgroup::set_limit(uint64_t bytes) const {
   const std::string text = std::to_string(bytes);
-  if (::pwrite(limit_.get(), text.data(), text.size(), 0) < 0) {
-    return errno_failure("set the limit of {}", path_.string());
+  while (::pwrite(limit_.get(), text.data(), text.size(), 0) < 0) {
+    if (errno != EINTR) {  // Version 1 gives that even to a thread that was only stopped or frozen.
+      return errno_failure("set the limit of {}", path_.string());
+    }
   }
   return {};
 }
