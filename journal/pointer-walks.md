@@ -75,7 +75,6 @@ server takes such a thread's fault borrows its ring. `strings 1 8` at twice its 
 A crowd that has no such arrays may lose 5% by it. In turn, `make bench-crowd OPTIONS="--cores 8"` gave its faster
 half 46, 42 and 47 thousand faults a second before, and 43, 45 and 40 after.
 
-An array is not found while its mapping is unwatched, as a small new one can be for long.
 
 ## When faults are slow
 
@@ -86,3 +85,18 @@ thread's ring and walks pass from one shadow to the next, and any server uses th
 With 2.5 ms added to each round trip, `test_pointers_are_followed_though_faults_take_milliseconds` was given up after 120 s
 before, and takes 8 s. With 10 µs, in single runs on four busy cores, `strings 1 8` at twice its limit took 25 s before and 21 s after,
 and `sort` 5.3 s both times.
+
+## An array that the pager has not heard of
+
+A late run in the audit had read *nothing* along pointers, even after those fixes. The walk would look only at pages
+that the map had as resident, and a small new mapping stays unwatched for long. A reviewer had met that in a hazard, and made
+the hazard's array earlier; but real programs make theirs late. Now the kernel is asked, where the map knows nothing.
+
+| | before | now |
+|---|---|---|
+| runs of `strings` that lost the walk for a whole pass | 6 of 9 | 0 of 9 |
+| at 8% of its size in 53 MiB, six at once: seconds | 39 to 63 | 32 to 34 |
+| and thousands of faults | 348 to 940 | 343 to 366 |
+| runs of the tests that failed, with the hazard as it first was | 8 of 8 | 0 of 16 |
+
+A fifth of the faults that remain come as `take` goes through an array of indices. Following those was not built.

@@ -85,3 +85,18 @@ a disk and 16 cores that had other work too, first kept 2 of 4. One [repair took
 which is mended. And one program was started just as its agent was killed, and was refused in words that the audit does
 not allow for. After that repair was mended they kept 4 of 4, with a longest program of 150 s and a longest recovery of 21 s.
 **The audit's margins are wider, but not wide:** its programs rewrite far more than one disk takes.
+
+## Keeping slots does not spare the disk
+
+`strings` pages out 3.5 GiB at twice its limit. A fifth of that is unchanged pages, whose region had
+[given up its slots](small-changes.md#kept). So we tried never giving them up: one disk of 100 MiB/s, 8% of the size, two runs each, side by side.
+
+| | GiB to donors | GiB saved | seconds |
+|---|---|---|---|
+| `strings`, as it is | 6.6, 6.8 | 5.0, 5.2 | 60, 62 |
+| keeping every slot | 5.1, 5.0 | 4.9, 4.9 | 61, 61 |
+| `jvm`, as it is | 6.0, 6.8 | 4.8, 5.7 | 54, 65 |
+| keeping every slot | 5.3, 5.0 | 5.4, 5.0 | 62, 57 |
+
+Less is sent and as much is saved, presumably because a slot that is freed at once is often overwritten before the disk gets to it.
+It was dropped.

@@ -19,7 +19,7 @@ class SpaceMemory final : public PointerWalks::Memory {
 
   bool peek(uintptr_t address, std::span<uint64_t> into) override {
     const Range range{address, address + into.size_bytes()};
-    return is_resident(range.start) && is_resident(range.end - 1) &&
+    return may_read(range.start) && may_read(range.end - 1) &&
            view_.peek(std::array{range}, std::as_writable_bytes(into).data());
   }
 
@@ -36,10 +36,27 @@ class SpaceMemory final : public PointerWalks::Memory {
 
  private:
   // A stray pointer could lead to a file or a device, and reading those can block or do harm.
-  bool is_resident(uintptr_t address) {
-    const std::lock_guard lock(space_);
-    const Region* region = space_.map().find(address);
-    return region != nullptr && region->resident.has(index_in_region(address));
+  bool may_read(uintptr_t address) {
+    std::unique_lock lock(space_);
+    if (const Region* region = space_.map().find(address)) {
+      if (const size_t page = index_in_region(address);
+          (region->resident | region->out).has(page)) {
+        return region->resident.has(page);
+      }
+    }
+    lock.unlock();
+    return is_unwatched_but_present(address);
+  }
+
+  // The map knows nothing of a small new mapping, which is just where an array is likely to be.
+  bool is_unwatched_but_present(uintptr_t address) const {
+    const auto mapping = view_.mapping_from(address);
+    bool present = false;
+    if (mapping && mapping->anonymous && mapping->range.start <= address) {
+      view_.scan(Range::of_pages(round_down(address, kPageSize), 1),
+                 [&](Range, Residence) { present = true; });
+    }
+    return present;
   }
 
   AddressSpace& space_;

@@ -34,13 +34,12 @@ HAZARD(clean_pages_dirtied) {
 
 // A pager may see which pages come next, and fetch scattered ones together.
 HAZARD(pages_behind_an_array_of_pointers) {
-  Pages pages = Pages::map(oversize_pages());
+  Pages pages = spilled();
   std::vector<const char*> pointers;
   for (size_t i = 0; i < pages.count(); ++i) {
     pointers.push_back(pages.at(i));
   }
   std::ranges::shuffle(pointers, std::minstd_rand(fresh_tag()));
-  spill(pages);  // Only now, or the pager might not notice the array's small mapping.
   for (size_t round = 0; round < 3; ++round) {
     for (const char* const page : pointers) {
       (void)*static_cast<const volatile char*>(page);
