@@ -6,7 +6,7 @@ the documents alone and uses only the command line, NBD and the kernel's own cou
     make audit                                    # 40 trials, about an hour
     make audit OPTIONS="--trials 8 --parallel 4"  # about 8 minutes on 16 cores
 
-What follows is in order of time. [The last section](#with-pointer-walks-and-bare-forks) says how things stand.
+What follows is in order of time. [The last section](#on-a-quiet-machine) says how things stand.
 
 ## What is promised
 
@@ -332,3 +332,41 @@ pointer walks paged through a fault, and 38 GiB were read along pointers.
 | A core into a pipe is expected only with `--partial-cores`; a bare fork's child may lose no page. | Stricter. |
 | `fail_to_map_while_another_thread_moves` checked nothing if its move failed, or after a lost page. | **Mended:** the move must succeed, and each page be right or lost. Without the pager's defence it fails 20 of 20. |
 | `pages_behind_an_array_of_pointers` now makes its array before it spills. | The same checks. Before, the pager followed pointers in only 5 of 8 runs; now in 20 of 20. This reviewer made that change and the one above. |
+
+## On a quiet machine
+
+A seventh reviewer repeated the audit after [the last fix](pointer-walks.md#an-array-that-the-pager-has-not-heard-of).
+**It still fails, on time alone, in 4 of 16 trials:** half of those that run `strings`. No run read a wrong page, or lost one
+within the model. No reclaim took over 1.65 s, no recovery over 14 s, and no release over 20 s. Every run is listed. Each
+had four trials at a time, and the machine nearly to itself; the last two had 16 cores, and their own load was 55 to 110.
+
+| commit | seeds | kept every promise | programs over 180 s |
+|---|---|---|---|
+| 4961d0a, run by the fix's author under `perf record` | 41101-4 | 4 of 4 | none; longest 172 s |
+| 062481f | 41101-8 | **7 of 8** | `strings`: 199 s; another trial's longest rounds to 180 |
+| 062481f | 42101-8, new | **5 of 8** | `strings`: 183, 187, 195 s |
+
+So these runs show no gain from that fix. The late ones did read 2.6 to 2.7 GiB along pointers, but still took 420,000 to
+530,000 faults and paged out 3.7 to 4.2 GiB. That is **open.** The last two runs had 296 episodes, 22 million pages checked,
+1,010 programs and 1,870 reclaims.
+
+The record is held against P1 to P6, and against the other promises [above](#what-is-promised). Besides what is listed
+there, it does not cover slowdown or the wait for a page, that the memory limit holds, that pages leave local disk again,
+core dumps, the OCI hook, Serf and DNS, or upgrades. It reports how much was read along pointers, but demands none. And
+each trial gets through only some of the nine real programs.
+
+Reading 25b5621, 4961d0a, 2e604aa and 062481f found no way to a wrong or lost page, a hang or a crash:
+
+- A spare trail has one user at a time, and its pointer to a space is only compared. A stale one can cost read-ahead, no more.
+- The walk may now read staging, and so leave a page of zeros there. A departure watches staging before it looks, and moves
+  nothing unless it is empty; vetting disregards that page. No test forces this.
+- The walk looks at a mapping and then reads it. A program that maps a file there in between can stall a thread of its own
+  pager, as it could before.
+
+| changed test | as strict? |
+|---|---|
+| Three hazards check every page after a lost one, and a move must succeed (010ba2b). | Stricter, though all pages may still be lost. Where the kernel does not put mappings back, one now checks nothing, and only its output says so. Here it does check. |
+| Every audit runs all eight programs (4058801). | Stricter. |
+| On separate machines, a refusal needs an outage, and three more programs are drawn (9de16b0). | Stricter. But the older programs are drawn less often, and a seed no longer draws what it did. |
+| The two tests of pointers share a fixture (4961d0a). | Yes: the same assertions, and one test is new. |
+| `pages_behind_an_array_of_pointers` makes its array late again (062481f). | Stricter, and exactly as it first was. Making it early had hidden a real fault, so that change was **not** as strict. The audit runs this hazard, so on 25b5621 and 4961d0a it had the easier one. |
