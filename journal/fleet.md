@@ -83,31 +83,28 @@ left is two fifths passes over stripes, and the rest is spread thinly over the s
 
 ## The storms
 
-| at full size | 2 copies | 4+2 |
-|---|---|---|
-| **Herd**, 3,000 in one second: 20 TB out after | 61.5 s | 28 s |
-| to local disk / first acknowledgement, p99 | none / 33 ms | none / 23 ms |
-| lent / fullest donor over its share / donors a container | 40 TB / 1.46 / 72 | 33 TB / 1.10 / 57 |
-| **Rack** of 40 loses power: degraded / lost | 581 GB / 0 | 1,924 GB / 0 |
-| nine tenths repaired / whole after | 10.5 / 14 s | 10.5 / 15 s |
-| **Reclaim** by the fullest donor, a tenth of its borrowers paused | 45 GB from 272 | 29 GB from 285 |
-| took / parked / dropped / lost | 0.023 s / 4.5 GB / 0 / 0 | 0.021 s / 3.1 GB / 0 / 0 |
-| whole after | 9 s | 8 s |
-| **A tenth of the donors** reclaim everything at once | 4.1 TB | 3.3 TB |
-| longest reclaim / parked / dropped / lost | 0.23 s / 375 GB / 0 / 0 | 0.13 s / 308 GB / 0 / 0 |
-| nine tenths repaired / whole after | 7.7 / 13.2 s | 22 / **33.1 s** |
-| **Rack during the herd**: degraded / lost | 171 GB / 0 | 580 GB / 0 |
-| nine tenths repaired / whole after | 11 / 17 s | 11 / 13.5 s |
-| All 20 TB read back afterwards: wrong / lost | 0 / 0 | 0 / 0 |
+| at full size | 2 copies | 4+2 | 3 copies |
+|---|---|---|---|
+| **Herd**, 3,000 in one second: 20 TB out after | 61.5 s | 28 s | 83.5 s |
+| to local disk / first acknowledgement, p99 | none / 33 ms | none / 23 ms | none / 52 ms |
+| lent / fullest donor over its share / donors a container | 40 TB / 1.46 / 72 | 33 TB / 1.10 / 57 | 60 TB / 1.34 / 126 |
+| **Rack** of 40 loses power: degraded / lost | 581 GB / 0 | 1,550 GB / 0 | 820 GB / 0 |
+| nine tenths repaired / whole after | 10.5 / 14 s | 10.5 / 14 s | 10.5 / 14.5 s |
+| **Reclaim** by the fullest donor, a tenth of its borrowers paused | 45 GB from 272 | 29 GB from 285 | 68 GB from 449 |
+| took / parked / dropped / lost | 0.023 s / 4.5 GB / 0 / 0 | 0.021 s / 3.1 GB / 0 / 0 | 0.035 s / 7.6 GB / 0 / 0 |
+| whole after | 9 s | 8 s | 9 s |
+| **A tenth of the donors** reclaim everything at once | 4.1 TB | 3.3 TB | 6.3 TB |
+| longest reclaim / parked / dropped / lost | 0.23 s / 375 GB / 0 / 0 | 0.13 s / 308 GB / 0 / 0 | 0.03 s / 66 GB / 0 / 0 |
+| nine tenths repaired / whole after | 7.7 / 13.2 s | 22 / **31.6 s** | 16.5 / **43.5 s** |
+| **Rack during the herd**: degraded / lost | 171 GB / 0 | 580 GB / 0 | 262 GB / 0 |
+| nine tenths repaired / whole after | 11 / 17 s | 11 / 13.5 s | 11 / 17.5 s |
+| All 20 TB read back afterwards: wrong / lost | 0 / 0 | 0 / 0 | 0 / 0 |
 
-The rack during the herd is a run of its own. The others are one run, in that order. All are from 34e48e6, which
-[goes round slow disks](slow-disks.md) and measures them more warily. Before it the herd with 2 copies took 52.5 s, and
-4+2 was whole 27.2 s after a tenth had reclaimed; **now that takes over 30 s.** It was not run again after
-[decoding was mended](write-behind.md#decoding-from-busy-disks). The reclaims are so short because a simulated unmapping takes 1 ms.
-
-With 3 copies, in an earlier version, the herd took 72.5 s, sent nothing to disk, and left 60 TB lent, the fullest donor at 1.10
-times its share. Its other storms were run only on 240 hosts, and before the cures above: nothing was lost,
-and protection was whole 16 s after a tenth reclaimed and 19 s after a rack died.
+The rack during the herd is a run of its own. The others are one run, in that order. Two copies, and the rack during the herd
+with 4+2, are from 34e48e6, which [goes round slow disks](slow-disks.md) and measures them more warily; the rest are from c055cf6.
+Before that change the herd with 2 copies took 52.5 s, and 4+2 was whole 27.2 s after a tenth had reclaimed. **Now that takes
+over 30 s, as it does with 3 copies.** [Mending the decoding](write-behind.md#decoding-from-busy-disks) took it only from 33.1 s to
+31.6. The reclaims are so short because a simulated unmapping takes 1 ms.
 
 ## Beyond the promise
 
@@ -118,11 +115,11 @@ page is lost, and the mean loss. One rack alone never lost any.
 |---|---|---|---|---|
 | two hosts | 6.5%, 0.007 GB | 0.5%, 0.007 GB | 0 | 0 |
 | a rack and one host | **86%, 0.27 GB** | 18%, 0.28 GB | 0 | 0 |
-| a rack and two hosts | 98%, 0.56 GB | 33%, 0.57 GB | 0.4%, 0.0004 GB | 2.9%, 0.009 GB |
-| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | 12%, 0.017 GB | 64%, 0.34 GB |
+| a rack and two hosts | 98%, 0.56 GB | 33%, 0.57 GB | 0.9%, 0.0008 GB | 2.9%, 0.009 GB |
+| 24 hosts | 100%, 1.9 GB | 74%, 1.9 GB | 23%, 0.016 GB | 64%, 0.34 GB |
 
 So with two copies, a rack and one more host usually lose pages, of 2.8 containers on average, beside
-the 51 or so that ran on those hosts. The columns for copysets and 3 copies are from before writing
+the 51 or so that ran on those hosts. The column for copysets is from before writing
 behind, when a volume had half as many donors: 2 copies then stood at 70%, 0.28 GB and 1.3 containers.
 
 ## Copysets

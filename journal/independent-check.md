@@ -370,3 +370,8 @@ Reading 25b5621, 4961d0a, 2e604aa and 062481f found no way to a wrong or lost pa
 | On separate machines, a refusal needs an outage, and three more programs are drawn (9de16b0). | Stricter. But the older programs are drawn less often, and a seed no longer draws what it did. |
 | The two tests of pointers share a fixture (4961d0a). | Yes: the same assertions, and one test is new. |
 | `pages_behind_an_array_of_pointers` makes its array late again (062481f). | Stricter, and exactly as it first was. Making it early had hidden a real fault, so that change was **not** as strict. The audit runs this hazard, so on 25b5621 and 4961d0a it had the easier one. |
+
+As a control, the fix's author then ran seeds 41101-8 on 062481f with the five programs that earlier audits had
+(`--programs puppet walker model hazard real`), four at a time on the same 16 cores. All eight kept every promise, with a longest
+program of 155 s and a longest recovery of 8.2 s. So it is the new load that the system is too slow for. One more
+[attack on the disk's share of that](slow-disks.md#keeping-slots-does-not-spare-the-disk) gained nothing.

@@ -94,7 +94,7 @@ the hazard's array earlier; but real programs make theirs late. Now the kernel i
 
 | | before | now |
 |---|---|---|
-| runs of `strings` that lost the walk for a whole pass | 6 of 9 | 0 of 9 |
+| runs of `strings` that lost the walk for much of a pass | 6 of 9 | 0 of 9 |
 | at 8% of its size in 53 MiB, six at once: seconds | 39 to 63 | 32 to 34 |
 | and thousands of faults | 348 to 940 | 343 to 366 |
 | runs of the tests that failed, with the hazard as it first was | 8 of 8 | 0 of 16 |
