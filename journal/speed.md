@@ -41,6 +41,10 @@ A fault costs more on this machine than on the README's: `hashjoin` is at 3.7 he
 The README's runs (commit 062481f, seed 7459), each divided by the median of its own machine's unconstrained
 runs. The last two rows are single runs.
 
+**That flatters `pandas`.** We had touched 16 GiB on each machine to warm it, and ours were the first runs afterwards. Its
+unconstrained time was 9 to 14 s then, and 14 to 20 s later. Against the unconstrained run just before, it is at 1.34, `graph` at
+1.23, and the two means are 1.32 and 1.89. The rivals ran later, so their `pandas` is not comparable with ours.
+
 | | sort | pandas | sqlite | matmul | redis | jvm | go | graph | hashjoin | columns | hotset | pipeline |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | 20% over | 1.03 | 0.82 | 1.29 | 1.92 | 1.18 | 2.94 | 1.56 | 1.68 | 2.52 | 1.41 | 3.20 | 1.46 |
@@ -77,7 +81,7 @@ The two columns are from different machines, and differ by less than one machine
 `make bench-crowd`, on three machines each. In one run of eight threads, one fault took 0.96 s; we don't know why.
 
 Of 108 runs under swap to disk, zram or zswap, 28 were OOM-killed. The worst cases of zram and zswap are each
-the one run of `graph` that survived; without it they beat ours. Where zram survives, it beats us clearly on `redis`, `jvm`,
+the one run of `graph` that survived. Without it both beat our worst case, and zram our mean too, 1.53 against 1.60. Where zram survives, it beats us clearly on `redis`, `jvm`,
 `hashjoin` and `hotset`. Swap to nbdkit and to our device won only on `columns`, in single runs, 1.3 against 1.4. They
 had 2.4 there the time before, so we take it for noise.
 
