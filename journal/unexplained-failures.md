@@ -150,3 +150,9 @@ from booting, when most patching is done, and the harness boots again if the tes
 Our first answer was to boot again later too. We took that back, since it gives a crashed test a second chance.
 The emulated processor had no `RDRAND`, so the kernel seeded its generator, and patched the code that asks whether
 it has, only during the test. Now it has `RDRAND`. That removes the likely trigger, but not qemu's fault.
+
+## Two pagers with one pid
+
+A test of core dumps failed once with "cannot create the cgroup `spillway-1`: File exists". Its twin was running at the same time,
+and each pager was the first process of its own PID namespace. That was the system's fault: `run` named its cgroup by the pid alone, and so
+did the nursery of a bare fork, which two pagers could then have shared. Both names now include the namespace. A new test failed before.

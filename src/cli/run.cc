@@ -5,6 +5,7 @@
 #include "borrower/borrower.h"
 #include "cli/commands.h"
 #include "cli/leeway.h"
+#include "container/procfs.h"
 #include "pager/guardian.h"
 #include "pager/report.h"
 
@@ -81,7 +82,7 @@ Result<int> run(RunOptions options) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
   }
   TRY_ASSIGN(const Cgroup cgroup,
-             Cgroup::create(fmt::format("spillway-{}", ::getpid()), options.memory));
+             Cgroup::create("spillway-" + unique_name_of(::getpid()), options.memory));
   const Result<int> wait_status = run_in(cgroup, options, *loop, borrower->store());
   const Status removed = cgroup.remove();
   borrower->close();

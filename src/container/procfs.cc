@@ -92,6 +92,12 @@ uint64_t status_number(pid_t thread, std::string_view name) {
   return digits == status.npos ? 0 : to_number(std::string_view(status).substr(digits));
 }
 
+std::string unique_name_of(pid_t process) {
+  struct stat own {};
+  (void)::stat("/proc/self/ns/pid", &own);
+  return fmt::format("{}-{}", process, own.st_ino);
+}
+
 std::vector<pid_t> all_processes() {
   return numbers_in("/proc");
 }

@@ -42,6 +42,9 @@ std::optional<TaskStat> read_stat(const Fd& file);
 // A line of /proc/THREAD/status, such as "VmHWM"; zero if there is none.
 uint64_t status_number(pid_t thread, std::string_view name);
 
+// Its pid and the caller's PID namespace: unique on the host, as a pid alone is not.
+std::string unique_name_of(pid_t process);
+
 std::vector<pid_t> all_processes();
 std::vector<pid_t> threads_of(pid_t process);
 // Much cheaper than listing them all. Nothing if one comes or goes at that moment.

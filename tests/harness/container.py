@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cgroup import Cgroup
-from .process import start_pausable
+from .process import start_pausable, unique_name
 from .program import SPILLWAY, wait_until
 
 
@@ -55,7 +55,8 @@ class Container:
     def members(self):
         """The processes in its cgroup."""
         with contextlib.suppress(OSError):
-            return Cgroup(Cgroup.own().path / f"spillway-{self.pager.pid}").pids()
+            name = f"spillway-{unique_name(self.pager.pid)}"
+            return Cgroup(Cgroup.own().path / name).pids()
         return []
 
     def describe(self):

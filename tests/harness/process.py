@@ -1,5 +1,6 @@
 """What the operating system says about a process, so that no test takes Spillway's word."""
 
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -70,3 +71,8 @@ def fate(child):
         return "is still running"
     return (f"was killed by {signal.Signals(-status).name}" if status < 0
             else f"exited with status {status}")
+
+
+def unique_name(pid):
+    """As in the names of a pager's cgroups, if it shares our PID namespace."""
+    return f"{pid}-{os.stat('/proc/self/ns/pid').st_ino}"

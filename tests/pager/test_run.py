@@ -81,6 +81,15 @@ def test_the_report_adds_up(spilling):
     assert min(report[f"{name}_seconds"] for name in ("wall", "pager_cpu", "job_cpu")) > 0
 
 
+def test_pagers_may_have_the_same_pid_in_different_namespaces(contain):
+    as_first_process = ["unshare", "--pid", "--kill-child", "--mount-proc"]
+    containers = []
+    for _ in range(2):
+        containers.append(contain(64 * MIB, "sh", "-c", "echo begun; cat", wrapper=as_first_process))
+        assert containers[-1].pager.stdout.readline() == "begun\n", containers[-1].log()
+    assert [container.finish().status for container in containers] == [0, 0]
+
+
 def test_a_missing_command_is_named(contain):
     outcome = contain(64 * MIB, "no-such-command").finish()
     assert outcome.status == 127

@@ -63,7 +63,7 @@ Status set_frozen(const Path& cgroup, bool frozen) {
 
 Result<Path> place_for(pid_t parent) {
   TRY_ASSIGN(const Path own, whereabouts_of(parent));
-  const std::string name = fmt::format("spillway-nursery-{}", parent);
+  const std::string name = "spillway-nursery-" + unique_name_of(parent);
   return own.filename() == name ? own : own / name;
 }
 
