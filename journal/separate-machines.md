@@ -281,10 +281,40 @@ took 262,000 faults of 2 ms each. The test was left as it is.
 No other promise was broken in 218 devices (54 million pages) and 333 programs. The longest of 60 reclaims took 1.64 s,
 the longest release 17 s, and the longest recovery 11 s.
 
-## Scaling
+## The fourth half hour again
 
-This was measured before the second half hour, and not since. An attempt on 4961d0a gave no figures: its machines lacked
-`python3-pytest` and `nftables`, which `serve` needs.
+Commit 062481f, after another fix to [following pointers](pointer-walks.md). The whole 40 minutes were repeated with the same 36 larger
+faults and the same seeds, except on the replaced host after its return. The idle round trip was longer: 1.8 ms (1.3 to 3.2 by
+machine). `disturb` struck 555 times.
+
+In the 33rd minute one machine vanished, unplanned. Its provider took it back or it ran out of memory; each of the others had over
+6.5 of its 8 GiB available six minutes later. Its records went with it, so its own devices and programs were not judged. All
+others were, except those that a power cut or the destroyed host took.
+
+**The verdict was "broken": `strings` is still too slow, and one volume never recovered from that machine's loss.**
+
+| | 23 machines; 534 devices, 18 million requests, 129 million pages checked; 495 programs, 305 GiB out, 675 GiB in |
+|---|---|
+| P1, P2, P4 | No wrong byte or failed request. One volume had 40 MiB out of reach for good. See below. |
+| P3 | All 134 reclaims were on time, the longest in 1.81 s. Of the 46 on slow disks, 22 dropped unsaved pages; no other did. |
+| P5 | The longest release took 25 s. |
+| P6 | **16 of 19 runs of `strings` were given up after 600 s.** The other three ended rightly, in 518 to 594 s. **That volume's `jvm` was given up too.** No crash. The longest request took 32 s, and the longest other recovery 14 s. |
+
+Seven runs of `strings` were looked at. They took 190 to 310 faults a second, and waited 3 to 5 ms for each on average. This run cannot
+say what the fix gained, because other programs were slower too: `sqlite` took up to 467 s, where none had passed 248. **It is open.**
+
+### A rack, and then a host
+
+The volume had 4+2. A rack's agents were killed, two of its donors among them. The repair stopped with 40 MiB left, while a third donor
+was cut off. About 15 s after the kill, and just before that donor came back, the machine vanished, which was a fourth. That is a
+rack and a host before protection was whole, and so [beyond the model](../docs/fault-model.md). It is read from the logs' times: which
+donors held those stripes was not seen.
+
+A vanished host is only silent, so the volume waited for it. It showed the pages as `degraded_bytes`, not as lost, for the 515 s until
+the program was given up. The 10 minutes after which a page-in fails had not passed. The check does not allow for a second loss, and
+was left as it is.
+
+## Scaling
 
 128 machines of one core formed 16 clusters of 8, then 4 of 32, then one, always in four racks. So
 the processors and the load on whatever lies beneath them were the same each time. Every machine
@@ -295,6 +325,8 @@ turn, with two copies. Each row is the mean of all 128 over 30 s, in one run.
 $machines measure $HERE --at $UNIX_TIME --seconds 30 --label 128    # On each, beside `serve`.
 $machines table records/*
 ```
+
+Before the second half hour:
 
 | machines | round trip, idle | a machine pages out | and serves as a donor | a cluster serves | cores: agent | pager | whole machine |
 |---|---|---|---|---|---|---|---|
@@ -312,3 +344,15 @@ when a direct read looked it up, and again when that read gave up and the volume
 on loopback hardly happens. That is fixed. The cause remains: the 10 ms before a read is hedged and
 the 30 ms before a write goes elsewhere are constants, and here each machine hedged 13 reads and
 rerouted 3 writes a second with no fault at all.
+
+Again on 062481f, on other machines:
+
+| machines | round trip, idle | a machine pages out | and serves as a donor | a cluster serves | cores: agent | pager | whole machine |
+|---|---|---|---|---|---|---|---|
+| 8 | 1.68 ms | 15.4 MiB/s | 62.9 MiB/s | 503 MiB/s | 0.05 | 0.12 | 0.78 |
+| 32 | 1.78 ms | 15.6 MiB/s | 63.7 MiB/s | 2,038 MiB/s | 0.05 | 0.12 | 0.79 |
+| 128 | 1.76 ms | 15.8 MiB/s | 64.8 MiB/s | 8,296 MiB/s | 0.05 | 0.12 | 0.78 |
+
+A machine does 3% more among 128 than among 8, which one run cannot tell from no change: the fastest machine paged
+two to three times as much as the slowest. Each still hedged 10 reads and rerouted 3 writes a second. An attempt on 4961d0a gave no
+figures: its machines lacked `python3-pytest` and `nftables`, which `serve` needs.
