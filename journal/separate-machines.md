@@ -300,7 +300,7 @@ others were, except those that a power cut or the destroyed host took.
 | P5 | The longest release took 25 s. |
 | P6 | **16 of 19 runs of `strings` were given up after 600 s.** The other three ended rightly, in 518 to 594 s. **That volume's `jvm` was given up too.** No crash. The longest request took 32 s, and the longest other recovery 14 s. |
 
-Seven runs of `strings` were looked at. They took 190 to 310 faults a second, and waited 3 to 5 ms for each on average. This run cannot
+Seven runs of `strings` were looked at. They took 180 to 310 faults a second, and waited 3 to 5 ms for each on average. This run cannot
 say what the fix gained, because other programs were slower too: `sqlite` took up to 467 s, where none had passed 248. **It is open.**
 
 ### A rack, and then a host
