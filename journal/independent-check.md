@@ -375,3 +375,8 @@ As a control, the fix's author then ran seeds 41101-8 on 062481f with the five p
 (`--programs puppet walker model hazard real`), four at a time on the same 16 cores. All eight kept every promise, with a longest
 program of 155 s and a longest recovery of 8.2 s. So it is the new load that the system is too slow for. One more
 [attack on the disk's share of that](slow-disks.md#keeping-slots-does-not-spare-the-disk) gained nothing.
+
+An eighth reviewer ran seeds 41101-8 once more, in the same way, on d227567, which [renames the cgroups](unexplained-failures.md#two-pagers-with-one-pid).
+**Five of eight kept every promise:** `strings` took 182, 199 and 250 s, the longest yet. That makes 7 of 24 trials, and it is still **open.**
+Of 13.6 million pages none was wrong, and none was lost within the model. No reclaim took over 1.64 s, no recovery over 15 s, and no release
+over 16 s. The promises above still match the documents, and that commit's tests are as strict as before. Its new test covers the name of `run`'s cgroup, but not the nursery's.
