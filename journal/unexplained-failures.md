@@ -156,3 +156,10 @@ it has, only during the test. Now it has `RDRAND`. That removes the likely trigg
 A test of core dumps failed once with "cannot create the cgroup `spillway-1`: File exists". Its twin was running at the same time,
 and each pager was the first process of its own PID namespace. That was the system's fault: `run` named its cgroup by the pid alone, and so
 did the nursery of a bare fork, which two pagers could then have shared. Both names now include the namespace. A new test failed before.
+
+## A core limit that was not put back
+
+`test_run_attach_and_kill` failed once under qemu, on a675ecb: a program that a paged process had started did not get its own
+`RLIMIT_CORE` back, though the limit had been raised so that it would not be adopted. The same code had just passed, and did in eight
+more runs made to catch it. Either the program was adopted after all, or the ban was not lifted; the test prints too little to tell. It errs towards
+dumping no core. It is not mended, and the test is unchanged.
