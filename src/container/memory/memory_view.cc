@@ -105,7 +105,9 @@ std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
   }
   const std::string_view text(name.data());
   const bool kernels = text.starts_with("[v") || text == "[uprobes]";
-  const bool fileless = query.inode == 0 ? !kernels : text == "/dev/zero";
+  // A private mapping of /dev/zero does not count. It can be registered, and its pages moved out,
+  // but the kernel refuses to put a page in: each lies beyond the end of that file.
+  const bool fileless = query.inode == 0 && !kernels;
   return Mapping{
       .range = query.found,
       .protection = static_cast<int>(query.found_flags) & (PROT_READ | PROT_WRITE | PROT_EXEC),
