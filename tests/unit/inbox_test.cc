@@ -33,6 +33,14 @@ TEST(InboxTest, KeepsOneServerComingForEachFault) {
   EXPECT_EQ(inbox.announce(), 1);
 }
 
+TEST(InboxTest, HoldsAFaultOnceHoweverOftenItIsRaised) {
+  Inbox inbox;
+  inbox.put(kFirst);
+  inbox.put(kFirst);
+  EXPECT_EQ(inbox.take(kFirst.thread), kFirst);
+  EXPECT_TRUE(inbox.empty());
+}
+
 TEST(InboxTest, DropsAFaultOnlyWhileItIsBeingServed) {
   Inbox inbox;
   inbox.put(kFirst);

@@ -199,15 +199,28 @@ bool AddressSpace::wait_for_operations(const std::function<bool()>& satisfied) {
   return true;
 }
 
+// A thread that faults inside a system call with a signal or a stop pending does not sleep: it
+// raises the fault again and again until the page is in. So the queue may never be empty. But it is
+// read oldest first, so once a fault comes a second time, all that were there at first are read.
 void AddressSpace::read_while_alone(const std::function<bool()>& satisfied) {
   finish_operations(kUserAddresses);
-  while (!satisfied()) {
-    if (const Instant now = monotonic_now(); !faults().has_message()) {
-      emptied_at_ = now;
+  const Instant began = monotonic_now();
+  std::vector<Fault> seen;
+  for (bool repeated = false; !satisfied();) {
+    const Instant now = monotonic_now();
+    if ((repeated && !layout_is_changing()) || !faults().has_message()) {
+      emptied_at_ = repeated ? began : now;
       races_in_a_row_ = 0;
       return;
     }
-    read_queued([this](const Fault& fault) { inbox_.put(fault); });
+    read_queued([&](const Fault& fault) {
+      if (std::ranges::count(seen, fault) > 0) {
+        repeated = true;
+      } else {
+        seen.push_back(fault);
+      }
+      inbox_.put(fault);
+    });
   }
 }
 

@@ -8,7 +8,7 @@ namespace spillway::pager {
 
 void Inbox::put(const Fault& fault) {
   const std::lock_guard lock(mutex_);
-  if (std::ranges::count(forestalled_, fault) == 0) {
+  if (std::ranges::count(forestalled_, fault) == 0 && std::ranges::count(faults_, fault) == 0) {
     faults_.push_back(fault);
     size_ = faults_.size();
   }

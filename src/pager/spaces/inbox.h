@@ -17,6 +17,7 @@ class Inbox {
   static constexpr pid_t kAnyThread = 0;
 
   bool empty() const { return size_ == 0; }
+  // Drops a fault that is there already.
   void put(const Fault& fault);
   // The thread's, or the oldest.
   std::optional<Fault> take(pid_t thread);
