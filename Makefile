@@ -60,6 +60,7 @@ demo: all
 
 bench: all
 	@$(INSTALL) workloads bench
+	@bench/engines/install
 	@$(PYTHON) -m bench.jobs --plot build/jobs.png $(OPTIONS)
 
 bench-faults bench-crowd: bench-%: all

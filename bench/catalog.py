@@ -1,13 +1,13 @@
-"""The real programs that Spillway is judged on. workloads/README.md describes them."""
+"""The real programs that Spillway is judged on. The READMEs of their folders describe them."""
 
 import fcntl
+import hashlib
 import os
 import subprocess
 from dataclasses import dataclass
 
 from harness import ROOT
 
-SOURCES = ROOT / "bench" / "workloads"
 BINARIES = ROOT / "build" / "workloads"
 
 
@@ -15,46 +15,70 @@ BINARIES = ROOT / "build" / "workloads"
 class Workload:
     name: str
     kind: str
-    go_source: str = None
+    threads: int = 1  # Or processes: how many it keeps busy.
+    source: str = None  # If it is compiled: Go, or C++ that links the library of its name.
+    spills_by_itself: bool = False  # If told to by SPILL_LIMIT and SPILL_DIRECTORY.
+
+    @property
+    def folder(self):
+        return ROOT / "bench" / ("engines" if self.kind.endswith("engine") else "workloads")
 
     def command(self, seed, percent):
         """Compiles the program first if it needs that, so that no run pays for it."""
-        program = self._compile() if self.go_source else SOURCES / self.name
+        program = self._compile() if self.source else self.folder / self.name
         return [str(program), str(seed), str(percent)]
 
+    def version(self):
+        """A hash that changes with the program, or with a Java source that it names."""
+        text = (self.folder / (self.source or self.name)).read_bytes()
+        java = [path for path in sorted(self.folder.glob("*.java")) if path.name.encode() in text]
+        return hashlib.sha256(text + b"".join(path.read_bytes() for path in java)).hexdigest()[:8]
+
     def _compile(self):
-        source, binary = SOURCES / self.go_source, BINARIES / self.name
+        source, binary = self.folder / self.source, BINARIES / self.name
         BINARIES.mkdir(parents=True, exist_ok=True)
         with source.open() as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not binary.exists() or binary.stat().st_mtime < source.stat().st_mtime:
                 settings = {"CGO_ENABLED": "0", "GOCACHE": str(BINARIES / "go-cache")}
-                subprocess.run(["go", "build", "-o", binary, source], check=True,
-                               env=os.environ | settings)
+                command = (["go", "build", "-o", binary, source] if source.suffix == ".go" else
+                           ["g++", "-std=c++20", "-O2", "-o", binary, source, f"-l{self.name}"])
+                subprocess.run(command, check=True, env=os.environ | settings)
         return binary
 
 
 WORKLOADS = {workload.name: workload for workload in [
-    Workload("sort", "gentle"),
+    Workload("sort", "gentle", threads=2),
     Workload("pandas", "gentle"),
     Workload("sqlite", "gentle"),
-    Workload("matmul", "gentle"),
-    Workload("redis", "gentle"),
-    Workload("jvm", "hard"),
-    Workload("go", "hard", go_source="search.go"),
+    Workload("matmul", "gentle", threads=4),
+    Workload("redis", "gentle", threads=2),
+    Workload("jvm", "hard", threads=4),
+    Workload("go", "hard", threads=4, source="search.go"),
     Workload("graph", "hard"),
     Workload("hashjoin", "hard"),
-    Workload("columns", "hard"),
+    Workload("columns", "hard", threads=4),
     Workload("hotset", "hard"),
-    Workload("pipeline", "hard"),
-    Workload("pool", "forking"),
-    Workload("bgsave", "forking"),
+    Workload("pipeline", "hard", threads=3),
+    Workload("pool", "forking", threads=4),
+    Workload("bgsave", "forking", threads=3),
     Workload("node", "held-out"),
-    Workload("ledger", "held-out"),
-    Workload("fft", "held-out"),
-    Workload("backprop", "held-out"),
+    Workload("ledger", "held-out", threads=4),
+    Workload("fft", "held-out", threads=4),
+    Workload("backprop", "held-out", threads=2),
     Workload("merge", "held-out"),
     Workload("records", "held-out"),
     Workload("strings", "held-out"),
 ]}
-KINDS = ("gentle", "hard", "forking", "held-out")
+ENGINES = {engine.name: engine for engine in [
+    Workload("duckdb", "engine", threads=8, spills_by_itself=True),
+    Workload("lucene", "engine", threads=8),
+    Workload("polars", "engine", threads=8),
+    Workload("dask", "engine", threads=7),
+    Workload("xgboost", "engine", threads=8),
+    Workload("h2", "engine", threads=8),
+    Workload("memcached", "engine", threads=8),
+]}
+PROGRAMS = ENGINES | WORKLOADS
+DEFAULT_KINDS = ("engine", "gentle", "hard", "forking")
+KINDS = ("engine", "held-out-engine", "gentle", "hard", "forking", "held-out")

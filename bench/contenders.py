@@ -4,11 +4,14 @@ A record has `seconds` and `failure`: None, or why the run does not count. If it
 wrong, it also has `output` and `expected_output`.
 """
 
+import os
 import subprocess
+import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from pathlib import Path
 
-from harness import GIB, Cluster, process
+from harness import GIB, SPILLWAY, Cluster
 from harness.cgroup import Cgroup
 from harness.container import Container
 
@@ -16,7 +19,13 @@ from .reference import Reference
 from .swap import swapping_to
 
 HOSTS = 8  # Enough racks for 4+2 with one to spare, beside the borrower's.
-SWAP_BYTES = 4 * GIB
+LEAST_SWAP_BYTES = 4 * GIB
+CUT_OFF = "cut off"  # It was still running when the benchmark's patience ended.
+
+
+def on_cores(cores):
+    """What to put before a command to confine it to these cores, if any."""
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
 
 
 @dataclass
@@ -28,9 +37,13 @@ class Trial:
     delay_us: int
     protection: str
     options: tuple = ()  # More for `spillway run`.
+    settings: dict = field(default_factory=dict)  # More for every agent.toml.
+    cores: tuple = ()  # If any, the job and its pager get only these, and the agents the rest.
 
-    def start_cluster(self):
-        return Cluster(hosts=HOSTS, lend="8G", delay_us=self.delay_us)
+    def start_cluster(self, program=SPILLWAY):
+        rest = self.cores and sorted(os.sched_getaffinity(0) - set(self.cores))
+        return Cluster(hosts=HOSTS, lend="8G", delay_us=self.delay_us, program=program,
+                       wrapper=on_cores(rest), **self.settings)
 
     def verdict(self, status, output):
         """The part of a record that says whether the run was right."""
@@ -42,6 +55,21 @@ class Trial:
         return {"failure": None}
 
 
+def agent_usage(host):
+    """What the kernel has counted for an agent so far, threads that have ended included."""
+    stat = Path(f"/proc/{host.pid}/stat").read_text().rpartition(")")[2].split()
+    io = dict(line.split(": ") for line in Path(f"/proc/{host.pid}/io").read_text().splitlines())
+    return {"donor_cpu_seconds": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
+            "donor_disk_bytes": int(io["write_bytes"])}
+
+
+def usage_since(before):
+    """`before` maps hosts to their `agent_usage`. Hosts that have been killed are left out."""
+    now = {host: agent_usage(host) for host in before if host.serving}
+    return {figure: sum(usage[figure] - before[host][figure] for host, usage in now.items())
+            for figure in ("donor_cpu_seconds", "donor_disk_bytes")}
+
+
 def _kill_a_donor_near_the_peak(trial, cluster, container):
     overflow = trial.reference.peak_bytes - trial.limit
     if not container.wait_until_borrowed(overflow // 2, trial.patience_seconds):
@@ -50,43 +78,51 @@ def _kill_a_donor_near_the_peak(trial, cluster, container):
     return True
 
 
-def run_spillway(trial, kill_donor=False):
-    with trial.start_cluster() as cluster:
-        idle_cpu = {host: process.cpu_seconds(host.pid) for host in cluster.hosts}
+def run_spillway(trial, program=SPILLWAY, kill_donor=False):
+    with trial.start_cluster(program) as cluster:
+        idle = {host: agent_usage(host) for host in cluster.hosts}
         start = time.monotonic()
         with Container(cluster[0], trial.limit, trial.command, trial.protection,
-                       options=trial.options) as container:
+                       on_cores(trial.cores), trial.options) as container:
             try:
                 killed = kill_donor and _kill_a_donor_near_the_peak(trial, cluster, container)
                 outcome = container.finish(trial.patience_seconds)
             except (subprocess.TimeoutExpired, TimeoutError):
-                return {"seconds": trial.patience_seconds, "failure": "hung",
+                return {"seconds": trial.patience_seconds, "failure": CUT_OFF,
                         "log": container.log()}
         seconds = time.monotonic() - start
         verdict = trial.verdict(outcome.status, outcome.output)
         if kill_donor and not killed:
             verdict["failure"] = verdict["failure"] or "ended before the kill"
-        donor_cpu = sum(process.cpu_seconds(host.pid) - idle_cpu[host]
-                        for host in cluster.serving())
-    return outcome.report | verdict | {"seconds": seconds, "log": outcome.log,
-                                       "donor_cpu_seconds": donor_cpu}
+        donors = usage_since(idle)
+    return outcome.report | verdict | donors | {"seconds": seconds, "log": outcome.log}
 
 
-def run_swap(trial, rival):
-    with swapping_to(rival, SWAP_BYTES, trial.start_cluster), Cgroup.create(trial.limit) as cgroup:
+def _run_in_limit(trial, environment=None):
+    with Cgroup.create(trial.limit) as cgroup, tempfile.TemporaryFile("w+") as log:
         start = time.monotonic()
-        job = subprocess.Popen(cgroup.wrap(trial.command), stdout=subprocess.PIPE,
-                               stderr=subprocess.DEVNULL, text=True)
+        job = subprocess.Popen(cgroup.wrap([*on_cores(trial.cores), *trial.command]), text=True,
+                               stdout=subprocess.PIPE, stderr=log, env=environment)
         try:
             output, _ = job.communicate(timeout=trial.patience_seconds)
         except subprocess.TimeoutExpired:
-            return {"seconds": trial.patience_seconds, "failure": "hung"}
+            return {"seconds": trial.patience_seconds, "failure": CUT_OFF}
+        seconds = time.monotonic() - start
         verdict = ({"failure": "OOM-killed"} if cgroup.oom_kills()
                    else trial.verdict(job.returncode, output))
-        return verdict | {"seconds": time.monotonic() - start}
+        log.seek(0)
+        return verdict | {"seconds": seconds, "log": log.read()}
 
 
-def run_contender(name, trial):
-    if name in ("spillway", "donor-killed"):
-        return run_spillway(trial, kill_donor=name == "donor-killed")
-    return run_swap(trial, name)
+def run_swap(trial, rival):
+    # A page keeps its place in swap after it is read back, so all of the job may need one.
+    size = max(LEAST_SWAP_BYTES, (trial.reference.peak_bytes // GIB + 2) * GIB)
+    with swapping_to(rival, size, trial.start_cluster):
+        return _run_in_limit(trial)
+
+
+def run_own_spilling(trial, share):
+    """The engine is told to keep to this share of the limit, and has a folder on disk."""
+    with tempfile.TemporaryDirectory(prefix="spill-", dir="/var/tmp") as folder:
+        return _run_in_limit(trial, os.environ | {"SPILL_LIMIT": str(int(share * trial.limit)),
+                                                  "SPILL_DIRECTORY": folder})

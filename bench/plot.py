@@ -1,5 +1,6 @@
 """A bar chart of each program's slowdown under each contender."""
 
+import itertools
 import math
 
 from matplotlib.figure import Figure
@@ -15,17 +16,18 @@ GROUP_WIDTH = 0.84
 
 def _draw_bar(axes, position, width, colour, program, contender):
     label = {"ha": "center", "va": "bottom", "rotation": 90, "fontsize": 7}
+    failures = slowdown.failures(program["runs"].get(contender, []))
     if value := slowdown.of_program(program, contender):
         axes.bar(position, math.log(value), width, color=colour)
-        axes.text(position, max(math.log(value), 0), f" {value:.2f}", **label)
-    elif failures := [run["failure"] for run in program["runs"].get(contender, [])]:
-        axes.text(position, 0, " " + next(filter(None, failures)), color=colour, **label)
+        axes.text(position, max(math.log(value), 0), f" {value:.2f} {failures}", **label)
+    else:
+        axes.text(position, 0, f" {failures}", color=colour, **label)
 
 
 def draw(results, path):
     programs = results["programs"]
     names = slowdown.contenders(programs)
-    others = iter(OTHER_COLOURS)
+    others = itertools.cycle(OTHER_COLOURS)
     colours = {name: SPILLWAY_COLOUR if name == "spillway" else next(others) for name in names}
     figure = Figure(figsize=(max(6, len(programs) * (0.3 + 0.14 * len(names))), 4.2),
                     layout="constrained")

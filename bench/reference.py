@@ -1,6 +1,9 @@
 """Runs a command with enough memory, to learn its output, its time and its peak."""
 
+import os
+import select
 import subprocess
+import tempfile
 import time
 from dataclasses import dataclass
 
@@ -14,6 +17,7 @@ SAMPLE_SECONDS = 0.01
 class Reference:
     output: str
     seconds: float
+    cpu_seconds: float
     samples: list  # The process tree's anonymous and shared bytes, through the run.
 
     @property
@@ -30,16 +34,17 @@ class Reference:
 
 def run_reference(command):
     samples = []
-    with Cgroup.create() as cgroup:
+    with Cgroup.create() as cgroup, tempfile.TemporaryFile("w+") as stdout:
         start = time.monotonic()
-        job = subprocess.Popen(cgroup.wrap(command), stdout=subprocess.PIPE, text=True)
-        while True:
-            try:
-                output, _ = job.communicate(timeout=SAMPLE_SECONDS)
-                break
-            except subprocess.TimeoutExpired:
+        job = subprocess.Popen(cgroup.wrap(command), stdout=stdout)
+        with open(os.pidfd_open(job.pid)) as end:
+            while not select.select([end], [], [], SAMPLE_SECONDS)[0]:
                 samples.append(cgroup.anonymous_and_shared_bytes())
         seconds = time.monotonic() - start
+        _, status, usage = os.wait4(job.pid, 0)
+        job.returncode = os.waitstatus_to_exitcode(status)
+        stdout.seek(0)
+        output = stdout.read()
     if job.returncode != 0 or not output.strip():
         raise RuntimeError(f"{command} failed even with enough memory: status {job.returncode}")
-    return Reference(output, seconds, samples)
+    return Reference(output, seconds, usage.ru_utime + usage.ru_stime, samples)

@@ -3,77 +3,177 @@
 import argparse
 import json
 import statistics
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
-from harness import MIB
+from harness import GIB, MIB
 
 from . import slowdown
 from .catalog import KINDS
+from .contenders import CUT_OFF
 from .table import print_table
 
 
-def _all_runs(program, contender):
-    return " ".join(run["failure"] or f"{slowdown.of_run(program, run):.2f}"
-                    for run in program["runs"].get(contender, []))
+@dataclass
+class Figure:
+    """A column of the table of paging."""
+    heading: str
+    layout: str
+    of_run: Callable
+    adds_up: bool = False
+
+    def of_program(self, program, contender):
+        return statistics.median(map(self.of_run, slowdown.finished(program, contender)))
+
+
+def _gib(heading, key):
+    return Figure(heading, ".2f", lambda run: run[key] / GIB, adds_up=True)
+
+
+def _cpu_share(heading, key):
+    """Of the job's CPU time when unconstrained: under a limit, its spinning would flatter us."""
+    return Figure(heading, ".0%", lambda run: run[key] / run["unconstrained_cpu_seconds"])
+
+
+SLOWDOWN = Figure("slowdown", ".2f", slowdown.of_run)
+PAGED_IN = _gib("GiB in", "paged_in_bytes")
+DONOR_DISKS = _gib("donors' disks", "donor_disk_bytes")
+PAGER_CPU = _cpu_share("CPU pager", "pager_cpu_seconds")
+FIGURES = [
+    SLOWDOWN, PAGER_CPU, _cpu_share("donors", "donor_cpu_seconds"),
+    _cpu_share("job", "job_cpu_seconds"),
+    PAGED_IN, _gib("out", "paged_out_bytes"), _gib("unchanged", "evicted_unchanged_bytes"),
+    _gib("zero-filled", "zero_filled_bytes"), DONOR_DISKS,
+    Figure("faults", ".0f", lambda run: run["faults"], adds_up=True),
+    Figure("µs p50", ".0f", lambda run: run["fault_wait_us"]["p50"]),
+    Figure("p99", ".0f", lambda run: run["fault_wait_us"]["p99"]),
+    Figure("pager MiB", ".0f", lambda run: run["pager_peak_rss_bytes"] / MIB),
+]
+
+
+def _outcome(run):
+    ratio = f"{slowdown.of_run(run):.2f}"
+    return {None: ratio, CUT_OFF: f"{CUT_OFF} at {ratio}"}.get(run["failure"], run["failure"])
+
+
+def one_line(program, contender, run):
+    """All the main figures of a run."""
+    line = (f"{program['name']} {contender}: {_outcome(run)} "
+            f"({run['seconds']:.1f}/{run['unconstrained_seconds']:.1f} s, "
+            f"{program['peak_bytes'] / GIB:.2f} in {program['limit_bytes'] / GIB:.2f} GiB)")
+    if "faults" not in run:
+        return line
+    return " ".join([line, *(f"{figure.heading} {figure.of_run(run):{figure.layout}}"
+                             for figure in FIGURES[1:-1])])
+
+
+def _by_kind(programs):
+    groups = {kind: [program for program in programs if program["kind"] == kind] for kind in KINDS}
+    return {kind: group for kind, group in groups.items() if group}
+
+
+def _geomean(values):
+    return statistics.geometric_mean(values) if all(values) else 0
+
+
+def _paged(programs, contender):
+    """Those that the contender finished under a pager."""
+    return [program for program in programs
+            if any("faults" in run for run in slowdown.finished(program, contender))]
+
+
+def _paging_rows(kind, programs, contender):
+    columns = [(figure, [figure.of_program(program, contender) for program in programs])
+               for figure in FIGURES]
+    for row, program in enumerate(programs):
+        yield [program["name"], *(format(values[row], each.layout) for each, values in columns)]
+    if len(programs) > 1:
+        for name, summary in (("geomean", _geomean), ("worst", max)):
+            yield [f"{kind}: {name}",
+                   *(format(summary(values), each.layout) for each, values in columns)]
+        yield [f"{kind}: sum",
+               *(format(sum(values), each.layout) * each.adds_up for each, values in columns)]
+
+
+def _print_paging(programs, contender):
+    rows = [row for kind, group in _by_kind(_paged(programs, contender)).items()
+            for row in _paging_rows(kind, group, contender)]
+    if rows:
+        print_table([contender, *(figure.heading for figure in FIGURES)], rows)
+
+
+def _print_comparison(programs, other):
+    """Over the programs that both finished. Bytes are compared as sums, the rest as geomeans."""
+    figures = (SLOWDOWN, PAGER_CPU, PAGED_IN, DONOR_DISKS)
+
+    def ratio(figure, group):
+        ours, theirs = ((sum if figure.adds_up else _geomean)(
+            [figure.of_program(program, name) for program in group]) for name in ("spillway", other))
+        return f"{ours / theirs:.2f}" if theirs else ""
+
+    shared = _paged(_paged(programs, "spillway"), other)
+    groups = {program["name"]: [program] for program in shared}
+    groups |= {f"{kind}: all": group for kind, group in _by_kind(shared).items() if len(group) > 1}
+    if groups:
+        print_table([f"spillway / {other}", *(figure.heading for figure in figures)],
+                    [[name, *(ratio(figure, group) for figure in figures)]
+                     for name, group in groups.items()])
 
 
 def _summary(programs, contender):
-    slowdowns = [slowdown.of_program(program, contender) for program in programs]
-    finished = [value for value in slowdowns if value]
-    missing = len(slowdowns) - len(finished)
-    if not finished:
-        return "none finished"
-    return (f"{statistics.geometric_mean(finished):.2f} / {max(finished):.2f}"
-            + (f" (without {missing})" if missing else ""))
+    entered = [program for program in programs if program["runs"].get(contender)]
+    values = [value for program in entered if (value := slowdown.of_program(program, contender))]
+    words = [f"{statistics.geometric_mean(values):.2f} / {max(values):.2f}"] if values else []
+    if values and len(values) < len(programs):
+        words.append(f"over {len(values)} of {len(programs)}")
+    runs = [run for program in entered for run in program["runs"][contender]]
+    return " ".join([*words, slowdown.failures(runs)]).strip()
 
 
 def _print_slowdowns(programs):
+    def unconstrained(program):
+        times = [run["unconstrained_seconds"] for runs in program["runs"].values() for run in runs]
+        return " to ".join(dict.fromkeys(f"{pick(times):.1f}" for pick in (min, max)))
+
     names = slowdown.contenders(programs)
     print_table(
-        ["program", "peak MiB", "time above limit", "unconstrained s", *names],
-        [[program["name"], program["peak_bytes"] // MIB, f"{program['share_above_limit']:.0%}",
-          " ".join(f"{seconds:.1f}" for seconds in program["unconstrained_seconds"]),
-          *(_all_runs(program, name) for name in names)] for program in programs])
-    groups = {kind: [program for program in programs if program["kind"] == kind] for kind in KINDS}
+        ["slowdown of each run", "peak GiB", "time above limit", "unconstrained s", *names],
+        [[program["name"], f"{program['peak_bytes'] / GIB:.2f}",
+          f"{program['share_above_limit']:.0%}", unconstrained(program),
+          *(", ".join(map(_outcome, program["runs"].get(name, []))) for name in names)]
+         for program in programs])
     print_table(["geomean / worst", *names],
                 [[kind, *(_summary(group, name) for name in names)]
-                 for kind, group in (groups | {"all": programs}).items() if group])
-
-
-def _print_paging(programs):
-    percentiles = ("p50", "p99", "p999", "max")
-    rows = [
-        [program["name"], name, run["faults"], run["first_touch_faults"],
-         *(f"{run['fault_wait_us'][percentile]:.0f}" for percentile in percentiles),
-         run["paged_out_bytes"] // MIB, run["paged_in_bytes"] // MIB,
-         *(f"{run[f'{who}_cpu_seconds']:.1f}" for who in ("job", "pager", "donor")),
-         run["pager_peak_rss_bytes"] // MIB]
-        for program in programs for name, runs in program["runs"].items()
-        for run in runs if "faults" in run]
-    if rows:
-        print_table(["program", "", "faults", "first touches", "wait µs p50", "p99", "p99.9", "max",
-                     "out MiB", "in MiB", "CPU s job", "pager", "donors", "pager MiB"], rows)
+                 for kind, group in _by_kind(programs).items()])
 
 
 def show(results, plot_path=None):
+    programs = results["programs"]
+    names = slowdown.contenders(programs)
     print("\n" + ", ".join(f"{name} {value}" for name, value in results["settings"].items()))
-    _print_paging(results["programs"])
-    _print_slowdowns(results["programs"])
-    if "disk" in slowdown.contenders(results["programs"]):
-        print("\nA virtual machine's disk is often cached by its host, which flatters disk swap.")
+    for name in names:
+        _print_paging(programs, name)
+    for name in names:
+        if name != "spillway":
+            _print_comparison(programs, name)
+    _print_slowdowns(programs)
+    print("\nA program's figure is the median of its runs that finished. CPU times are shares of the"
+          "\njob's own when unconstrained.")
+    if {"disk", "own-spill"} & set(names):
+        print("A virtual machine's disk is often cached by its host, which flatters what uses it.")
     if plot_path:
         from .plot import draw  # Only a plot needs matplotlib.
         draw(results, plot_path)
 
 
 def _merge(results, other, spillway_label):
-    others = {program["name"]: program for program in other["programs"]}
-    for program in results["programs"]:
-        if source := others.get(program["name"]):
-            own_time = {"unconstrained_seconds": source["unconstrained_seconds"]}
+    programs = {program["name"]: program for program in results["programs"]}
+    for source in other["programs"]:
+        if source["name"] in programs:
             for name, runs in source["runs"].items():
                 label = spillway_label if name == "spillway" else name
-                program["runs"].setdefault(label, []).extend(run | own_time for run in runs)
+                programs[source["name"]]["runs"].setdefault(label, []).extend(runs)
 
 
 def main():

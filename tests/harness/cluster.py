@@ -25,10 +25,11 @@ def http_get(url):
 class Host(Daemon):
     """One modelled host: its agent's process and files."""
 
-    def __init__(self, directory, rack):
+    def __init__(self, directory, rack, program=SPILLWAY):
         super().__init__(directory / "agent.pid", directory / "agent.log")
         self.name = directory.name
         self.rack = rack
+        self.program = program
         self.directory = directory
         self.config = directory / "agent.toml"
         self.socket = directory / "agent.sock"
@@ -37,7 +38,7 @@ class Host(Daemon):
         return self.name
 
     def command(self, name, *arguments, **options):
-        return spillway(name, "--agent", self.socket, *arguments, **options)
+        return spillway(name, "--agent", self.socket, *arguments, program=self.program, **options)
 
     def status(self):
         return json.loads(self.command("status", "--json").stdout)
@@ -65,19 +66,22 @@ class Host(Daemon):
     def restart(self, wrapper=()):
         """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
         self.kill()
-        self._start([*wrapper, SPILLWAY, "agent", "--config", self.config])
+        self._start([*wrapper, self.program, "agent", "--config", self.config])
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
 
 
 class Cluster:
     """`spillway cluster up` in a fresh directory, as a context manager. Index it for a Host.
 
-    Further keyword arguments become settings in every agent.toml.
+    The agents are `program`, started under `wrapper`. Further keyword arguments become settings in
+    every agent.toml.
     """
 
     def __init__(self, hosts=4, racks=None, lend="256M", slab=None, delay_us=None, serf=False,
-                 **settings):
+                 program=SPILLWAY, wrapper=(), **settings):
         self.hosts = []
+        self._program = program
+        self._wrapper = wrapper
         self.directory = None
         self._count = hosts
         self._racks = racks or hosts
@@ -90,16 +94,18 @@ class Cluster:
         # /var/tmp is a real disk, and the path is short enough for a Unix socket.
         self.directory = Path(tempfile.mkdtemp(prefix="spillway-", dir="/var/tmp"))
         try:
-            spillway("cluster", "up", "--dir", self.directory, *self._options)
+            spillway("cluster", "up", "--dir", self.directory, *self._options,
+                     program=self._program, wrapper=self._wrapper)
         except BaseException:
             self.down()
             raise
-        self.hosts = [Host(self.directory / f"host{i}", i % self._racks)
+        self.hosts = [Host(self.directory / f"host{i}", i % self._racks, self._program)
                       for i in range(self._count)]
         return self
 
     def down(self):
-        spillway("cluster", "down", "--dir", self.directory, check=bool(self.hosts))
+        spillway("cluster", "down", "--dir", self.directory, check=bool(self.hosts),
+                 program=self._program)
         for host in self.hosts:
             host.reap()
         shutil.rmtree(self.directory)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .cgroup import Cgroup
 from .process import start_pausable, unique_name
-from .program import SPILLWAY, wait_until
+from .program import wait_until
 
 
 @dataclass
@@ -31,7 +31,7 @@ class Container:
         options = ["--agent", host.socket, "--memory", limit, "--report", self._report, *options]
         if protection:
             options += ["--protection", protection]
-        words = (*wrapper, SPILLWAY, "run", *options, "--", *command)
+        words = (*wrapper, host.program, "run", *options, "--", *command)
         with self._log.open("w") as log:
             self.pager = start_pausable(
                 [str(word) for word in words], text=True, stdin=subprocess.PIPE,

@@ -19,9 +19,9 @@ BENCH_TOOL = BUILD / "spillway_bench"
 CRASH = re.compile(r"broken invariant|Sanitizer|runtime error|terminate called")
 
 
-def spillway(*arguments, check=True, timeout=120):
+def spillway(*arguments, check=True, timeout=120, program=SPILLWAY, wrapper=()):
     """Runs one command to its end and returns the CompletedProcess, with its output as text."""
-    command = [str(word) for word in (SPILLWAY, *arguments)]
+    command = [str(word) for word in (*wrapper, program, *arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
     if check and result.returncode != 0:
         raise RuntimeError(f"{' '.join(command)} gave {result.returncode}: {result.stderr}")
