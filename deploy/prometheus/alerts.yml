@@ -110,6 +110,13 @@ groups:
           summary: "{{ $labels.name }} on {{ $labels.instance }} is stalled, with no room on donors or on disk."
           runbook: docs/alerts.md#spillwaypageoutsblocked
 
+      - alert: SpillwayContainerStalled
+        expr: spillway_volume_stall_seconds > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has been stalled for a minute: {{ $labels.reason }}."
+          runbook: docs/alerts.md#spillwaycontainerstalled
+
       - alert: SpillwayBorrowerSilent
         expr: spillway_volume_responsive == 0
         for: 2m

@@ -50,6 +50,19 @@ tests:
               summary: job on sick has pages with no copy left.
               runbook: docs/alerts.md#spillwaypagesunreadable
 
+  - name: one wait of over a minute fires, and many short ones do not
+    interval: 1m
+    input_series:
+      - {series: 'spillway_volume_stall_seconds{instance="sick"}', values: 0 30 90 0}
+      - {series: 'spillway_volume_stall_seconds{instance="well"}', values: 0 30 30 30}
+    promql_expr_test:
+      - {<<: *none, eval_time: 1m}
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpillwayContainerStalled", instance="sick"}', value: 1}
+      - {<<: *none, eval_time: 3m}
+
   - name: a silent borrower fires after two minutes
     interval: 1m
     input_series:

@@ -99,7 +99,9 @@ void add_totals(Exposition& out, const VolumeStats& totals) {
 
 // Most containers never spill, and would only fill Prometheus with zeros.
 bool is_worth_series(const BorrowerStatus& borrower) {
-  return borrower.volume.pages_out != 0 || borrower.volume.waiting_for_room || !borrower.responsive;
+  const VolumeStats& volume = borrower.volume;
+  return volume.pages_out != 0 || volume.waiting_for_room || !volume.stalls.reason.empty() ||
+         !borrower.responsive;
 }
 
 void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) {
@@ -124,6 +126,19 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
       [](const auto& each) { return each.volume.waiting_for_room; });
   add("responsive", FigureKind::kGauge, "0 if the volume's figures are stale.",
       [](const auto& each) { return each.responsive; });
+  add("stalled_faults", FigureKind::kGauge, "Threads that have waited seconds for one page.",
+      [](const auto& each) { return each.volume.stalls.faults; });
+  add("stalled_holds", FigureKind::kGauge, "Processes that the pager has kept stopped for seconds.",
+      [](const auto& each) { return each.volume.stalls.holds; });
+  out.family("volume", "stall_seconds", FigureKind::kGauge,
+             "How long the longest of those has lasted, with its reason.");
+  for (const BorrowerStatus& borrower : borrowers) {
+    if (const Stalls& stalls = borrower.volume.stalls; is_worth_series(borrower)) {
+      out.sample(to_seconds(stalls.longest),
+                 fmt::format(R"({{pid="{}",name="{}",reason="{}"}})", borrower.pid,
+                             label_value(borrower.name), label_value(stalls.reason)));
+    }
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <thread>
 
 #include "control/client.h"
@@ -39,7 +40,18 @@ class EnrolledBorrower final : public Borrower {
   }
 
   PageStore& store() override { return *volume_; }
-  VolumeStats stats() const override { return closed_ ? final_stats_ : volume_->stats(); }
+
+  VolumeStats stats() const override {
+    VolumeStats stats = closed_ ? final_stats_ : volume_->stats();
+    const std::lock_guard lock(stalls_mutex_);
+    stats.stalls = stalls_;
+    return stats;
+  }
+
+  void set_stalls(Stalls stalls) override {
+    const std::lock_guard lock(stalls_mutex_);
+    stalls_ = std::move(stalls);
+  }
 
   // The channel stays open, so that the agent finishes with any donor that was too slow.
   void close() override {
@@ -181,6 +193,8 @@ class EnrolledBorrower final : public Borrower {
   bool closed_ = false;
   VolumeStats reported_;
   VolumeStats final_stats_;
+  mutable std::mutex stalls_mutex_;
+  Stalls stalls_;
 };
 
 }  // namespace

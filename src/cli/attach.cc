@@ -105,7 +105,8 @@ Result<int> attach(AttachOptions& options) {
              Guardian::start(cgroup, Guardian::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
   {
-    Pager pager(cgroup, *limit, *loop, borrower->store(), options.leeway);
+    Pager pager(cgroup, *limit, *loop, borrower->store(),
+                std::bind_front(&Borrower::set_stalls, borrower.get()), options.leeway);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);

@@ -33,7 +33,7 @@ struct RunOptions {
 
 // Returns the command's wait status.
 Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& loop,
-                   PageStore& store) {
+                   Borrower& borrower) {
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   TRY(cgroup.throttle(options.memory - options.memory / 64));
   TRY_ASSIGN(const Guardian guardian, Guardian::start(cgroup, Guardian::Afterwards::kRemoveCgroup));
@@ -46,7 +46,8 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   }
   const Instant start = monotonic_now();
   TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, options.leeway.rings()));
-  Pager pager(cgroup, options.memory, loop, store, options.leeway, std::move(study));
+  Pager pager(cgroup, options.memory, loop, borrower.store(),
+              std::bind_front(&Borrower::set_stalls, &borrower), options.leeway, std::move(study));
   const Job::Outcome outcome = job.wait();
   if (!options.report.empty()) {
     TRY(write_file(options.report,
@@ -83,7 +84,7 @@ Result<int> run(RunOptions options) {
   }
   TRY_ASSIGN(const Cgroup cgroup,
              Cgroup::create("spillway-" + unique_name_of(::getpid()), options.memory));
-  const Result<int> wait_status = run_in(cgroup, options, *loop, borrower->store());
+  const Result<int> wait_status = run_in(cgroup, options, *loop, *borrower);
   const Status removed = cgroup.remove();
   borrower->close();
   TRY(wait_status);

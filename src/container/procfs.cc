@@ -64,6 +64,8 @@ std::optional<TaskStat> read_stat(const Fd& file) {
                   .parent = static_cast<pid_t>(field(4)),
                   .flags = static_cast<uint32_t>(field(9)),
                   .page_faults = field(10),
+                  .major_faults = field(12),
+                  .user_ticks = field(14),
                   .system_ticks = field(15),
                   .threads = static_cast<uint32_t>(field(20)),
                   .virtual_bytes = field(23),

@@ -20,6 +20,8 @@ struct TaskStat {
   pid_t parent = 0;
   uint32_t flags = 0;  // The kernel's PF_ bits.
   uint64_t page_faults = 0;
+  uint64_t major_faults = 0;  // Not among those. One that had to wait for a pager is such.
+  uint64_t user_ticks = 0;
   uint64_t system_ticks = 0;
   uint32_t threads = 0;
   uint64_t virtual_bytes = 0;

@@ -58,6 +58,10 @@ void describe(VolumeStats& stats, auto&& field) {
     field(figure.name, stats.*figure.value);
   }
   field("waiting_for_room", stats.waiting_for_room);
+  field("stalled_faults", stats.stalls.faults);
+  field("stalled_holds", stats.stalls.holds);
+  field("stall_ns", stats.stalls.longest);
+  field("stall_reason", stats.stalls.reason);
   field("fault_waits", stats.waits.counts);
   field("fault_wait_ns", stats.waits.total);
 }
@@ -212,7 +216,7 @@ std::string dump(const Json& json, int indent) {
 
 }  // namespace
 
-const char* BorrowerStatus::condition() const {
+std::string BorrowerStatus::condition() const {
   if (!responsive) {
     return "not answering";
   }
@@ -221,6 +225,9 @@ const char* BorrowerStatus::condition() const {
   }
   if (volume.waiting_for_room) {
     return "waiting for room";
+  }
+  if (!volume.stalls.reason.empty()) {
+    return "stalled: " + volume.stalls.reason;
   }
   if (volume.degraded_bytes != 0) {
     return "repairing";

@@ -57,7 +57,7 @@ struct BorrowerStatus {
   VolumeStats volume;
 
   // For people: "protected", or the worst that is wrong.
-  const char* condition() const;
+  std::string condition() const;
 };
 
 struct HostStatus {

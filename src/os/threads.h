@@ -6,12 +6,21 @@
 #include <thread>
 #include <utility>
 
+#include "base/clock.h"
+
 namespace spillway {
 
 // How many processors this thread may run on.
 inline size_t usable_cpus() {
   cpu_set_t allowed;
   return ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+}
+
+// The processor time that the calling thread has used.
+inline Duration thread_cpu_time() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
 // Keeps a thread, or with zero the calling one, on one processor.

@@ -26,9 +26,10 @@ Status Pager::check_host() {
   return MemoryView::check_support();
 }
 
-Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store, Leeway leeway,
-             Study study)
-    : services_(cgroup, limit, loop, store, leeway, std::move(study)) {
+Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
+             StallMonitor::Listener on_stalls, Leeway leeway, Study study)
+    : services_(cgroup, limit, loop, store, leeway, std::move(study)),
+      stall_monitor_(services_, std::move(on_stalls)) {
   raise_descriptor_limit();
   keep_heap_small();
   warden_.emplace(services_, [this] { engage(); });
@@ -36,6 +37,7 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& s
 
 Pager::~Pager() {
   warden_.reset();
+  stall_monitor_.stop();
   core_dumps_.reset();
   services_.room.close();
   services_.backing.abandon();
@@ -45,6 +47,7 @@ Pager::~Pager() {
 
 void Pager::engage() {
   std::call_once(engaged_, [this] {
+    stall_monitor_.start();
     fault_server_.emplace(services_);
     core_dumps_.emplace(services_);
     evictor_.emplace(services_, std::max<size_t>(usable_cpus() / 2, 1));

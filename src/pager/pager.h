@@ -6,6 +6,7 @@
 #include "pager/eviction/evictor.h"
 #include "pager/faults/fault_server.h"
 #include "pager/limit/warden.h"
+#include "pager/stall_monitor.h"
 
 namespace spillway::pager {
 
@@ -18,8 +19,8 @@ class Pager {
   static Status check_host();
 
   // From now on the pager's own threads turn the loop and call the store.
-  Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store, Leeway leeway,
-        Study study = {});
+  Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
+        StallMonitor::Listener on_stalls, Leeway leeway, Study study = {});
   ~Pager();
 
   // Brings every page home and leaves the processes as they were found. If they do not fit, it
@@ -36,6 +37,7 @@ class Pager {
   bool bring_home(const AddressSpaces::Pointer& space, PageInstaller& installer);
 
   Services services_;
+  StallMonitor stall_monitor_;
   std::once_flag engaged_;
   std::optional<FaultServer> fault_server_;
   std::optional<Evictor> evictor_;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/stalls.h"
 #include "base/wait_counts.h"
 
 namespace spillway {
@@ -19,6 +20,7 @@ struct VolumeStats {
   uint64_t metadata_bytes = 0;  // The page table and the maps of the slabs.
   uint64_t donors = 0;
   bool waiting_for_room = false;
+  Stalls stalls;  // Filled in by the borrower, not by the volume.
 
   // Totals since the start. Of what PageReaders fetch, only the pages are counted, when located.
   uint64_t pages_out = 0;

@@ -35,6 +35,13 @@ Userfaultfd::Progress progress(int result, int64_t bytes_done) {
   return {.error = result < 0 ? errno : EINVAL};
 }
 
+bool fdinfo_lacks(const Fd& fd, const char* line) {
+  const auto counts = open_file(fmt::format("/proc/self/fdinfo/{}", fd.get()), O_RDONLY);
+  std::array<char, 256> text{};
+  return counts && ::pread(counts->get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::strstr(text.data(), line) == nullptr;
+}
+
 Fd new_userfaultfd() {
   if (const auto device = open_file("/dev/userfaultfd", O_RDWR)) {
     return Fd(::ioctl(device->get(), kNewUserfaultfdIoctl, O_CLOEXEC | O_NONBLOCK));
@@ -89,10 +96,11 @@ bool Userfaultfd::has_message() const {
 }
 
 bool Userfaultfd::has_faults() const {
-  const auto counts = open_file(fmt::format("/proc/self/fdinfo/{}", fd_.get()), O_RDONLY);
-  std::array<char, 256> text{};
-  return counts && ::pread(counts->get(), text.data(), text.size() - 1, 0) > 0 &&
-         std::strstr(text.data(), "pending:\t0\n") == nullptr;
+  return fdinfo_lacks(fd_, "pending:\t0\n");
+}
+
+bool Userfaultfd::has_waiters() const {
+  return fdinfo_lacks(fd_, "total:\t0\n");
 }
 
 std::optional<Userfaultfd::Message> Userfaultfd::read() const {

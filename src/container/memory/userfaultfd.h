@@ -89,6 +89,8 @@ class Userfaultfd {
   bool has_message() const;
   // Faults are read before events. But one is withdrawn whenever its thread is woken.
   bool has_faults() const;
+  // Whether any thread is waiting for a page, be its fault read or not.
+  bool has_waiters() const;
   std::optional<Message> read() const;
 
   // The range may have holes, but every mapping in it must be anonymous.

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <future>
@@ -72,6 +73,9 @@ class Tracer::Session {
       auto due = std::exchange(jobs, {});
       const bool unheld = holds == 0;
       const bool releasing = unheld && monotonic_now() >= linger_until;
+      if (releasing) {
+        held_since.reset();
+      }
       lock.unlock();
       for (auto& job : due) {
         job();
@@ -98,6 +102,8 @@ class Tracer::Session {
   std::deque<std::packaged_task<Status()>> jobs;
   std::shared_future<Status> interrupted;
   int holds = 0;
+  std::vector<std::string_view> purposes;  // One for each hold, the oldest first.
+  std::optional<Instant> held_since;
   Instant linger_until{};
   bool tracer_closing = false;
   std::atomic<pid_t> spared = 0;
@@ -111,7 +117,7 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
-Tracer::Hold Tracer::begin_hold(pid_t process) {
+Tracer::Hold Tracer::begin_hold(pid_t process, std::string_view purpose) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
@@ -135,13 +141,26 @@ Tracer::Hold Tracer::begin_hold(pid_t process) {
   if (session->holds++ == 0) {
     session->interrupted = session->queue_interruption();
   }
-  return Hold(session);
+  session->purposes.push_back(purpose);
+  session->held_since = session->held_since.value_or(monotonic_now());
+  return {session, purpose};
 }
 
-Tracer::Hold Tracer::hold(pid_t process) {
-  Hold hold = begin_hold(process);
+Tracer::Hold Tracer::hold(pid_t process, std::string_view purpose) {
+  Hold hold = begin_hold(process, purpose);
   hold.wait_until_begun();
   return hold;
+}
+
+std::vector<Tracer::Held> Tracer::held() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Held> all;
+  for (const auto& [process, session] : sessions_) {
+    if (session->holds > 0 && session->held_since) {
+      all.push_back({process, *session->held_since, session->purposes.front()});
+    }
+  }
+  return all;
 }
 
 void Tracer::forget(pid_t process) {
@@ -153,6 +172,7 @@ Tracer::Hold::~Hold() {
   if (session_) {
     const std::lock_guard lock(session_->tracer.mutex_);
     --session_->holds;
+    session_->purposes.erase(std::ranges::find(session_->purposes, purpose_));
     session_->changed.notify_one();
   }
 }

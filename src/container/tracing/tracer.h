@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <string_view>
 
 #include "container/tracing/traced_threads.h"
 
@@ -43,18 +44,29 @@ class Tracer {
 
    private:
     friend Tracer;
-    explicit Hold(std::shared_ptr<Session> session) : session_(std::move(session)) {}
+    Hold(std::shared_ptr<Session> session, std::string_view purpose)
+        : session_(std::move(session)), purpose_(purpose) {}
 
     std::shared_ptr<Session> session_;
+    std::string_view purpose_;
+  };
+
+  struct Held {
+    pid_t process;
+    Instant since;             // When it was last free to run.
+    std::string_view purpose;  // Of the oldest Hold on it.
   };
 
   // Waits until every process has been let go. No Hold may be left.
   ~Tracer();
 
-  // Does not wait at all. The holder must soon call wait_until_begun().
-  Hold begin_hold(pid_t process);
+  // Does not wait at all. The holder must soon call wait_until_begun(). The purpose, a
+  // literal, tells in the log why the process is stopped.
+  Hold begin_hold(pid_t process, std::string_view purpose);
   // Both at once.
-  Hold hold(pid_t process);
+  Hold hold(pid_t process, std::string_view purpose = "while its pages or mappings change");
+  // The processes that are being held. It waits for none of them.
+  std::vector<Held> held();
   // The process has ended.
   void forget(pid_t process);
 

@@ -9,6 +9,8 @@
 namespace spillway::pager {
 namespace {
 
+using Stage = LastFaults::Stage;
+
 constexpr Duration kStopPatience = 2s;
 constexpr int kMostTries = 30'000;  // Longer than the warden takes to lend memory.
 
@@ -43,7 +45,11 @@ bool PageInstaller::install(const Transfer& transfer, Duration patience_for_room
                             const Meanwhile& meanwhile) {
   const Admission admission = find_room(services_, transfer, patience_for_room);
   const bool admitted = admission != Admission::kRefused;
+  services_.last_faults.note(transfer.demand, admitted ? Stage::kFetching : Stage::kNoRoom);
   const PageSet fetched = admitted ? fetch(transfer, meanwhile) : PageSet();
+  if (admitted) {
+    services_.last_faults.note(transfer.demand, Stage::kFetched);
+  }
   if (admission == Admission::kGrantedToEndTheCall) {
     fail_call_and_copy_in(transfer, fetched);
   }
@@ -175,6 +181,7 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       }
       pages.remove(first);
     } else if (copied == 0) {
+      services_.last_faults.note(transfer.demand, Stage::kRefused, error);
       return;  // The memory is gone, or the kernel has none to give just now.
     }
   }

@@ -82,7 +82,8 @@ void Brake::hold_growing_processes(const Room::Reading& reading) {
     // that it could get.
     if (known == before.end() || known->second != stat->page_faults ||
         reading.free <= reading.levels.exhausted) {
-      holds_.emplace(process, services_.tracer.begin_hold(process));
+      holds_.emplace(process,
+                     services_.tracer.begin_hold(process, "until there is room under the limit"));
       awaited_census_ = census_.begun() + 1;
       ++services_.tally.brakings;
     }

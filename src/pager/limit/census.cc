@@ -211,7 +211,7 @@ void Census::consider_adopting(pid_t process, Member& member, const TaskStat& st
           on_news_();
           return space;
         },
-        services_.tracer.begin_hold(process));
+        services_.tracer.begin_hold(process, "until it has been adopted"));
   }
 }
 

@@ -3,6 +3,7 @@
 #include "pager/services/backing.h"
 #include "pager/services/core_ban.h"
 #include "pager/services/exit_pages.h"
+#include "pager/services/last_faults.h"
 #include "pager/services/leeway.h"
 #include "pager/services/room.h"
 #include "pager/services/tally.h"
@@ -27,6 +28,7 @@ struct Services {
   const bool demand_only;
   Trace trace;
   Tally tally;
+  LastFaults last_faults;
   Room room;
   Backing backing;
   Tracer tracer;

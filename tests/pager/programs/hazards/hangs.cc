@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -21,6 +22,44 @@ HAZARD(private_mapping_of_dev_zero) {
   const Pages pressure = spilled();
   pressure.check_all();
   zero.check_all();
+  zero.write_all();
+  pressure.check_all();
+  zero.check_all();
+}
+
+bool is_registered(const void* mapping) {
+  std::ifstream smaps("/proc/self/smaps");
+  const std::string start = fmt::format("{:x}-", reinterpret_cast<uintptr_t>(mapping));
+  std::string line;
+  while (std::getline(smaps, line) && !line.starts_with(start)) {
+  }
+  while (std::getline(smaps, line) && !line.starts_with("VmFlags:")) {
+  }
+  return line.find(" um") != line.npos;
+}
+
+// With faulty_userfaultfd.cc in the pager, it appears for sure just as the pager is registering the
+// new mapping and the hole below that. No fault is served meanwhile, so all else is locked.
+HAZARD(dev_zero_appears_beside_a_new_mapping) {
+  const char* const trigger = getenv("BLOCK_REGISTERS");
+  const int device = SYS(open("/dev/zero", O_RDWR));
+  SYS(mlockall(MCL_CURRENT | MCL_ONFAULT));
+  const Pages pressure = spilled();
+  const size_t count = limit_pages() / 4;
+  usleep(200'000);  // For the pager to finish with the mappings so far.
+  const int waits = trigger != nullptr ? SYS(creat(trigger, S_IRUSR | S_IWUSR)) : -1;
+  SYS(mmap(nullptr, 2 * count * kPage, kReadWrite, kPrivate, -1, 0));
+  while (trigger != nullptr && lseek(waits, 0, SEEK_END) == 0) {
+    usleep(1000);
+  }
+  void* const address = SYS(mmap(nullptr, count * kPage, kReadWrite, MAP_PRIVATE, device, 0));
+  if (trigger != nullptr) {
+    SYS(unlink(trigger));
+    while (!is_registered(address)) {
+      usleep(1000);
+    }
+  }
+  Pages zero(address, count);
   zero.write_all();
   pressure.check_all();
   zero.check_all();
