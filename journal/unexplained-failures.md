@@ -161,5 +161,9 @@ did the nursery of a bare fork, which two pagers could then have shared. Both na
 
 `test_run_attach_and_kill` failed once under qemu, on a675ecb: a program that a paged process had started did not get its own
 `RLIMIT_CORE` back, though the limit had been raised so that it would not be adopted. The same code had just passed, and did in eight
-more runs made to catch it. Either the program was adopted after all, or the ban was not lifted; the test prints too little to tell. It errs towards
-dumping no core. It is not mended, and the test is unchanged.
+more runs made to catch it.
+
+One way to get just that has been found and mended. A forked child is adopted however much room there is, since it has
+inherited a userfaultfd. If it called `exec` between that decision and its stop, the new program was adopted in its place, and so
+stayed banned. Under emulation an `exec` takes long enough for that. Adoption now looks again once the process has stopped.
+A new test in `test_attach.py` forces the timing, and failed before. The old failure printed too little to prove that it was this one.

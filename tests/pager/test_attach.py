@@ -8,7 +8,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet, kernel_has_guards
+from harness.puppet import PUPPET, Puppet, kernel_has_guards, preloading
 
 LIMIT = 96 * MIB
 WITHOUT_SYS_ADMIN = ("setpriv", "--bounding-set=-sys_admin")  # As Docker starts a program.
@@ -36,8 +36,9 @@ def attach(cluster, puppet, cleanup, tmp_path):
     log = cleanup.enter_context((tmp_path / "pager.log").open("w"))
     cleanup.callback(lambda: print((tmp_path / "pager.log").read_text()))
 
-    def start(*options):
-        command = [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", puppet.cgroup.path]
+    def start(*options, wrapper=()):
+        command = [*wrapper, SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup",
+                   puppet.cgroup.path]
         pager = cleanup.enter_context(subprocess.Popen([*command, *options], stderr=log))
         cleanup.callback(pager.kill)
         wait_until(lambda: pager.pid in [each["pid"] for each in cluster[0].status()["borrowers"]],
@@ -122,6 +123,17 @@ def test_a_trusted_process_with_an_io_uring_is_paged(puppet, attach):
     attach("--trust-io-uring")
     puppet.do("grow 96", "ring", "check")
     assert puppet.bytes_out() >= 48 * MIB
+
+
+def test_with_room_to_spare_a_child_that_execs_as_it_is_seized_is_left_alone(puppet, attach):
+    attach(wrapper=preloading("late_seizing"))
+    puppet.do("grow 96")
+    puppet.cgroup.limit_file.write_text(str(8 * LIMIT))
+    puppet.do("check")
+    child = Path("/proc", puppet.ask("spawn-late"))
+    wait_until(lambda: (child / "comm").read_text() == "sleep\n", "the child has called exec")
+    time.sleep(0.5)
+    assert len(list((child / "task").iterdir())) == 1, "it has been given a helper"
 
 
 def test_says_why_it_cannot_let_go(puppet, attach, tmp_path):

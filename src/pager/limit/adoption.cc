@@ -157,13 +157,17 @@ bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& s
 }  // namespace
 
 Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
-                                     call_ban::Rings rings, bool watch) {
+                                     call_ban::Rings rings, Adoption extent) {
   hold.wait_until_begun();
   std::unique_ptr<Helper> helper;
   bool filtered = false;
   TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
     filtered = has_seccomp_filter(thread);
-    if (!spaces.identify(thread) && has_descriptor(thread, "/pagemap")) {
+    const bool has_ties = spaces.identify(thread) != nullptr;
+    if (!has_ties && extent == Adoption::kIfBornWithTies) {
+      return Error{ECANCELED, "it has called exec meanwhile"};
+    }
+    if (!has_ties && has_descriptor(thread, "/pagemap")) {
       return failure("it reads page tables, where a cold page would pass for one never written");
     }
     return {};
@@ -178,7 +182,7 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
       needs_ban ? hold.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
   const Status banned = injected && *needs_ban ? ban_calls(process, *helper, rings) : injected;
   auto space = banned ? settle_in(process, helper, spaces) : banned.error();
-  if (space && watch) {
+  if (space && extent == Adoption::kHelperAndMappings) {
     watch_new_mappings(**space, 0, Churn());
   }
   if (!space && helper) {

@@ -5,11 +5,18 @@
 
 namespace spillway::pager {
 
-// Gives a held process a helper, and ties too unless it was born with them, and if asked,
-// watches its mappings. That takes a millisecond or two. An error's
-// code is ESRCH if it has exited, and ENOMEM or ETIMEDOUT if another try may succeed.
+// How much of an adoption is wanted, from least to most.
+enum class Adoption : uint8_t {
+  kIfBornWithTies,  // It is a forked child, and needs no helper once it has called exec.
+  kHelper,
+  kHelperAndMappings,  // They are watched too.
+};
+
+// Gives a held process a helper, and ties too unless it was born with them. That takes a
+// millisecond or two. An error's code is ESRCH if it has exited, ECANCELED if it needs no helper
+// after all, and ENOMEM or ETIMEDOUT if another try may succeed.
 Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, AddressSpaces& spaces,
-                                     call_ban::Rings rings, bool watch);
+                                     call_ban::Rings rings, Adoption extent);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map.
 // It leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in

@@ -200,11 +200,14 @@ void Census::consider_adopting(pid_t process, Member& member, const TaskStat& st
       member.first_attempt_at = now;
     }
     stirred_at_ = now;
+    const Adoption extent = watch    ? Adoption::kHelperAndMappings
+                            : needed ? Adoption::kHelper
+                                     : Adoption::kIfBornWithTies;
     // The hold begins here, for an ordinary thread may have to wait its turn.
     member.adoption = std::async(
         std::launch::async,
-        [this, process, watch](Tracer::Hold hold) {
-          auto space = adopt(process, hold, services_.spaces, services_.leeway.rings(), watch);
+        [this, process, extent](Tracer::Hold hold) {
+          auto space = adopt(process, hold, services_.spaces, services_.leeway.rings(), extent);
           if (space) {
             services_.core_ban.admit(process);
           }
@@ -245,6 +248,10 @@ void Census::finish_adoption(pid_t process, Member& member) {
   }
   spdlog::debug("cannot adopt process {}: {}", process, space.error().message);
   const int code = space.error().code;
+  if (code == ECANCELED) {
+    member.helper_due.reset();
+    return;
+  }
   const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
                        code == EFAULT || code == EIO || code == kSignalCameFirst ||
                        !live_thread_of(process);

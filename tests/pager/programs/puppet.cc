@@ -21,6 +21,7 @@
 //   twin        starts a process that shares this one's memory
 //   bare-forks  forks many times as other C libraries do; each child exits at once
 //   spawn       starts another program, which sleeps, and answers with its process id
+//   spawn-late  the same, but the child waits for SIGUSR1, or 2 s, before its exec
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
 //   churn       answers, then forks, reads and writes until it is killed
 //
@@ -163,6 +164,17 @@ void start_twin() {
   SYS(clone(idle, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
 }
 
+void exec_when_told() {
+  sigset_t told;
+  sigemptyset(&told);
+  sigaddset(&told, SIGUSR1);
+  SYS(sigprocmask(SIG_BLOCK, &told, nullptr));
+  SYS(prctl(PR_SET_NAME, "about-to-exec"));
+  const timespec patience{.tv_sec = 2};
+  sigtimedwait(&told, nullptr, &patience);
+  SYS(execlp("sleep", "sleep", "60", nullptr));
+}
+
 void scatter(size_t count, std::vector<Pages>& memory) {
   constexpr size_t kApart = 2 * kPagesPerMiB * kPage;
   auto* all = static_cast<char*>(
@@ -194,6 +206,9 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
   }
   if (command == "spawn") {
     return std::to_string(in_child([] { SYS(execlp("sleep", "sleep", "60", nullptr)); }));
+  }
+  if (command == "spawn-late") {
+    return std::to_string(in_child(exec_when_told));
   }
   const std::map<std::string, std::function<void()>> preparations = {
       {"pin", [] { SYS(mlockall(MCL_CURRENT)); }},
