@@ -111,6 +111,28 @@ def test_a_process_that_paging_could_deceive_is_not_paged(puppet, attach, tmp_pa
         "a helper has left its code behind")
 
 
+@pytest.mark.parametrize("way, remedy", [
+    ("new-pids", "unshare --fork"), ("no-threads", "RLIMIT_NPROC"),
+    pytest.param("ring", "annotation spillway.trust-io-uring", marks=with_guards)])
+def test_a_process_that_cannot_be_entered_is_told_the_remedy(puppet, attach, tmp_path, way, remedy):
+    puppet.do(way)
+    attach()
+    puppet.do("grow 32")
+    wait_until(lambda: remedy in (tmp_path / "pager.log").read_text(), "the pager explains",
+               seconds=10)
+
+
+@pytest.mark.lengthy
+def test_if_such_a_process_fills_the_limit_the_last_message_has_the_remedy(puppet, attach, tmp_path):
+    puppet.do("no-threads")
+    pager = attach()
+    puppet.send("grow 96")
+    assert pager.wait(timeout=90) == 0
+    last = [line for line in (tmp_path / "pager.log").read_text().splitlines() if "error" in line][-1]
+    assert "killing the container" in last and f"{puppet.pid}: " in last and "RLIMIT_NPROC" in last
+    assert "raise the limit" not in last
+
+
 def test_a_process_whose_filter_kills_for_io_uring_is_paged(puppet, attach):
     puppet.do("confine")
     attach()

@@ -83,7 +83,8 @@ Rings on_this_kernel(Rings wanted) {
 Error ring_in_the_way(std::string_view how) {
   return failure(
       "it {} an io_uring, through which it could discard pages unseen; if it never sends "
-      "MADV_GUARD_INSTALL that way, use --trust-io-uring (see docs/limits.md)",
+      "MADV_GUARD_INSTALL that way, use --trust-io-uring, or where the agent starts the pager, the "
+      "annotation spillway.trust-io-uring or the setting trust_io_uring (see docs/limits.md)",
       how);
 }
 

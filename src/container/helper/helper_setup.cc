@@ -43,6 +43,21 @@ uintptr_t random_remote_address() {
   return 0x6000'0000'0000 + uint64_t{random % (1U << 22)} * kHugePageSize;
 }
 
+Error explain_refused_thread(pid_t thread, Error error) {
+  std::error_code none;  // A new namespace has no link until it has a process.
+  const auto space = [&](const char* name) { return read_symlink(proc_path(thread, name), none); };
+  if (error.code == EINVAL && space("ns/pid") != space("ns/pid_for_children")) {
+    error.message =
+        "it has changed the PID namespace of its children, with unshare or setns, so the kernel "
+        "lets it have no helper thread; have it do its work in a child, as `unshare --fork` does";
+  } else if (error.code == EAGAIN) {
+    error.message =
+        "it may not have one more thread, and paging needs one; raise its RLIMIT_NPROC (ulimit -u) "
+        "or its cgroup's pids.max";
+  }
+  return error;
+}
+
 // The number came through memory that the program can write. A file that only played the part, as
 // one on FUSE could, would name descriptors of the pager's own in the events that it faked.
 Result<Fd> borrow_genuine(pid_t helper, uint64_t descriptor, std::string_view kind) {
@@ -124,7 +139,11 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
     }
-    TRY_ASSIGN(helper->inner_id_, borrowed.call({SYS_clone, {kThreadFlags}}));
+    const auto id = borrowed.call({SYS_clone, {kThreadFlags}});
+    if (!id) {
+      return explain_refused_thread(stopped_thread, id.error());
+    }
+    helper->inner_id_ = static_cast<pid_t>(*id);
     return {};
   }();
   if (!cloned && !helper->territory_.empty()) {

@@ -92,6 +92,7 @@ void Census::take(const Room::Reading& reading) {
     last_helper_due = std::max(last_helper_due, member.helper_due.value_or(Instant()));
   }
   last_helper_due_ = last_helper_due;
+  note_refusals();
   review_churn(reading);
   waits_for_a_call_ = waits_for_a_call;
   services_.room.expect_victims_until(std::max(last_helper_due, news_at_ + kNewsLifetime));
@@ -124,6 +125,34 @@ void Census::update_members() {
       services_.tracer.forget(process);
     }
   }
+}
+
+void Census::note_refusals() {
+  std::map<pid_t, std::string> refusals;
+  for (const auto& [process, member] : members_) {
+    if (!member.refusal.empty()) {
+      refusals.emplace(process, member.refusal);
+    }
+  }
+  const std::lock_guard lock(refusals_mutex_);
+  refusals_ = std::move(refusals);
+}
+
+Census::Refused Census::refused() const {
+  const std::lock_guard lock(refusals_mutex_);
+  Refused refused;
+  uint64_t most = 0;
+  for (const auto& [process, reason] : refusals_) {
+    const uint64_t resident =
+        thread_stat(live_thread_of(process).value_or(process)).value_or(TaskStat{}).resident_bytes;
+    refused.resident_bytes += resident;
+    if (resident > most) {
+      most = resident;
+      refused.largest = process;
+      refused.reason = reason;
+    }
+  }
+  return refused;
 }
 
 void Census::review_churn(const Room::Reading& reading) {
@@ -242,6 +271,7 @@ void Census::finish_adoption(pid_t process, Member& member) {
   if (space) {
     member.space = *space;
     member.helper_due.reset();
+    member.refusal.clear();
     member.watched_size = 0;
     ++services_.tally.adoptions;
     return;
@@ -257,6 +287,9 @@ void Census::finish_adoption(pid_t process, Member& member) {
                        !live_thread_of(process);
   member.adopt_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
   member.helper_due = passing ? member.helper_due : Instant();
+  if (!passing) {
+    member.refusal = space.error().message;
+  }
   if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
     spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);
   }

@@ -2,6 +2,7 @@
 
 #include <future>
 #include <map>
+#include <mutex>
 #include <thread>
 
 #include "container/procfs.h"
@@ -41,6 +42,14 @@ class Census {
   // Whether an adoption is waiting for a long system call to end.
   bool waits_for_a_call() const { return waits_for_a_call_; }
 
+  // The processes that could not be adopted, for a reason that is not likely to pass.
+  struct Refused {
+    uint64_t resident_bytes = 0;  // Of them all.
+    pid_t largest = 0;
+    std::string reason;  // Of the largest. It gives the remedy.
+  };
+  Refused refused() const;
+
  private:
   struct Member {
     std::weak_ptr<AddressSpace> space;
@@ -50,6 +59,7 @@ class Census {
     Instant first_attempt_at{};
     int attempts = 0;
     int failures = 0;
+    std::string refusal;        // Why it cannot be adopted, if that is known.
     uint64_t watched_size = 0;  // Its virtual size when all its mappings were last watched.
     Instant watched_at{};
     uint64_t seen_size = 0;
@@ -59,6 +69,7 @@ class Census {
   void work(const std::function<void()>& engage);
   void take(const Room::Reading& reading);
   void update_members();
+  void note_refusals();
   void review_churn(const Room::Reading& reading);
   void visit(pid_t process, Member& member, const Room::Reading& reading);
   void consider_adopting(pid_t process, Member& member, const TaskStat& stat,
@@ -78,6 +89,8 @@ class Census {
   std::atomic<Instant> stirred_at_ = monotonic_now();
   std::atomic<Instant> routine_due_{};
   std::atomic<Instant> last_helper_due_{};
+  mutable std::mutex refusals_mutex_;
+  std::map<pid_t, std::string> refusals_;
 
   // Only the census's own thread touches these.
   std::map<pid_t, Member> members_;

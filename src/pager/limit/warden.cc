@@ -24,6 +24,20 @@ constexpr Duration kHopelessAfter = 3s;
 // Ten seconds' worth or more. Time alone proves nothing: the evictor may have been waiting.
 constexpr uint64_t kHopelessSweeps = 2000;
 
+std::string cause_and_remedy(const Room::Reading& reading, const Census::Refused& refused) {
+  // Every container has a few small processes that are never paged, and they are not to blame.
+  if (static_cast<int64_t>(refused.resident_bytes) > reading.limit / 4) {
+    return fmt::format("{} belongs to processes that the pager cannot enter, chiefly {}: {}",
+                       format_size(refused.resident_bytes), refused.largest, refused.reason);
+  }
+  const auto shared = static_cast<int64_t>(reading.breakdown.shared);
+  return fmt::format(
+      "{} of shared memory, {} of the kernel's, and {} that is locked, pinned, mapped from a file "
+      "or out of reach; raise the limit",
+      format_size(shared), format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
+      format_size(reading.breakdown.anonymous));
+}
+
 }  // namespace
 
 Warden::Warden(Services& services, std::function<void()> engage)
@@ -135,13 +149,8 @@ void Warden::give_up_if_hopeless(const Room::Reading& reading, Instant now) {
     had_hope_at_sweep_ = sweeps;
   }
   if (now - had_hope_at_ > kHopelessAfter || sweeps - had_hope_at_sweep_ > kHopelessSweeps) {
-    spdlog::error(
-        "killing the container: its limit of {} is full of what cannot be paged: {} of shared "
-        "memory, {} of the kernel's, and {} that is locked, pinned or out of reach; raise the "
-        "limit",
-        limit, format_size(shared),
-        format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
-        format_size(reading.breakdown.anonymous));
+    spdlog::error("killing the container: its limit of {} is full of what cannot be paged: {}",
+                  limit, cause_and_remedy(reading, census_.refused()));
     brake_.release();
     services_.cgroup.kill_all();
     had_hope_at_ = monotonic_now();

@@ -18,6 +18,8 @@
 //   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
 //   userfaultfd makes one; "userfaultfd-away" registers a page with one that only a child keeps
 //   pagemap     opens its /proc/self/pagemap
+//   new-pids    has its future children start a new PID namespace
+//   no-threads  becomes a user who may have no more threads
 //   twin        starts a process that shares this one's memory
 //   bare-forks  forks many times as other C libraries do; each child exits at once
 //   spawn       starts another program, which sleeps, and answers with its process id
@@ -34,6 +36,7 @@
 #include <signal.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -164,6 +167,13 @@ void start_twin() {
   SYS(clone(idle, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
 }
 
+void forbid_threads() {
+  constexpr uid_t kNobody = 65534;
+  const rlimit none{0, 0};
+  SYS(setrlimit(RLIMIT_NPROC, &none));
+  SYS(setuid(kNobody));
+}
+
 void exec_when_told() {
   sigset_t told;
   sigemptyset(&told);
@@ -218,6 +228,8 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       {"userfaultfd", [] { own_userfaultfd(0); }},
       {"userfaultfd-away", give_userfaultfd_away},
       {"pagemap", [] { SYS(open("/proc/self/pagemap", O_RDONLY)); }},
+      {"new-pids", [] { SYS(unshare(CLONE_NEWPID)); }},
+      {"no-threads", forbid_threads},
       {"twin", start_twin},
       {"bare-forks", make_bare_forks},
       {"confine", forbid_io_uring}};
