@@ -16,6 +16,7 @@ using pager::Guardian;
 using pager::Job;
 using pager::Pager;
 
+constexpr const char* kCgroupPrefix = "spillway-";
 constexpr uint64_t kSmallestLimit = 8 * kMiB;
 // Each thread takes a whole huge page before version 2 can slow it down. A limit below this leaves
 // too small a reserve for that, and the kernel would kill the command.
@@ -83,7 +84,8 @@ Result<int> run(RunOptions options) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
   }
   TRY_ASSIGN(const Cgroup cgroup,
-             Cgroup::create("spillway-" + unique_name_of(::getpid()), options.memory));
+             Cgroup::create(kCgroupPrefix + unique_name_of(::getpid()), options.memory));
+  cgroup.remove_abandoned_siblings(kCgroupPrefix);
   const Result<int> wait_status = run_in(cgroup, options, *loop, *borrower);
   const Status removed = cgroup.remove();
   borrower->close();

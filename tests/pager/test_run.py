@@ -10,7 +10,7 @@ import time
 import pytest
 
 from harness import MIB, SPILLWAY, process, wait_until
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, PUPPET, Puppet
 
 NOBODY = 65534
 
@@ -129,3 +129,18 @@ def test_a_job_that_is_suspended_in_the_middle_of_a_fork_resumes(spilling):
         os.killpg(container.pager.pid, number)
     children = set()
     wait_until(lambda: children.update(puppet.cgroup.pids()) or len(children) > 4, "it forks on", 10)
+
+
+def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_with_its_guardian(contain, cleanup):
+    killed = contain(64 * MIB, PUPPET)
+    puppet = Puppet(killed.pager)
+    cleanup.callback(puppet.cgroup.remove)
+    (guardian,) = set(process.children(killed.pager.pid)) - {puppet.pid}
+    os.kill(guardian, signal.SIGKILL)
+    wait_until(lambda: not process.state(guardian), "the guardian has died")
+    killed.pager.kill()
+    killed.finish()
+    wait_until(lambda: not process.state(puppet.pid), "the puppet has ended")
+
+    assert contain(64 * MIB, "true").finish().status == 0
+    assert not puppet.cgroup.path.exists()

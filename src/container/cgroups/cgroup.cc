@@ -15,6 +15,7 @@
 #include "container/cgroups/delegation.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/cgroups/nursery.h"
+#include "container/procfs.h"
 
 namespace spillway {
 namespace {
@@ -53,7 +54,38 @@ Result<Fd> open_claim(const Path& cgroup) {
   return file ? std::move(file) : open_file(cgroup / "cgroup.kill", O_WRONLY);
 }
 
+// For a cgroup named PREFIX + unique_name_of(its maker), who claims it just after making it. Of a
+// maker in another PID namespace, or one whose id has been reused, only the age can tell.
+bool maker_has_had_its_chance(const Path& path, std::string_view prefix) {
+  constexpr time_t kSecondsToClaim = 60;
+  const std::string name = path.filename();
+  const auto numbers = split(std::string_view(name).substr(prefix.size()), '-');
+  const auto maker = numbers.size() == 2 ? parse_number<pid_t>(numbers[0]) : std::nullopt;
+  if (!maker || !parse_number<uint64_t>(numbers[1])) {
+    return false;
+  }
+  struct stat status {};
+  return (name.substr(prefix.size()) == unique_name_of(*maker) && ::kill(*maker, 0) < 0 &&
+          errno == ESRCH) ||
+         (::stat(path.c_str(), &status) == 0 &&
+          ::time(nullptr) - status.st_ctime > kSecondsToClaim);
+}
+
 }  // namespace
+
+void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
+  std::error_code gone;
+  fs::directory_iterator entry(path_.parent_path(), gone);
+  for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
+    const Path& path = entry->path();
+    if (path != path_ && path.filename().native().starts_with(prefix) &&
+        maker_has_had_its_chance(path, prefix) && !is_claimed(path)) {
+      if (const auto sibling = open(path); sibling && sibling->processes().empty()) {
+        for_each_cgroup(path, [](const Path& each) { ::rmdir(each.c_str()); });
+      }
+    }
+  }
+}
 
 Result<Cgroup> Cgroup::open(const Path& path) {
   Cgroup cgroup;

@@ -72,6 +72,9 @@ class Cgroup {
   // Returns once no process is left.
   void kill_all() const;
   Status remove() const;
+  // Removes the empty cgroups beside this one that killed pagers have left behind: those that are
+  // named `prefix` + unique_name_of(the pager), and that nobody claims.
+  void remove_abandoned_siblings(std::string_view prefix) const;
 
  private:
   Cgroup() = default;
