@@ -37,3 +37,19 @@ now adds every borrower's growth to totals of its own. Borrowers report when the
 lose a page; and they tell a restarted agent what the last one had counted, or each restart would look
 like a burst of old losses. A container that has not spilled has no series: at the target's 60,000
 containers, 3,000 of them spilling, that is a twentieth as many.
+
+## When zero degraded bytes meant "no news"
+
+A rolling restart that went on as soon as `degraded_bytes` was zero lost pages on a loaded machine. A donor that
+restarts before the volume is ever refused is only *reconnecting*, and that did not count. Counting it closes one
+of four gaps, all with the same cause: the figure said what the volume had heard, not what was so.
+
+| gap | now |
+|---|---|
+| The connection is being remade. | Its slabs count as degraded. |
+| The volume has not noticed: the end of the connection is still unread, or the host lost power and sent none. | A request for status has the volume ping its donors, and count only those that answer. |
+| The borrower is slow to answer, and its agent shows its last figures. | All its remote pages count as degraded. |
+| Its own agent has just restarted, and lists no borrowers yet. | The agent keeps their number in a file, and its successor waits up to 1 s for them. |
+
+A status costs one ping to each donor, as the leases' renewals do every 2 s. It takes up to 0.75 s in the first second
+of a donor's silence. A shorter wait would show a donor that is only short of processor time as degraded.

@@ -100,3 +100,28 @@ not allow for. After that repair was mended they kept 4 of 4, with a longest pro
 
 Less is sent and as much is saved, presumably because a slot that is freed at once is often overwritten before the disk gets to it.
 It was dropped.
+
+## No assumed speed
+
+A new donor took its disk for 256 MiB/s until it had measured it, and it measured only once three quarters of
+that budget were unsaved. With both donors' disks at 50 MiB/s from the start, 134 MiB were acknowledged and never
+saved, and a reclaim by both with the borrower paused lost pages every time. A measurement also never expired.
+
+| option | |
+|---|---|
+| Assume a slow disk | Any figure is too high for some disk, and the estimate took seconds to rise. |
+| Write a probe at start, and again every so often | A third of a second of a fast disk is 500 MB, for each start of each agent. Most are idle, and would measure for nobody. |
+| **Start at zero, and raise the rate to what real saves prove** | Chosen. A disk that saved B bytes in t does at least B / (t + 0.1 s), which allows for a throttle's burst. |
+
+That bound is applied at once during the first 250 ms of each busy period, so a fast disk earns more than the old
+assumption in about 25 ms. On a shared disk each donor also proves its own rate. A write renews a measurement that
+is 5 s old, and discards one that is 10 s old. An idle donor does nothing.
+
+Three older flaws came out on the way, each hidden by the one before:
+
+- A slow disk that was merely kept busy was declared unfit after 5 s, because the donor judged it just after
+  acknowledging up to the limit. An unfit donor acknowledges everything. It now judges before it acknowledges.
+- A volume took a donor that had blamed its disk for stalled all the same, and wrote the pages again, to the same
+  slow disks: 97 of 120 batches in a unit test, and now 34.
+- When a stripe on quick disks was full, the next batch went into holes on slow ones rather than wait a
+  millisecond for the next lease. It now waits up to 10 ms.

@@ -19,6 +19,14 @@ groups:
           summary: "{{ $labels.name }} on {{ $labels.instance }} has pages with no copy left."
           runbook: docs/alerts.md#spillwaypagesunreadable
 
+      - alert: SpillwayPagesUnreachable
+        expr: spillway_volume_unreachable_bytes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has pages whose donors are all silent."
+          runbook: docs/alerts.md#spillwaypagesunreachable
+
       - alert: SpillwayReclaimDroppedSlabs
         expr: increase(spillway_donor_dropped_bytes_total[10m]) > 0
         labels: {severity: critical}

@@ -31,6 +31,8 @@ tests:
     input_series:
       - {series: 'spillway_volume_lost_bytes{instance="sick", name="job"}', values: 0 4096x3 0}
       - {series: 'spillway_volume_lost_bytes{instance="well", name="job"}', values: 0 4096 0x3}
+      - {series: 'spillway_volume_unreachable_bytes{instance="sick"}', values: 0 4096x3 0}
+      - {series: 'spillway_volume_unreachable_bytes{instance="well"}', values: 0 4096 0x3}
       - {series: 'spillway_volume_waiting_for_room{instance="sick"}', values: 0 1x3 0}
       - {series: 'spillway_volume_waiting_for_room{instance="well"}', values: 0 1 0 1 0 0}
     promql_expr_test:
@@ -39,6 +41,7 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpillwayPagesUnreadable", instance="sick"}', value: 1}
+          - {labels: '{alertname="SpillwayPagesUnreachable", instance="sick"}', value: 1}
           - {labels: '{alertname="SpillwayPageOutsBlocked", instance="sick"}', value: 1}
       - {<<: *none, eval_time: 5m}
     alert_rule_test:

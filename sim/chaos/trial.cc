@@ -66,7 +66,6 @@ class Trial {
             DonorOptions{.slab_size = slab_pages_ * page_size_,
                          .offer = (uint64_t{2} << random_.below(6)) * slab_pages_ * page_size_,
                          .park_grace = kParkGrace,
-                         .assumed_disk_rate = disk_rate_ / 4,
                          .save_size = slab_pages_ * page_size_ / 4,
                          .parking_window = 2 * slab_pages_ * page_size_}};
   }

@@ -29,7 +29,6 @@ constexpr Duration kStep = 500ms;
 Cluster::Options cluster_for(const FleetOptions& options) {
   DonorOptions donor;
   donor.slab_size = scaled_down(donor.slab_size);
-  donor.assumed_disk_rate = scaled_down(donor.assumed_disk_rate);
   donor.save_size = scaled_down(donor.save_size);
   donor.parking_window = scaled_down(donor.parking_window);
   return {options.hosts, options.racks, kMaxDriftPpm, donor};

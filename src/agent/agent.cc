@@ -62,7 +62,7 @@ Status Agent::start_scouting() {
 }
 
 Status Agent::start_serving() {
-  roster_.emplace(loop_, system_->environment());
+  roster_.emplace(loop_, system_->environment(), Path(config_.socket) += ".borrowers");
   membership_.emplace(loop_, config_.membership,
                       Candidate{donor_->address(), config_.donor.site.rack},
                       [this] { publish_terms(); });

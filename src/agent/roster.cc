@@ -1,25 +1,61 @@
 #include "agent/roster.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "control/figures.h"
 
 namespace spillway {
 namespace {
 
-constexpr Duration kSurveyPatience = 300ms;
+// A borrower waits for most of this for a donor that has just gone silent.
+constexpr Duration kSurveyPatience = 1s;
+// Borrowers that have lost their agent call again four times a second.
+constexpr Duration kTimeToReturn = 1s;
 // Borrowers come and degrade in crowds; one round of shares serves a whole crowd.
 constexpr Duration kReshareDelay = 50ms;
 
 }  // namespace
 
-Roster::Roster(EventLoop& loop, const Environment& env)
+Roster::Roster(EventLoop& loop, const Environment& env, Path count_file)
     : clock_(loop),
+      count_file_(std::move(count_file)),
       undertaker_(loop, env),
       reshare_(loop.new_timer([this] { share_repair(); })),
-      survey_end_(loop.new_timer([this] { finish_survey(); })) {}
+      survey_end_(loop.new_timer([this] { finish_survey(); })),
+      return_deadline_(loop.new_timer([this] { stop_expecting(); })) {
+  if (const Result<std::string> text = read_file(count_file_)) {
+    std::istringstream(*text) >> expected_;
+  }
+  if (expected_ > 0) {
+    return_deadline_->set(clock_.now() + kTimeToReturn);
+  }
+}
+
+void Roster::note_count() {
+  const size_t count =
+      std::ranges::count_if(members_, [](const Member& member) { return !!member.enrolment; });
+  if (count < expected_) {
+    return;
+  }
+  expected_ = 0;
+  return_deadline_->cancel();
+  // In place, because truncating or replacing a file may wait for the disk.
+  const std::string text = fmt::format("{:<10}\n", count);
+  if (const Result<Fd> file = open_file(count_file_, O_WRONLY | O_CREAT | O_NOFOLLOW)) {
+    std::ignore = ::write(file->get(), text.data(), text.size());
+  }
+  start_survey();
+}
+
+void Roster::stop_expecting() {
+  expected_ = 0;
+  note_count();
+}
 
 void Roster::set_terms(Terms terms) {
   terms_ = std::move(terms);
@@ -48,8 +84,11 @@ void Roster::receive(Members::iterator member, Result<Message> message) {
   if (!message) {
     dismiss(member, message.error());
   } else if (auto* enrolment = std::get_if<Enrolment>(&*message)) {
-    member->enrolment = std::move(*enrolment);
+    const bool is_new = !std::exchange(member->enrolment, std::move(*enrolment));
     send_new_terms(*member);
+    if (is_new) {
+      note_count();
+    }
     reshare_->set_no_later_than(clock_.now() + kReshareDelay);
   } else if (const auto* stats = std::get_if<VolumeStats>(&*message)) {
     count(*member, *stats);
@@ -81,6 +120,7 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
   }
   settle_question(*member);
   members_.erase(member);
+  note_count();
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
 }
 
@@ -108,7 +148,7 @@ void Roster::survey(Surveyed done) {
 }
 
 void Roster::start_survey() {
-  if (survey_end_->is_set() || awaiting_next_survey_.empty()) {
+  if (expected_ > 0 || survey_end_->is_set() || awaiting_next_survey_.empty()) {
     return;
   }
   awaiting_this_survey_ = std::exchange(awaiting_next_survey_, {});
@@ -140,6 +180,10 @@ void Roster::finish_survey() {
                            .protection = member.enrolment->protection.to_string(),
                            .responsive = member.question == Question::kNone,
                            .volume = member.stats});
+      // Nobody knows then whether its copies are still there, nor even how many pages it has.
+      if (!borrowers.back().responsive && !member.enrolment->donors.empty()) {
+        borrowers.back().volume.degraded_bytes = std::max(member.stats.remote_bytes, kPageSize);
+      }
     }
   }
   unanswered_ = 0;

@@ -7,6 +7,7 @@
 
 #include "agent/undertaker.h"
 #include "control/control_channel.h"
+#include "os/file.h"
 
 namespace spillway {
 
@@ -16,7 +17,9 @@ class Roster {
  public:
   using Surveyed = std::function<void(const std::vector<BorrowerStatus>&)>;
 
-  Roster(EventLoop& loop, const Environment& env);
+  // `count_file` tells the next agent how many borrowers there were. Its first survey waits a
+  // moment for them, since a host that showed none would seem to have nothing degraded.
+  Roster(EventLoop& loop, const Environment& env, Path count_file);
 
   // Must come before the first admit().
   void set_terms(Terms terms);
@@ -49,12 +52,15 @@ class Roster {
   void count(Member& member, const VolumeStats& stats);
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
+  void note_count();
+  void stop_expecting();
   void share_repair();
   void start_survey();
   void settle_question(Member& member);
   void finish_survey();
 
   Clock& clock_;
+  Path count_file_;
   Undertaker undertaker_;
   Terms terms_;
   std::string encoded_terms_;
@@ -67,6 +73,9 @@ class Roster {
   std::vector<Surveyed> awaiting_next_survey_;
   size_t unanswered_ = 0;
   std::unique_ptr<Timer> survey_end_;
+
+  size_t expected_ = 0;  // Borrowers of the last agent, until they are back or overdue.
+  std::unique_ptr<Timer> return_deadline_;
 };
 
 }  // namespace spillway

@@ -16,6 +16,8 @@ constexpr Duration kReconnectInterval = 250ms;
 // A job must not fail for being started in the middle of a rolling restart.
 constexpr Duration kRestartPatience = 2s;
 constexpr Duration kRepairCheckInterval = 500ms;
+// For donors to answer before a status report. Less than the agent waits for that report.
+constexpr Duration kDonorPatience = 750ms;
 constexpr Duration kClosePatience = 200ms;
 
 Candidates share(std::vector<Candidate> candidates) {
@@ -56,7 +58,7 @@ class EnrolledBorrower final : public Borrower {
   // The channel stays open, so that the agent finishes with any donor that was too slow.
   void close() override {
     final_stats_ = stats();
-    report();
+    report(final_stats_);
     closed_ = true;
     reconnect_->cancel();
     repair_check_->cancel();
@@ -101,11 +103,18 @@ class EnrolledBorrower final : public Borrower {
     }
   }
 
-  void report() {
+  void report(const VolumeStats& figures) {
     if (channel_) {
-      reported_ = stats();
+      reported_ = figures;
       channel_->send(reported_);
     }
+  }
+
+  void answer_stats_request() {
+    if (closed_) {
+      return report(final_stats_);
+    }
+    volume_->confirm_stats(kDonorPatience, [this](const VolumeStats& figures) { report(figures); });
   }
 
   void note_donors() {
@@ -120,7 +129,7 @@ class EnrolledBorrower final : public Borrower {
   void check_repair() {
     const VolumeStats now = stats();
     if (now.pages_lost != reported_.pages_lost) {
-      report();  // This process may be killed before the agent next asks.
+      report(now);  // This process may be killed before the agent next asks.
     }
     const bool repairing = now.degraded_bytes > 0;
     if (std::exchange(enrolment_.repairing, repairing) != repairing) {
@@ -140,7 +149,7 @@ class EnrolledBorrower final : public Borrower {
     } else if (const auto* refusal = std::get_if<Refusal>(&*message)) {
       lose_agent(refusal->error);
     } else if (std::holds_alternative<StatsRequest>(*message)) {
-      report();
+      answer_stats_request();
     } else if (!closed_) {
       apply(*std::move(message));
     }

@@ -54,9 +54,10 @@ inline constexpr std::array kVolumeFigures = {
     FIGURE(stored_bytes, kGauge, "Pages held, each counted once."),
     FIGURE(remote_bytes, kGauge, "Pages with a copy on a donor."),
     FIGURE(disk_bytes, kGauge, "Pages with a copy on local disk."),
-    FIGURE(degraded_bytes, kGauge, "Pages with a copy that is gone, damaged, parked or silent."),
+    FIGURE(degraded_bytes, kGauge, "Pages with a copy that is gone, damaged, parked or in doubt."),
     FIGURE(makeshift_bytes, kGauge, "Pages placed otherwise than their protection asks."),
     FIGURE(lost_bytes, kGauge, "Pages with too few copies left to be read."),
+    FIGURE(unreachable_bytes, kGauge, "Pages that cannot be read until a silent donor answers."),
     FIGURE(leased_bytes, kGauge, "Slabs leased from donors."),
     FIGURE(metadata_bytes, kGauge, "Memory for the page table and the maps of the slabs."),
     FIGURE(donors, kGauge, "Donors that hold slabs of this volume."),
@@ -70,7 +71,7 @@ inline constexpr std::array kVolumeFigures = {
     FIGURE(rerouted_writes, kCounter, "Late or refused writes that went elsewhere."),
     FIGURE(failed_handshakes, kCounter, "Calls to donors with another version or another secret."),
     FIGURE(sent_bytes, kCounter, "Traffic to donors."),
-    FIGURE(received_bytes, kCounter, "Traffic from donors, but for a pager's direct reads."),
+    FIGURE(received_bytes, kCounter, "Traffic from donors."),
 };
 #undef FIGURE
 // clang-format on

@@ -223,6 +223,9 @@ std::string BorrowerStatus::condition() const {
   if (volume.lost_bytes != 0) {
     return "HAS LOST PAGES";
   }
+  if (volume.unreachable_bytes != 0) {
+    return "PAGES UNREACHABLE";
+  }
   if (volume.waiting_for_room) {
     return "waiting for room";
   }

@@ -53,7 +53,8 @@ struct BorrowerStatus {
   pid_t pid = 0;
   std::string name;
   std::string protection;
-  bool responsive = true;  // If not, the figures are the last that it gave.
+  // If not, the figures are the last that it gave, and all its remote pages count as degraded.
+  bool responsive = true;
   VolumeStats volume;
 
   // For people: "protected", or the worst that is wrong.

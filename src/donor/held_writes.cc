@@ -16,12 +16,11 @@ std::optional<Outcome> HeldWrites::submit(Writer& writer, Tenant& tenant, const 
   const Instant now = ledger_.env().clock.now();
   const Instant urgent_at = now + (is_repair ? 0s : kLongestYield);
   const bool is_first = queue_.empty() || urgent_at < queue_.begin()->first;
-  write_behind_.look_soon();
+  write_behind_.note_write_arrived();
   const auto outcome = decide(tenant.find(request.slab), extents, is_first && has_room(urgent_at));
   if (!outcome) {
     ++ledger_.stats().delayed_writes;
-    const Instant tell_at =
-        is_repair || write_behind_.is_disk_shared() ? Instant::max() : now + kTellingWait;
+    const Instant tell_at = is_repair ? Instant::max() : now + kTellingWait;
     queue_.emplace(urgent_at,
                    Write{&writer, &tenant, request, {extents.begin(), extents.end()}, tell_at});
   }
@@ -37,7 +36,7 @@ void HeldWrites::review() {
       next = queue_.erase(next);
       write_behind_.look_soon();
     } else {
-      if (ledger_.env().clock.now() >= write.tell_at) {
+      if (ledger_.env().clock.now() >= write.tell_at && write_behind_.is_disk_to_blame()) {
         write.tell_at = Instant::max();
         write.writer->tell_of_slow_disk(*slab);
       }

@@ -37,8 +37,10 @@ struct DonorOptions {
   // This much may exist only in memory however slow the disk is. If that is more than the disk
   // writes in the deadline, a reclaim that has to park it all drops the rest.
   uint64_t unsaved_floor = 0;
-  uint64_t assumed_disk_rate = 256 * kMiB;  // Bytes a second, until it is measured.
-  uint64_t save_size = 4 * kMiB;            // Of one write behind.
+  // Bytes a second that the disk is trusted with while there is no measurement. An agent leaves it
+  // at zero; only a simulation knows its disks beforehand.
+  uint64_t assumed_disk_rate = 0;
+  uint64_t save_size = 4 * kMiB;  // Of one write behind.
   // How much parking to have under way at once, if that is more than a few slabs.
   uint64_t parking_window = 64 * kMiB;
 };

@@ -73,7 +73,10 @@ void Saver::save(Slab& slab, uint64_t most) {
 // Makes the block clean, and adds what was dirty in it to the list.
 void Saver::take_block(Slab& slab, unsigned block, std::vector<Extent>& extents) const {
   slab.dirty &= ~bit(block);
-  const Extent part = written_part_of(slab, block);
+  // All of it, since that is what it counts for when the disk is measured.
+  const uint64_t start = block * block_size_;
+  const uint64_t size = std::min(block_size_, slab.memory->bytes().size() - start);
+  const Extent part{static_cast<uint32_t>(start), static_cast<uint32_t>(size)};
   if (slab.dirty_pages.empty()) {
     return append_extent(extents, part);
   }

@@ -23,6 +23,8 @@ constexpr size_t kSharedSaves = 4;
 constexpr Duration kShortestSpell = 300ms;
 
 constexpr Duration kBusyStep = 20ms;
+// Another donor may need the part of a shared budget that this one holds.
+constexpr Duration kSharingStep = 100ms;
 constexpr Duration kIdleStep = 1s;
 constexpr Duration kCatchUpTime = 5s;
 
@@ -37,8 +39,24 @@ WriteBehind::WriteBehind(Ledger& ledger, Host& host)
   set_budget(0);
 }
 
+void WriteBehind::note_write_arrived() {
+  if (!ledger_.options().has_disk) {
+    return;
+  }
+  const Instant now = clock_.now();
+  if (gauge_.forget_if_expired(now) || now > last_step_ + kBusyStep) {
+    set_budget(gauge_.exchange(now, unsaved(), ledger_.is_reclaiming()).unsaved_bytes);
+  }
+  // One try is enough. If there is too little to save, it costs little to start from zero again.
+  const bool is_ageing = gauge_.needs_renewal(now);
+  if (std::exchange(was_ageing_, is_ageing) != is_ageing && is_ageing) {
+    spell_until_ = now + kShortestSpell;
+  }
+  look_soon();
+}
+
 uint64_t WriteBehind::strain() const {
-  if (!is_binding() || is_disk_shared() || unsaved() <= high_water_) {
+  if (!is_binding() || !is_disk_to_blame() || unsaved() <= high_water_) {
     return 0;
   }
   return std::min(kFullStrain,
@@ -60,6 +78,8 @@ void WriteBehind::step() {
   const Saver& saver = ledger_.saver();
   const DiskGauge::Others others = gauge_.exchange(now, unsaved(), ledger_.is_reclaiming());
   set_budget(others.unsaved_bytes);
+  // Before more is acknowledged: a disk that is only kept busy has not fallen behind.
+  judge_disk(now);
   host_.on_budget_changed();
   // A reclaim has the disk to itself.
   const bool yielding = ledger_.is_reclaiming() || others.reclaiming;
@@ -68,10 +88,11 @@ void WriteBehind::step() {
     save_some(now, others.savers);
   }
   gauge_.measure(now, saver.bytes_ever_saved(), saver.saves_in_flight() > 0);
-  judge_disk(now);
 
   if (saver.saves_in_flight() > 0 || yielding || !has_room_for_all()) {
     wake_by(now + kBusyStep);
+  } else if (unsaved() > 0 && is_disk_shared()) {
+    wake_by(now + kSharingStep);
   } else if (unsaved() > 0 || !ledger_.disk_is_fit()) {
     wake_by(now + kIdleStep);
   }

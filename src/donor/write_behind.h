@@ -16,6 +16,9 @@ namespace spillway {
 // writes are acknowledged only as the disk catches up, a repair's first. If it fails or doesn't
 // catch up, it is unfit: the donor grants nothing, and asks its volumes to leave, until it is fit.
 //
+// A disk without a recent measurement has no budget. The first write is saved at once, and the
+// budget grows with what the saves prove.
+//
 // DonorOptions::unsaved_floor trades that certainty for speed: within it no write waits, and a
 // donor that lends no more than that saves only quiet slabs.
 class WriteBehind {
@@ -34,6 +37,8 @@ class WriteBehind {
 
   // Call it when the disk has been given work, or may have some to do.
   void look_soon() { wake_by(clock_.now() + kLookDelay); }
+  // Call it before asking whether there is room for a write that has just arrived.
+  void note_write_arrived();
   void wake() { timer_->set_soon(); }
 
   bool may_acknowledge() const { return !is_binding() || unsaved() <= limit(); }
@@ -41,8 +46,8 @@ class WriteBehind {
   // share of the disk.
   bool has_room_for_all() const { return !is_binding() || unsaved() <= floored(page_out_water_); }
 
-  // Then a volume would gain nothing by going to another of its donors.
-  bool is_disk_shared() const { return ledger_.env().disk.board() != nullptr; }
+  // Whether a write that is held says that this donor's disk is too slow for its borrowers.
+  bool is_disk_to_blame() const { return !is_disk_shared() && gauge_.has_found_limit(); }
   // For Load::strain.
   uint64_t strain() const;
   void add_to(DonorStats& stats) const;
@@ -50,6 +55,8 @@ class WriteBehind {
  private:
   static constexpr Duration kLookDelay = 5ms;
 
+  // Then a volume would gain nothing by going to another of its donors.
+  bool is_disk_shared() const { return ledger_.env().disk.board() != nullptr; }
   bool is_binding() const { return ledger_.options().has_disk && ledger_.disk_is_fit(); }
   uint64_t unsaved() const { return ledger_.saver().unsaved_bytes(); }
   uint64_t floored(uint64_t bytes) const {
@@ -75,6 +82,7 @@ class WriteBehind {
   uint64_t page_out_water_ = 0;
   uint64_t high_water_ = 0;
   Instant spell_until_{};
+  bool was_ageing_ = false;  // The measurement, when the last write arrived.
   Instant last_step_{};
   Duration over_budget_for_{};
   uint64_t saved_when_over_ = 0;

@@ -13,7 +13,11 @@ namespace spillway {
 struct DiskBoard {
   struct Totals {
     std::atomic<uint64_t> saved_bytes;
-    std::atomic<uint64_t> rate;  // Bytes a second; zero until it is measured.
+    std::atomic<uint64_t> rate;        // Bytes a second; zero until it is measured.
+    std::atomic<Instant> measured_at;  // When the disk last had enough work to confirm that.
+    // When the disk last went from idle to busy, and `saved_bytes` then.
+    std::atomic<Instant> busy_since;
+    std::atomic<uint64_t> saved_before_busy;
   };
 
   // Written by one donor, and void unless it is kept fresh.

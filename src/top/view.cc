@@ -179,8 +179,8 @@ Table borrower_table() {
 
 Tone tone_of(const BorrowerStatus& borrower) {
   const VolumeStats& volume = borrower.volume;
-  if (volume.lost_bytes != 0 || volume.waiting_for_room || !volume.stalls.reason.empty() ||
-      !borrower.responsive) {
+  if (volume.lost_bytes + volume.unreachable_bytes != 0 || volume.waiting_for_room ||
+      !volume.stalls.reason.empty() || !borrower.responsive) {
     return Tone::kAlarm;
   }
   return volume.degraded_bytes + volume.makeshift_bytes != 0 ? Tone::kWarning : Tone::kPlain;

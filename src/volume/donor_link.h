@@ -50,6 +50,8 @@ class DonorLink final : private Call::Caller {
   // Whether the donor has answered a request sent at `time` or later, and so has reported all that
   // it knew then. If not, this sends one.
   bool confirm(Instant time);
+  // The same, but it sends nothing. False without a connection: the donor may have restarted.
+  bool is_confirmed(Instant time) const { return is_up() && confirmed_at_ >= time; }
 
   void adopt(Member& member);
   // Frees the member's slab, now or on reconnecting.

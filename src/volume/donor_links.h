@@ -29,6 +29,18 @@ class DonorLinks {
     });
   }
 
+  // Asks each donor that holds slabs to answer, unless it has since `time`. True if none is left to
+  // wait for, which one is not after `patience` of silence.
+  bool confirm_all(Instant time, Duration patience) {
+    bool settled = true;
+    for (const auto& [address, link] : links_) {
+      if (link->slab_count() > 0 && link->reach() < Reach::kSilent) {
+        settled &= link->confirm(time) || link->silence() >= patience;
+      }
+    }
+    return settled;
+  }
+
   bool empty() const { return links_.empty(); }
 
   std::vector<Address> holders() const {

@@ -185,6 +185,7 @@ void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
     current_ = nullptr;
   }
   publish(*stripes_[index]);
+  newest_ = stripes_[index].get();
   ++stripes_ever_added_;
   context_.wake();
 }
@@ -244,24 +245,35 @@ void Layout::free(Stripe& stripe) {
   if (current_ == &stripe) {
     current_ = nullptr;
   }
+  if (newest_ == &stripe) {
+    newest_ = nullptr;
+  }
   unused_indexes_.push_back(stripe.index());
   stripes_[unused_indexes_.back()].reset();
 }
 
-void Layout::add_to(VolumeStats& stats) const {
+void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
+  const auto is_in_doubt = [confirmed_since](const Member& member) {
+    return member.link() != nullptr && !member.link()->is_confirmed(confirmed_since);
+  };
   stats.metadata_bytes += pages().memory_bytes();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
     const MemberMask local = stripe.members_where([](Member& one) { return !one.link(); });
     const MemberMask present = stripe.members_where(std::not_fn(&Member::is_gone));
+    const MemberMask answering =
+        stripe.members_where([](Member& one) { return one.reach() < Reach::kSilent; });
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
-    stats.degraded_bytes += stripe.is_degraded() ? bytes : 0;
+    stats.degraded_bytes +=
+        stripe.is_degraded() || stripe.members_where(is_in_doubt) != 0 ? bytes : 0;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
-    stats.lost_bytes +=
+    const uint64_t lost =
         stripe.is_enough(present) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
+    stats.lost_bytes += lost;
+    stats.unreachable_bytes += stripe.is_enough(present & answering) ? 0 : bytes - lost;
     stats.metadata_bytes += stripe.memory_bytes();
   });
 }

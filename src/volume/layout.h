@@ -36,6 +36,7 @@ class Layout {
   uint64_t dense_room() const;
   // And of that, what is not on donors with slow disks.
   uint64_t quick_room() const;
+  bool is_newest_stripe_quick() const { return newest_ != nullptr && !newest_->slow; }
   uint32_t stripe_capacity() const { return stripe_capacity_; }
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
@@ -60,7 +61,8 @@ class Layout {
   void free_idle(uint64_t reserve);
 
   bool empty() const { return stripes_.size() == unused_indexes_.size(); }
-  void add_to(VolumeStats& stats) const;
+  // A copy counts only if its donor has answered a request from `confirmed_since` or later.
+  void add_to(VolumeStats& stats, Instant confirmed_since) const;
 
   // `visit` may free the stripe that it is given.
   template <typename Visit>
@@ -96,6 +98,7 @@ class Layout {
   uint64_t stripes_ever_added_ = 0;
   std::array<uint64_t, 2> roomy_pages_{};  // By whether their stripes are slow.
   Stripe* current_ = nullptr;
+  Stripe* newest_ = nullptr;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;
 };

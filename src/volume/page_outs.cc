@@ -20,6 +20,7 @@ constexpr Duration kCongestionTime = 1s;
 // A caller may take the room that a repair was read for. The next stripe is then the repair's.
 constexpr Duration kMovePatience = 1s;
 constexpr Duration kRecheck = 10ms;
+constexpr Duration kTimeToLease = 10ms;
 
 }  // namespace
 
@@ -103,6 +104,9 @@ void PageOuts::dispatch() {
   for (Batch& batch : batches_) {
     while ((batch.unsent &= batch.unsaved) != 0) {
       Stripe* const stripe = layout_.pick(batch.floor);
+      if (stripe != nullptr && waits_for_quicker(batch, *stripe)) {
+        break;
+      }
       if (stripe != nullptr) {
         start_attempt(batch, *stripe);
       } else if (batch.is_move && context_.now() >= batch.wait_until) {
@@ -117,6 +121,19 @@ void PageOuts::dispatch() {
       }
     }
   }
+}
+
+// If the last lease was from donors with quick disks, the next one is probably on its way.
+bool PageOuts::waits_for_quicker(Batch& batch, const Stripe& stripe) {
+  if (!stripe.slow || batch.is_move || !layout_.is_newest_stripe_quick()) {
+    return false;
+  }
+  batch.quick_room_by = std::min(batch.quick_room_by, context_.now() + kTimeToLease);
+  if (context_.now() >= batch.quick_room_by) {
+    return false;
+  }
+  context_.wake_by(batch.quick_room_by);
+  return true;
 }
 
 void PageOuts::start_attempt(Batch& batch, Stripe& stripe) {
@@ -223,7 +240,8 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
   }
   const bool late = now >= attempt.sent_at + attempt.patience;
   for (const unsigned member : SetBits(late ? attempt.unanswered : 0)) {
-    if (DonorLink* link = attempt.stripe.member(member).link()) {
+    // One that has blamed its disk is not stalled, and a second write would only add to its load.
+    if (DonorLink* link = attempt.stripe.member(member).link(); link && !link->has_slow_disk()) {
       link->suspect(Reach::kStalled, attempt.patience);
     }
   }

@@ -61,8 +61,9 @@ class PageOuts {
     PageMask unsent = 0;
     unsigned stalls = 0;
     Precedence precedence = Precedence::kOrdinary;
-    Instant wait_until{};     // For a move: how long it may wait for room.
-    Instant hopeful_until{};  // And for a late write, if it has nowhere else to go.
+    Instant wait_until{};                    // For a move: how long it may wait for room.
+    Instant hopeful_until{};                 // And for a late write, if it has nowhere else to go.
+    Instant quick_room_by = Instant::max();  // After this it settles for slow disks.
 
     void add(const Page& page);
   };
@@ -88,6 +89,7 @@ class PageOuts {
   Batch* admit(size_t count, Completion& done);
   SealedPages take_spare();
   void seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
+  bool waits_for_quicker(Batch& batch, const Stripe& stripe);
   void start_attempt(Batch& batch, Stripe& stripe);
   void lay_out(const Attempt& attempt);
   void send(Attempt& attempt, unsigned member_index);

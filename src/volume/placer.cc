@@ -17,6 +17,8 @@ constexpr Duration kScarcity = 5s;
 
 constexpr Duration kRetry = 200ms;
 constexpr Duration kUpgradeRetry = 2s;
+// A search for quicker disks that had few donors to ask is repeated sooner.
+constexpr Duration kQuickRetryPerProbe = 150ms;
 constexpr Duration kDiskRetry = 1s;
 constexpr Duration kPoll = 5ms;
 
@@ -116,7 +118,8 @@ void Placer::advance(Grade floor, bool only_quick) {
   if (only_quick && (!plan || plan->has_slow_disk())) {
     survey_->widen();
     if (may_settle()) {
-      quick_retry_at_ = now + kUpgradeRetry;
+      quick_retry_at_ = now + kQuickRetryPerProbe *
+                                  static_cast<int64_t>(std::max<size_t>(survey_->sample_size(), 1));
       end_search();
     }
     return;

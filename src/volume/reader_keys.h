@@ -27,6 +27,9 @@ class ReaderKeys {
   const SealKey seal_key;
   // By fetches that succeeded. The volume counts the others when it is asked instead.
   mutable std::atomic<uint64_t> pages_fetched = 0;
+  // Of the readers' requests that were answered, and of the replies.
+  mutable std::atomic<uint64_t> sent_bytes = 0;
+  mutable std::atomic<uint64_t> received_bytes = 0;
 
  private:
   mutable std::mutex mutex_;

@@ -90,9 +90,11 @@ Status ReaderLine::on_reply(const Header& reply, Bytes /*body*/) {
   if (request == requests_.end()) {
     return failure("it sent a reply that fits no request");
   }
+  keys_.received_bytes.fetch_add(Channel::frame_size(reply), std::memory_order_relaxed);
   if (Run* run = request->run) {
     run->state = reply.payload_size > 0 ? Run::State::kArrived : Run::State::kOver;
     const size_t sent = Channel::frame_size({}) + run->extents.size() * sizeof(Extent);
+    keys_.sent_bytes.fetch_add(sent, std::memory_order_relaxed);
     run->due = link_model_ == nullptr
                    ? Instant{}
                    : link_model_->arrival(monotonic_now(), site_, sent, Channel::frame_size(reply));

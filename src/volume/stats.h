@@ -12,9 +12,10 @@ struct VolumeStats {
   uint64_t stored_bytes = 0;
   uint64_t remote_bytes = 0;     // With a copy on a donor.
   uint64_t disk_bytes = 0;       // With a copy on local disk.
-  uint64_t degraded_bytes = 0;   // With a copy that is gone, damaged, parked or long silent.
+  uint64_t degraded_bytes = 0;   // With a copy that is gone, damaged, parked or not known to exist.
   uint64_t makeshift_bytes = 0;  // Placed otherwise than asked, for lack of hosts, racks or room.
   uint64_t lost_bytes = 0;       // With too few copies left to be read, unless a donor returns.
+  uint64_t unreachable_bytes = 0;  // Not lost, but too many of their donors have long been silent.
 
   uint64_t leased_bytes = 0;    // Of slabs on donors.
   uint64_t metadata_bytes = 0;  // The page table and the maps of the slabs.
@@ -22,7 +23,7 @@ struct VolumeStats {
   bool waiting_for_room = false;
   Stalls stalls;  // Filled in by the borrower, not by the volume.
 
-  // Totals since the start. Of what PageReaders fetch, only the pages are counted, when located.
+  // Totals since the start.
   uint64_t pages_out = 0;
   uint64_t pages_in = 0;
   uint64_t pages_lost = 0;     // Page-ins that failed.

@@ -9,6 +9,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kHousekeeping = 500ms;
+constexpr Duration kConfirmationStep = 1ms;
 
 // The parts, each of which uses only those above it.
 struct Parts {
@@ -95,17 +96,11 @@ class StripedVolume final : public Volume {
     context_.options.repair_rate = bytes_per_second;
   }
 
-  VolumeStats stats() const override {
-    VolumeStats stats = context_.totals;
-    stats.waits = waits_.read();
-    stats.pages_in += keys_.pages_fetched;
-    if (parts_) {
-      parts_->layout.add_to(stats);
-      stats.leased_bytes = parts_->links.leased_bytes();
-      stats.donors = donors().size();
-      stats.waiting_for_room = parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
-    }
-    return stats;
+  VolumeStats stats() const override { return stats_confirmed_since(Instant::min()); }
+
+  void confirm_stats(Duration patience, std::function<void(const VolumeStats&)> done) override {
+    confirmation_ = {context_.now(), patience, std::move(done)};
+    context_.wake();
   }
 
   std::vector<StripePlacement> placement() const override {
@@ -135,9 +130,44 @@ class StripedVolume final : public Volume {
   }
 
  private:
+  struct Confirmation {
+    Instant asked_at;
+    Duration patience;
+    std::function<void(const VolumeStats&)> done;
+  };
+
+  VolumeStats stats_confirmed_since(Instant time) const {
+    VolumeStats stats = context_.totals;
+    stats.waits = waits_.read();
+    stats.pages_in += keys_.pages_fetched;
+    stats.sent_bytes += keys_.sent_bytes;
+    stats.received_bytes += keys_.received_bytes;
+    if (parts_) {
+      parts_->layout.add_to(stats, time);
+      stats.leased_bytes = parts_->links.leased_bytes();
+      stats.donors = donors().size();
+      stats.waiting_for_room = parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
+    }
+    return stats;
+  }
+
+  void continue_confirmation(DonorLinks& links) {
+    const Instant now = context_.now();
+    if (links.confirm_all(confirmation_->asked_at, confirmation_->patience) ||
+        now >= confirmation_->asked_at + confirmation_->patience) {
+      const Confirmation ended = *std::exchange(confirmation_, std::nullopt);
+      ended.done(stats_confirmed_since(ended.asked_at));
+    } else {
+      context_.wake_by(now + kConfirmationStep);
+    }
+  }
+
   void step() {
     if (!context_.closed) {
       work(*parts_);
+      if (confirmation_ && !context_.closed) {
+        continue_confirmation(parts_->links);
+      }
     } else if (parts_) {
       const std::vector<Address> holders = donors();
       parts_.reset();
@@ -196,6 +226,7 @@ class StripedVolume final : public Volume {
   std::optional<Parts> parts_;  // None once closed.
   Instant next_housekeeping_{};
   std::array<uint64_t, 2> submitted_before_{};  // The last two housekeepings.
+  std::optional<Confirmation> confirmation_;
 
   Duration close_patience_{};
   std::function<void()> closed_;

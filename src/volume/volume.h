@@ -32,7 +32,12 @@ class Volume : public PageStore {
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
 
+  // As far as the volume has heard. It may be seconds until it hears of a host that lost power.
   virtual VolumeStats stats() const = 0;
+  // Has every donor answer first, and counts the pages of those that do not within `patience` as
+  // degraded. So zero means that each copy existed after this call. `done` is called later, unless
+  // this is called again or the volume is closed first.
+  virtual void confirm_stats(Duration patience, std::function<void(const VolumeStats&)> done) = 0;
   virtual std::vector<StripePlacement> placement() const = 0;
 
   // What the borrower's agent needs for an Obituary: the donors that may hold slabs.

@@ -176,6 +176,27 @@ def test_a_rolling_restart_loses_nothing(start_cluster, start_device, start_pupp
     assert_same(device.read()[REWRITTEN:], data[REWRITTEN:])
 
 
+@pytest.mark.parametrize("borrower", ["runs", "is paused", "has a new agent"])
+def test_a_quick_restart_never_shows_as_whole_protection(start_cluster, start_device, borrower):
+    """The borrower sleeps through the restart, so that no connection is ever refused."""
+    cluster = start_cluster(hosts=3, slab="1M")
+    device = start_device(cluster[0], 4 * MIB)
+    device.fill()
+    assert device.status()["degraded_bytes"] == 0
+    device.process.send_signal(signal.SIGSTOP)
+    cluster[1].restart()
+    cluster[1].pause()
+    if borrower == "has a new agent":
+        cluster[0].kill()
+    if borrower != "is paused":
+        device.process.send_signal(signal.SIGCONT)
+    if borrower == "has a new agent":
+        cluster[0].restart()
+    shown = cluster[0].status()["borrowers"]
+    device.process.send_signal(signal.SIGCONT)
+    assert [entry["degraded_bytes"] for entry in shown] == [4 * MIB]
+
+
 def test_a_donor_of_another_version_is_named_and_passed_over(start_cluster, start_device):
     cluster = start_cluster(hosts=3, slab="1M")
     status = cluster[2].status()

@@ -105,3 +105,10 @@ def test_prometheus_finds_the_cluster_serves_the_dashboard_and_raises_an_alert(
     device.process.terminate()  # The alert must not depend on its being there for the next scrape.
     wait_until(lambda: "SpillwayPagesLost" in prometheus.firing(), "the alert fires", interval=0.2)
     assert "needed pages that were lost" in cluster[0].log.read_text()
+
+
+def test_received_bytes_include_a_pagers_direct_reads(start_cluster, start_puppet):
+    container, puppet = start_puppet(start_cluster(hosts=3, slab="4M")[0])
+    puppet.do("check")
+    paged_in = container.borrowed("pages_in") * PAGE
+    assert container.borrowed("received_bytes") >= paged_in > 16 * MIB

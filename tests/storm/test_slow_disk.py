@@ -1,6 +1,8 @@
 """A reclaim keeps its deadline on a disk that has just turned slow, or hangs."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -8,6 +10,7 @@ from bench.storms.outcome import read_back
 from harness import MIB, Cluster
 from harness.cgroup import Cgroup
 from harness.checks import needs_root
+from harness.cluster import Host
 from harness.load import Load
 from harness.throttle import HUNG, throttled
 
@@ -54,3 +57,26 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
         assert dropped > 0 and figures["lost_pages"] > 0
     else:
         assert figures["lost_pages"] == 0
+
+
+@needs_root
+@pytest.mark.alone
+def test_disks_that_were_slow_from_the_start_lose_nothing():
+    with Cluster(hosts=3, lend="1G") as cluster, contextlib.ExitStack() as throttles:
+        home, *donors = cluster.hosts
+        for donor in donors:
+            donor.configure(disk_board=None)
+            donor.restart()
+            throttles.enter_context(throttled([donor.pid], donor.directory, 50 * MIB))
+        with Load([home], 134 * MIB, processes=1) as load:
+            load.fill()
+            load.pause(load.processes[0])
+            start = time.monotonic()
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(Host.reclaim, donors))
+            assert time.monotonic() - start < 2
+            assert [donor.status()["dropped_bytes"] for donor in donors] == [0, 0]
+            throttles.close()
+            load.resume()
+            figures = read_back(cluster, load)
+    assert (figures["wrong_pages"], figures["lost_pages"], figures["crashes"]) == (0, 0, 0)

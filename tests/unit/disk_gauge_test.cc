@@ -29,5 +29,14 @@ TEST(DiskGauge, IsNotFooledByADiskThatWorksInBursts) {
   EXPECT_NEAR(rate_measured(kRate / 2, 4, 2), kRate, kRate / 5);
 }
 
+TEST(DiskGauge, DoesNotTakeTheFirstBurstForTheRate) {
+  DiskGauge gauge(nullptr, 0);
+  gauge.measure(Instant(1h), 0, true);
+  EXPECT_EQ(gauge.rate(), 0);
+  gauge.measure(Instant(1h + 1ms), kRate / 10, true);
+  EXPECT_GT(gauge.rate(), kRate * 9 / 10);
+  EXPECT_LE(gauge.rate(), kRate);
+}
+
 }  // namespace
 }  // namespace spillway

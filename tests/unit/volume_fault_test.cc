@@ -249,6 +249,44 @@ TEST_P(Faults, AReclaimWhileTheBorrowerIsPaused) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_P(Faults, NothingCountsAsWholeWhileAConnectionIsBeingRemade) {
+  const size_t victim = busiest();
+  cluster_.crash(victim);
+  cluster_.start(victim);
+  cluster_.machine(victim).pause();
+  world_.run_for(100ms);
+  EXPECT_GT(volume_.stats().degraded_bytes, 0);
+}
+
+TEST_P(Faults, ConfirmedFiguresShowAHostThatHasLostPowerAtOnce) {
+  const auto confirmed_degraded_bytes = [this] {
+    std::optional<VolumeStats> stats;
+    volume_.volume().confirm_stats(500ms, [&](const VolumeStats& figures) { stats = figures; });
+    EXPECT_TRUE(world_.run_until([&] { return stats.has_value(); }, 600ms));
+    return stats.value().degraded_bytes;
+  };
+  EXPECT_EQ(confirmed_degraded_bytes(), 0);
+  const size_t victim = busiest();
+  cluster_.machine(victim).set_isolated(true);
+  cluster_.crash(victim);
+  EXPECT_GT(confirmed_degraded_bytes(), 0);
+}
+
+TEST_P(Faults, PagesAreUnreachableOnlyWhileTooManyOfTheirDonorsAreSilent) {
+  cluster_.machine(busiest()).pause();
+  EXPECT_FALSE(world_.run_until([&] { return volume_.stats().unreachable_bytes > 0; }, 10s));
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.machine(i).pause();
+  }
+  world_.run_for(10s);
+  EXPECT_EQ(volume_.stats().unreachable_bytes, volume_.stored_bytes());
+  EXPECT_EQ(volume_.stats().lost_bytes, 0);
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.machine(i).resume();
+  }
+  EXPECT_TRUE(world_.run_until([&] { return volume_.stats().unreachable_bytes == 0; }, 5s));
+}
+
 TEST_P(Faults, DrainingNeverLowersProtection) {
   const size_t victim = busiest();
   cluster_.donor(victim).drain();

@@ -15,8 +15,10 @@ const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
 // Donors 0 and 1 hold everything, and the others have no room.
 class WriteBehind : public testing::Test {
  protected:
-  explicit WriteBehind(Duration overtime = 0s)
-      : cluster_({.donor = {.reclaim_overtime = overtime}, .disk_rate = kDiskRate}) {}
+  explicit WriteBehind(Duration overtime = 0s, bool disks_known = true)
+      : cluster_({.donor = {.reclaim_overtime = overtime},
+                  .disk_rate = kDiskRate,
+                  .disks_known = disks_known}) {}
 
   void SetUp() override { offer_elsewhere(0); }
 
@@ -48,6 +50,15 @@ TEST_F(WriteBehind, LetsBothHoldersReclaimWhatWasJustWritten) {
   EXPECT_GT(stats().delayed_writes, 0);
   EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
   EXPECT_TRUE(volume_.read_all(1min));
+}
+
+TEST_F(WriteBehind, DoesNotGiveUpOnASlowDiskThatIsKeptBusy) {
+  for (uint32_t first = 0; first < kPages; first += kMaxBatchPages) {
+    while (!volume_.start_write(CheckedVolume::range(first, kMaxBatchPages))) {
+      cluster_.world().run_for(5ms);
+      ASSERT_EQ(stats().disk_unfit, 0);
+    }
+  }
 }
 
 TEST_F(WriteBehind, SavesAgainWhatChangedUnderASave) {
@@ -101,6 +112,44 @@ TEST_F(WriteBehind, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
     ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
   }
   EXPECT_LT(stats().lent_bytes, (kSlabs / 2 + 10) * kTestSlabSize);
+}
+
+class UnknownDisks : public WriteBehind {
+ protected:
+  UnknownDisks() : WriteBehind(0s, false) {}
+};
+
+TEST_F(UnknownDisks, GetNoMoreThanTheyAreSeenToSave) {
+  ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 3), 1min));
+  EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
+  EXPECT_TRUE(volume_.read_all(1min));
+}
+
+TEST_F(UnknownDisks, AreMeasuredAgainAfterARest) {
+  disk(0).rate = disk(1).rate = 100 * kDiskRate;
+  ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
+  cluster_.world().run_for(40s);
+  disk(0).rate = disk(1).rate = kDiskRate;
+  cluster_.world().run_for(20s);
+  ASSERT_TRUE(volume_.write(CheckedVolume::range(kPages / 2, kPages / 2), 1min));
+  EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
+  EXPECT_TRUE(volume_.read_all(1min));
+}
+
+TEST_F(UnknownDisks, AreMeasuredAgainWhileWritesStayWithinTheBudget) {
+  disk(0).rate = disk(1).rate = 20 * kDiskRate;
+  ASSERT_TRUE(volume_.write(kAll, 1min));
+  disk(0).rate = disk(1).rate = kDiskRate;
+  for (int second = 0; second < 20; ++second) {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 1), 1min));
+    cluster_.world().run_for(1s);
+  }
+  EXPECT_LE(stats().unsaved_limit_bytes, kDiskRate);
+}
+
+TEST_F(UnknownDisks, TakeABurstOfHalfTheirBudgetInAThirdOfTheTimeThatSavingItWouldTake) {
+  disk(0).rate = disk(1).rate = kSlabs * kTestSlabSize * 5 / 2;
+  EXPECT_TRUE(volume_.write(kAll, 130ms));
 }
 
 class Overtime : public WriteBehind {
