@@ -5,8 +5,8 @@ INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb test-package audit demo \
-	bench bench-bound bench-faults bench-crowd bench-device bench-disks bench-storms sim-chaos \
-	sim-fleet format clean
+	bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-storms \
+	sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -67,6 +67,10 @@ bench-faults bench-crowd: bench-%: all
 	@$(INSTALL) workloads bench
 	@ninja -C build spillway_bench fault_timer
 	@$(PYTHON) -m bench.$* $(OPTIONS)
+
+bench-bulk: all
+	@ninja -C build bare_workers bulk_job
+	@$(PYTHON) -m bench.bulk $(OPTIONS)
 
 bench-disks: all
 	@$(INSTALL) workloads bench

@@ -25,9 +25,11 @@ def _build_commit(revision):
     return program
 
 
-def find_build(name):
-    """The `spillway` program for a path to one, a build directory, or a commit, built once."""
-    for path in (Path(name), Path(name, "spillway")):
-        if path.is_file():
-            return path.resolve()
-    return _build_commit(name)
+def named_build(option):
+    """Takes [NAME=]BUILD, and gives a name and a `spillway` program.
+
+    BUILD is such a program, a build directory, or a commit, which is built the first time.
+    """
+    name, _, build = option.rpartition("=")
+    paths = [path.resolve() for path in (Path(build), Path(build, "spillway")) if path.is_file()]
+    return name or build, paths[0] if paths else _build_commit(build)

@@ -78,6 +78,8 @@ ENGINES = {engine.name: engine for engine in [
     Workload("xgboost", "engine", threads=8),
     Workload("h2", "engine", threads=8),
     Workload("memcached", "engine", threads=8),
+    Workload("faiss", "held-out-engine", threads=8),
+    Workload("rocksdb", "held-out-engine", threads=8, source="rocksdb.cc"),
 ]}
 PROGRAMS = ENGINES | WORKLOADS
 DEFAULT_KINDS = ("engine", "gentle", "hard", "forking")

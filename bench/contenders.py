@@ -55,12 +55,16 @@ class Trial:
         return {"failure": None}
 
 
+def cpu_seconds(pid):
+    """A process's CPU time so far, threads that have ended included."""
+    stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def agent_usage(host):
-    """What the kernel has counted for an agent so far, threads that have ended included."""
-    stat = Path(f"/proc/{host.pid}/stat").read_text().rpartition(")")[2].split()
+    """What the kernel has counted for an agent so far."""
     io = dict(line.split(": ") for line in Path(f"/proc/{host.pid}/io").read_text().splitlines())
-    return {"donor_cpu_seconds": (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"),
-            "donor_disk_bytes": int(io["write_bytes"])}
+    return {"donor_cpu_seconds": cpu_seconds(host.pid), "donor_disk_bytes": int(io["write_bytes"])}
 
 
 def usage_since(before):

@@ -20,7 +20,7 @@ from pathlib import Path
 from harness import ROOT
 
 from . import report
-from .builds import find_build
+from .builds import named_build
 from .catalog import DEFAULT_KINDS, KINDS, PROGRAMS
 from .contenders import Trial, on_cores, run_own_spilling, run_spillway, run_swap
 from .reference import Reference, run_reference
@@ -39,7 +39,7 @@ def parse_options():
         help=f"any of {', '.join([*KINDS, *PROGRAMS])}")
     add("--overrun", type=float, default=1.2, help="peak over limit")
     add("--repeats", type=int, default=1, help="runs of each contender, taken in turn")
-    add("--against", action="append", default=[], metavar="[NAME=]BUILD",
+    add("--against", type=named_build, action="append", default=[], metavar="[NAME=]BUILD",
         help="also time this program, build directory or commit")
     add("--rivals", default="none",
         help=f"any of {','.join([OWN_SPILL, *RIVALS])}; all but the first turn swap on for the "
@@ -83,9 +83,8 @@ def parse_options():
 def contenders_for(workload, options):
     """Maps each name to a function that runs a trial."""
     contenders = {} if options.no_spillway else {"spillway": run_spillway}
-    for other in options.against:
-        name, _, build = other.rpartition("=")
-        contenders[name or build] = partial(run_spillway, program=find_build(build))
+    for name, program in options.against:
+        contenders[name] = partial(run_spillway, program=program)
     if options.kill_donor:
         contenders["donor-killed"] = partial(run_spillway, kill_donor=True)
     for rival in options.rivals:
@@ -153,8 +152,6 @@ def print_progress(result, contender, run):
 
 def main():
     options = parse_options()
-    for other in options.against:
-        find_build(other.rpartition("=")[2])  # Compiles it before anything is timed.
     shown = ("overrun", "seed", "percent", "delay_us", "link_gbit", "confine", "protection",
              "run_options", "set", "parallel", "reuse")
     settings = {name: getattr(options, name) for name in shown if getattr(options, name)}

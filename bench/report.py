@@ -108,8 +108,9 @@ def _print_comparison(programs, other):
     figures = (SLOWDOWN, PAGER_CPU, PAGED_IN, DONOR_DISKS)
 
     def ratio(figure, group):
-        ours, theirs = ((sum if figure.adds_up else _geomean)(
-            [figure.of_program(program, name) for program in group]) for name in ("spillway", other))
+        summary = sum if figure.adds_up else _geomean
+        ours, theirs = (summary([figure.of_program(program, name) for program in group])
+                        for name in ("spillway", other))
         return f"{ours / theirs:.2f}" if theirs else ""
 
     shared = _paged(_paged(programs, "spillway"), other)
@@ -158,8 +159,8 @@ def show(results, plot_path=None):
         if name != "spillway":
             _print_comparison(programs, name)
     _print_slowdowns(programs)
-    print("\nA program's figure is the median of its runs that finished. CPU times are shares of the"
-          "\njob's own when unconstrained.")
+    print("\nA program's figure is the median of its runs that finished. CPU times are shares of"
+          "\nthe job's own when unconstrained.")
     if {"disk", "own-spill"} & set(names):
         print("A virtual machine's disk is often cached by its host, which flatters what uses it.")
     if plot_path:

@@ -9,6 +9,7 @@ things are now.
 | | |
 |---|---|
 | [speed](speed.md) | Real programs against the first version, and against each aim. |
+| [engine-benchmark](engine-benchmark.md) | Measuring with real engines of 4 to 7 GiB, and where commit aa5b859 stood. |
 | [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum. |
 | [device](device.md) | What one page costs, beside raw TCP and nbdkit. |
 | [storms](storms.md) | Reclaims, herds and a lost rack, with real processes. |
