@@ -46,7 +46,7 @@ Status put_cold_pages(const CoreFile& core, PageMap& map, Range range, Backing::
   std::vector<std::byte> data(kMaxBatchPages * kPageSize);
   for (uintptr_t base = region_of(range.start); base < range.end; base += kRegionBytes) {
     const Region* region = map.find(base);
-    const PageSet cold = region ? region->out & PageSet::within(base, range) : PageSet();
+    const PageSet cold = region ? region->out() & PageSet::within(base, range) : PageSet();
     for (size_t page = cold.next(0); page < kRegionPages; page = cold.next(page)) {
       const uintptr_t address = base + page * kPageSize;
       std::vector<Slot> slots;
@@ -76,7 +76,7 @@ Status put_latecomers(const CoreFile& core, PageMap& map, Range range, const Mem
   map.for_each(range, [&](uintptr_t base, const Region&) { bases.push_back(base); });
   std::array<std::byte, kPageSize> data;
   for (const uintptr_t base : bases) {
-    const PageSet pages = map.find(base)->resident & PageSet::within(base, range);
+    const PageSet pages = map.find(base)->resident() & PageSet::within(base, range);
     for (size_t page = pages.next(0); page < kRegionPages; page = pages.next(page + 1)) {
       const uintptr_t address = base + page * kPageSize;
       TRY(core.read(address, data));
@@ -109,13 +109,11 @@ Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
 
 void complete_dump(pid_t thread, pid_t process, AddressSpace& space, Backing& backing) {
   std::unique_lock lock(space);
-  space.finish_operations(kUserAddresses);
-  space.finish_departure();
   PageMap map = space.map().copy(kUserAddresses, 0);
   lock.unlock();
   uint64_t cold_bytes = 0;
   map.for_each(kUserAddresses, [&](uintptr_t, const Region& region) {
-    cold_bytes += region.out.size() * kPageSize;
+    cold_bytes += region.out().size() * kPageSize;
   });
 
   auto core = CoreFile::find(thread, space.name_page(), space.name());

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "base/knob.h"
 #include "os/limits.h"
 #include "os/threads.h"
 
@@ -50,7 +51,9 @@ void Pager::engage() {
     stall_monitor_.start();
     fault_server_.emplace(services_);
     core_dumps_.emplace(services_);
-    evictor_.emplace(services_, std::max<size_t>(usable_cpus() / 2, 1));
+    evictor_.emplace(services_, std::clamp<size_t>(
+                                    usable_cpus() / 2, 1,
+                                    services_.room.limit() > 2 * kGiB ? size_t(KNOB("EV", 6)) : 3));
   });
 }
 
@@ -61,7 +64,7 @@ uint64_t Pager::bytes_out() {
     space->settle_layout();
     if (!space->gone()) {
       space->map().for_each(kUserAddresses,
-                            [&](uintptr_t, const Region& region) { pages += region.out.size(); });
+                            [&](uintptr_t, const Region& region) { pages += region.out().size(); });
     }
   }
   return (pages + services_.spaces.unborn()) * kPageSize;
@@ -72,10 +75,10 @@ bool Pager::bring_home(const AddressSpaces::Pointer& space, PageInstaller& insta
     std::vector<Transfer> transfers;
     {
       const std::lock_guard lock(*space);
-      space->map().for_each({from, kUserAddresses.end}, [&](uintptr_t base, const Region& region) {
+      space->map().for_each({from, kUserAddresses.end}, [&](uintptr_t base, Region& region) {
         if (transfers.empty()) {
-          claim_in_batches(space, base, region.out - region.arriving, false,
-                           services_.backing.slots(), transfers);
+          claim_in_batches(space, base, region, region.unclaimed(), services_.backing.slots(),
+                           transfers);
           from = base + kRegionBytes;
         }
       });

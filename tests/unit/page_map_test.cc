@@ -17,22 +17,20 @@ void erase(Model& model, Range range) {
 Model contents(PageMap& map) {
   Model found;
   map.for_each(kUserAddresses, [&](uintptr_t base, const Region& region) {
-    region.out.for_each([&](size_t page) { found[base + page * kPageSize] = region.slot(page); });
+    region.out().for_each([&](size_t page) { found[base + page * kPageSize] = region.slot(page); });
   });
   return found;
 }
 
 void page_out(PageMap& map, Slots& slots, Model& model, uintptr_t address) {
-  std::array<Slot, kRegionPages> by_page{};
+  Region::SlotOfPage by_page{};
   const size_t index = index_in_region(address);
   const auto slot = std::span(by_page).subspan(index, 1);
   slots.allocate(slot);
-  slots.written(slot);
-  Region& region = map.find_or_add(address, {});
-  const PageSet one = PageSet::only(index);
-  region.out |= one;
-  map.replace_slots(region, one, by_page);
+  slots.advance(slot, Slots::State::kStored);
   model[address] = slot[0];
+  map.find_or_add(address, {}).note_evicted(PageSet::only(index), by_page);
+  slots.release(slot);
 }
 
 void move(PageMap& map, Model& model, Range from, Range to) {
@@ -79,6 +77,39 @@ TEST(PageMap, FollowsAModelAndLeaksNoSlot) {
     }
   }
   EXPECT_EQ(slots.in_use(), 0);
+}
+
+TEST(Region, AnUnchangedPageGetsItsOldSlotBackAndAPageOfZerosNone) {
+  Slots slots([] {});
+  Region region(slots, 0, {});
+  const auto evict = [&](const PageSet& pages, Region::SlotOfPage& old) {
+    Region::SlotOfPage fresh{};
+    pages.for_each([&](size_t page) { slots.allocate(std::span(fresh).subspan(page, 1)); });
+    region.note_evicted(pages, old = fresh);
+    return fresh;
+  };
+  const PageSet all = PageSet::within(0, Range::of_pages(0, 3));
+  Region::SlotOfPage old;
+  const Region::SlotOfPage first = evict(all, old);
+  slots.advance(std::span(first).first(3), Slots::State::kStored);
+  region.note_arrived(all, true);
+  EXPECT_EQ(region.kept_slots(), 3);
+
+  const Region::SlotOfPage second = evict(all, old);
+  slots.set_original(second[0], old[0]);
+  slots.set_original(second[1], kNoSlot);
+  slots.set_original(second[2], old[2]);
+  slots.advance(std::span(second).first(3), Slots::State::kAlias);
+  slots.release(old);
+  region.claim(PageSet::only(2));  // A transfer knows this one by its alias.
+  region.resolve_aliases(all, second);
+  EXPECT_EQ(region.source(0), first[0]);
+  EXPECT_FALSE(region.out().has(1));
+  EXPECT_EQ(region.source(2), second[2]);
+  EXPECT_EQ(slots.original_of(second[2]), first[2]);
+  region.forget(all);
+  EXPECT_EQ(slots.in_use(), 0);
+  EXPECT_EQ(slots.take_garbage(10).size(), 3);
 }
 
 }  // namespace

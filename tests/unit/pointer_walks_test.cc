@@ -1,4 +1,4 @@
-#include "pager/patterns/pointer_walks.h"
+#include "pager/policy/pointer_walks.h"
 
 #include <gtest/gtest.h>
 

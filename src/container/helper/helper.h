@@ -19,7 +19,7 @@ namespace spillway {
 // dismiss() kills the process. Thread-safe; calls block until the helper has done the work.
 class Helper {
  public:
-  static constexpr size_t kStagingLanes = 3;
+  static constexpr size_t kStagingLanes = 6;
 
   struct Move {
     Range from;

@@ -10,48 +10,92 @@
 namespace spillway::pager {
 namespace {
 
-constexpr size_t kPagesReadAtOnce = 16;
+constexpr size_t kPagesReadAtOnce = 32;
 
 }  // namespace
 
 PageSet Departure::run(const PageSet& pages, Grain grain) {
-  {
-    const std::lock_guard reservation(*foothold_.helper);
-    const PageSet kept = services_.exit_pages.in_region(space_.process(), *foothold_.helper, base_);
-    const std::lock_guard lock(space_);
-    space_.give_way(AddressSpace::Operation::kMove);
-    move_to_staging(safe_to_move(pages - kept), grain);
-    if (moved_.empty() && !vetting_) {  // Else there may be something in staging.
-      space_.finish_departure(region_range(base_));
-      return {};
-    }
+  move_to_staging(pages, grain);
+  if (moved_.empty() && !vetting_) {
+    return {};
   }
-  // Faults are served meanwhile. One that needs these pages waits for this, and records them
-  // itself.
-  judge_once();
+  if (!vetting_) {
+    read_staging();
+    publish();
+  }
   (void)foothold_.helper->empty_staging(lane_);
-  {
-    const std::lock_guard lock(space_);
-    space_.finish_departure(region_range(base_));
-  }
   services_.room.measure();
   page_out();
+  slots_.release(held_);
   return moved_;
+}
+
+void Departure::move_to_staging(const PageSet& pages, Grain grain) {
+  const std::lock_guard reservation(*foothold_.helper);
+  const PageSet kept = services_.exit_pages.in_region(space_.process(), *foothold_.helper, base_);
+  const bool staging_is_empty = look_at_staging() && moved_.empty();
+  moved_ = {};
+  // A move's destination must be registered. Emptying it while it is would be an event.
+  registered_ = staging_is_empty && space_.faults().watch_briefly(staging_);
+  if (registered_ && (may_be_held_by_plain_references(space_.process()) ||
+                      !try_beside_faults(pages - kept, grain))) {
+    move_exclusively(pages - kept, grain);
+  }
+  end_move();
+}
+
+// False if the layout is changing, which only an exclusive lock can wait out.
+bool Departure::try_beside_faults(const PageSet& pages, Grain grain) {
+  LayoutLock::Ioctl ioctl(space_.layout_lock(), LayoutLock::kMove);
+  Region* region = space_.map().find(base_);
+  if (region == nullptr) {
+    return true;
+  }
+  const std::lock_guard lock(*region);
+  move(safe_to_move(*region, pages), grain);
+  const bool needs_vetting = may_be_held_by_plain_references(space_.process());  // Since just now.
+  if (!needs_vetting) {
+    ioctl.done();
+  }
+  while (!look_at_staging() && !space_.gone()) {
+  }
+  if (moved_.empty()) {
+    return !space_.layout_is_changing();
+  }
+  if (needs_vetting) {
+    vet([] {});
+  }
+  record(*region);
+  return true;
+}
+
+// Vetting may have to put a page back, and for that to read events. One that concerns this region
+// first has the outcome recorded.
+void Departure::move_exclusively(const PageSet& pages, Grain grain) {
+  const std::lock_guard lock(space_);
+  space_.settle_layout();
+  const Region* region = space_.map().find(base_);
+  const std::vector<Range> runs = region ? safe_to_move(*region, pages) : std::vector<Range>();
+  if (runs.empty()) {
+    return;
+  }
+  move(runs, grain);
+  while (!look_at_staging() && !space_.gone()) {
+  }
+  space_.begin_departure(runs, [this] { record(*space_.map().find(base_)); });
+  if (!moved_.empty() && may_be_held_by_plain_references(space_.process())) {
+    vet([this] { space_.settle_layout(); });
+  }
+  space_.finish_departure();
 }
 
 // The kernel would move a page out of any anonymous mapping. If that were not registered, the
 // program would read zeros there. What is registered now stays so until the move has ended, or else
 // the move is refused.
-std::vector<Range> Departure::safe_to_move(const PageSet& pages) {
-  space_.settle_layout();
-  space_.finish_operations(region_range(base_));
-  const Region* region = space_.map().find(base_);
-  if (region == nullptr) {
-    return {};
-  }
-  const PageSet wanted = pages - region->out - region->arriving - region->doomed;
+std::vector<Range> Departure::safe_to_move(const Region& region, const PageSet& pages) const {
+  const PageSet wanted = pages - region.out() - region.arriving() - region.discard_pending();
   std::vector<Range> safe;
-  for (size_t page = wanted.next(0); page < kRegionPages;) {
+  for (size_t page = wanted.next(0); page < kRegionPages && region.copies_in_flight == 0;) {
     const auto mapping = foothold_.view.mapping_from(base_ + page * kPageSize);
     const Range piece = mapping ? mapping->range & region_range(base_) : Range();
     if (piece.empty()) {
@@ -67,180 +111,131 @@ std::vector<Range> Departure::safe_to_move(const PageSet& pages) {
   return safe;
 }
 
-void Departure::move_to_staging(std::span<const Range> runs, Grain grain) {
-  const Range staging = foothold_.helper->staging(lane_);
+void Departure::move(std::span<const Range> runs, Grain grain) {
   std::vector<Helper::Move> moves;
   for (const Range run : runs) {
     const uint64_t step = grain == Grain::kRuns ? run.bytes() : kPageSize;
     for (uintptr_t at = run.start; at < run.end; at += step) {
-      moves.push_back({{at, at + step}, staging.start + (at - base_)});
+      moves.push_back({{at, at + step}, staging_.start + (at - base_)});
     }
   }
-  // A move's destination must be registered. Emptying it while it is would be an event.
-  if (moves.empty() || !space_.faults().watch_briefly(staging)) {
-    return;
-  }
-  space_.begin_departure(runs, [this] { record(); });
-  if (may_be_held_by_plain_references(space_.process())) {
-    move_with_lock_held(moves);
-  } else {
-    move_as_operation(moves);
-  }
+  (void)foothold_.helper->move(moves);
 }
 
-// So that nobody else needs the map while a page may have to go back.
-void Departure::move_with_lock_held(std::span<const Helper::Move> moves) {
-  move_now(moves);
-  vet([this] { space_.settle_layout(); });
-  note_moved();
+// What has moved is what is there now. A look fails only for lack of kernel memory.
+bool Departure::look_at_staging() {
+  moved_ = {};
+  return foothold_.view.scan(
+      staging_, [&](Range run, Residence) { moved_ |= PageSet::within(staging_.start, run); });
 }
 
-void Departure::move_as_operation(std::span<const Helper::Move> moves) {
-  AddressSpace::Operation operation{AddressSpace::Operation::kMove, base_,
-                                    [this] { note_moved(); }};
-  space_.run(operation, [&] {
-    move_now(moves);
-    if (may_be_held_by_plain_references(space_.process())) {  // Since a moment ago.
-      vet([] {});  // Nothing may be read during an operation.
-    }
-  });
-}
-
-void Departure::move_now(std::span<const Helper::Move> moves) {
-  const Range staging = foothold_.helper->staging(lane_);
-  const auto look_at_staging = [&] {
-    moved_ = {};
-    return foothold_.view.scan(
-        staging, [&](Range run, Residence) { moved_ |= PageSet::within(staging.start, run); });
-  };
-  if (look_at_staging() && moved_.empty()) {
-    (void)foothold_.helper->move(moves);
-    // What has moved is what is there now. A look fails only for lack of kernel memory.
-    while (!look_at_staging() && !space_.gone()) {
-    }
-  } else {
-    moved_ = {};
+// This also waits for any write through /proc/PID/mem that had hold of a page as it moved.
+void Departure::end_move() {
+  if (std::exchange(registered_, false)) {
+    (void)space_.faults().unwatch(staging_);
   }
-  // This also waits for any write through /proc/PID/mem that had hold of a page as it moved.
-  (void)space_.faults().unwatch(staging);
 }
 
 void Departure::vet(const std::function<void()>& settle_layout) {
-  if (!moved_.empty()) {
-    vetting_.emplace(foothold_, base_, foothold_.helper->staging(lane_), moved_, buffer_);
-    vetting_->run(settle_layout);
-  }
+  end_move();
+  vetting_.emplace(foothold_, base_, staging_, moved_, buffer_);
+  vetting_->run(settle_layout);
 }
 
-// An event that is settled during a vetting can get here first, through record().
-void Departure::note_moved() {
-  if (std::exchange(move_noted_, true)) {
+void Departure::record(Region& region) {
+  if (vetting_) {
+    vetting_->wait_for_claims();
+    moved_ = vetting_->taken() | vetting_->lost();
+  } else if (moved_.empty()) {
     return;
   }
-  if (vetting_) {
-    note_vetted();
-  }
-  Region& region = *space_.map().find(base_);
-  region.resident -= moved_;
+  held_.resize(moved_.size());
+  slots_.allocate(held_);
+  slots_.share(held_);
+  size_t rank = 0;
+  moved_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
+  region.note_evicted(moved_, old_slots_);
+  moved_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
+  ++space_.unread_evictions;
   services_.trace.note(Trace::Kind::kEvicted, space_.short_name(), base_, moved_);
-  moved_.for_each([&](size_t page) {
-    if (region.slot(page) != kNoSlot) {
-      arrived_as_.emplace_back(page, region.fingerprints[page]);
-    }
-  });
-}
-
-void Departure::note_vetted() {
-  vetting_->wait_for_claims();
-  moved_ = vetting_->taken();
-  std::vector<uintptr_t> lost;
-  vetting_->lost().for_each([&](size_t page) { lost.push_back(base_ + page * kPageSize); });
-  space_.map().find(base_)->resident -= vetting_->lost();
-  space_.map().lose(lost);
-  if (!lost.empty() && foothold_.helper->alive()) {
+  if (!vetting_) {
+    return;
+  }
+  if (const PageSet lost = vetting_->lost(); !lost.empty() && foothold_.helper->alive()) {
     spdlog::error(
         "{} pages from {:#x} of process {} are lost: the kernel was still using them when they "
         "were evicted, and their mapping changed before they could go back (see docs/limits.md)",
-        lost.size(), lost.front(), space_.process());
+        lost.size(), base_ + lost.next(0) * kPageSize, space_.process());
   }
-}
-
-// Whichever thread comes second waits for the first.
-void Departure::judge_once() {
-  std::call_once(judged_, [this] {
-    if (vetting_) {  // It has read them already.
-      moved_.for_each([&](size_t page) { judge(page, buffer_ + page * kPageSize); });
-      readable_ = true;
-    } else {
-      readable_ = read_and_judge();
-    }
+  (vetting_->taken() - vetting_->lost()).for_each([&](size_t page) {
+    classify(page, buffer_ + page * kPageSize);
   });
+  publish();
 }
 
 // A few at a time, each lot over those of the last that need not be kept, so that all stays in the
-// processor's cache.
-bool Departure::read_and_judge() {
+// processor's cache. It fails if the memory has gone, or the kernel has none to read it with.
+void Departure::read_staging() {
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);
     left -= lot;
-    if (!foothold_.read(lot.runs(foothold_.helper->staging(lane_).start), packed_)) {
-      return false;
+    std::byte* data = buffer_ + to_write_.size() * kPageSize;
+    if (!foothold_.read(lot.runs(staging_.start), data)) {
+      return;
     }
-    const std::byte* data = packed_;
-    lot.for_each([&](size_t page) { judge(page, std::exchange(data, data + kPageSize)); });
+    lot.for_each([&](size_t page) { classify(page, std::exchange(data, data + kPageSize)); });
   }
-  return true;
 }
 
-void Departure::judge(size_t page, const std::byte* data) {
-  const auto earlier = std::ranges::lower_bound(arrived_as_, page, {}, &Arrival::first);
-  const bool kept_slot = earlier != arrived_as_.end() && earlier->first == page;
+void Departure::classify(size_t page, const std::byte* data) {
   if (is_all_zeros(data)) {
+    slots_.set_original(new_slots_[page], kNoSlot);
     zeros_.add(page);
-  } else if (kept_slot && earlier->second == fingerprint_of(data)) {
-    unchanged_.add(page);
-  } else {
-    if (packed_ != data) {
-      std::memcpy(packed_, data, kPageSize);
-    }
-    packed_ += kPageSize;
-  }
-}
-
-void Departure::record() {
-  space_.finish_operations(region_range(base_));
-  note_moved();
-  if (moved_.empty()) {
     return;
   }
-  judge_once();
-  const PageSet changed = moved_ - zeros_ - unchanged_;
-  new_slots_.resize(changed.size());
-  if (readable_) {
-    services_.backing.allocate(new_slots_, buffer_);
-  } else {
-    // The memory has gone, or the kernel has none to read it with. These slots read as lost.
-    services_.backing.slots().allocate(new_slots_);
-    services_.backing.slots().written(new_slots_);
+  const Fingerprint fingerprint = fingerprint_of(data);
+  if (const Slot old = slots_.original_of(old_slots_[page]);
+      old != kNoSlot && slots_.has_fingerprint(old, fingerprint)) {
+    slots_.set_original(new_slots_[page], old);
+    unchanged_.add(page);
+    return;
   }
-  std::array<Slot, kRegionPages> by_page{};
-  auto next = new_slots_.begin();
-  changed.for_each([&](size_t page) { by_page[page] = *next++; });
+  slots_.set_fingerprint(new_slots_[page], fingerprint);
+  if (std::byte* place = buffer_ + to_write_.size() * kPageSize; place != data) {
+    std::memcpy(place, data, kPageSize);
+  }
+  to_write_.push_back(new_slots_[page]);
+  changed_.add(page);
+}
 
-  Region& region = *space_.map().find(base_);
-  unchanged_.for_each([&](size_t page) { CHECK(region.slot(page) != kNoSlot); });
-  region.rewrites.note_eviction(moved_.size(), arrived_as_.size(), unchanged_.size());
-  region.out |= moved_ - zeros_;
-  space_.map().replace_slots(region, changed | zeros_, by_page);
-  services_.tally.evicted_zeros += zeros_.size();
-  services_.tally.evicted_unchanged += unchanged_.size();
+// From here on the slots can be read. Those of pages that could not be read count as lost.
+void Departure::publish() {
+  const auto advance = [&](const PageSet& pages, Slots::State state) {
+    std::vector<Slot> slots;
+    pages.for_each([&](size_t page) { slots.push_back(new_slots_[page]); });
+    slots_.advance(slots, state);
+  };
+  services_.backing.begin_write(to_write_, buffer_);
+  advance(zeros_ | unchanged_, Slots::State::kAlias);
+  advance(moved_ - zeros_ - unchanged_ - changed_, Slots::State::kStored);
+  --space_.unread_evictions;
 }
 
 void Departure::page_out() {
-  if (readable_) {
-    services_.backing.write(new_slots_, buffer_);
-    services_.tally.paged_out += new_slots_.size();
+  size_t had_slots = 0;
+  moved_.for_each([&](size_t page) { had_slots += old_slots_[page] != kNoSlot ? 1 : 0; });
+  {
+    const std::shared_lock layout(space_.layout_lock());
+    if (Region* region = space_.map().find(base_)) {
+      const std::lock_guard lock(*region);
+      region->resolve_aliases(zeros_ | unchanged_, new_slots_);
+      region->heat.rewrites.note_eviction(moved_.size(), had_slots, unchanged_.size());
+    }
   }
+  services_.tally.evicted_zeros += zeros_.size();
+  services_.tally.evicted_unchanged += unchanged_.size();
+  services_.backing.write(to_write_, buffer_);
+  services_.tally.paged_out += to_write_.size();
 }
 
 }  // namespace spillway::pager

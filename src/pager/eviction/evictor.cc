@@ -81,6 +81,7 @@ bool Evictor::sweep(const std::optional<Victim>& victim, const Lane& lane) {
     progress_at_ = monotonic_now();
   }
   services_.eviction_payoff = victims_.recent_payoff();
+  services_.bytes_out = victims_.bytes_out();
   return true;
 }
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "pager/eviction/departure.h"
-#include "pager/policy/victims.h"
+#include "pager/eviction/victims.h"
 #include "pager/services/services.h"
 
 namespace spillway::pager {

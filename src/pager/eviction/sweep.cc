@@ -70,11 +70,12 @@ Sweep::Outcome Sweep::run() {
 
 // Brings the region's hints up to date. False if there is nothing to evict.
 bool Sweep::look() {
-  const std::lock_guard lock(space_);
+  const std::shared_lock layout(space_.layout_lock());
   Region* region = space_.map().find(base_);
   if (region == nullptr) {
     return false;
   }
+  const std::lock_guard lock(*region);
   mapped_ = {};
   resident_ = {};
   foothold_.view.scan(region_range(base_), [&](Range run, Residence residence) {
@@ -83,16 +84,15 @@ bool Sweep::look() {
       resident_ |= PageSet::within(base_, run);
     }
   });
-  region->resident = mapped_;
-  doomed_ = region->doomed &= mapped_;
-  if (resident_.empty()) {
-    region->awkward_pages = 0;
-    // This counts as a sweep, or a region of zero pages could stay the best victim for ever.
-    region->heat.sweep({}, region->out, monotonic_now());
+  // While a mapping is moving, its pages are not where the map has them.
+  if (!space_.layout_is_changing()) {
+    region->set_mapped(mapped_);
   }
-  // While a mapping is moving, its pages are not where the map has them, yet must not be forgotten.
-  if ((mapped_ | region->out | region->arriving).empty() && !space_.layout_is_changing()) {
-    space_.map().forget(region_range(base_));
+  doomed_ = region->discard_pending() & mapped_;
+  if (resident_.empty()) {
+    region->heat.awkward_pages = 0;
+    // This counts as a sweep, or a region of zero pages could stay the best victim for ever.
+    region->heat.sweep({}, region->out(), monotonic_now());
   }
   return !resident_.empty();
 }
@@ -133,9 +133,9 @@ bool Sweep::hold_still() {
   {
     const std::lock_guard lock(space_);
     space_.map().for_each(kUserAddresses, [](uintptr_t, Region& region) {
-      if (!region.doomed.empty()) {
-        region.resident |= std::exchange(region.doomed, {});
-        region.awkward_pages = 0;
+      if (!region.discard_pending().empty()) {
+        region.end_pending_discards();
+        region.heat.awkward_pages = 0;
       }
     });
   }
@@ -145,16 +145,17 @@ bool Sweep::hold_still() {
 }
 
 PageSet Sweep::choose() {
-  const std::lock_guard lock(space_);
-  Region* region = space_.map().find(base_);
+  const Instant now = monotonic_now();
   const PageSet eligible = resident_ - kept_;
+  const PageSet idle = eligible - space_.policies.being_walked(base_, now);
+  const std::shared_lock layout(space_.layout_lock());
+  Region* region = space_.map().find(base_);
   if (region == nullptr || (eligible.empty() && !thorough_)) {
     return {};
   }
-  const Instant now = monotonic_now();
-  const PageSet idle = eligible - space_.strides.being_walked(base_, now);
-  return sample_ ? region->heat.sample(idle, region->out, now)
-                 : region->heat.sweep(idle, region->out, now);
+  const std::lock_guard lock(*region);
+  return sample_ ? region->heat.sample(idle, region->out(), now)
+                 : region->heat.sweep(idle, region->out(), now);
 }
 
 PageSet Sweep::evict(const PageSet& pages) {
@@ -183,12 +184,13 @@ PageSet Sweep::evict(const PageSet& pages) {
 }
 
 void Sweep::remember(const PageSet& left_behind) {
-  const std::lock_guard lock(space_);
+  const std::shared_lock layout(space_.layout_lock());
   if (Region* region = space_.map().find(base_)) {
-    if (thorough_ || region->awkward_pages == 0) {
-      region->awkward_since = monotonic_now();
+    const std::lock_guard lock(*region);
+    if (thorough_ || region->heat.awkward_pages == 0) {
+      region->heat.awkward_since = monotonic_now();
     }
-    region->awkward_pages = left_behind.size();
+    region->heat.awkward_pages = left_behind.size();
   }
 }
 

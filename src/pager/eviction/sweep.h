@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pager/eviction/departure.h"
-#include "pager/policy/victims.h"
+#include "pager/eviction/victims.h"
 
 namespace spillway::pager {
 

@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/knob.h"
 #include "os/threads.h"
-#include "pager/policy/pointer_plan.h"
+#include "pager/faults/pointer_plan.h"
 
 namespace spillway::pager {
 namespace {
@@ -21,23 +22,14 @@ constexpr Duration kWaitForRoom = 2ms;
 constexpr Duration kReadEvery = 150us;
 constexpr int kMostTurnsInVain = 8;
 
-Outlook outlook_of(const Services& services) {
-  return {.exchange = services.room.plentiful() ? std::numeric_limits<Payoff>::infinity()
-                                                : services.eviction_payoff.load(),
-          .largest_window = std::clamp<size_t>(services.room.limit() / kPageSize / 128,
-                                               kMaxBatchPages, kLargestWindow),
-          .now = monotonic_now()};
-}
-
-// A thread that is sent round again is still on its first wait.
-void note_waiter(AddressSpace& space, const Userfaultfd::Fault& fault, Instant now) {
-  const auto earlier = std::ranges::find(space.waiters, fault.thread,
-                                         [](const auto& waiter) { return waiter.fault.thread; });
-  if (earlier == space.waiters.end()) {
-    space.waiters.push_back({fault, now});
-  } else if (earlier->fault.page != fault.page) {
-    *earlier = {fault, now};
-  }
+FetchPolicy::Outlook outlook_of(const Services& services, Duration round_trip) {
+  return {
+      .exchange = services.room.plentiful() && KNOB("PLENTY", 1)
+                      ? std::numeric_limits<Payoff>::infinity()
+                      : services.eviction_payoff.load(),
+      .round_trip = round_trip,
+      .largest_window = std::clamp<size_t>(services.room.limit() / kPageSize / 128, kMaxBatchPages,
+                                           size_t(KNOB("WINDOW", kLargestWindow)))};
 }
 
 }  // namespace
@@ -49,6 +41,7 @@ class FaultServer::Server {
       : services_(owner.services_),
         read_ahead_(owner.read_ahead_),
         shadows_(owner.shadows_),
+        round_trip_(owner.round_trip_),
         installer_(owner.services_) {}
 
   void run() {
@@ -61,8 +54,10 @@ class FaultServer::Server {
       if (const auto fault =
               call->summons ? inbox.answer_summons() : inbox.take(Inbox::kAnyThread)) {
         services_.spaces.summon_to(space_);
-        serve(*fault, std::unique_lock(*space_));
-        shadow(fault->thread);
+        const bool random = serve(*fault);
+        if (KNOB("SHADOW", 1) == 2 || (random && KNOB("SHADOW", 1) == 1)) {
+          shadow(fault->thread);
+        }
         wake();
       }
       space_.reset();
@@ -89,7 +84,7 @@ class FaultServer::Server {
     shadow_->step_up();  // Reading can mean waiting for others, and others waiting for us.
     const auto fault = space_->next_fault(thread, [this] { return shadow_->has_newer_hint(); });
     if (fault) {
-      serve(*fault, std::unique_lock(*space_));
+      serve(*fault);
     }
     return fault && fault->thread == thread;
   }
@@ -99,41 +94,53 @@ class FaultServer::Server {
     const uintptr_t address = shadow_->hint()->address;
     const Fault fault{round_down(address, kPageSize), thread,
                       static_cast<uint16_t>(address % kPageSize)};
-    std::unique_lock lock(*space_);
-    const Region* region = space_->map().find(fault.page);
     const size_t index = index_in_region(fault.page);
-    if (region == nullptr || !region->out.has(index)) {
-      const bool resolved = region != nullptr && region->resident.has(index);
-      lock.unlock();
-      return !resolved && serve_next(thread);
+    bool out = false;
+    bool arriving = false;
+    bool resident = false;
+    if (const std::shared_lock layout(space_->layout_lock());
+        Region* region = space_->map().find(fault.page)) {
+      const std::lock_guard lock(*region);
+      out = region->out().has(index);
+      arriving = region->arriving().has(index);
+      resident = region->resident().has(index);
     }
-    // Whoever is bringing the page will wake the thread, perhaps without it, and we shall not.
-    // So a fault that is read meanwhile may be a new one, and must not be dropped.
-    if (!region->arriving.has(index)) {
+    if (!out) {
+      return !resident && serve_next(thread);
+    }
+    if (!arriving) {
       space_->inbox().forestall(fault);
     }
-    serve(fault, std::move(lock), &*shadow_->hint());
+    serve(fault, &*shadow_->hint());
     space_->inbox().withdraw(fault);
+    // Another thread claimed the page just before us, and may have woken this one without it. Its
+    // next fault could have been dropped meanwhile.
+    if (!arriving && !demand_) {
+      space_->faults().wake(Range::of_pages(fault.page, 1));
+    }
     return true;
   }
 
-  void serve(const Fault& fault, std::unique_lock<AddressSpace> lock,
-             const FaultSample* sample = nullptr) {
-    if (is_in_hand(fault)) {
-      return;
+  // Returns whether the fault was a random one.
+  bool serve(const Fault& fault, const FaultSample* sample = nullptr) {
+    std::optional<FaultPlan> plan = make_plan(fault);
+    if (!plan) {
+      return false;
     }
-    FaultPlan plan = make_plan(fault);
-    lock.unlock();
-    ahead_ = std::move(plan.ahead);
-    demand_ = std::move(plan.demand);
-    if (plan.lone) {
+    ahead_ = std::move(plan->ahead);
+    demand_ = std::move(plan->demand);
+    if (!demand_ && (demand_ = read_ahead_.withdraw(*space_, fault.page))) {
+      demand_->demand = fault;
+    }
+    if (plan->random) {
+      ++space_->lone_faults;
       fetch_along_pointers(fault, sample);
     }
     if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
       const Instant began = monotonic_now();
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
-      if (plan.lone && shadow_ == nullptr) {
-        shadows_.note_lone_fetch(monotonic_now() - began);
+      if (plan->random) {
+        note_round_trip(monotonic_now() - began);
       }
       read_ahead_.submit(std::exchange(ahead_, {}));  // If no request was sent.
     } else {
@@ -141,6 +148,17 @@ class FaultServer::Server {
       if (demand_) {
         installer_.install(*demand_, kWaitForRoom);
       }
+    }
+    return plan->random;
+  }
+
+  // It falls quickly and rises slowly: a queue of our own making is no reason to fetch more.
+  void note_round_trip(Duration took) {
+    const Duration before = round_trip_;
+    round_trip_ =
+        took < before ? (before + took) / 2 : before + std::min(took - before, before + 1ms) / 64;
+    if (shadow_ == nullptr) {
+      shadows_.note_lone_fetch(took);
     }
   }
 
@@ -169,29 +187,15 @@ class FaultServer::Server {
     }
   }
 
-  // A fault can be both hinted at and read.
-  bool is_in_hand(const Fault& fault) {
-    const Region* region = space_->map().find(fault.page);
-    return region != nullptr && region->arriving.has(index_in_region(fault.page)) &&
-           std::ranges::count(space_->waiters, fault, &AddressSpace::Waiter::fault) > 0;
-  }
-
-  FaultPlan make_plan(const Fault& fault) {
-    const Outlook outlook = outlook_of(services_);
-    Slots& slots = services_.backing.slots();
-    FaultPlan plan = services_.demand_only ? plan_for_page_alone(space_, fault, outlook.now, slots)
-                                           : plan_for_fault(space_, fault, outlook, slots);
-    const bool paged_out = space_->map().find(fault.page)->out.has(index_in_region(fault.page));
-    if (paged_out) {
-      note_waiter(*space_, fault, outlook.now);
-    } else {
-      ++services_.tally.first_touch_faults;
+  std::optional<FaultPlan> make_plan(const Fault& fault) {
+    const auto outlook =
+        services_.demand_only ? std::nullopt : std::optional(outlook_of(services_, round_trip_));
+    auto plan = plan_for_fault(space_, fault, outlook, services_.backing.slots());
+    if (plan) {
+      services_.tally.first_touch_faults += plan->paged_out ? 0 : 1;
+      services_.trace.note(plan->paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,
+                           space_->short_name(), Range::of_pages(fault.page, 1), fault.thread);
     }
-    services_.trace.note(paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,
-                         space_->short_name(), Range::of_pages(fault.page, 1), fault.thread);
-    spdlog::trace("{} at {:#x} in thread {}: {} pages now, {} batches ahead",
-                  paged_out ? "fault" : "first touch", fault.page, fault.thread,
-                  plan.demand ? plan.demand->pages.size() : 0, plan.ahead.size());
     return plan;
   }
 
@@ -218,6 +222,7 @@ class FaultServer::Server {
   Services& services_;
   ReadAhead& read_ahead_;
   Shadows& shadows_;
+  std::atomic<Duration>& round_trip_;
   PageInstaller installer_;
 
   AddressSpaces::Pointer space_;
@@ -228,7 +233,8 @@ class FaultServer::Server {
 
 FaultServer::FaultServer(Services& services)
     : services_(services),
-      read_ahead_(services, std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
+      read_ahead_(services, std::clamp<size_t>(usable_cpus() / 2, 1,
+                                               size_t(KNOB("RA", kMostReadAheadThreads)))),
       shadows_(services.spaces, kMostShadows) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { Server(*this).run(); }));

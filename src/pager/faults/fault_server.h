@@ -2,10 +2,10 @@
 
 #include <thread>
 
+#include "pager/faults/fault_plan.h"
 #include "pager/faults/page_installer.h"
 #include "pager/faults/read_ahead.h"
 #include "pager/faults/shadows.h"
-#include "pager/policy/fault_plan.h"
 
 namespace spillway::pager {
 
@@ -21,6 +21,7 @@ class FaultServer {
   Services& services_;
   ReadAhead read_ahead_;
   Shadows shadows_;
+  std::atomic<Duration> round_trip_{};  // To fetch a page, on the quick side of lately.
   std::vector<std::thread> threads_;
 };
 

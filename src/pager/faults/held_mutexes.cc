@@ -11,19 +11,14 @@ void fetch_held_mutexes(Services& services, const AddressSpaces::Pointer& space,
   while (true) {
     std::vector<Transfer> transfers;
     for (const auto& [base, pages] : services.exit_pages.of_mutexes(space->process(), helper)) {
-      const std::lock_guard lock(*space);
-      space->finish_departure(region_range(base));
-      if (const Region* region = space->map().find(base)) {
-        const PageSet wanted = (pages & region->out) - region->arriving - tried[base];
-        tried[base] |= wanted;
-        claim_in_batches(space, base, wanted, false, services.backing.slots(), transfers);
-      }
+      claim_pages_out(space, base, pages - tried[base], services.backing.slots(), transfers);
     }
     if (transfers.empty()) {
       return;
     }
     PageInstaller installer(services);
     for (Transfer& transfer : transfers) {
+      tried[transfer.base] |= transfer.pages;
       transfer.holds_up_eviction = true;
       installer.install(transfer, 0s);
       PageInstaller::wake(transfer);

@@ -13,6 +13,8 @@ using Stage = LastFaults::Stage;
 
 constexpr Duration kStopPatience = 2s;
 constexpr int kMostTries = 30'000;  // Longer than the warden takes to lend memory.
+// No fault can be read during a copy, which takes about a microsecond a page.
+constexpr size_t kLongestCopy = 32;
 
 // Never written, so all of it is the kernel's one page of zeros.
 alignas(kPageSize) std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
@@ -23,17 +25,31 @@ size_t rank_of(const Transfer& transfer, size_t page) {
 }
 
 // While the pages were on their way, the program may have unmapped, moved or discarded them.
-PageSet still_wanted(const Transfer& transfer) {
+PageSet still_wanted(const Transfer& transfer, const Region& region) {
   PageSet wanted;
-  if (const Region* region = transfer.space->map().find(transfer.base)) {
-    size_t rank = 0;
-    transfer.pages.for_each([&](size_t page) {
-      if (region->source(page) == transfer.slots[rank++] && region->arriving.has(page)) {
-        wanted.add(page);
-      }
-    });
+  size_t rank = 0;
+  transfer.pages.for_each([&](size_t page) {
+    if (region.source(page) == transfer.slots[rank++]) {
+      wanted.add(page);
+    }
+  });
+  return wanted & region.arriving();
+}
+
+// Needs the LayoutLock.
+bool demand_is_still_wanted(const Transfer& transfer) {
+  Region* region = transfer.space->map().find(transfer.base);
+  if (region == nullptr) {
+    return false;
   }
-  return wanted;
+  const std::lock_guard lock(*region);
+  return still_wanted(transfer, *region).has(index_in_region(transfer.demand->page));
+}
+
+bool poison_if_still_wanted(const Transfer& transfer) {
+  const std::lock_guard lock(*transfer.space);
+  return demand_is_still_wanted(transfer) &&
+         transfer.space->faults().poison(transfer.demand->page).pages > 0;
 }
 
 }  // namespace
@@ -76,14 +92,17 @@ void PageInstaller::install_together(std::span<const Transfer> transfers) {
 }
 
 void PageInstaller::end(const Transfer& transfer, const PageSet& fetched, bool admitted) {
+  copy_in(transfer, fetched);
+  if (admitted && transfer.demand && !fetched.has(index_in_region(transfer.demand->page))) {
+    report_lost(transfer);
+  }
   {
-    const std::lock_guard lock(*transfer.space);
-    copy_in(transfer, fetched);
-    if (admitted && transfer.demand && !fetched.has(index_in_region(transfer.demand->page))) {
-      report_lost(transfer);
-    }
-    if (const PageSet left = still_wanted(transfer); !left.empty()) {
-      transfer.space->map().find(transfer.base)->arriving -= left;
+    const std::shared_lock layout(transfer.space->layout_lock());
+    if (Region* region = transfer.space->map().find(transfer.base)) {
+      const std::lock_guard lock(*region);
+      if (!(region->arriving() & transfer.pages).empty()) {
+        region->unclaim(still_wanted(transfer, *region));
+      }
     }
   }
   if (admitted) {
@@ -107,24 +126,17 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
     return;
   }
   const Tracer::Hold hold = space.hold_still();
-  const auto wanted = [&] { return still_wanted(transfer).has(index_in_region(page)); };
-  if (!hold.wait_until_begun()) {
+  if (!hold.wait_until_begun() || !poison_if_still_wanted(transfer)) {
     return;
   }
-  std::unique_lock lock(space);
-  if (!wanted() || space.faults().poison(page).pages == 0) {
-    return;
-  }
-  lock.unlock();
   space.faults().wake(Range::of_pages(page, 1));
   hold.wait_until_quiet(kStopPatience);
   for (int tries = 0; tries < kMostTries; ++tries) {  // The kernel may have no memory just now.
-    lock.lock();
     copy_in(transfer, pages);
-    if (!wanted() || space.gone()) {
+    if (const std::shared_lock layout(space.layout_lock());
+        !demand_is_still_wanted(transfer) || space.gone()) {
       return;
     }
-    lock.unlock();
     std::this_thread::sleep_for(1ms);
   }
   spdlog::error("page {:#x} of process {} found no room, so it raises SIGBUS", page,
@@ -148,7 +160,6 @@ PageSet PageInstaller::take_delivery(const Transfer& transfer, PageMask lost) {
   transfer.pages.for_each([&](size_t page) {
     if ((lost >> rank & 1) == 0) {
       fetched.add(page);
-      fingerprints_[rank] = fingerprint_of(buffer_.data() + (first_ + rank) * kPageSize);
     }
     ++rank;
   });
@@ -158,88 +169,85 @@ PageSet PageInstaller::take_delivery(const Transfer& transfer, PageMask lost) {
 
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   AddressSpace& space = *transfer.space;
-  size_t longest = kMaxBatchPages;
+  size_t longest = kLongestCopy;
   while (!pages.empty()) {
-    if (!transfer.demand) {
-      space.give_way(AddressSpace::Operation::kCopy);
+    int error = 0;
+    {
+      LayoutLock::Ioctl ioctl(space.layout_lock(), LayoutLock::kCopy);
+      error = copy_run(transfer, pages, longest, &ioctl);
     }
-    if ((pages &= still_wanted(transfer)).empty()) {
-      return;
-    }
-    const size_t first = pages.next(0);
-    const size_t length = std::min((~pages).next(first) - first, longest);
-    const uintptr_t start = transfer.base + first * kPageSize;
-    const auto [copied, error] = copy_run(transfer, Range::of_pages(start, length));
-    pages -= PageSet::within(transfer.base, Range::of_pages(start, copied));
     if (error == EAGAIN) {
-      space.settle_layout();
-    } else if (error == ENOENT && length > 1) {
-      longest = length / 2;  // One call cannot span two mappings.
-    } else if (error == EEXIST || error == ENOENT) {
-      if (Region* region = space.map().find(start); region != nullptr && error == EEXIST) {
-        region->resident.add(first);
+      // It keeps the lock, since a thread may begin its next change as soon as it is let go.
+      const std::lock_guard lock(space);
+      while (error == EAGAIN) {
+        space.settle_layout();
+        error = copy_run(transfer, pages, longest, nullptr);
       }
-      pages.remove(first);
-    } else if (copied == 0) {
+    }
+    if (error == ENOENT && longest > 1) {
+      longest /= 2;  // One call cannot span two mappings.
+    } else if (error == EEXIST || error == ENOENT) {
+      pages.remove(pages.next(0));
+    } else if (error != 0) {
       services_.last_faults.note(transfer.demand, Stage::kRefused, error);
       return;  // The memory is gone, or the kernel has none to give just now.
     }
   }
 }
 
-Userfaultfd::Progress PageInstaller::copy_run(const Transfer& transfer, Range run) {
-  const size_t offset = (first_ + rank_of(transfer, index_in_region(run.start))) * kPageSize;
-  const std::byte* data = transfer.zeros() ? zeros.data() : buffer_.data() + offset;
-  Userfaultfd::Progress progress;
-  const auto copy = [&] { progress = transfer.space->faults().copy(run, data); };
-  const auto record = [&] {
-    note_arrival(transfer,
-                 PageSet::within(transfer.base, Range::of_pages(run.start, progress.pages)));
-  };
-  AddressSpace::Operation operation{AddressSpace::Operation::kCopy, transfer.base,
-                                    std::ref(record)};
-  transfer.space->run(operation, std::ref(copy));
-  return progress;
+// Copies in the first run of `pages`, and removes from those what it has copied or is no longer
+// wanted. Returns the kernel's error. Without `ioctl`, the lock must be held exclusively.
+int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t longest,
+                            LayoutLock::Ioctl* ioctl) {
+  Region* region = transfer.space->map().find(transfer.base);
+  if (region == nullptr) {
+    pages = {};
+    return 0;
+  }
+  std::unique_lock lock(*region);
+  if ((pages &= still_wanted(transfer, *region)).empty()) {
+    return 0;
+  }
+  ++region->copies_in_flight;
+  lock.unlock();
+
+  const size_t first = pages.next(0);
+  const Range run = Range::of_pages(transfer.base + first * kPageSize,
+                                    std::min((~pages).next(first) - first, longest));
+  const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
+  const auto [copied, error] =
+      transfer.space->faults().copy(run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+  if (ioctl != nullptr) {
+    ioctl->done();
+  }
+
+  const PageSet arrived = PageSet::within(transfer.base, Range::of_pages(run.start, copied));
+  pages -= arrived;
+  lock.lock();
+  --region->copies_in_flight;
+  if (copied > 0) {
+    note_arrival(transfer, *region, arrived);
+  } else if (error == EEXIST) {
+    region->note_mapped(PageSet::only(first));
+  }
+  return error;
 }
 
-void PageInstaller::note_arrival(const Transfer& transfer, const PageSet& pages) {
-  if (pages.empty()) {
-    return;
-  }
-  PageMap& map = transfer.space->map();
-  Region& region = *map.find(transfer.base);
+void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const PageSet& pages) {
   const Instant now = monotonic_now();
-  region.arriving -= pages;
-  region.doomed -= pages;
-  region.resident |= pages;
-  region.out -= pages;
-  if (!transfer.zeros()) {
-    region.heat.note_arrived(pages.size(), region.out, now);
+  region.note_arrived(pages, region.heat.rewrites.worth_keeping_slots());
+  if (transfer.zeros()) {
+    services_.tally.zero_filled += pages.size();
+  } else {
+    region.heat.note_arrived(pages.size(), region.out(), now);
     services_.trace.note(Trace::Kind::kPagedIn, transfer.space->short_name(), transfer.base, pages);
   }
-  if (!transfer.zeros() && transfer.pages.size() == kMaxBatchPages) {
-    map.make_way_for_slots_of(region);
-  }
-  size_t rank = rank_of(transfer, pages.next(0));
-  PageSet not_kept;
-  pages.for_each([&](size_t page) {
-    if (transfer.zeros() || !map.keep_slot(region, page, fingerprints_[rank++])) {
-      not_kept.add(page);
-    }
-  });
-  if (!not_kept.empty()) {
-    map.drop_slots(region, not_kept);
-  }
-  services_.tally.zero_filled += transfer.zeros() ? pages.size() : 0;
-
-  std::erase_if(transfer.space->waiters, [&](const AddressSpace::Waiter& waiter) {
-    const uintptr_t page = waiter.fault.page;
-    const bool served = region_of(page) == transfer.base && pages.has(index_in_region(page));
-    if (served) {
+  std::erase_if(region.waiters, [&](const Region::Waiter& waiter) {
+    if (pages.has(waiter.page)) {
       services_.tally.record_wait(now - waiter.since);
       services_.backing.note_wait(now - waiter.since);
     }
-    return served;
+    return pages.has(waiter.page);
   });
 }
 
@@ -247,7 +255,7 @@ void PageInstaller::note_arrival(const Transfer& transfer, const PageSet& pages)
 void PageInstaller::report_lost(const Transfer& transfer) {
   AddressSpace& space = *transfer.space;
   const uintptr_t page = transfer.demand->page;
-  if (still_wanted(transfer).has(index_in_region(page)) && space.faults().poison(page).pages > 0) {
+  if (poison_if_still_wanted(transfer)) {
     if (space.is_being_torn_down()) {
       return;  // It took with it some pages that were on their way out.
     }

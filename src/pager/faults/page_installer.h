@@ -28,15 +28,14 @@ class PageInstaller {
   PageSet take_delivery(const Transfer& transfer, PageMask lost);
   PageSet fetch(const Transfer& transfer, const Meanwhile& meanwhile);
   void copy_in(const Transfer& transfer, PageSet pages);
-  Userfaultfd::Progress copy_run(const Transfer& transfer, Range run);
-  void note_arrival(const Transfer& transfer, const PageSet& pages);
+  int copy_run(const Transfer& transfer, PageSet& pages, size_t longest, LayoutLock::Ioctl* ioctl);
+  void note_arrival(const Transfer& transfer, Region& region, const PageSet& pages);
   void report_lost(const Transfer& transfer);
 
   Services& services_;
   Backing::Reader reader_;
   Buffer buffer_;
   size_t first_ = 0;  // Where in it the transfer at hand begins, in pages.
-  std::array<Fingerprint, kMaxBatchPages> fingerprints_{};
 };
 
 }  // namespace spillway::pager

@@ -38,6 +38,19 @@ void ReadAhead::submit(std::vector<Transfer> transfers) {
   changed_.notify_one();  // The caller has a fault to serve; that thread wakes the others.
 }
 
+std::optional<Transfer> ReadAhead::withdraw(const AddressSpace& space, uintptr_t page) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find_if(queue_, [&](const Transfer& transfer) {
+    return transfer.has(page) && transfer.space.get() == &space;
+  });
+  if (found == queue_.end()) {
+    return std::nullopt;
+  }
+  Transfer transfer = std::move(*found);
+  queue_.erase(found);
+  return transfer;
+}
+
 void ReadAhead::work() {
   PageInstaller installer(services_);
   bool room_is_scarce = false;

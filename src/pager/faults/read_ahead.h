@@ -17,6 +17,8 @@ class ReadAhead {
   ~ReadAhead();
 
   void submit(std::vector<Transfer> transfers);
+  // Takes back the transfer that has this page, unless a thread has begun it.
+  std::optional<Transfer> withdraw(const AddressSpace& space, uintptr_t page);
 
  private:
   void work();

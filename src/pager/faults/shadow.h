@@ -3,7 +3,7 @@
 #include <sched.h>
 
 #include "container/memory/fault_ring.h"
-#include "pager/patterns/pointer_walks.h"
+#include "pager/policy/pointer_walks.h"
 #include "pager/spaces/address_spaces.h"
 
 namespace spillway::pager {

@@ -147,11 +147,24 @@ bool watch_stretch(AddressSpace& space, const MemoryView& view, const Stretch& s
   for (const Range range : stretch.unwatched) {
     view.scan(range, [&](Range run, Residence) {
       for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
-        space.map().find_or_add(base, now).resident |= PageSet::within(base, run);
+        space.map().find_or_add(base, now).note_mapped(PageSet::within(base, run));
       }
     });
   }
   return complete;
+}
+
+uint64_t unwatched_bytes_of(const AddressSpace& space, const Foothold& foothold,
+                            const Churn& churn) {
+  uint64_t bytes = 0;
+  for (auto mapping = foothold.view.mapping_from(0); mapping;
+       mapping = foothold.view.mapping_from(mapping->range.end)) {
+    if (space.pageable(*mapping, foothold) && !churn.exempts(mapping->range) &&
+        !space.is_surely_registered(mapping->range)) {
+      bytes += mapping->range.bytes();
+    }
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -202,6 +215,10 @@ Result<AddressSpaces::Pointer> adopt(pid_t process, const Tracer::Hold& hold, Ad
 
 bool watch_new_mappings(AddressSpace& space, uint64_t negligible_bytes, const Churn& churn) {
   const auto foothold = space.foothold();
+  // Mostly there is nothing to do, and finding that out need hold up no fault.
+  if (unwatched_bytes_of(space, *foothold, churn) <= negligible_bytes) {
+    return true;
+  }
   const std::lock_guard lock(space);
   // Registering a mapping in the place of one whose unmapping lies unread would leave a fork under
   // way unable to tell the two apart.

@@ -21,8 +21,6 @@ constexpr Duration kQuietPatience = 5ms;
 // be quiet, or the range might by now be a mapping that has moved here with its pages out.
 bool stop_watching(AddressSpace& space, Range mapping) {
   space.settle_layout();
-  space.finish_operations(kUserAddresses);
-  space.finish_departure();
   const auto present = space.foothold()->view.mapping_from(mapping.start);
   if (!present || present->range != mapping || space.map().has_pages_out(mapping) ||
       space.faults().state_of(mapping) != Userfaultfd::State::kRegistered ||
@@ -67,7 +65,7 @@ void Churn::review(AddressSpace& space, int64_t budget, Instant now) {
 
 std::vector<Range> Churn::find_churning(AddressSpace& space, int64_t budget) const {
   const auto foothold = space.foothold();
-  std::unique_lock lock(space);
+  std::shared_lock lock(space.layout_lock());
   const std::vector<Discards::Place> places = space.discards.places();
   lock.unlock();
   uint64_t total = 0;

@@ -28,8 +28,7 @@ void Overhead::review(Instant now) {
   (void)!::pread(sizes_.get(), buffer.data(), buffer.size() - 1, 0);
   const std::string_view sizes(buffer.data());
   const uint64_t resident = to_number(sizes.substr(sizes.find(' ') + 1)) * kPageSize;
-  const uint64_t out =
-      minus_or_zero(services_.backing.slots().in_use(), PageMap::most_slots_kept()) * kPageSize;
+  const uint64_t out = services_.bytes_out;
   const uint64_t excess =
       std::min(minus_or_zero(resident, kOutsideTheLimit + out / kPagedOutPerByteOutside),
                services_.room.limit() / kLimitOverMostCounted);

@@ -1,93 +1,131 @@
 #include "pager/pages/slots.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
 
 namespace spillway::pager {
 
+Slots::Entry& Slots::entry(Slot slot) const {
+  const auto number = static_cast<uint32_t>(slot);
+  const Branch& branch = *branches_[number / kFanOut / kFanOut];
+  return (*branch[number / kFanOut % kFanOut])[number % kFanOut];
+}
+
+Slot Slots::add_slot() {
+  CHECK(last_slot_ < UINT32_MAX);
+  const uint32_t number = ++last_slot_;
+  auto& branch = branches_[number / kFanOut / kFanOut];
+  if (!branch) {
+    branch = std::make_unique<Branch>();
+  }
+  if (auto& leaf = (*branch)[number / kFanOut % kFanOut]; !leaf) {
+    leaf = std::make_unique<Leaf>();
+  }
+  return Slot{number};
+}
+
 void Slots::push(Slot& list, Slot slot) {
-  word(slot) = static_cast<uint32_t>(std::exchange(list, slot));
+  entry(slot).detail[0] = static_cast<uint32_t>(std::exchange(list, slot));
 }
 
 Slot Slots::pop(Slot& list) {
-  return std::exchange(list, Slot{word(list)});
+  return std::exchange(list, Slot{entry(list).detail[0]});
 }
 
 void Slots::allocate(std::span<Slot> slots) {
   const std::lock_guard lock(mutex_);
   for (Slot& slot : slots) {
-    if (free_ == kNoSlot) {
-      CHECK(words_.size() < UINT32_MAX);
-      words_.emplace_back();
-      push(free_, Slot{static_cast<uint32_t>(words_.size() - 1)});
-    }
-    slot = pop(free_);
-    word(slot) = kBeingWritten + 1;
+    slot = free_ == kNoSlot ? add_slot() : pop(free_);
+    entry(slot).word.store(1, std::memory_order_relaxed);
   }
   in_use_ += slots.size();
   most_in_use_ = std::max<uint64_t>(most_in_use_, in_use_);
 }
 
-void Slots::written(std::span<const Slot> slots) {
-  subtract(slots, kBeingWritten);
-  acknowledged_.notify_all();
-}
-
-bool Slots::none_being_written(std::span<const Slot> slots) {
-  return std::ranges::none_of(slots, [&](Slot slot) { return word(slot) >= kBeingWritten; });
-}
-
-bool Slots::are_written(std::span<const Slot> slots) {
-  const std::lock_guard lock(mutex_);
-  return none_being_written(slots);
-}
-
-bool Slots::wait_until_written(std::span<const Slot> slots) {
-  std::unique_lock lock(mutex_);
-  acknowledged_.wait(lock, [&] { return abandoned_ || none_being_written(slots); });
-  return !abandoned_;
-}
-
-void Slots::abandon() {
-  const std::lock_guard lock(mutex_);
-  abandoned_ = true;
-  acknowledged_.notify_all();
-}
-
 void Slots::share(std::span<const Slot> slots) {
-  const std::lock_guard lock(mutex_);
   for (const Slot slot : slots) {
     if (slot != kNoSlot) {
-      CHECK(word(slot)++ > 0);
+      CHECK((entry(slot).word++ & kReferences) > 0);
     }
   }
 }
 
 void Slots::release(std::span<const Slot> slots) {
-  subtract(slots, 1);
-}
-
-void Slots::subtract(std::span<const Slot> slots, uint32_t amount) {
-  std::unique_lock lock(mutex_);
   constexpr size_t kGarbageBatch = 256;
-  const bool had_batch = garbage_size_ >= kGarbageBatch;
-  for (const Slot slot : slots) {
-    if (slot == kNoSlot) {
-      continue;
-    }
-    CHECK(word(slot) >= amount);
-    if ((word(slot) -= amount) == 0) {
-      push(garbage_, slot);
-      ++garbage_size_;
+  std::unique_lock lock(mutex_, std::defer_lock);
+  bool batch_is_new = false;
+  for (Slot slot : slots) {
+    while (slot != kNoSlot) {
+      const uint32_t before = entry(slot).word--;
+      CHECK((before & kReferences) > 0);
+      if ((before & kReferences) > 1) {
+        break;
+      }
+      if (!lock) {
+        lock.lock();
+      }
       --in_use_;
+      if (state_in(before) == State::kAlias) {  // The volume has never heard of it.
+        push(free_, std::exchange(slot, original_of(slot)));
+      } else {
+        push(garbage_, std::exchange(slot, kNoSlot));
+        batch_is_new |= ++garbage_size_ == kGarbageBatch;
+      }
     }
   }
-  if (!had_batch && garbage_size_ >= kGarbageBatch) {
+  if (batch_is_new) {
     lock.unlock();
     on_garbage_();
   }
+}
+
+void Slots::set_fingerprint(Slot slot, const Fingerprint& fingerprint) {
+  entry(slot).detail = std::bit_cast<decltype(Entry::detail)>(fingerprint);
+}
+
+void Slots::set_original(Slot alias, Slot original) {
+  share(std::array{original});
+  entry(alias).detail[0] = static_cast<uint32_t>(original);
+}
+
+void Slots::advance(std::span<const Slot> slots, State state) {
+  for (const Slot slot : slots) {
+    const auto steps = static_cast<uint32_t>(state) - static_cast<uint32_t>(state_of(slot));
+    entry(slot).word += steps << kStateShift;
+  }
+  const std::lock_guard lock(mutex_);
+  advanced_.notify_all();
+}
+
+Slot Slots::original_of(Slot slot) const {
+  return slot != kNoSlot && state_of(slot) == State::kAlias ? Slot{entry(slot).detail[0]} : slot;
+}
+
+bool Slots::has_fingerprint(Slot slot, const Fingerprint& fingerprint) const {
+  return std::bit_cast<Fingerprint>(entry(slot).detail) == fingerprint;
+}
+
+bool Slots::wait_while(std::span<const Slot> slots, State state) {
+  const auto all_past = [&] {
+    while (!slots.empty() && (slots[0] == kNoSlot || state_of(slots[0]) != state)) {
+      slots = slots.subspan(1);
+    }
+    return slots.empty();
+  };
+  if (!all_past()) {
+    std::unique_lock lock(mutex_);
+    advanced_.wait(lock, [&] { return all_past() || abandoned_; });
+  }
+  return slots.empty();
+}
+
+void Slots::abandon() {
+  const std::lock_guard lock(mutex_);
+  abandoned_ = true;
+  advanced_.notify_all();
 }
 
 std::vector<Slot> Slots::take_garbage(size_t most) {

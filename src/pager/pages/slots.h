@@ -2,41 +2,64 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/spin_mutex.h"
+#include "pager/pages/fingerprint.h"
 #include "volume/page_store.h"
 
 namespace spillway::pager {
 
-// A slot is a page of the volume that holds one version of a page of the container. It is written
-// once and never changed, so a parent and its forked children can share it.
+// A slot holds one version of a page of the container, under a page number of the volume. What it
+// holds never changes, so a parent and its forked children can share it.
 using Slot = PageNumber;
-constexpr Slot kNoSlot{0};
+constexpr Slot kNoSlot{0};  // Stands for a page of zeros.
 
-// Counts the references to each slot, and knows which are still being written. Thread-safe.
-// Every method skips kNoSlot.
+// Counts the references to each slot, and knows where its contents are. Thread-safe. Methods that
+// take several slots skip kNoSlot.
+//
+// A page gets a new slot the moment it leaves its process, before anybody has seen what it holds:
+//
+//   kUnread --> kBuffered --> kStored      it had changed, and is paged out
+//           --> kAlias                     it equals an older slot, or is all zeros
+//           --> kStored                    it could not be read; the volume reports it as lost
 class Slots {
  public:
+  enum class State : uint8_t {
+    kUnread,    // In the process's staging area.
+    kBuffered,  // In an evicting thread's buffer, until the page-out is acknowledged.
+    kStored,
+    kAlias,
+  };
+
   // `on_garbage` is called when take_garbage() has a batch to give. For less, waking the volume's
   // thread would cost a fault a third of its time, so that must also look now and then.
   explicit Slots(std::function<void()> on_garbage) : on_garbage_(std::move(on_garbage)) {}
 
-  // Each new slot has one reference, and counts as being written until written() is called.
+  // Each new slot is unread, and has one reference.
   void allocate(std::span<Slot> slots);
-  void written(std::span<const Slot> slots);
-  bool are_written(std::span<const Slot> slots);
-  // False if abandon() came first.
-  bool wait_until_written(std::span<const Slot> slots);
-  void abandon();
-
   void share(std::span<const Slot> slots);
   void release(std::span<const Slot> slots);
 
-  // Slots that nobody refers to any more. Discard their contents, then recycle them.
+  // For an unread slot. An alias takes its own reference to `original`, which must not be one.
+  void set_fingerprint(Slot slot, const Fingerprint& fingerprint);
+  void set_original(Slot alias, Slot original);
+  // Wakes whoever waits for them.
+  void advance(std::span<const Slot> slots, State state);
+
+  State state_of(Slot slot) const { return state_in(entry(slot).word); }
+  // The slot itself, unless it is an alias. It must have been read.
+  Slot original_of(Slot slot) const;
+  bool has_fingerprint(Slot slot, const Fingerprint& fingerprint) const;
+
+  // Until none is in that state. False if abandon() came first.
+  bool wait_while(std::span<const Slot> slots, State state);
+  void abandon();
+
+  // Stored slots that nobody refers to any more. Discard their contents, then recycle them.
   std::vector<Slot> take_garbage(size_t most);
   void recycle(std::span<const Slot> slots);
 
@@ -44,19 +67,31 @@ class Slots {
   uint64_t most_in_use() const { return most_in_use_; }
 
  private:
-  static constexpr uint32_t kBeingWritten = uint32_t{1} << 31;
+  static constexpr int kStateShift = 30;
+  static constexpr uint32_t kReferences = (uint32_t{1} << kStateShift) - 1;
+  static constexpr size_t kFanOut = 2048;
 
-  uint32_t& word(Slot slot) { return words_[static_cast<uint32_t>(slot)]; }
-  bool none_being_written(std::span<const Slot> slots);
-  void subtract(std::span<const Slot> slots, uint32_t amount);
+  struct Entry {
+    std::atomic<uint32_t> word;  // The state, and the count of references.
+    // The fingerprint; or first an alias's original, or the next slot of a list.
+    std::array<uint32_t, sizeof(Fingerprint) / sizeof(uint32_t)> detail;
+  };
+  using Leaf = std::array<Entry, kFanOut>;
+  using Branch = std::array<std::unique_ptr<Leaf>, kFanOut>;
+
+  static State state_in(uint32_t word) { return static_cast<State>(word >> kStateShift); }
+  Entry& entry(Slot slot) const;
+  Slot add_slot();
   void push(Slot& list, Slot slot);
   Slot pop(Slot& list);
 
   const std::function<void()> on_garbage_;
+  // Entries never move, so a thread that has a reference needs no lock.
+  std::array<std::unique_ptr<Branch>, (uint64_t{1} << 32) / kFanOut / kFanOut> branches_;
+
   SpinMutex mutex_;
-  std::condition_variable_any acknowledged_;
-  // A slot's count of references, or, if it is on one of the two lists, the next slot there.
-  std::deque<uint32_t> words_{0};
+  std::condition_variable_any advanced_;
+  uint32_t last_slot_ = 0;
   Slot garbage_ = kNoSlot;
   size_t garbage_size_ = 0;
   Slot free_ = kNoSlot;

@@ -1,5 +1,7 @@
 #include "pager/services/backing.h"
 
+#include <cstring>
+
 #include "base/bits.h"
 #include "base/size.h"
 #include "os/threads.h"
@@ -54,17 +56,22 @@ void Backing::turn_loop() {
 }
 
 void Backing::Write::complete(PageMask) {
-  backing->slots_.written(slots);
+  backing->slots_.advance(slots, Slots::State::kStored);
   backing->idle_writes_.push_back(this);
   backing->progress_.notify_all();
 }
 
-void Backing::allocate(std::span<Slot> slots, const std::byte* data) {
-  slots_.allocate(slots);
-  outgoing_.add(slots, data);
+void Backing::begin_write(std::span<const Slot> slots, const std::byte* data) {
+  if (!slots.empty()) {
+    outgoing_.add(slots, data);
+    slots_.advance(slots, Slots::State::kBuffered);
+  }
 }
 
 void Backing::write(std::span<const Slot> slots, const std::byte* data) {
+  if (slots.empty()) {
+    return;
+  }
   std::unique_ptr<PageWriter> writer = take_writer();
   for (size_t done = 0; done < slots.size(); done += kMaxBatchPages) {
     const auto batch = slots.subspan(done, std::min(kMaxBatchPages, slots.size() - done));
@@ -76,7 +83,7 @@ void Backing::write(std::span<const Slot> slots, const std::byte* data) {
     idle_writers_.push_back(std::move(writer));
   }
   ++waiting_writes_;
-  slots_.wait_until_written(slots);
+  slots_.wait_while(slots, Slots::State::kBuffered);
   --waiting_writes_;
   outgoing_.remove(slots);
 }
@@ -130,24 +137,37 @@ Backing::Reader::Reader(Backing& backing)
 
 PageMask Backing::Reader::read(std::span<const Slot> slots, std::byte* data, Urgency urgency,
                                const Meanwhile& meanwhile) {
-  if (!backing_.slots_.are_written(slots)) {
-    if (backing_.outgoing_.copy(slots, data)) {
-      return 0;
+  Slots& table = backing_.slots_;
+  if (!table.wait_while(slots, Slots::State::kUnread)) {
+    return ~PageMask{0};
+  }
+  // Waiting for a page-out could be for ever, so a page that is still in a buffer comes from there.
+  const auto fill_locally = [&](Slot slot, std::byte* page) {
+    if (slot == kNoSlot) {
+      std::memset(page, 0, kPageSize);
+      return true;
     }
-    if (meanwhile) {
-      meanwhile();
+    return table.state_of(slot) == Slots::State::kBuffered && backing_.outgoing_.copy(slot, page);
+  };
+  std::array<Slot, kMaxBatchPages> originals;
+  PageMask lost = 0;
+  for (size_t first = 0, end = 0; first < slots.size(); first = ++end) {
+    for (; end < slots.size(); ++end) {
+      originals[end] = table.original_of(slots[end]);
+      if (fill_locally(originals[end], data + end * kPageSize)) {
+        break;
+      }
     }
-    // Waiting for the page-out could be for ever: its evictor may first need the helper, and the
-    // helper these pages. Any one slot is either written or still in a buffer.
-    if (const size_t half = slots.size() / 2; half > 0) {
-      const PageMask first = read(slots.first(half), data, urgency);
-      const PageMask second = read(slots.subspan(half), data + half * kPageSize, urgency);
-      return (first & low_bits(half)) | second << half;
-    }
-    if (!backing_.slots_.wait_until_written(slots)) {
-      return ~PageMask{0};
+    if (const auto stored = std::span(originals).subspan(first, end - first); !stored.empty()) {
+      const PageMask missed = read_stored(stored, data + first * kPageSize, urgency, meanwhile);
+      lost |= (missed & low_bits(stored.size())) << first;
     }
   }
+  return lost;
+}
+
+PageMask Backing::Reader::read_stored(std::span<const Slot> slots, std::byte* data, Urgency urgency,
+                                      const Meanwhile& meanwhile) {
   std::array<Ticket, kMaxBatchPages> tickets;
   if (backing_.store_.locate(slots, urgency, tickets.data()) &&
       shortcut_->fetch(std::span(tickets).first(slots.size()), data, urgency, kShortcutPatience,

@@ -23,6 +23,9 @@ class Backing {
                   const Meanwhile& meanwhile = {});
 
    private:
+    PageMask read_stored(std::span<const Slot> slots, std::byte* data, Urgency urgency,
+                         const Meanwhile& meanwhile);
+
     Backing& backing_;
     std::unique_ptr<PageReader> shortcut_;
   };
@@ -32,9 +35,9 @@ class Backing {
 
   Slots& slots() { return slots_; }
 
-  // Allocates a slot for each page of `data`. They can be read at once, so both arguments must stay
-  // as they are until write() has returned.
-  void allocate(std::span<Slot> slots, const std::byte* data);
+  // `data` has a page for each of the slots, which are unread. They can be read from now on, so
+  // both arguments must stay as they are until write() has returned.
+  void begin_write(std::span<const Slot> slots, const std::byte* data);
   // Pages those out, and waits for the acknowledgement. With no room anywhere, that never comes.
   void write(std::span<const Slot> slots, const std::byte* data);
   // Whether a write is waiting for the volume.
@@ -60,7 +63,7 @@ class Backing {
 
   EventLoop& loop_;
   Slots slots_;
-  Outgoing outgoing_{slots_};
+  Outgoing outgoing_;
 
   SpinMutex writers_mutex_;
   std::vector<std::unique_ptr<PageWriter>> idle_writers_;

@@ -11,14 +11,12 @@ namespace spillway::pager {
 // here. Thread-safe.
 class Outgoing {
  public:
-  explicit Outgoing(Slots& slots) : slots_(slots) {}
-
   // `data` has the slots' contents in order. Both must stay as they are until remove().
   void add(std::span<const Slot> slots, const std::byte* data);
   void remove(std::span<const Slot> slots);
 
-  // Fills `data` with the slots' contents, if all of them are here.
-  bool copy(std::span<const Slot> slots, std::byte* data) const;
+  // False if the slot is not here.
+  bool copy(Slot slot, std::byte* page) const;
 
  private:
   struct Parcel {
@@ -26,7 +24,6 @@ class Outgoing {
     const std::byte* data;
   };
 
-  Slots& slots_;
   mutable SpinMutex mutex_;
   std::vector<Parcel> parcels_;
 };

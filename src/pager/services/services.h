@@ -37,6 +37,7 @@ struct Services {
   ExitPages exit_pages;
   // What the latest evictions have achieved, and so what making room for a page is likely to cost.
   std::atomic<Payoff> eviction_payoff = 0;
+  std::atomic<uint64_t> bytes_out = 0;  // When the regions were last ranked.
 };
 
 }  // namespace spillway::pager

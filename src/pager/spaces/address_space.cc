@@ -89,50 +89,6 @@ std::shared_ptr<const MemoryView> AddressSpace::view() {
   return opened ? std::make_shared<MemoryView>(*std::move(opened)) : nullptr;
 }
 
-void AddressSpace::survey(const std::function<void(uintptr_t, Region&)>& visit) {
-  constexpr size_t kRegionsAtOnce = 32;
-  for (Range part; part.end < kUserAddresses.end; mutex_.let_others_in()) {
-    part = {part.end, map_.skip_regions(part.end, kRegionsAtOnce)};
-    map_.for_each(part, visit);
-  }
-}
-
-void AddressSpace::give_way(Operation::Kind kind) {
-  if (reader_waits_for_[kind]) {
-    unlock();
-    for (int tries = 0; reader_waits_for_[kind]; ++tries) {
-      back_off(tries);
-    }
-    lock();
-  }
-}
-
-void AddressSpace::run(Operation& operation, const std::function<void()>& work) {
-  operations_.push_back(&operation);
-  ++running_[operation.kind];
-  unlock();
-  work();
-  --running_[operation.kind];
-  operation.done = true;
-  lock();
-  if (std::erase(operations_, &operation) > 0) {
-    operation.record();
-  }
-}
-
-void AddressSpace::finish_operations(Range concerning) {
-  std::erase_if(operations_, [&](const Operation* operation) {
-    if (!concerning.contains(operation->region)) {
-      return false;
-    }
-    for (int tries = 0; !operation->done; ++tries) {
-      back_off(tries);
-    }
-    operation->record();
-    return true;
-  });
-}
-
 void AddressSpace::begin_departure(std::span<const Range> runs, std::function<void()> finish) {
   departures_.push_back({{runs.begin(), runs.end()}, std::move(finish)});
 }
@@ -152,8 +108,8 @@ void AddressSpace::read_all() {
 }
 
 void AddressSpace::read_all_if_convenient() {
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && operations_.empty()) {
-    read_while_alone([] { return false; });
+  if (!lock_.is_busy()) {
+    read_all();
   }
 }
 
@@ -163,47 +119,18 @@ std::optional<Fault> AddressSpace::next_fault(pid_t thread, const std::function<
   return own || give_up() ? own : inbox_.take(Inbox::kAnyThread);
 }
 
-// One thread at a time waits for the operations to end, and what it reads may satisfy the others.
+// What one thread reads may satisfy those that are waiting for their turn.
 void AddressSpace::read_until(const std::function<bool()>& satisfied) {
-  // Sleeping here would queue up the cores to be woken one after another.
-  for (int tries = 0; !satisfied(); ++tries) {
-    if (reading_ || reading_.exchange(true)) {
-      back_off(tries);
-      continue;
-    }
-    std::unique_lock lock(*this, std::defer_lock);
-    if (wait_for_operations(satisfied)) {
-      lock.lock();
-    }
-    std::ranges::fill(reader_waits_for_, false);
-    if (lock) {
-      read_while_alone(satisfied);
-    }
-    reading_ = false;
-    return;
+  if (!satisfied()) {
+    const LayoutLock::Reading reading(lock_);
+    read_while_alone(satisfied);
   }
-}
-
-// Without the lock, so that the faults that have been read already can come to an end. A move lasts
-// as long as twenty copies, which may as well go on meanwhile. False if there is no need to read.
-bool AddressSpace::wait_for_operations(const std::function<bool()>& satisfied) {
-  for (const auto kind : {Operation::kMove, Operation::kCopy}) {
-    reader_waits_for_[kind] = true;
-    for (int waits = 0; running_[kind] > 0; ++waits) {
-      if (satisfied()) {
-        return false;
-      }
-      back_off(waits);
-    }
-  }
-  return true;
 }
 
 // A thread that faults inside a system call with a signal or a stop pending does not sleep: it
 // raises the fault again and again until the page is in. So the queue may never be empty. But it is
 // read oldest first, so once a fault comes a second time, all that were there at first are read.
 void AddressSpace::read_while_alone(const std::function<bool()>& satisfied) {
-  finish_operations(kUserAddresses);
   const Instant began = monotonic_now();
   std::vector<Fault> seen;
   for (bool repeated = false; !satisfied();) {
@@ -213,6 +140,7 @@ void AddressSpace::read_while_alone(const std::function<bool()>& satisfied) {
       races_in_a_row_ = 0;
       return;
     }
+    lock_.pause_ioctls();
     read_queued([&](const Fault& fault) {
       if (std::ranges::count(seen, fault) > 0) {
         repeated = true;
@@ -225,10 +153,7 @@ void AddressSpace::read_while_alone(const std::function<bool()>& satisfied) {
 }
 
 void AddressSpace::settle_layout() {
-  read_until_settled([this](const FaultTaker& take_fault) {
-    finish_operations(kUserAddresses);
-    read_queued(take_fault);
-  });
+  read_until_settled([this](const FaultTaker& take_fault) { read_queued(take_fault); });
   races_in_a_row_ = 0;
 }
 

@@ -10,14 +10,13 @@
 #include "container/memory/layout_calls.h"
 #include "container/tracing/tracer.h"
 #include "pager/pages/trace.h"
-#include "pager/patterns/discards.h"
-#include "pager/patterns/spans.h"
-#include "pager/patterns/streams.h"
-#include "pager/patterns/strides.h"
+#include "pager/spaces/discards.h"
 #include "pager/spaces/inbox.h"
+#include "pager/spaces/layout_lock.h"
 #include "pager/spaces/layout_race.h"
 #include "pager/spaces/page_map.h"
 #include "pager/spaces/race.h"
+#include "pager/spaces/thread_policies.h"
 #include "pager/spaces/ties.h"
 
 namespace spillway::pager {
@@ -47,22 +46,6 @@ class AddressSpace {
 
    protected:
     ~Family() = default;
-  };
-
-  // A thread that is waiting for a page-in.
-  struct Waiter {
-    Userfaultfd::Fault fault;
-    Instant since;
-  };
-
-  // A copy or a move. Several can run at once.
-  struct Operation {
-    enum Kind : uint8_t { kMove, kCopy };  // The slower first.
-
-    Kind kind;
-    uintptr_t region;
-    std::function<void()> record;  // Tells the map. Runs once, with the lock held.
-    std::atomic<bool> done = false;
   };
 
   AddressSpace(Family& family, Ties ties, PageMap map);
@@ -106,27 +89,18 @@ class AddressSpace {
   // When there was last found to be nothing more to read.
   Instant emptied_at() const { return emptied_at_; }
 
-  void lock() { mutex_.lock(); }
-  void unlock() { mutex_.unlock(); }
-
-  // The rest need the lock.
+  LayoutLock& layout_lock() { return lock_; }
+  void lock() { lock_.lock(); }
+  void unlock() { lock_.unlock(); }
   PageMap& map() { return map_; }
-  // Visits every region, but lets faults have the lock in between, so the map may change.
-  void survey(const std::function<void(uintptr_t, Region&)>& visit);
+
+  // The rest need the lock exclusively.
 
   // Applies changes until none is on its way. Threads whose faults it meets fault again.
   void settle_layout();
 
   // For mappings that are about to be watched: a page still noted there would come back in them.
   void forget_unregistered(Range range);
-
-  // Lets go of the lock for a moment if a fault is waiting to be read. Call it before deciding on
-  // an operation.
-  void give_way(Operation::Kind kind);
-  // Runs `work` without the lock. Nothing is read until it has ended and been recorded.
-  void run(Operation& operation, const std::function<void()>& work);
-  // Waits for those that other threads are running, and records them.
-  void finish_operations(Range concerning);
 
   // These runs of one region are being moved out, and `finish` will tell the map what became of
   // them. It runs once, with the lock held, as soon as anybody needs the map to be right about
@@ -136,13 +110,11 @@ class AddressSpace {
 
   // Since when a process that has yet to be adopted has found no room. Needs no lock.
   std::atomic<Instant> cornered_since = Instant::max();
-  Streams page_in_streams{4};
-  Streams first_touch_streams{2};
-  Strides strides;
-  Spans spans;
-  Discards discards;
-  size_t lone_faults = 0;  // Since the replacement policy last looked.
-  std::vector<Waiter> waiters;
+  ThreadPolicies policies;
+  std::atomic<size_t> lone_faults = 0;  // Since the replacement policy last looked.
+  // Batches whose pages are only in the staging area, which a forked child does not get.
+  std::atomic<int> unread_evictions = 0;
+  Discards discards;  // Written with the lock held exclusively.
 
  private:
   // A fork whose event has been read.
@@ -170,7 +142,6 @@ class AddressSpace {
 
   // Taking turns to read.
   void read_until(const std::function<bool()>& satisfied);
-  bool wait_for_operations(const std::function<bool()>& satisfied);
   void read_while_alone(const std::function<bool()>& satisfied);
   void read_until_settled(const std::function<void(const FaultTaker&)>& read_some);
 
@@ -213,21 +184,16 @@ class AddressSpace {
   std::atomic<pid_t> process_ = 0;
   std::atomic<std::shared_ptr<const Foothold>> foothold_;
 
-  std::atomic<bool> reading_ = false;
-  // Of each kind of operation.
-  std::array<std::atomic<bool>, 2> reader_waits_for_{};
-  std::array<std::atomic<int>, 2> running_{};
   std::atomic<Instant> emptied_at_{};
   Inbox inbox_;
 
-  SpinMutex mutex_;
+  LayoutLock lock_;
   PageMap map_;
   Doubt doubt_;
   LayoutCalls calls_;
   Instant last_race_{};
   int races_in_a_row_ = 0;  // Since the layout was last seen at rest.
   std::vector<Departing> departures_;
-  std::vector<Operation*> operations_;
 };
 
 }  // namespace spillway::pager

@@ -69,6 +69,7 @@ void AddressSpace::read_queued(const FaultTaker& take_fault) {
   }
   // Until a thread is found waiting for us, what a read brings could be an event that has only just
   // begun. No fault could be served before the layout is at rest anyway.
+  lock_.upgrade();
   std::optional<Tracer::Hold> hold;
   const Instant start = monotonic_now();
   while (!read_if_foreseen(hold.has_value(), take_fault) && layout_is_changing() &&
@@ -123,6 +124,7 @@ AddressSpace::Reading AddressSpace::read_one(const Foresight& foresight,
     take_fault(*fault);
     return Reading::kFault;
   }
+  lock_.upgrade();
   const bool foreseen = foresight.explains(*message);
   const bool moves = std::holds_alternative<Remapped>(*message);
   if (foreseen || !is_change(*message) || !fork_is_under_way()) {
@@ -254,7 +256,9 @@ bool AddressSpace::order_matters(Range range) {
 bool AddressSpace::length_matters(const Remapped& move) {
   bool matters = map_.has_pages_out(move.from);
   map_.for_each(move.destination(), [&](uintptr_t base, const Region& region) {
-    matters |= !((region.out | region.doomed) & PageSet::within(base, move.destination())).empty();
+    matters |=
+        !((region.out() | region.discard_pending()) & PageSet::within(base, move.destination()))
+             .empty();
   });
   return matters && any_thread();
 }

@@ -25,6 +25,11 @@ AddressSpace::Child AddressSpace::receive_child(Fd child_faults) {
   ties_.anchor->hold(child_faults);
   Child child{Userfaultfd(std::move(child_faults))};
   wait_for_doorbell();
+  // The child is about to share the slots of those pages, and the parent may exit at once.
+  finish_departure();
+  while (unread_evictions > 0) {
+    std::this_thread::sleep_for(50us);
+  }
   return child;
 }
 

@@ -61,8 +61,8 @@ void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& fault
   };
   std::vector<Range> absent;
   map.for_each(within, [&](uintptr_t base, const Region& region) {
-    if (!region.out.empty() && !mapped(region_range(base))) {
-      region.out.for_each([&](size_t page) {
+    if (!region.out().empty() && !mapped(region_range(base))) {
+      region.out().for_each([&](size_t page) {
         if (const Range one = Range::of_pages(base + page * kPageSize, 1); !mapped(one)) {
           absent.push_back(one);
         }

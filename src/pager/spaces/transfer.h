@@ -8,10 +8,10 @@ namespace spillway::pager {
 // with zeros. It holds a reference to each slot, and its pages count as arriving, until it is given
 // to a PageInstaller.
 struct Transfer {
-  static Transfer claim(std::shared_ptr<AddressSpace> space, uintptr_t base, const PageSet& pages,
-                        Slots& slots);
-
   bool zeros() const { return slots[0] == kNoSlot; }
+  bool has(uintptr_t page) const {
+    return region_of(page) == base && pages.has(index_in_region(page));
+  }
 
   std::shared_ptr<AddressSpace> space;
   uintptr_t base = 0;
@@ -24,10 +24,13 @@ struct Transfer {
   bool holds_up_eviction = false;
 };
 
-// Claims any number of a region's pages, in transfers that come in the given direction's order.
-// Needs the space's lock.
-void claim_in_batches(const std::shared_ptr<AddressSpace>& space, uintptr_t base,
-                      const PageSet& pages, bool backwards, Slots& slots,
-                      std::vector<Transfer>& into);
+// Claims pages of the region, which must be locked, in as many transfers as that takes. Either all
+// of them or none must be out.
+void claim_in_batches(const std::shared_ptr<AddressSpace>& space, uintptr_t base, Region& region,
+                      const PageSet& pages, Slots& slots, std::vector<Transfer>& into);
+
+// Claims those of the pages that are out and unclaimed. Takes the locks that it needs.
+void claim_pages_out(const std::shared_ptr<AddressSpace>& space, uintptr_t base,
+                     const PageSet& pages, Slots& slots, std::vector<Transfer>& into);
 
 }  // namespace spillway::pager

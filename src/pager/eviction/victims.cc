@@ -1,8 +1,9 @@
-#include "pager/policy/victims.h"
+#include "pager/eviction/victims.h"
 
 #include <algorithm>
 #include <cmath>
 
+#include "base/knob.h"
 #include "base/size.h"
 
 namespace spillway::pager {
@@ -28,17 +29,20 @@ Payoff for_pages(Payoff payoff, int64_t pages) {
 }
 
 int64_t easy_pages(const Region& region) {
-  return static_cast<int64_t>((region.resident | region.doomed).size()) - region.awkward_pages;
+  return static_cast<int64_t>((region.resident() | region.discard_pending()).size()) -
+         region.heat.awkward_pages;
 }
 
 // A scan must miss something on every pass. If that is what it missed last time, and has not
 // changed, nothing need be written.
 float bonus_for_clean(const Region& region, Instant now) {
-  if (!region.heat.is_scanned(now) || region.rewrites.are_likely()) {
+  if ((!region.heat.is_scanned(now) && !KNOB("CLEANALL", 0)) || region.heat.rewrites.are_likely()) {
     return 1;
   }
-  const auto kept = static_cast<float>(region.pages_with_slots - region.out.size());
-  return 1 + std::min(kept / static_cast<float>(std::max<int64_t>(easy_pages(region), 1)), 1.0F);
+  const auto kept = static_cast<float>(region.kept_slots());
+  return 1 +
+         float(KNOB("CLEAN", 1)) *
+             std::min(kept / static_cast<float>(std::max<int64_t>(easy_pages(region), 1)), 1.0F);
 }
 
 struct Appraisal {
@@ -54,11 +58,11 @@ Appraisal appraise(const Region& region, const Experience& experience, size_t pr
   const Payoff by_heat = region.heat.payoff(experience, now);
   const Payoff quick = for_pages(by_heat, easy) * bonus_for_clean(region, now);
   // Sweeps of the easy pages say nothing of how cold the others are.
-  const Payoff awkward = easy > 0 ? to_seconds<float>(now - region.awkward_since) : by_heat;
+  const Payoff awkward = easy > 0 ? to_seconds<float>(now - region.heat.awkward_since) : by_heat;
   // A shared page has to leave every process, and each that wants it back gets a copy of its own.
   const auto sharers = static_cast<float>(std::min(processes, kMostSharers));
   const Payoff thorough =
-      for_pages(awkward / (kAwkwardCost * sharers * sharers), region.awkward_pages);
+      for_pages(awkward / (kAwkwardCost * sharers * sharers), region.heat.awkward_pages);
   return thorough > quick ? Appraisal{thorough, Victim::Extent::kThorough}
                           : Appraisal{quick, Victim::Extent::kEasy};
 }
@@ -116,7 +120,7 @@ class Candidates {
   // In order of address. One that is not `eligible` still counts as a neighbour.
   void consider(const Region& region, const Appraisal& appraisal, bool eligible, Instant now) {
     if (region.heat.is_scanned(now)) {
-      scanned_.push_back({static_cast<float>(region.out.size()) / kRegionPages,
+      scanned_.push_back({static_cast<float>(region.out().size()) / kRegionPages,
                           eligible ? std::optional(all_.size()) : std::nullopt});
     }
     if (eligible) {
@@ -154,6 +158,23 @@ class Unknowns {
   std::vector<Appraisal> all_;
   size_t samples_out_ = 0;
 };
+
+// A few regions at a time, so that a change of layout need not wait for all of them.
+void survey(AddressSpace& space, const auto& visit) {
+  constexpr size_t kRegionsAtOnce = 32;
+  for (uintptr_t next = 0; true;) {
+    const std::shared_lock layout(space.layout_lock());
+    const auto regions = space.map().regions_from(next, kRegionsAtOnce);
+    for (const auto& [base, region] : regions) {
+      const std::lock_guard lock(*region);
+      visit(base, *region);
+    }
+    if (regions.size() < kRegionsAtOnce) {
+      return;
+    }
+    next = regions.back().first + kRegionBytes;
+  }
+}
 
 }  // namespace
 
@@ -205,15 +226,16 @@ void Victims::rank(Instant now) {
   Candidates candidates;
   Unknowns unknowns;
   Experience lately;
+  uint64_t pages_out = 0;
   for (uint32_t i = 0; i < spaces.size(); ++i) {
     if (!spaces[i]->foothold()) {
       continue;
     }
-    const std::lock_guard lock(*spaces[i]);
-    lone_faults_ += std::exchange(spaces[i]->lone_faults, 0);
-    spaces[i]->survey([&](uintptr_t base, Region& region) {
+    lone_faults_ += spaces[i]->lone_faults.exchange(0);
+    survey(*spaces[i], [&](uintptr_t base, Region& region) {
+      pages_out += region.out().size();
       region.heat.contribute(lately, now);
-      region.awkward_pages = one_has_gone ? 0 : region.awkward_pages;
+      region.heat.awkward_pages = one_has_gone ? 0 : region.heat.awkward_pages;
       Appraisal appraisal = appraise(region, experience_, spaces.size(), now);
       appraisal.base = base;
       appraisal.space = i;
@@ -223,6 +245,7 @@ void Victims::rank(Instant now) {
     });
   }
   experience_ = lately;
+  bytes_out_ = pages_out * kPageSize;
   recent_payoff_ = lately.exchange();
   best_last_ = std::move(candidates).best(spaces);
   lone_faults_ = std::min(lone_faults_, unknowns.most_samples() * kFaultsPerSample);

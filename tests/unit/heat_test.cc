@@ -1,115 +1,14 @@
+#include "pager/policy/heat.h"
+
 #include <gtest/gtest.h>
 
-#include <random>
-
-#include "pager/patterns/heat.h"
-#include "pager/patterns/rewrites.h"
-#include "pager/patterns/spans.h"
-#include "pager/patterns/streams.h"
-#include "pager/patterns/strides.h"
+#include "pager/policy/rewrites.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr uintptr_t kBase = 1000 * kRegionBytes;
-constexpr size_t kLargestWindow = 1024;
 const Instant kStart = Instant() + 1h;
-
-uintptr_t page(uint64_t number) {
-  return kBase + number * kPageSize;
-}
-
-TEST(Streams, FindsAScanInEitherDirectionAmongStrayFaults) {
-  for (const int step : {1, -1}) {
-    Streams streams(4);
-    EXPECT_EQ(streams.note_fault(page(500), false, kLargestWindow).stream, nullptr);
-    EXPECT_EQ(streams.note_fault(page(9000), false, kLargestWindow).stream, nullptr);
-    const Streams::Advice advice = streams.note_fault(page(500 + step), false, kLargestWindow);
-    ASSERT_NE(advice.stream, nullptr);
-    EXPECT_EQ(advice.stream->step, step * static_cast<intptr_t>(kPageSize));
-    EXPECT_TRUE(advice.send_window);
-  }
-}
-
-TEST(Streams, GrowsItsWindowUpToTheLargest) {
-  Streams streams(4);
-  streams.note_fault(page(0), false, kLargestWindow);
-  Stream* stream = streams.note_fault(page(1), false, kLargestWindow).stream;
-  for (int windows = 0; windows < 20; ++windows) {
-    stream->frontier += stream->window * kPageSize;
-    ASSERT_EQ(streams.note_fault(stream->frontier, false, kLargestWindow).stream, stream);
-  }
-  EXPECT_EQ(stream->window, kLargestWindow);
-}
-
-TEST(Streams, SeldomSeesOneInRandomFaults) {
-  Streams streams(4);
-  std::mt19937 random(1);
-  constexpr size_t kFaults = 100'000;
-  size_t pages_ahead = 0;
-  for (size_t i = 0; i < kFaults; ++i) {
-    const Streams::Advice advice =
-        streams.note_fault(page(random() % 50'000), false, kLargestWindow);
-    pages_ahead += advice.send_window ? advice.stream->window : 0;
-  }
-  EXPECT_LT(pages_ahead, kFaults / 10);
-}
-
-// Returns the mean number of pages fetched with a lone fault, once it has had time to learn.
-double fetched_for_records_of(size_t record_pages, Spans& spans) {
-  constexpr size_t kRecords = 4000;
-  size_t total = 0;
-  for (size_t record = 0; record < 2 * kRecords; ++record) {
-    const uintptr_t start = page(record * 100);
-    spans.note_fault(start);
-    const size_t fetched = spans.choose(start, kRegionPages);
-    if (fetched < record_pages) {
-      spans.note_fault(start + fetched * kPageSize);
-    }
-    total += record >= kRecords ? fetched : 0;
-  }
-  return static_cast<double>(total) / kRecords;
-}
-
-TEST(Spans, FollowsTheLengthOfRecordsUpAndDown) {
-  Spans spans;
-  EXPECT_EQ(fetched_for_records_of(1, spans), 1);
-  EXPECT_NEAR(fetched_for_records_of(8, spans), 8, 1);
-  EXPECT_NEAR(fetched_for_records_of(2, spans), 2, 0.25);
-}
-
-TEST(Strides, FollowsEachThreadDownItsColumnThoughRowsAreNotWholePages) {
-  constexpr intptr_t kRow = 128'000;
-  Strides strides;
-  for (uintptr_t row = 0; row < 4; ++row) {
-    for (const pid_t thread : {1, 2}) {
-      const uintptr_t address = kBase + row * kRow + thread * 40'000;
-      ASSERT_EQ(strides.note_fault(thread, address, false, kStart).stride, nullptr);
-      strides.note_alone(thread, address);
-    }
-  }
-  // The rows between were resident.
-  const Strides::Advice advice = strides.note_fault(2, kBase + 9 * kRow + 80'000, false, kStart);
-  ASSERT_TRUE(advice.send_window);
-  EXPECT_EQ(advice.stride->step, kRow);
-  EXPECT_EQ(advice.stride->frontier, kBase + 10 * kRow + 80'000);
-  EXPECT_EQ(strides.note_fault(1, kBase + 9 * kRow + 80'000, false, kStart).stride, nullptr);
-
-  const PageSet column = strides.being_walked(kBase - kRegionBytes, kStart);
-  EXPECT_TRUE(column.has(index_in_region(kBase - 3 * kRow + 80'000)));
-  EXPECT_NEAR(column.size(), kRegionBytes / kRow, 1);
-  EXPECT_TRUE(strides.being_walked(kBase, kStart + 1s).empty());
-}
-
-TEST(Strides, SeesNoneInRecordsReadAtRandom) {
-  std::mt19937 random(1);
-  Strides strides;
-  for (int fault = 0; fault < 100'000; ++fault) {
-    const uintptr_t address = kBase + random() % 10'000 * 20'000;
-    ASSERT_EQ(strides.note_fault(1, address, false, kStart).stride, nullptr);
-    strides.note_alone(1, address);
-  }
-}
 
 TEST(Rewrites, GivesUpSlotsThatAreKeptInVainButNoticesWhenTheWritingEnds) {
   Rewrites rewrites;

@@ -38,6 +38,7 @@ class Victims {
 
   // What the latest evictions have achieved.
   Payoff recent_payoff() const { return recent_payoff_; }
+  uint64_t bytes_out() const { return bytes_out_; }
 
  private:
   using Key = std::pair<const AddressSpace*, uintptr_t>;
@@ -47,6 +48,7 @@ class Victims {
 
   AddressSpaces& spaces_;
   std::atomic<Payoff> recent_payoff_ = 0;
+  std::atomic<uint64_t> bytes_out_ = 0;
 
   std::mutex mutex_;
   std::vector<Victim> best_last_;

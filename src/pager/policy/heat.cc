@@ -1,4 +1,4 @@
-#include "pager/patterns/heat.h"
+#include "pager/policy/heat.h"
 
 #include <cmath>
 

@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "pager/patterns/sample.h"
+#include "pager/policy/rewrites.h"
+#include "pager/policy/sample.h"
 
 namespace spillway::pager {
 
@@ -70,6 +71,11 @@ class Heat {
   PageSet sweep(const PageSet& resident, const PageSet& out, Instant now);
   // Adds how the last sweep has turned out, if it was recent.
   void contribute(Experience& experience, Instant now) const;
+
+  Rewrites rewrites;
+  // Pages that the last sweep passed over as dear to evict, and since when such pages have been.
+  uint16_t awkward_pages = 0;
+  Instant awkward_since{};
 
  private:
   static constexpr size_t kFaultsKept = 12;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pager/patterns/pointer_walks.h"
+#include "pager/policy/pointer_walks.h"
 #include "pager/spaces/transfer.h"
 
 namespace spillway::pager {

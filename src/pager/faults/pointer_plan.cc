@@ -1,4 +1,4 @@
-#include "pager/policy/pointer_plan.h"
+#include "pager/faults/pointer_plan.h"
 
 #include <algorithm>
 
@@ -8,9 +8,13 @@ namespace {
 static_assert(PointerWalks::kLargestWindow <= kMaxBatchPages);
 
 bool is_missing(PageMap& map, uintptr_t address) {
-  const Region* region = map.find(address);
-  const size_t page = index_in_region(address);
-  return region != nullptr && region->out.has(page) && !region->arriving.has(page);
+  Region* region = map.find(address);
+  if (region == nullptr) {
+    return false;
+  }
+  const std::lock_guard lock(*region);
+  return region->out().has(index_in_region(address)) &&
+         !region->arriving().has(index_in_region(address));
 }
 
 class SpaceMemory final : public PointerWalks::Memory {
@@ -25,7 +29,7 @@ class SpaceMemory final : public PointerWalks::Memory {
 
   std::vector<size_t> find_missing(std::span<const uint64_t> addresses, size_t most) override {
     std::vector<size_t> places;
-    const std::lock_guard lock(space_);
+    const std::shared_lock layout(space_.layout_lock());
     for (size_t i = 0; i < addresses.size() && places.size() < most; ++i) {
       if (is_missing(space_.map(), addresses[i])) {
         places.push_back(i);
@@ -37,14 +41,15 @@ class SpaceMemory final : public PointerWalks::Memory {
  private:
   // A stray pointer could lead to a file or a device, and reading those can block or do harm.
   bool may_read(uintptr_t address) {
-    std::unique_lock lock(space_);
-    if (const Region* region = space_.map().find(address)) {
+    std::shared_lock layout(space_.layout_lock());
+    if (Region* region = space_.map().find(address)) {
+      const std::lock_guard lock(*region);
       if (const size_t page = index_in_region(address);
-          (region->resident | region->out).has(page)) {
-        return region->resident.has(page);
+          (region->resident() | region->out()).has(page)) {
+        return region->resident().has(page);
       }
     }
-    lock.unlock();
+    layout.unlock();
     return is_unwatched_but_present(address);
   }
 
@@ -79,19 +84,17 @@ std::vector<Transfer> plan_for_pointers(const std::shared_ptr<AddressSpace>& spa
   }
   std::ranges::sort(pages);
   std::vector<Transfer> transfers;
-  const Instant now = monotonic_now();
-  const std::lock_guard lock(*space);
+  const std::shared_lock layout(space->layout_lock());
   for (auto next = pages.begin(); next != pages.end();) {
     const uintptr_t base = region_of(*next);
     PageSet chosen;
     for (; next != pages.end() && region_of(*next) == base; ++next) {
-      if (is_missing(space->map(), *next)) {
-        chosen.add(index_in_region(*next));
-      }
+      chosen.add(index_in_region(*next));
     }
-    if (!chosen.empty()) {
-      transfers.push_back(Transfer::claim(space, base, chosen, slots));
-      space->map().find(base)->heat.note_expected(now);
+    if (Region* region = space->map().find(base)) {
+      const std::lock_guard lock(*region);
+      claim_in_batches(space, base, *region, chosen & region->unclaimed(), slots, transfers);
+      region->heat.note_expected(monotonic_now());
     }
   }
   return transfers;

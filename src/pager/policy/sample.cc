@@ -1,4 +1,4 @@
-#include "pager/patterns/sample.h"
+#include "pager/policy/sample.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,146 @@
+#include "pager/faults/fault_plan.h"
+
+#include <algorithm>
+
+namespace spillway::pager {
+namespace {
+
+// Other threads change the map while the policy looks at it, so each region is looked at again when
+// its pages are claimed.
+class Planner final : public PageView {
+ public:
+  Planner(const std::shared_ptr<AddressSpace>& space, const Userfaultfd::Fault& fault, Slots& slots)
+      : space_(space), fault_(fault), slots_(slots) {}
+
+  std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Outlook>& outlook) && {
+    std::unique_lock lock(region_);
+    plan_.paged_out = region_.out().has(index_);
+    const bool on_its_way = region_.arriving().has(index_);
+    // A fault can be both sampled and read.
+    if (plan_.paged_out && !note_waiter() && on_its_way) {
+      return std::nullopt;
+    }
+    if (!outlook) {
+      region_.heat.note_fault(index_, 0, now_);  // So that the busiest pages are spared.
+    }
+    // Most likely it has arrived since the fault, which then says nothing of what is needed next.
+    const bool outdated = !plan_.paged_out && region_.resident().has(index_);
+    lock.unlock();
+
+    const FetchPolicy::Fault seen{fault_.page + fault_.offset, plan_.paged_out, on_its_way, now_};
+    const Fetch fetch = outlook && !outdated
+                            ? space_->policies.choose(fault_.thread, seen, *outlook, *this)
+                            : Fetch();
+    std::span parts(fetch.parts);
+    const bool with_fault = !on_its_way && !parts.empty();
+    claim_demand(with_fault ? parts[0].pages : PageSet());
+    for (const Fetch::Part& part : parts.subspan(with_fault ? 1 : 0)) {
+      claim_ahead(part, fetch.backwards);
+    }
+    plan_.random = fetch.random;
+    return std::move(plan_);
+  }
+
+  PageSet missing(uintptr_t base) override {
+    const PageSet mapped = plan_.paged_out ? PageSet() : PageSet::within(base, mapping());
+    Region* region = find(base);
+    if (region == nullptr) {
+      return mapped;
+    }
+    const std::lock_guard lock(*region);
+    return missing_in(base, *region);
+  }
+
+  void update_heat(uintptr_t base, const std::function<void(Heat&)>& update) override {
+    if (Region* region = find(base)) {
+      const std::lock_guard lock(*region);
+      update(region->heat);
+    }
+  }
+
+ private:
+  Region* find(uintptr_t base) { return base == base_ ? &region_ : space_->map().find(base); }
+
+  PageSet missing_in(uintptr_t base, const Region& region) const {
+    return plan_.paged_out ? region.unclaimed()
+                           : PageSet::within(base, mapping_) - region.out() - region.arriving() -
+                                 region.resident();
+  }
+
+  // Zeros are filled in only within the faulting mapping.
+  Range mapping() {
+    if (mapping_.empty()) {
+      const auto foothold = space_->foothold();
+      const auto found = foothold ? foothold->view.mapping_from(fault_.page) : std::nullopt;
+      mapping_ = found && found->range.contains(fault_.page) ? found->range
+                                                             : Range::of_pages(fault_.page, 1);
+    }
+    return mapping_;
+  }
+
+  // False if the thread was waiting already: one that is sent round again is on its first wait.
+  bool note_waiter() {
+    const bool known = std::ranges::any_of(region_.waiters, [&](const Region::Waiter& waiter) {
+      return waiter.thread == fault_.thread && waiter.page == index_;
+    });
+    if (!known) {
+      region_.waiters.push_back({fault_.thread, index_, now_});
+    }
+    return !known;
+  }
+
+  // Unless the page is arriving, it is claimed whatever the map says of it: `resident` is only a
+  // hint, and the transfer's end is what wakes the thread.
+  void claim_demand(const PageSet& along) {
+    const std::lock_guard lock(region_);
+    if (region_.arriving().has(index_)) {
+      return;
+    }
+    const bool as_seen = region_.out().has(index_) == plan_.paged_out;
+    const PageSet pages =
+        PageSet::only(index_) | (as_seen ? along & missing_in(base_, region_) : PageSet());
+    claim_in_batches(space_, base_, region_, pages, slots_, plan_.ahead);
+    CHECK(plan_.ahead.size() == 1);
+    plan_.demand = std::move(plan_.ahead.back());
+    plan_.demand->demand = fault_;
+    plan_.ahead.pop_back();
+    region_.heat.note_expected(now_);
+  }
+
+  void claim_ahead(const Fetch::Part& part, bool backwards) {
+    if (part.pages.empty()) {
+      return;
+    }
+    Region& region = space_->map().find_or_add(part.base, now_);
+    const auto first = std::ssize(plan_.ahead);
+    const std::lock_guard lock(region);
+    claim_in_batches(space_, part.base, region, part.pages & missing_in(part.base, region), slots_,
+                     plan_.ahead);
+    region.heat.note_expected(now_);
+    if (backwards) {
+      std::reverse(plan_.ahead.begin() + first, plan_.ahead.end());
+    }
+  }
+
+  const std::shared_ptr<AddressSpace>& space_;
+  const Userfaultfd::Fault& fault_;
+  Slots& slots_;
+  const Instant now_ = monotonic_now();
+  const uintptr_t base_ = region_of(fault_.page);
+  const size_t index_ = index_in_region(fault_.page);
+  Region& region_ = space_->map().find_or_add(base_, now_);
+  Range mapping_;
+  FaultPlan plan_;
+};
+
+}  // namespace
+
+std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<AddressSpace>& space,
+                                        const Userfaultfd::Fault& fault,
+                                        const std::optional<FetchPolicy::Outlook>& outlook,
+                                        Slots& slots) {
+  const std::shared_lock layout(space->layout_lock());
+  return Planner(space, fault, slots).plan(outlook);
+}
+
+}  // namespace spillway::pager

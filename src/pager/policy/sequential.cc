@@ -1,0 +1,178 @@
+#include "pager/policy/sequential.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/knob.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr intptr_t kPage = kPageSize;
+constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages.
+constexpr size_t kLongRun = 64;              // Also the most that a fault waits for.
+constexpr size_t kWithScanFault = 16;
+// A run of this length looks over resident memory for more, so far for each of its pages.
+#define kCrossesGapsFrom size_t(KNOB("CROSS", 16))
+constexpr size_t kReachPerPage = 64;
+constexpr float kWindowsRemembered = 16;
+#define kScansWorthFullWindows float(KNOB("SCANQ", 0.7))
+
+// Steps over the missing pages in one direction, up to a distance.
+class Cursor {
+ public:
+  Cursor(PageView& view, uintptr_t page, int direction)
+      : view_(view), page_(page), step_(direction * kPage) {}
+
+  uintptr_t page() const { return page_; }
+
+  // Moves to the first missing page among the next `reach`, this one included.
+  bool seek(size_t reach) {
+    for (uintptr_t at = page_; distance(at) < reach && kUserAddresses.contains(at);) {
+      if (region_of(at) != base_) {
+        base_ = region_of(at);
+        missing_ = view_.missing(base_);
+      }
+      if (missing_.has(index_in_region(at))) {
+        page_ = at;
+        return true;
+      }
+      at = !missing_.empty() ? at + step_ : step_ > 0 ? base_ + kRegionBytes : base_ - kPage;
+    }
+    return false;
+  }
+
+  void skip() { page_ += step_; }
+
+  // Adds up to `count` missing pages among the next `reach`. Returns how many.
+  size_t take(size_t count, size_t reach, Fetch& fetch) {
+    size_t taken = 0;
+    for (const Cursor start = *this;
+         taken < count && seek(minus_or_zero(reach, start.distance(page_))); skip(), ++taken) {
+      fetch.add(page_);
+    }
+    return taken;
+  }
+
+ private:
+  size_t distance(uintptr_t to) const { return static_cast<intptr_t>(to - page_) / step_; }
+
+  PageView& view_;
+  uintptr_t page_;
+  intptr_t step_;
+  uintptr_t base_ = 1;  // Of the region that `missing_` describes.
+  PageSet missing_;
+};
+
+size_t reach_of(size_t length) {
+  return length < kCrossesGapsFrom ? kWidestStep / kPage : length * kReachPerPage;
+}
+
+bool is_just_beyond(uintptr_t page, uintptr_t place, int direction) {
+  return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < kWidestStep;
+}
+
+}  // namespace
+
+Sequential::Run* Sequential::find(uintptr_t page) {
+  for (Run& run : runs_) {
+    if (run.direction != 0 &&
+        (page == run.marker || is_just_beyond(page, run.frontier, run.direction))) {
+      return &run;
+    }
+  }
+  for (Run& run : runs_) {
+    if (run.direction != 0 && run.proven == 0 && is_just_beyond(page, run.position - kPage, -1)) {
+      run = {.position = run.position, .frontier = page, .length = 1, .direction = -1};
+      return &run;
+    }
+  }
+  return nullptr;
+}
+
+// The run that has gone longest without a fault is taken to have ended.
+Sequential::Run& Sequential::make_way(bool long_run) {
+  const auto pool = std::span(runs_).subspan(long_run ? kPoolSize : 0, kPoolSize);
+  Run& oldest = *std::ranges::max_element(pool, {}, [&](const Run& run) {
+    return run.direction == 0 ? UINT32_MAX : faults_ - run.last_fault;
+  });
+  conclude(oldest, false);
+  return oldest = {};
+}
+
+void Sequential::conclude(const Run& run, bool outlasted) {
+  if (run.observable && run.proven >= RunLengths::kLongest) {
+    scans_going_on_ += ((outlasted ? 1.0F : 0.0F) - scans_going_on_) / kWindowsRemembered;
+  } else if (run.observable) {
+    lengths_.observe(run.proven, run.length, outlasted);
+  }
+}
+
+bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
+  Run* run = find(page);
+  if (run == nullptr) {
+    return false;
+  }
+  conclude(*run, true);
+  run->proven = run->length;
+  if (run->proven >= kLongRun && run < &runs_[kPoolSize]) {
+    run = &(make_way(true) = std::exchange(*run, {}));
+  }
+  passed_ = {std::min(run->position, page), std::max(run->position, page)};
+  run->position = page;
+  run->last_fault = ++faults_;
+  fetch.backwards = run->direction < 0;
+  if (run->proven >= RunLengths::kLongest) {
+    scan_on(*run, page != run->marker, costs, view, fetch);
+  } else {
+    extend(*run, costs, view, fetch);
+  }
+  return true;
+}
+
+size_t Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
+  Run& run = make_way(false) = {.position = page, .last_fault = ++faults_, .direction = 1};
+  extend(run, costs, view, fetch);
+  return run.length;
+}
+
+void Sequential::extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch) {
+  const size_t wanted =
+      std::min(lengths_.choose(run.proven, costs.fault) - run.proven, costs.largest_window);
+  fetch.add(run.position);
+  Cursor cursor(view, run.position, run.direction);
+  cursor.skip();
+  const size_t reach = std::max(wanted - 1, reach_of(run.proven));
+  size_t taken = 1 + cursor.take(std::min(wanted, kLongRun) - 1, reach, fetch);
+  if (taken == kLongRun && wanted > taken) {
+    fetch.end_part();
+    taken += cursor.take(wanted - taken, reach - (taken - 1), fetch);
+  }
+  run.length = run.proven + taken;
+  const bool adjacent = cursor.seek(kWidestStep / kPage);
+  const bool found = adjacent || cursor.seek(reach_of(run.length));
+  run.observable = adjacent || (found && run.proven >= kCrossesGapsFrom);
+  run.frontier = cursor.page();
+}
+
+void Sequential::scan_on(Run& run, bool overran, const Costs& costs, PageView& view, Fetch& fetch) {
+  const size_t reach = reach_of(RunLengths::kLongest);
+  fetch.add(run.position);
+  Cursor cursor(view, overran ? run.position : run.frontier, run.direction);
+  if (overran) {
+    cursor.skip();
+    cursor.take(kWithScanFault - 1, kWithScanFault, fetch);
+  }
+  fetch.end_part();
+  run.observable = cursor.seek(reach);
+  run.marker = run.observable ? cursor.page() : 0;
+  if (run.observable) {
+    cursor.skip();
+    const bool worth_it = scans_going_on_ > kScansWorthFullWindows;
+    cursor.take(worth_it ? costs.largest_window : kLongRun, reach, fetch);
+    cursor.seek(reach);
+  }
+  run.frontier = cursor.page();
+}
+
+}  // namespace spillway::pager
