@@ -37,7 +37,8 @@ busy, with eight modelled hosts, two copies and 10 µs. `make bench OPTIONS="eng
 | h2 | 1.72 | 44% | 23% | 132% | 9.2 | 9.8 | 0.5 | 1.2 | 14.4 | 288,203 | 58 | 1,737 |
 | memcached | 1.51 | 63% | 41% | 127% | 3.8 | 4.6 | 0.0 | 1.1 | 7.8 | 427,561 | 45 | 254 |
 
-The geometric mean is 1.51. DuckDB left to its own spilling was at 1.64.
+The geometric mean is 1.51. DuckDB left to its own spilling was at 1.64 with its `memory_limit` at 80%
+of the limit. At 90% it was OOM-killed.
 
 ## Bulk work
 
