@@ -8,7 +8,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet, kernel_has_guards, preloading
+from harness.puppet import PROGRAMS, PUPPET, Puppet, kernel_has_guards, preloading
 
 LIMIT = 96 * MIB
 WITHOUT_SYS_ADMIN = ("setpriv", "--bounding-set=-sys_admin")  # As Docker starts a program.
@@ -175,6 +175,19 @@ def test_killing_the_pager_stops_the_container(puppet, attach):
     time.sleep(0.1)
     pager.kill()
     wait_until(lambda: not puppet.cgroup.pids(), "the container has stopped", seconds=10)
+
+
+def test_a_lower_limit_is_heeded_at_once(cluster, cleanup):
+    """The job's reads would fill the new limit long before an idle pager next looks by itself."""
+    cgroup = cleanup.enter_context(Cgroup.create(2048 * MIB))
+    pager = cleanup.enter_context(subprocess.Popen(
+        [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path, "--announce"],
+        stdout=subprocess.PIPE, text=True))
+    cleanup.callback(pager.kill)
+    assert pager.stdout.readline() == "attached\n"
+    time.sleep(0.01)
+    cgroup.limit_file.write_text(str(48 * MIB))
+    subprocess.run(cgroup.wrap([PROGRAMS / "hazards", "flood_by_read", "48"]), check=True, timeout=120)
 
 
 def test_a_cgroup_without_a_limit_is_refused(cluster):

@@ -71,6 +71,10 @@ Duration LimitWatch::safe_sleep(const Room::Reading& reading, Instant now) const
 }
 
 void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
+  if (!changes_) {
+    changes_.emplace(cgroup_);
+    return;  // The limit may have changed before that.
+  }
   const Instant now = monotonic_now();
   if (const int64_t shrunk = std::exchange(last_usage_, reading.usage) - reading.usage;
       shrunk < 0 || shrunk > kStragglingBytes) {
@@ -83,10 +87,14 @@ void LimitWatch::wait(const Room::Reading& reading, Duration at_most) {
   const Duration sleep =
       std::min(safe_sleep(reading, now), std::clamp(quiet_for / 4, at_most, kIdleLongest));
   const timespec timeout{sleep / 1s, (sleep % 1s).count()};
-  std::array waits = {pollfd{event_.get(), POLLIN}, pollfd{throttling_.get(), POLLPRI}};
+  std::array waits = {pollfd{event_.get(), POLLIN}, pollfd{throttling_.get(), POLLPRI},
+                      pollfd{changes_->fd().get(), POLLIN}};
   ::ppoll(waits.data(), waits.size(), &timeout, nullptr);
   if (eventfd_t count = 0; waits[0].revents != 0) {
     ::eventfd_read(event_.get(), &count);
+  }
+  if (waits[2].revents != 0) {
+    changes_->clear();
   }
   if (char first = 0; waits[1].revents != 0 && ::pread(throttling_.get(), &first, 1, 0) < 0) {
     throttling_ = Fd();  // The cgroup has been removed.

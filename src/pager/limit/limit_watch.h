@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 
+#include "container/cgroups/setting_changes.h"
 #include "pager/services/room.h"
 
 namespace spillway::pager {
@@ -13,8 +14,9 @@ class LimitWatch {
  public:
   explicit LimitWatch(const Cgroup& cgroup);
 
-  // Sleeps until the container's room may have fallen to the next level, or for `at_most`,
-  // which stretches as the container stays idle.
+  // Sleeps until the container's room may have fallen to the next level, or its limit may have been
+  // changed, or for `at_most`, which stretches as the container stays idle. Always call it from the
+  // same thread.
   void wait(const Room::Reading& reading, Duration at_most);
   // Ends the current wait, or else the next. Thread-safe.
   void interrupt() const;
@@ -28,6 +30,7 @@ class LimitWatch {
   const Cgroup& cgroup_;
   Fd event_;
   Fd throttling_;  // Version 2 has this in place of thresholds.
+  std::optional<SettingChanges> changes_;
   const Instant started_at_ = monotonic_now();
   int64_t last_usage_ = 0;
   Instant changed_at_{};

@@ -61,6 +61,7 @@ Warden::~Warden() {
 void Warden::work() {
   bool engaged = false;
   while (!closed_) {
+    follow_limit(monotonic_now());
     const Room::Reading reading = services_.room.glance();
     const Instant now = monotonic_now();
     brake_.consider(reading, now);
@@ -69,7 +70,6 @@ void Warden::work() {
       census_.request(census_called_for(reading));
       overhead_.review(now);
     }
-    follow_limit(now);
     if (services_.cgroup.version() == 2) {
       keep_throttle(reading, now);
     }
