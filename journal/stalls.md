@@ -27,9 +27,16 @@ The kernel hands faults over oldest first. So when one comes a second time, all 
 have been read, and the reader now stops there. The inbox holds each fault once. The job went from not ending
 to 2.0 to 2.5 s in eight runs. A plain signal does the same harm, which is how the test provokes it.
 
+## Asleep at the limit, beside page cache
+
+The new report showed a third while a lowered limit was being tested: "held until there is room", for a minute. On cgroup v1
+the job had reached its limit before it was adopted, while 1 MiB of its page cache was in use by a read. The kernel put a thread
+to sleep until memory should be freed, and such a thread cannot be stopped, so adoption timed out again and again. The pager
+lends memory to end just that, but it counted the cache as room and saw no need. It now believes the kernel's `under_oom`.
+
 ## Seeing the next one
 
-Both were retries that nothing counted. Three ways to notice them:
+The first two were retries that nothing counted. Three ways to notice them:
 
 | | |
 |---|---|

@@ -1,9 +1,12 @@
 """The limit is real, and the pager does not hide the overflow in its own memory."""
 
+import signal
 import time
 
+import pytest
+
 from harness import MIB, process, wait_until
-from harness.cgroup import Cgroup
+from harness.cgroup import V2, Cgroup
 from harness.puppet import PUPPET, Puppet
 
 LIMIT = 64 * MIB
@@ -39,6 +42,20 @@ def test_what_the_pager_needs_beyond_that_counts_inside_the_limit(contain):
     assert excess > reserve // 4
     wait_until(lambda: puppet.cgroup.uncached_bytes() + reserve + excess <= limit,
                "the container has made room for the pager", seconds=10)
+
+
+@pytest.mark.skipif(V2, reason="only on cgroup v1 does a process wait at the limit")
+def test_a_process_that_waits_at_the_limit_is_freed_though_its_page_cache_looks_like_room(contain):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("pin-cache")
+    container.pager.send_signal(signal.SIGSTOP)
+    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager is paused")
+    puppet.send("grow 96 check")
+    wait_until(lambda: "under_oom 1" in puppet.cgroup.troubles(), "the puppet waits at the limit")
+    container.pager.send_signal(signal.SIGCONT)
+    outcome = container.finish(seconds=30)
+    assert (outcome.status, outcome.output.split()) == (0, ["ok", "ok"])
 
 
 def test_an_idle_pager_uses_no_cpu(spilling):

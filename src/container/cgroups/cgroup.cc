@@ -189,6 +189,11 @@ bool Cgroup::is_throttled() const {
   return to_number(read_file(here_ / throttle_file()).value_or("")) != 0;
 }
 
+bool Cgroup::has_oom_waiters() const {
+  return version_ == 1 &&
+         read_file(here_ / throttle_file()).value_or("").find("under_oom 1") != std::string::npos;
+}
+
 void Cgroup::unthrottle() const {
   (void)write_file(here_ / throttle_file(), unthrottled_);
 }

@@ -48,6 +48,8 @@ class Cgroup {
   Status throttle(uint64_t from_bytes) const;
   // Version 2 only.
   bool is_throttled() const;
+  // Whether a thread sleeps because the kernel found no memory for it. Version 1 only.
+  bool has_oom_waiters() const;
   // Puts back what throttle() found.
   void unthrottle() const;
 

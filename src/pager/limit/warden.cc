@@ -116,10 +116,16 @@ void Warden::keep_throttle(const Room::Reading& reading, Instant now) {
 // Getting into a process takes a little of the container's memory, and so can evicting. If it has
 // lost the race and none is left, the only way out is to lend it some for a moment.
 void Warden::break_deadlock(const Room::Reading& reading, Instant now) {
-  if (reading.free + overdraft_ > reading.levels.exhausted || services_.backing.congested()) {
+  // Page cache counts as free, but the kernel cannot drop what is in use. A thread that it has put
+  // to sleep for that does not wake when the use ends, and cannot be stopped for adoption.
+  const int64_t unused = reading.limit - reading.usage;
+  cache_is_stuck_ = brake_.applied() && unused <= reading.levels.exhausted &&
+                    (cache_is_stuck_ || services_.cgroup.has_oom_waiters());
+  const int64_t free = cache_is_stuck_ ? unused : reading.free;
+  if (free + overdraft_ > reading.levels.exhausted || services_.backing.congested()) {
     had_room_at_ = now;
   }
-  int64_t wanted = reading.free > reading.levels.exhausted ? 0 : overdraft_;
+  int64_t wanted = free > reading.levels.exhausted ? 0 : overdraft_;
   // A call that is still running would use up the loan; without it, it will soon fail.
   const Duration patience = census_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
   if (now - had_room_at_ > patience && !census_.starved()) {

@@ -34,6 +34,7 @@ class Warden {
   int64_t throttled_from_ = 0;
   Instant throttle_checked_at_{};
   int64_t overdraft_ = 0;
+  bool cache_is_stuck_ = false;
   Instant had_room_at_ = monotonic_now();
   Instant had_hope_at_ = monotonic_now();
   uint64_t had_hope_at_sweep_ = 0;

@@ -20,6 +20,7 @@
 //   pagemap     opens its /proc/self/pagemap
 //   new-pids    has its future children start a new PID namespace
 //   no-threads  becomes a user who may have no more threads
+//   pin-cache   puts 1 MiB of page cache into a pipe, from where the kernel cannot drop it
 //   twin        starts a process that shares this one's memory
 //   bare-forks  forks many times as other C libraries do; each child exits at once
 //   spawn       starts another program, which sleeps, and answers with its process id
@@ -167,6 +168,18 @@ void start_twin() {
   SYS(clone(idle, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
 }
 
+void pin_page_cache() {
+  const int file = scratch_file();
+  Pages source = Pages::map(kPagesPerMiB);
+  source.write_all();
+  SYS(write(file, source.at(0), source.bytes()));
+  SYS(fsync(file));
+  static const Pipe unread;
+  SYS(fcntl(unread.writing_end(), F_SETPIPE_SZ, source.bytes()));
+  off64_t from = 0;
+  SYS(splice(file, &from, unread.writing_end(), nullptr, source.bytes(), 0));
+}
+
 void forbid_threads() {
   constexpr uid_t kNobody = 65534;
   const rlimit none{0, 0};
@@ -230,6 +243,7 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       {"pagemap", [] { SYS(open("/proc/self/pagemap", O_RDONLY)); }},
       {"new-pids", [] { SYS(unshare(CLONE_NEWPID)); }},
       {"no-threads", forbid_threads},
+      {"pin-cache", pin_page_cache},
       {"twin", start_twin},
       {"bare-forks", make_bare_forks},
       {"confine", forbid_io_uring}};
