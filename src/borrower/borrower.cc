@@ -42,13 +42,7 @@ class EnrolledBorrower final : public Borrower {
   }
 
   PageStore& store() override { return *volume_; }
-
-  VolumeStats stats() const override {
-    VolumeStats stats = closed_ ? final_stats_ : volume_->stats();
-    const std::lock_guard lock(stalls_mutex_);
-    stats.stalls = stalls_;
-    return stats;
-  }
+  VolumeStats stats() const override { return closed_ ? final_stats_ : volume_->stats(); }
 
   void set_stalls(Stalls stalls) override {
     const std::lock_guard lock(stalls_mutex_);
@@ -103,9 +97,15 @@ class EnrolledBorrower final : public Borrower {
     }
   }
 
+  Stalls stalls() const {
+    const std::lock_guard lock(stalls_mutex_);
+    return stalls_;
+  }
+
   void report(const VolumeStats& figures) {
     if (channel_) {
       reported_ = figures;
+      reported_.stalls = stalls();
       channel_->send(reported_);
     }
   }

@@ -36,7 +36,7 @@ class Borrower {
 
   virtual PageStore& store() = 0;
   virtual VolumeStats stats() const = 0;
-  // What stats() says from now on. Unlike the rest, any thread may call this at any time.
+  // For the reports to the agent. Unlike the rest, any thread may call this at any time.
   virtual void set_stalls(Stalls stalls) = 0;
 
   // Abandons what is in flight and frees every slab, turning the loop until the donors have

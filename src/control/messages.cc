@@ -217,6 +217,7 @@ std::string dump(const Json& json, int indent) {
 }  // namespace
 
 std::string BorrowerStatus::condition() const {
+  const std::string stall = volume.stalls.reason.empty() ? "" : "stalled: " + volume.stalls.reason;
   if (!responsive) {
     return "not answering";
   }
@@ -224,13 +225,13 @@ std::string BorrowerStatus::condition() const {
     return "HAS LOST PAGES";
   }
   if (volume.unreachable_bytes != 0) {
-    return "PAGES UNREACHABLE";
+    return "PAGES UNREACHABLE" + (stall.empty() ? "" : ", " + stall);
   }
   if (volume.waiting_for_room) {
     return "waiting for room";
   }
-  if (!volume.stalls.reason.empty()) {
-    return "stalled: " + volume.stalls.reason;
+  if (!stall.empty()) {
+    return stall;
   }
   if (volume.degraded_bytes != 0) {
     return "repairing";
