@@ -4,21 +4,21 @@
 
 #include "borrower/borrower.h"
 #include "cli/commands.h"
-#include "cli/leeway.h"
+#include "cli/unsafe_flags.h"
 #include "control/messages.h"
-#include "pager/guardian.h"
 #include "pager/pager.h"
+#include "pager/watchdog.h"
 
 namespace spillway {
 namespace {
 
-using pager::Guardian;
 using pager::Pager;
+using pager::Watchdog;
 
 struct AttachOptions {
   Path cgroup;
   bool announce = false;
-  pager::Leeway leeway;
+  pager::UnsafeOptions unsafe;
   BorrowerOptions borrower;
 };
 
@@ -101,12 +101,12 @@ Result<int> attach(AttachOptions& options) {
   take_name(options);
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
   const sigset_t stop_signals = block_stop_signals();
-  TRY_ASSIGN(const Guardian guardian,
-             Guardian::start(cgroup, Guardian::Afterwards::kRestoreCgroup));
+  TRY_ASSIGN(const Watchdog watchdog,
+             Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
   {
     Pager pager(cgroup, *limit, *loop, borrower->store(),
-                std::bind_front(&Borrower::set_stalls, borrower.get()), options.leeway);
+                std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);
@@ -134,7 +134,7 @@ void add_attach_command(Command program) {
                "The most local disk to use; with that full too, the container waits");
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
-  add_leeway_flags(command, options->leeway);
+  add_unsafe_flags(command, options->unsafe);
   command.protection(options->borrower.protection);
   command.agent_socket(options->borrower.agent_socket);
   command.on_run([options] {

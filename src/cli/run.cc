@@ -4,17 +4,17 @@
 
 #include "borrower/borrower.h"
 #include "cli/commands.h"
-#include "cli/leeway.h"
+#include "cli/unsafe_flags.h"
 #include "container/procfs.h"
-#include "pager/guardian.h"
 #include "pager/report.h"
+#include "pager/watchdog.h"
 
 namespace spillway {
 namespace {
 
-using pager::Guardian;
 using pager::Job;
 using pager::Pager;
+using pager::Watchdog;
 
 constexpr const char* kCgroupPrefix = "spillway-";
 constexpr uint64_t kSmallestLimit = 8 * kMiB;
@@ -27,7 +27,7 @@ struct RunOptions {
   Path report;
   Path trace;
   bool demand_only = false;
-  pager::Leeway leeway;
+  pager::UnsafeOptions unsafe;
   std::vector<std::string> command;
   BorrowerOptions borrower;
 };
@@ -37,18 +37,18 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
                    Borrower& borrower) {
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   TRY(cgroup.throttle(options.memory - options.memory / 64));
-  TRY_ASSIGN(const Guardian guardian, Guardian::start(cgroup, Guardian::Afterwards::kRemoveCgroup));
+  TRY_ASSIGN(const Watchdog watchdog, Watchdog::start(cgroup, Watchdog::Afterwards::kRemoveCgroup));
   if (cgroup.version() == 2 && options.memory < kSmallestLimitForHugePages) {
     ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // The command inherits it.
   }
-  pager::Study study{.demand_only = options.demand_only};
+  pager::DebugOptions debug{.demand_only = options.demand_only};
   if (!options.trace.empty()) {
-    TRY_ASSIGN(study.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
+    TRY_ASSIGN(debug.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
   }
   const Instant start = monotonic_now();
-  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, options.leeway.rings()));
+  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, options.unsafe.rings()));
   Pager pager(cgroup, options.memory, loop, borrower.store(),
-              std::bind_front(&Borrower::set_stalls, &borrower), options.leeway, std::move(study));
+              std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe, std::move(debug));
   const Job::Outcome outcome = job.wait();
   if (!options.report.empty()) {
     TRY(write_file(options.report,
@@ -107,7 +107,7 @@ void add_run_command(Command program) {
   command.path("--trace", options->trace, "Write every fault, page-in and eviction here");
   command.flag("--demand-only", options->demand_only,
                "Never read ahead. Slow: for use with --trace");
-  add_leeway_flags(command, options->leeway);
+  add_unsafe_flags(command, options->unsafe);
   command.agent_socket(options->borrower.agent_socket);
   command.rest("command", options->command, "The command and its arguments, after --");
   command.on_run([options] { return run(*options); });

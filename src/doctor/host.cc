@@ -12,7 +12,7 @@
 
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
-#include "container/cgroups/nursery.h"
+#include "container/cgroups/freezer_cgroup.h"
 #include "container/dumps/core_file.h"
 #include "container/dumps/dump_notices.h"
 #include "container/memory/memory_view.h"
@@ -142,7 +142,7 @@ Findings check_cgroups() {
     return {failed(errno_failure("cannot make a cgroup in {}", own->string()).message,
                    "run as root, with the cgroup file system writable")};
   }
-  if (!Nursery::check_support()) {
+  if (!FreezerCgroup::check_support()) {
     return {
         warning("a child that is forked without glibc cannot be frozen, so it loses its cold pages",
                 "mount cgroup2 as well, as on /sys/fs/cgroup/unified")};

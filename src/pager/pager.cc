@@ -23,25 +23,33 @@ void keep_heap_small() {
 
 Status Pager::check_host() {
   TRY(Userfaultfd::check_support());
-  TRY(Anchor::create());
+  TRY(FdKeepAlive::create());
   return MemoryView::check_support();
 }
 
 Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-             StallMonitor::Listener on_stalls, Leeway leeway, Study study)
-    : services_(cgroup, limit, loop, store, leeway, std::move(study)),
-      stall_monitor_(services_, std::move(on_stalls)) {
+             StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug)
+    : cgroup_(cgroup),
+      unsafe_(unsafe),
+      demand_only_(debug.demand_only),
+      trace_(std::move(debug.trace)),
+      budget_(cgroup, limit),
+      backing_(loop, store),
+      spaces_(cgroup, tracer_, backing_.slots(), trace_),
+      core_ban_(cgroup, spaces_),
+      stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   raise_descriptor_limit();
   keep_heap_small();
-  warden_.emplace(services_, [this] { engage(); });
+  const AttachPath path{cgroup_, tracer_, spaces_, budget_, core_ban_, counters_, unsafe_.rings()};
+  limit_monitor_.emplace(path, backing_, feedback_, [this] { engage(); });
 }
 
 Pager::~Pager() {
-  warden_.reset();
+  limit_monitor_.reset();
   stall_monitor_.stop();
   core_dumps_.reset();
-  services_.room.close();
-  services_.backing.abandon();
+  budget_.close();
+  backing_.abandon();
   evictor_.reset();
   fault_server_.reset();
 }
@@ -49,36 +57,36 @@ Pager::~Pager() {
 void Pager::engage() {
   std::call_once(engaged_, [this] {
     stall_monitor_.start();
-    fault_server_.emplace(services_);
-    core_dumps_.emplace(services_);
-    evictor_.emplace(services_, std::clamp<size_t>(
-                                    usable_cpus() / 2, 1,
-                                    services_.room.limit() > 2 * kGiB ? size_t(KNOB("EV", 6)) : 3));
+    fault_server_.emplace(spaces_, page_in_path(), feedback_, demand_only_);
+    core_dumps_.emplace(cgroup_, spaces_, backing_, core_ban_, counters_, unsafe_.partial_cores);
+    const PageOutPath page_out{budget_, backing_, exit_pages_, counters_, trace_};
+    evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,
+                     std::clamp<size_t>(usable_cpus() / 2, 1,
+                                        budget_.limit() > 2 * kGiB ? size_t(KNOB("EV", 6)) : 3));
   });
 }
 
 uint64_t Pager::bytes_out() {
-  uint64_t pages = services_.spaces.unborn();  // At least.
-  for (const AddressSpaces::Pointer& space : services_.spaces.all()) {
-    const std::lock_guard lock(*space);
-    space->settle_layout();
-    if (!space->gone()) {
+  uint64_t pages = spaces_.unlisted_children();  // At least.
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    const std::lock_guard lock(space->layout_lock());
+    space->reader().settle_layout();
+    if (!space->process().gone()) {
       space->map().for_each(kUserAddresses,
                             [&](uintptr_t, const Region& region) { pages += region.out().size(); });
     }
   }
-  return (pages + services_.spaces.unborn()) * kPageSize;
+  return (pages + spaces_.unlisted_children()) * kPageSize;
 }
 
-bool Pager::bring_home(const AddressSpaces::Pointer& space, PageInstaller& installer) {
+bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer) {
   for (uintptr_t from = 0; true;) {
     std::vector<Transfer> transfers;
     {
-      const std::lock_guard lock(*space);
+      const std::lock_guard lock(space->layout_lock());
       space->map().for_each({from, kUserAddresses.end}, [&](uintptr_t base, Region& region) {
         if (transfers.empty()) {
-          claim_in_batches(space, base, region, region.unclaimed(), services_.backing.slots(),
-                           transfers);
+          claim_in_batches(space, base, region, region.unclaimed(), backing_.slots(), transfers);
           from = base + kRegionBytes;
         }
       });
@@ -94,18 +102,18 @@ bool Pager::bring_home(const AddressSpaces::Pointer& space, PageInstaller& insta
   }
 }
 
-Status Pager::bring_all_home() {
-  PageInstaller installer(services_);
+Status Pager::page_in_everything() {
+  PageInstaller installer(page_in_path());
   Instant progress_at = monotonic_now();
   // Forks and moves meanwhile can put pages behind our back, so it may take more than one round.
   for (uint64_t out = bytes_out(), least = out; out > 0;) {
-    services_.room.give_up_reserve();  // It is there to be used now.
-    const int64_t free = services_.room.measure().free;
-    const auto fits = [&](const auto& space) { return bring_home(space, installer); };
-    if (static_cast<int64_t>(out) > free || !std::ranges::all_of(services_.spaces.all(), fits)) {
+    budget_.give_up_reserve();  // It is there to be used now.
+    const int64_t free = budget_.measure().free;
+    const auto fits = [&](const auto& space) { return page_in(space, installer); };
+    if (static_cast<int64_t>(out) > free || !std::ranges::all_of(spaces_.all(), fits)) {
       return failure("{} is paged out, and only {} is free under the limit; raise the limit first",
                      format_size(bytes_out()),
-                     format_size(std::max<int64_t>(services_.room.measure().free, 0)));
+                     format_size(std::max<int64_t>(budget_.measure().free, 0)));
     }
     out = bytes_out();
     if (out < std::exchange(least, std::min(least, out))) {
@@ -123,17 +131,17 @@ Status Pager::let_go() {
   if (!paused) {
     return failure("its pages are waiting for room on a donor or on disk");
   }
-  services_.room.set_limit(services_.cgroup.limit().value_or(Room::kUnlimited));
-  if (const Status home = bring_all_home(); !home) {
-    services_.room.set_starved(false);
-    return home;
+  budget_.set_limit(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
+  if (const Status paged_in = page_in_everything(); !paged_in) {
+    budget_.set_starved(false);
+    return paged_in;
   }
   evictor_->retire();
-  warden_.reset();
-  for (const AddressSpaces::Pointer& space : services_.spaces.all()) {
-    if (const auto foothold = space->foothold()) {
-      (void)foothold->helper->unmap(space->warning_page());
-      foothold->helper->dismiss(0);
+  limit_monitor_.reset();
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    if (const auto injected = space->process().injected()) {
+      (void)injected->helper->unmap(space->process().warning_page());
+      injected->helper->dismiss(0);
     }
   }
   return {};

@@ -2,10 +2,11 @@
 
 #include <mutex>
 
-#include "pager/core_dumps.h"
+#include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
 #include "pager/faults/fault_server.h"
-#include "pager/limit/warden.h"
+#include "pager/limit/limit_monitor.h"
+#include "pager/options.h"
 #include "pager/stall_monitor.h"
 
 namespace spillway::pager {
@@ -20,29 +21,45 @@ class Pager {
 
   // From now on the pager's own threads turn the loop and call the store.
   Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-        StallMonitor::Listener on_stalls, Leeway leeway, Study study = {});
+        StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug = {});
   ~Pager();
 
   // Brings every page home and leaves the processes as they were found. If they do not fit, it
   // says so and paging goes on.
   Status let_go();
 
-  const Tally& tally() const { return services_.tally; }
-  uint64_t peak_remote_bytes() { return services_.backing.slots().most_in_use() * kPageSize; }
+  const Counters& counters() const { return counters_; }
+  uint64_t peak_remote_bytes() { return backing_.slots().most_in_use() * kPageSize; }
 
  private:
   void engage();
   uint64_t bytes_out();
-  Status bring_all_home();
-  bool bring_home(const AddressSpaces::Pointer& space, PageInstaller& installer);
+  Status page_in_everything();
+  bool page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer);
 
-  Services services_;
+  PageInPath page_in_path() { return {budget_, backing_, counters_, last_faults_, trace_}; }
+
+  const Cgroup& cgroup_;
+  const UnsafeOptions unsafe_;
+  const bool demand_only_;
+  Trace trace_;
+  Counters counters_;
+  LastFaults last_faults_;
+  EvictionFeedback feedback_;
+  MemoryBudget budget_;
+  BackingStore backing_;
+  Tracer tracer_;
+  SpaceRegistry spaces_;
+  CoreBan core_ban_;
+  ExitPages exit_pages_;
+
+  // The parts that have threads.
   StallMonitor stall_monitor_;
   std::once_flag engaged_;
   std::optional<FaultServer> fault_server_;
   std::optional<Evictor> evictor_;
   std::optional<CoreDumps> core_dumps_;
-  std::optional<Warden> warden_;
+  std::optional<LimitMonitor> limit_monitor_;
 };
 
 }  // namespace spillway::pager

@@ -27,8 +27,8 @@ double microseconds(Duration duration) {
 
 std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome,
                           Duration wall) {
-  const Tally& tally = pager.tally();
-  const Histogram waits = tally.waits();
+  const Counters& counters = pager.counters();
+  const Histogram waits = counters.waits();
   const int status = outcome.wait_status;
   rusage own{};
   ::getrusage(RUSAGE_SELF, &own);
@@ -37,23 +37,23 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
       {"wall_seconds", to_seconds(wall)},
       {"limit_bytes", limit},
       {"faults", waits.count()},
-      {"first_touch_faults", tally.first_touch_faults.load()},
+      {"first_touch_faults", counters.first_touch_faults.load()},
       {"fault_wait_us",
        {{"p50", microseconds(waits.quantile(0.5))},
         {"p99", microseconds(waits.quantile(0.99))},
         {"p999", microseconds(waits.quantile(0.999))},
         {"max", microseconds(waits.longest())},
         {"total", microseconds(waits.total())}}},
-      {"paged_out_bytes", tally.paged_out * kPageSize},
-      {"paged_in_bytes", tally.paged_in * kPageSize},
-      {"along_pointers_bytes", tally.along_pointers * kPageSize},
-      {"evicted_unchanged_bytes", tally.evicted_unchanged * kPageSize},
-      {"evicted_zero_bytes", tally.evicted_zeros * kPageSize},
-      {"zero_filled_bytes", tally.zero_filled * kPageSize},
+      {"paged_out_bytes", counters.paged_out * kPageSize},
+      {"paged_in_bytes", counters.paged_in * kPageSize},
+      {"along_pointers_bytes", counters.along_pointers * kPageSize},
+      {"evicted_unchanged_bytes", counters.evicted_unchanged * kPageSize},
+      {"evicted_zero_bytes", counters.evicted_zeros * kPageSize},
+      {"zero_filled_bytes", counters.zero_filled * kPageSize},
       {"peak_remote_bytes", pager.peak_remote_bytes()},
-      {"lost_pages", tally.lost.load()},
-      {"adoptions", tally.adoptions.load()},
-      {"brakings", tally.brakings.load()},
+      {"lost_pages", counters.lost.load()},
+      {"adoptions", counters.attaches.load()},
+      {"brakings", counters.throttle_stops.load()},
       {"pager_cpu_seconds", cpu_seconds(own)},
       {"pager_peak_rss_bytes", peak_resident_bytes()},
       {"job_cpu_seconds", cpu_seconds(outcome.usage)}};

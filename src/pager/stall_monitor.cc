@@ -28,20 +28,21 @@ bool is_final(int error) {
 
 // Registering a range takes in any mapping that appears in one of its holes just then. If that is
 // one that cannot be paged, no page has been evicted from it, and the kernel can have it back.
-bool unwatch_if_not_pageable(AddressSpace& space, uintptr_t page) {
-  const auto foothold = space.foothold();
+bool unregister_if_not_pageable(PagedSpace& space, uintptr_t page) {
+  const auto injected = space.process().injected();
   const auto stray_mapping = [&] {
-    const auto mapping = foothold ? foothold->view.mapping_from(page) : std::nullopt;
+    const auto mapping = injected ? injected->view.mapping_from(page) : std::nullopt;
     return mapping && mapping->range.contains(page) && !mapping->anonymous ? mapping : std::nullopt;
   };
   if (!stray_mapping()) {
     return false;
   }
-  const Tracer::Hold hold = space.hold_still();  // So that no other mapping takes its place.
-  const std::lock_guard lock(space);
-  space.settle_layout();
+  const Tracer::PtraceStop stop =
+      space.process().stop_threads();  // So that no other mapping takes its place.
+  const std::lock_guard lock(space.layout_lock());
+  space.reader().settle_layout();
   const auto mapping = stray_mapping();
-  return mapping && space.faults().unwatch(mapping->range);
+  return mapping && space.process().uffd().unregister_range(mapping->range);
 }
 
 }  // namespace
@@ -68,7 +69,7 @@ void StallMonitor::work() {
   while (!stopping_.wait_for(lock, rest, [this] { return stopped_; })) {
     const Duration used = thread_cpu_time();
     std::map<pid_t, Waiter> found;
-    for (const AddressSpaces::Pointer& space : services_.spaces.all()) {
+    for (const SpaceRegistry::Pointer& space : spaces_.all()) {
       find_waiters(space, found);
     }
     waiters_ = std::move(found);
@@ -77,18 +78,18 @@ void StallMonitor::work() {
   }
 }
 
-void StallMonitor::find_waiters(const AddressSpaces::Pointer& space,
+void StallMonitor::find_waiters(const SpaceRegistry::Pointer& space,
                                 std::map<pid_t, Waiter>& found) const {
   const auto in_space = [&](const auto& entry) { return entry.second.space == space.get(); };
-  if (!space->faults().has_waiters() && std::ranges::none_of(waiters_, in_space)) {
+  if (!space->process().uffd().has_waiters() && std::ranges::none_of(waiters_, in_space)) {
     return;
   }
-  if (space->process() == 0) {
-    services_.spaces.find_process_of(*space);
+  if (space->process().pid() == 0) {
+    space->process().find_pid();
   }
-  const auto any = live_thread_of(space->process());
+  const auto any = live_thread_of(space->process().pid());
   for (const pid_t process :
-       any ? services_.spaces.processes_sharing(*any) : std::vector<pid_t>()) {
+       any ? space->process().processes_sharing(*any) : std::vector<pid_t>()) {
     for (const pid_t thread : threads_of(process)) {
       auto waiter = look_at(thread);
       if (!waiter) {
@@ -98,7 +99,7 @@ void StallMonitor::find_waiters(const AddressSpaces::Pointer& space,
       waiter->space = space.get();
       const uintptr_t page = waiter->fault.page;
       const bool hopeless = waiter->refused && is_final(waiter->fault.error);
-      if (hopeless && unwatch_if_not_pageable(*space, page)) {
+      if (hopeless && unregister_if_not_pageable(*space, page)) {
         continue;
       }
       // No signal that can be caught would end a fault inside a system call.
@@ -131,7 +132,7 @@ std::optional<StallMonitor::Waiter> StallMonitor::look_at(pid_t thread) const {
   }
   const Instant now = monotonic_now();
   Waiter waiter{.progress = stat->page_faults + stat->major_faults + stat->user_ticks,
-                .fault = services_.last_faults.of(inner_id_of(thread).value_or(0)),
+                .fault = last_faults_.of(inner_id_of(thread).value_or(0)),
                 .since = now,
                 .seen_at = now};
   if (before == waiters_.end() || before->second.progress != waiter.progress ||
@@ -157,12 +158,11 @@ StallMonitor::Stall StallMonitor::explain(pid_t thread, const Waiter& waiter) co
     return stall("page refused", fmt::format("{}, which the kernel refuses to take: {}", page,
                                              std::strerror(waiter.fault.error)));
   }
-  if (waiter.repeats && !services_.room.has(1) && services_.backing.congested()) {
+  if (waiter.repeats && !budget_.has(1) && backing_.congested()) {
     return stall("slow page-out",
                  page + ", and the pages that must make room for it wait for a donor or the disk");
   }
-  if (waiter.repeats &&
-      (!services_.room.has(1) || waiter.fault.stage == LastFaults::Stage::kNoRoom)) {
+  if (waiter.repeats && (!budget_.has(1) || waiter.fault.stage == LastFaults::Stage::kNoRoom)) {
     return stall("no room", page + ", and no page leaves to make room for it under the limit");
   }
   if (waiter.fault.stage == LastFaults::Stage::kFetching) {
@@ -193,13 +193,12 @@ void StallMonitor::report(Instant now) {
       add(explain(thread, waiter));
     }
   }
-  for (const auto& [process, since, purpose] : services_.tracer.held()) {
+  for (const auto& [process, since, purpose] : tracer_.stopped_processes()) {
     if (now - since >= kStalledAfter) {
       ++all.holds;
       add({since, "held",
-           fmt::format(
-               "process {} is stopped with ptrace {}{}", process, purpose,
-               services_.backing.congested() ? "; page-outs wait for a donor or the disk" : "")});
+           fmt::format("process {} is stopped with ptrace {}{}", process, purpose,
+                       backing_.congested() ? "; page-outs wait for a donor or the disk" : "")});
     }
   }
   for (const auto& [reason, entry] : by_reason) {

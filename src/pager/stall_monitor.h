@@ -6,7 +6,10 @@
 #include <thread>
 
 #include "base/stalls.h"
-#include "pager/services/services.h"
+#include "pager/accounting/last_faults.h"
+#include "pager/accounting/memory_budget.h"
+#include "pager/pages/backing_store.h"
+#include "pager/spaces/space_registry.h"
 
 namespace spillway::pager {
 
@@ -19,8 +22,14 @@ class StallMonitor {
   // Called from the monitor's thread, about once a second, with all that is stalled.
   using Listener = std::function<void(Stalls)>;
 
-  StallMonitor(Services& services, Listener listener)
-      : services_(services), listener_(std::move(listener)) {}
+  StallMonitor(const SpaceRegistry& spaces, Tracer& tracer, const MemoryBudget& budget,
+               const BackingStore& backing, const LastFaults& last_faults, Listener listener)
+      : spaces_(spaces),
+        tracer_(tracer),
+        budget_(budget),
+        backing_(backing),
+        last_faults_(last_faults),
+        listener_(std::move(listener)) {}
   ~StallMonitor() { stop(); }
 
   // Until then there is no thread. These two must not overlap.
@@ -31,8 +40,8 @@ class StallMonitor {
   // A thread that has been seen in a fault, and has made no progress since.
   struct Waiter {
     pid_t process = 0;
-    const AddressSpace* space = nullptr;  // Only to compare with.
-    uint64_t progress = 0;                // Its completed faults and its user time.
+    const PagedSpace* space = nullptr;  // Only to compare with.
+    uint64_t progress = 0;              // Its completed faults and its user time.
     LastFaults::Entry fault;
     Instant since;
     Instant seen_at;
@@ -46,12 +55,16 @@ class StallMonitor {
   };
 
   void work();
-  void find_waiters(const AddressSpaces::Pointer& space, std::map<pid_t, Waiter>& found) const;
+  void find_waiters(const SpaceRegistry::Pointer& space, std::map<pid_t, Waiter>& found) const;
   std::optional<Waiter> look_at(pid_t thread) const;
   Stall explain(pid_t thread, const Waiter& waiter) const;
   void report(Instant now);
 
-  Services& services_;
+  const SpaceRegistry& spaces_;
+  Tracer& tracer_;
+  const MemoryBudget& budget_;
+  const BackingStore& backing_;
+  const LastFaults& last_faults_;
   const Listener listener_;
 
   // Only the monitor's own thread touches these.

@@ -94,7 +94,7 @@ def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain, wrapper):
     container = contain(32 * MIB, *command, wrapper=(*wrapper, *preloading("slow_naming")))
 
     def nurseries():
-        names = {f"spillway-nursery-{process.unique_name(pid)}" for pid in container.members()}
+        names = {f"spillway-freezer-{process.unique_name(pid)}" for pid in container.members()}
         return [Path(top, name) for top, folders, _ in os.walk("/sys/fs/cgroup")
                 for name in names.intersection(folders)]
 

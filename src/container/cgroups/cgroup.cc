@@ -13,8 +13,8 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "container/cgroups/delegation.h"
+#include "container/cgroups/freezer_cgroup.h"
 #include "container/cgroups/hierarchy.h"
-#include "container/cgroups/nursery.h"
 #include "container/procfs.h"
 
 namespace spillway {
@@ -254,7 +254,7 @@ std::vector<pid_t> Cgroup::processes() const {
     }
   });
   // The kernel can leave out one that moves meanwhile, even in another hierarchy.
-  for (const pid_t process : Nursery::moved_since(start)) {
+  for (const pid_t process : FreezerCgroup::moved_since(start)) {
     if (std::ranges::count(all, process) == 0) {
       all.push_back(process);
     }

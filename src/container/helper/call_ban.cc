@@ -14,7 +14,7 @@
 
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
-#include "container/tracing/puppet.h"
+#include "container/tracing/tracee.h"
 
 namespace spillway::call_ban {
 namespace {
@@ -88,7 +88,7 @@ Error ring_in_the_way(std::string_view how) {
       how);
 }
 
-// A ring can be used without a descriptor. An Anchor is a ring too, but cannot even be read.
+// A ring can be used without a descriptor. An FdKeepAlive is a ring too, but cannot even be read.
 bool has_ring_mapping(const MemoryView& view) {
   auto mapping = view.mapping_from(0);
   while (mapping && !(mapping->ring && mapping->protection != PROT_NONE)) {
@@ -107,7 +107,7 @@ Status check_visible_rings(pid_t thread) {
 
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
-  TRY_ASSIGN(Puppet thread, Puppet::take(stopped_thread, instruction, Puppet::Filter::kKept));
+  TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction, Tracee::Filter::kKept));
   const auto tried = thread.call({SYS_madvise, {kSignatureAddress, 0, kInstallGuard}});
   TRY(thread.give_back());
   const int error = tried ? 0 : tried.error().code;
@@ -125,7 +125,7 @@ Status check_never_used_ring(pid_t stopped_thread) {
     return (flags & kIoWorker) != 0 ? ring_in_the_way("has") : Status();
   }
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
-  TRY_ASSIGN(Puppet thread, Puppet::take(stopped_thread, instruction));
+  TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction));
   // A filter of the program's own might kill it for asking.
   const bool may_ask = thread.unfiltered() || status_number(stopped_thread, "Seccomp_filters") <=
                                                   status_number(::getpid(), "Seccomp_filters");
@@ -176,18 +176,18 @@ std::vector<sock_filter> filter(Rings rings) {
   return code;
 }
 
-Result<bool> examine(const Tracer::Hold& hold, Rings rings) {
+Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {
   rings = on_this_kernel(rings);
   pid_t any_thread = 0;
   bool lacking = false;
-  TRY(hold.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+  TRY(stop.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
     any_thread = thread;
     TRY_ASSIGN(lacking, lacks_filter(thread, rings));
     return lacking && rings == Rings::kDenied ? check_visible_rings(thread) : Status();
   }));
   if (lacking) {
     // Once all have stopped, none is in the middle of a call that the filter would have refused.
-    TRY(hold.with_each_thread(kStopPatience, [&](pid_t thread) {
+    TRY(stop.with_each_thread(kStopPatience, [&](pid_t thread) {
       return rings == Rings::kDenied ? check_never_used_ring(thread) : Status();
     }));
     TRY(check_unshared(any_thread));

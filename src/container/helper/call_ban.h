@@ -26,7 +26,7 @@ std::vector<sock_filter> filter(Rings rings);
 
 // Whether the held process has yet to be given the filter. Fails, with any remedy, if the filter
 // would come too late to keep those calls out of its memory.
-Result<bool> examine(const Tracer::Hold& hold, Rings rings);
+Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings);
 
 // Why a process that is found to have one cannot be paged.
 Error own_userfaultfd_in_the_way();

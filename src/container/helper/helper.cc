@@ -35,7 +35,7 @@ bool Helper::List::send(const Fd& socket) const {
 
 Range Helper::staging(size_t lane) const {
   const uintptr_t start =
-      round_up(territory_.start + kHugePageSize / 2, kHugePageSize) + lane * kHugePageSize;
+      round_up(own_range_.start + kHugePageSize / 2, kHugePageSize) + lane * kHugePageSize;
   return {start, start + kHugePageSize};
 }
 
@@ -126,7 +126,7 @@ Status Helper::empty_staging(size_t lane) {
 }
 
 Status Helper::unlock_staging() {
-  TRY(run_one({SYS_munlock, {territory_.start, territory_.bytes()}}));
+  TRY(run_one({SYS_munlock, {own_range_.start, own_range_.bytes()}}));
   return {};
 }
 
@@ -147,9 +147,9 @@ bool Helper::alive() const {
 
 void Helper::dismiss(int exit_code) {
   // The code and the list have to stay: a thread cannot unmap what it is running.
-  const uintptr_t spare = territory_.start + helper_code::kListOffset + helper_code::kListBytes;
+  const uintptr_t spare = own_range_.start + helper_code::kListOffset + helper_code::kListBytes;
   List list(*this);
-  list.add({SYS_munmap, {spare, territory_.end - spare}});
+  list.add({SYS_munmap, {spare, own_range_.end - spare}});
   list.add({SYS_exit, {static_cast<uint64_t>(exit_code)}});
   (void)run(list);
 }

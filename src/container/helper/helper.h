@@ -5,10 +5,10 @@
 #include <mutex>
 #include <vector>
 
-#include "container/helper/anchor.h"
 #include "container/helper/call_ban.h"
+#include "container/helper/fd_keep_alive.h"
 #include "container/range.h"
-#include "container/tracing/puppet.h"
+#include "container/tracing/tracee.h"
 #include "os/fd.h"
 
 namespace spillway {
@@ -36,7 +36,7 @@ class Helper {
   // musl, that is one word for all threads.
   uintptr_t exit_word() const { return exit_word_; }
   // All the memory that it added to the process. Forked children do not inherit it.
-  Range territory() const { return territory_; }
+  Range own_range() const { return own_range_; }
   // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
   Range staging(size_t lane) const;
 
@@ -48,7 +48,7 @@ class Helper {
   // See call_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
   enum class Ban : uint8_t { kImposed, kImposedWithNoNewPrivileges };
   Result<Ban> ban_calls(call_ban::Rings rings);
-  Status map_anchor(const Anchor& anchor);
+  Status map_keep_alive(const FdKeepAlive& keep_alive);
   Status keep(const Fd& userfaultfd);
   // Gives up user, groups, capabilities, and every system call but those behind the methods below.
   Status confine();
@@ -78,7 +78,7 @@ class Helper {
 
   Helper() = default;
 
-  Status start(Puppet& thread);
+  Status start(Tracee& thread);
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor);
   Status impose_call_ban(call_ban::Rings rings);
@@ -91,7 +91,7 @@ class Helper {
   pid_t id_ = 0;
   pid_t inner_id_ = 0;
   uintptr_t exit_word_ = 0;
-  Range territory_;
+  Range own_range_;
   Fd lists_;
   Fd done_;
   int userfaultfd_ = -1;  // In the helper's table.

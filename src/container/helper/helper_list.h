@@ -12,7 +12,7 @@ namespace spillway {
 class Helper::List {
  public:
   explicit List(const Helper& helper)
-      : address_(helper.territory_.start + helper_code::kListOffset) {}
+      : address_(helper.own_range_.start + helper_code::kListOffset) {}
 
   // These return where the helper will find the value.
   uintptr_t attach_bytes(std::span<const std::byte> value) {

@@ -123,18 +123,18 @@ auto seccomp_filter(pid_t own_id) {
 
 Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
-  TRY_ASSIGN(Puppet borrowed, Puppet::take(stopped_thread, instruction));
+  TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   std::unique_ptr<Helper> helper(new Helper);
   const Status cloned = [&]() -> Status {
     TRY_ASSIGN(const uintptr_t start,
                borrowed.call({SYS_mmap,
                               {random_remote_address(), kTerritoryBytes, PROT_READ | PROT_EXEC,
                                kAnonymous, kNoFile}}));
-    helper->territory_ = {start, start + kTerritoryBytes};
+    helper->own_range_ = {start, start + kTerritoryBytes};
     TRY(borrowed.write_code(start, helper_code::bytes()));
     const uintptr_t list = start + helper_code::kListOffset;
     TRY(borrowed.call(
-        {SYS_mprotect, {list, helper->territory_.end - list, PROT_READ | PROT_WRITE}}));
+        {SYS_mprotect, {list, helper->own_range_.end - list, PROT_READ | PROT_WRITE}}));
     if (borrowed.call({SYS_prctl, {PR_GET_TID_ADDRESS, list}})) {
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
@@ -146,17 +146,17 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
     helper->inner_id_ = static_cast<pid_t>(*id);
     return {};
   }();
-  if (!cloned && !helper->territory_.empty()) {
-    (void)borrowed.call({SYS_munmap, {helper->territory_.start, kTerritoryBytes}});
+  if (!cloned && !helper->own_range_.empty()) {
+    (void)borrowed.call({SYS_munmap, {helper->own_range_.start, kTerritoryBytes}});
   }
   const Status given_back = borrowed.give_back();
   TRY(cloned);
   TRY(given_back);
 
-  helper->id_ = borrowed.offspring();
-  TRY_ASSIGN(Puppet thread, Puppet::take(helper->id_, instruction));
+  helper->id_ = borrowed.cloned_thread();
+  TRY_ASSIGN(Tracee thread, Tracee::take(helper->id_, instruction));
   if (const Status started = helper->start(thread); !started) {
-    (void)thread.call({SYS_munmap, {helper->territory_.start, kTerritoryBytes}});
+    (void)thread.call({SYS_munmap, {helper->own_range_.start, kTerritoryBytes}});
     (void)thread.call({SYS_exit});
     return started.error();
   }
@@ -165,14 +165,14 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
 
 Status Helper::remove_remains(pid_t stopped_thread) const {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
-  TRY_ASSIGN(Puppet borrowed, Puppet::take(stopped_thread, instruction));
+  TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   (void)borrowed.call(
-      {SYS_munmap, {territory_.start, helper_code::kListOffset + helper_code::kListBytes}});
+      {SYS_munmap, {own_range_.start, helper_code::kListOffset + helper_code::kListBytes}});
   return borrowed.give_back();
 }
 
-Status Helper::start(Puppet& thread) {
-  const uintptr_t list = territory_.start + helper_code::kListOffset;
+Status Helper::start(Tracee& thread) {
+  const uintptr_t list = own_range_.start + helper_code::kListOffset;
   TRY(write_memory(id_, list, std::as_bytes(std::span("/"))));
   (void)thread.call({SYS_chdir, {list}});  // Or it would keep the program's old directory busy.
   TRY(thread.call({SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}));
@@ -184,13 +184,13 @@ Status Helper::start(Puppet& thread) {
   TRY(thread.call({SYS_eventfd2, {0, EFD_NONBLOCK}}));
   TRY_ASSIGN(done_, borrow_descriptor(id_, helper_code::kDoneDescriptor));
   TRY(write_memory(id_, list, std::array<std::byte, helper_code::kListBytes>{}));
-  TRY(thread.launch(territory_.start));
+  TRY(thread.launch(own_range_.start));
 
   List first(*this);
   first.add({SYS_prctl, {PR_SET_NAME, first.attach("spillway-helper")}});
-  first.add({SYS_madvise, {territory_.start, territory_.bytes(), MADV_DONTFORK}});
-  first.add({SYS_madvise, {territory_.start, territory_.bytes(), MADV_NOHUGEPAGE}});
-  first.add({SYS_munlock, {territory_.start, territory_.bytes()}});
+  first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_DONTFORK}});
+  first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_NOHUGEPAGE}});
+  first.add({SYS_munlock, {own_range_.start, own_range_.bytes()}});
   for (size_t lane = 0; lane < kStagingLanes; ++lane) {
     // Leaves a page table behind, which at the limit there would be no memory for.
     first.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_POPULATE_WRITE}});
@@ -309,8 +309,8 @@ Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor) {
   return run_one({SYS_close, {kNoFile}});
 }
 
-Status Helper::map_anchor(const Anchor& anchor) {
-  TRY_ASSIGN(const uint64_t ring, plant_descriptor(anchor.ring()));
+Status Helper::map_keep_alive(const FdKeepAlive& keep_alive) {
+  TRY_ASSIGN(const uint64_t ring, plant_descriptor(keep_alive.ring()));
   const auto mapped = run_one({SYS_mmap, {0, kPageSize, PROT_NONE, MAP_SHARED, ring}});
   TRY(run_one({SYS_close, {ring}}));
   TRY(mapped);

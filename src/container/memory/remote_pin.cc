@@ -19,7 +19,7 @@ Result<RemotePin> RemotePin::take(pid_t thread, Range range) {
   RemotePin pin;
   pin.destination_.reset(page);
   TRY_ASSIGN(pin.stall_, Userfaultfd::for_own_faults());
-  TRY(pin.stall_.watch(Range::of_pages(reinterpret_cast<uintptr_t>(page), 1)));
+  TRY(pin.stall_.register_range(Range::of_pages(reinterpret_cast<uintptr_t>(page), 1)));
   pin.read_ = std::async(std::launch::async, [=] {
     const iovec local{page, 1};
     const iovec remote{reinterpret_cast<void*>(range.start), range.bytes()};

@@ -130,15 +130,15 @@ std::optional<Userfaultfd::Message> Userfaultfd::read() const {
   }
 }
 
-Status Userfaultfd::watch(Range range) const {
-  return watch(range, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP);
+Status Userfaultfd::register_range(Range range) const {
+  return register_range(range, UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP);
 }
 
-Status Userfaultfd::watch_briefly(Range range) const {
-  return watch(range, UFFDIO_REGISTER_MODE_MISSING);
+Status Userfaultfd::register_missing_only(Range range) const {
+  return register_range(range, UFFDIO_REGISTER_MODE_MISSING);
 }
 
-Status Userfaultfd::watch(Range range, uint64_t mode) const {
+Status Userfaultfd::register_range(Range range, uint64_t mode) const {
   uffdio_register arguments{.range = to_kernel(range), .mode = mode};
   if (::ioctl(fd_.get(), UFFDIO_REGISTER, &arguments) < 0) {
     return errno_failure("register {:#x}-{:#x}", range.start, range.end);
@@ -146,7 +146,7 @@ Status Userfaultfd::watch(Range range, uint64_t mode) const {
   return {};
 }
 
-Status Userfaultfd::unwatch(Range range) const {
+Status Userfaultfd::unregister_range(Range range) const {
   uffdio_range arguments = to_kernel(range);
   if (::ioctl(fd_.get(), UFFDIO_UNREGISTER, &arguments) < 0) {
     return errno_failure("unregister {:#x}-{:#x}", range.start, range.end);

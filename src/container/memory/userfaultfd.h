@@ -94,10 +94,10 @@ class Userfaultfd {
   std::optional<Message> read() const;
 
   // The range may have holes, but every mapping in it must be anonymous.
-  Status watch(Range range) const;
+  Status register_range(Range range) const;
   // The same, but it cannot be write-protected, and so is cheaper to unwatch.
-  Status watch_briefly(Range range) const;
-  Status unwatch(Range range) const;
+  Status register_missing_only(Range range) const;
+  Status unregister_range(Range range) const;
   State state_of(Range range) const;
 
   // These fill missing pages and wake nobody. They may stop early.
@@ -112,7 +112,7 @@ class Userfaultfd {
   void wake(Range range) const;
 
  private:
-  Status watch(Range range, uint64_t mode) const;
+  Status register_range(Range range, uint64_t mode) const;
 
   Fd fd_;
 };

@@ -9,7 +9,7 @@
 
 #include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
-#include "container/tracing/tracee.h"
+#include "container/tracing/ptrace_calls.h"
 
 namespace spillway {
 namespace {
@@ -48,10 +48,10 @@ std::optional<SleepingCall> await_rest(pid_t thread, Instant since) {
   }
 }
 
-HeldCall ended_call(const Registers& at) {
+StoppedCall ended_call(const Registers& at) {
   const bool failed = call_number(at) == SYS_brk ? at.rax != at.rdi : static_cast<long>(at.rax) < 0;
   return {{call_number(at), {at.rdi, at.rsi, at.rdx, at.r10, at.r8, at.r9}},
-          failed ? HeldCall::kFailed : HeldCall::kSucceeded};
+          failed ? StoppedCall::kFailed : StoppedCall::kSucceeded};
 }
 
 }  // namespace
@@ -68,7 +68,7 @@ Status TracedThreads::interrupt_all(pid_t spared) {
       if (id == spared || threads_.contains(id)) {
         continue;
       }
-      if (trace(PTRACE_SEIZE, id, 0, kHoldOptions)) {
+      if (trace(PTRACE_SEIZE, id, 0, kStopOptions)) {
         trace(PTRACE_INTERRUPT, id);
         threads_.emplace(id, Thread{});
         found_more = true;
@@ -176,8 +176,8 @@ bool TracedThreads::quiet() const {
   });
 }
 
-std::vector<HeldCall> TracedThreads::calls() {
-  std::vector<HeldCall> calls;
+std::vector<StoppedCall> TracedThreads::calls() {
+  std::vector<StoppedCall> calls;
   const Instant start = monotonic_now();
   for (auto& [id, thread] : threads_) {
     auto asleep = thread.state == State::kStopped ? std::nullopt : await_rest(id, start);
@@ -190,7 +190,7 @@ std::vector<HeldCall> TracedThreads::calls() {
     } else if (asleep) {
       // Only one that has made its mapping goes on to fill it.
       const bool filling = asleep->number == SYS_mmap && wait_channel(id) == "handle_userfault";
-      calls.push_back({*asleep, filling ? HeldCall::kSucceeded : HeldCall::kUnfinished});
+      calls.push_back({*asleep, filling ? StoppedCall::kSucceeded : StoppedCall::kUnfinished});
     }
   }
   return calls;

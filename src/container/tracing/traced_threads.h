@@ -15,7 +15,7 @@
 namespace spillway {
 
 // A call that cannot return to the program until its thread is let go.
-struct HeldCall {
+struct StoppedCall {
   enum Outcome : uint8_t { kSucceeded, kFailed, kUnfinished };
 
   SleepingCall call;
@@ -45,7 +45,7 @@ class TracedThreads {
   bool quiet() const;
   // Gives the threads some time to end their calls. An mmap() among those will not be tried again
   // if it has failed, since it may be the reason for the stop.
-  std::vector<HeldCall> calls();
+  std::vector<StoppedCall> calls();
   // All the threads, if all have stopped.
   std::optional<std::vector<pid_t>> all_stopped() const;
   // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.

@@ -1,60 +1,171 @@
 #include "container/tracing/tracee.h"
 
-#include <sys/wait.h>
+#include <linux/audit.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
+#include <cstring>
 
-#include "base/clock.h"
-#include "container/procfs.h"
+#include "container/memory/memory_view.h"
+#include "container/tracing/ptrace_calls.h"
 
 namespace spillway {
+namespace {
 
-Stop poll_stop(pid_t thread) {
-  constexpr int kOurs = __WALL | __WNOTHREAD | WNOHANG;
-  siginfo_t info{};
-  if (::waitid(P_PID, thread, &info, WSTOPPED | WEXITED | WNOWAIT | kOurs) < 0) {
-    return {Stop::kGone};
+constexpr long kTraceeOptions = kStopOptions | PTRACE_O_EXITKILL | PTRACE_O_TRACECLONE;
+constexpr long kMaxErrno = 4095;
+
+}  // namespace
+
+Result<uintptr_t> find_syscall_instruction(pid_t thread) {
+  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
+  constexpr std::string_view kSyscall = "\x0f\x05";
+  std::string page(kPageSize, '\0');
+  for (auto mapping = view.mapping_from(0); mapping;
+       mapping = view.mapping_from(mapping->range.end)) {
+    // Every process has the vDSO, which is small and cannot be paged out.
+    if (!mapping->vdso) {
+      continue;
+    }
+    for (uintptr_t at = mapping->range.start; at < mapping->range.end; at += kPageSize) {
+      TRY(read_memory(thread, at, std::as_writable_bytes(std::span(page))));
+      if (const size_t offset = page.find(kSyscall); offset != std::string::npos) {
+        return at + offset;
+      }
+    }
   }
-  if (info.si_pid == 0) {
+  return failure("it is not an x86-64 process with a vDSO");
+}
+
+Result<Tracee> Tracee::take(pid_t thread, uintptr_t instruction, Filter filter) {
+  Tracee tracee(thread, instruction);
+  const uint64_t all_signals = ~uint64_t{0};
+  tracee.unfiltered_ =
+      filter == Filter::kSuspended &&
+      trace(PTRACE_SETOPTIONS, thread, 0, kTraceeOptions | PTRACE_O_SUSPEND_SECCOMP);
+  if (!trace(PTRACE_GETREGS, thread, 0, &tracee.registers_) ||
+      !trace(PTRACE_GETSIGMASK, thread, sizeof all_signals, &tracee.blocked_signals_) ||
+      !(tracee.unfiltered_ || trace(PTRACE_SETOPTIONS, thread, 0, kTraceeOptions)) ||
+      !trace(PTRACE_SETSIGMASK, thread, sizeof all_signals, &all_signals)) {
+    return errno_failure("take over thread {}", thread);
+  }
+  tracee.leave_restartable_sequence();
+  return tracee;
+}
+
+// A thread stopped inside an rseq critical section must resume at its abort handler. The kernel
+// would see to that, but forgets the section once the thread has run elsewhere.
+void Tracee::leave_restartable_sequence() {
+  __ptrace_rseq_configuration area{};
+  ::syscall(SYS_ptrace, PTRACE_GET_RSEQ_CONFIGURATION, thread_, sizeof area, &area);
+  std::array<uint64_t, 2> header{};  // The CPU, and the address of the section.
+  struct {
+    uint64_t version_and_flags;
+    uint64_t start;
+    uint64_t length;
+    uint64_t abort;
+  } section{};
+  if (area.rseq_abi_pointer != 0 &&
+      read_memory(thread_, area.rseq_abi_pointer, std::as_writable_bytes(std::span(header))) &&
+      header[1] != 0 &&
+      read_memory(thread_, header[1], std::as_writable_bytes(std::span(&section, 1))) &&
+      registers_.rip - section.start < section.length) {
+    registers_.rip = section.abort;
+  }
+}
+
+Status Tracee::run_to_next_call_stop() {
+  for (long signal = 0; trace(PTRACE_SYSCALL, thread_, 0, signal);) {
+    const Stop stop = await_stop(thread_);
+    if (stop.kind == Stop::kSystemCall) {
+      return {};
+    }
+    // With all else blocked, any signal but SIGSTOP is a fault of our making.
+    if (stop.kind == Stop::kGone || (stop.kind == Stop::kSignal && stop.signal != SIGSTOP)) {
+      break;
+    }
+    if (unsigned long made = 0;
+        stop.kind == Stop::kClone && trace(PTRACE_GETEVENTMSG, thread_, 0, &made)) {
+      cloned_thread_ = static_cast<pid_t>(made);
+      await_stop(cloned_thread_);
+    }
+    signal = stop.signal;
+  }
+  return Error{ESRCH, fmt::format("thread {} died or was refused a system call", thread_)};
+}
+
+// The instruction lies in the program's memory, where another process can replace it with code of
+// its own. That must not get to make a call of its choosing while its seccomp filter is suspended.
+Status Tracee::check_entry(const SystemCall& call) const {
+  __ptrace_syscall_info info{};
+  if (::syscall(SYS_ptrace, PTRACE_GET_SYSCALL_INFO, thread_, sizeof info, &info) < 0) {
+    return errno_failure("see the system call of thread {}", thread_);
+  }
+  if (info.op == PTRACE_SYSCALL_INFO_ENTRY && info.arch == AUDIT_ARCH_X86_64 &&
+      info.instruction_pointer == instruction_ + kSyscallInstructionBytes &&
+      std::cmp_equal(info.entry.nr, call.number) &&
+      std::ranges::equal(info.entry.args, call.arguments)) {
     return {};
   }
-  if (info.si_code != CLD_TRAPPED) {
-    // A process's status is its parent's to collect; a lesser thread's is ours.
-    if (threads_of(thread).size() > 1) {
-      ::waitid(P_PID, thread, &info, WEXITED | kOurs);
-    }
-    return {Stop::kGone};
-  }
-  const int status = info.si_status;
-  ::waitid(P_PID, thread, &info, WSTOPPED | kOurs);
-  switch (status >> 8) {
-    case PTRACE_EVENT_STOP:
-      return {Stop::kTrap};
-    case PTRACE_EVENT_CLONE:
-      return {Stop::kClone};
-    default:
-      return status == (SIGTRAP | 0x80) ? Stop{Stop::kSystemCall} : Stop{Stop::kSignal, status};
-  }
+  ::kill(thread_, SIGKILL);
+  spdlog::error("thread {} has tampered with its adoption, so its process has been killed",
+                thread_);
+  return Error{ESRCH, fmt::format("thread {} made another system call than it was given", thread_)};
 }
 
-bool has_exited(pid_t thread) {
-  const auto stat = thread_stat(thread);
-  return !stat || stat->exited();
+Result<uint64_t> Tracee::call(const SystemCall& call) {
+  Registers registers = registers_;
+  registers.rip = instruction_;
+  registers.orig_rax = -1;
+  registers.rax = call.number;
+  std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
+      std::tuple_cat(call.arguments);
+  trace(PTRACE_SETREGS, thread_, 0, &registers);
+  TRY(run_to_next_call_stop());
+  TRY(check_entry(call));
+  TRY(run_to_next_call_stop());
+  if (!trace(PTRACE_GETREGS, thread_, 0, &registers)) {
+    return errno_failure("read the registers of thread {}", thread_);
+  }
+  if (const auto result = static_cast<long>(registers.rax); result < 0 && result >= -kMaxErrno) {
+    return error_from_errno(static_cast<int>(-result),
+                            fmt::format("system call {} in thread {}", call.number, thread_));
+  }
+  return registers.rax;
 }
 
-// Polls, because the first thread of a process reports its death only after all the others.
-Stop await_stop(pid_t thread) {
-  for (Duration pause = 10us; true; pause = std::min<Duration>(pause * 5 / 4, 2ms)) {
-    if (const Stop stop = poll_stop(thread); stop.kind != Stop::kNone) {
-      return stop;
+Status Tracee::write_code(uintptr_t address, std::span<const std::byte> code) const {
+  for (size_t done = 0; done < code.size(); done += sizeof(long)) {
+    long word = 0;
+    std::memcpy(&word, &code[done], std::min(sizeof word, code.size() - done));
+    if (!trace(PTRACE_POKETEXT, thread_, address + done, word)) {
+      return errno_failure("write code into thread {}", thread_);
     }
-    if (pause > 1ms && has_exited(thread)) {
-      return {Stop::kGone};
-    }
-    std::this_thread::sleep_for(pause);
   }
+  return {};
+}
+
+Status Tracee::give_back() {
+  // An interrupted call restarts only on the way out of a trap, so the thread goes back into one.
+  if (!trace(PTRACE_INTERRUPT, thread_) || !trace(PTRACE_CONT, thread_) ||
+      await_stop(thread_).kind == Stop::kGone || !trace(PTRACE_SETREGS, thread_, 0, &registers_) ||
+      !trace(PTRACE_SETSIGMASK, thread_, sizeof blocked_signals_, &blocked_signals_) ||
+      !trace(PTRACE_SETOPTIONS, thread_, 0, kStopOptions)) {
+    return Error{ESRCH, fmt::format("thread {} died", thread_)};
+  }
+  return {};
+}
+
+Status Tracee::launch(uintptr_t start) {
+  registers_.rip = start;
+  registers_.orig_rax = -1;
+  if (!trace(PTRACE_SETREGS, thread_, 0, &registers_) || !trace(PTRACE_DETACH, thread_)) {
+    const Error error = errno_failure("start thread {}", thread_);
+    await_stop(thread_);
+    return error;
+  }
+  return {};
 }
 
 }  // namespace spillway

@@ -1,30 +1,63 @@
 #pragma once
 
-#include <sys/ptrace.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <sys/types.h>
 
-#include <cstdint>
+#include <array>
+#include <span>
 
-// ptrace and waitid, for the thread that is the tracer.
+#include "base/result.h"
+#include "container/tracing/registers.h"
+
 namespace spillway {
 
-constexpr long kHoldOptions = PTRACE_O_TRACESYSGOOD;
-
-template <typename A = long, typename D = long>
-bool trace(int request, pid_t thread, A address = 0, D data = 0) {
-  return ::syscall(SYS_ptrace, request, thread, address, data) == 0;
-}
-
-struct Stop {
-  enum Kind : uint8_t { kNone, kGone, kTrap, kSystemCall, kClone, kSignal };
-  Kind kind = kNone;
-  int signal = 0;
+struct SystemCall {
+  long number = 0;
+  std::array<uint64_t, 6> arguments{};
 };
 
-// Collects the thread's stop, if it has one to report. Does not wait.
-Stop poll_stop(pid_t thread);
-Stop await_stop(pid_t thread);
-bool has_exited(pid_t thread);
+Result<uintptr_t> find_syscall_instruction(pid_t thread);
+
+// A thread that ptrace holds stopped, and that can be made to run system calls. If its tracer dies
+// between take() and give_back(), so does its process.
+class Tracee {
+ public:
+  // The program's seccomp filter is for its own calls. But not every host lets us suspend it.
+  enum class Filter : uint8_t { kSuspended, kKept };
+
+  // `instruction` is the address of any `syscall` in the thread's process.
+  static Result<Tracee> take(pid_t thread, uintptr_t instruction,
+                             Filter filter = Filter::kSuspended);
+
+  pid_t id() const { return thread_; }
+  // Whether the filter really is suspended.
+  bool unfiltered() const { return unfiltered_; }
+
+  // A negative result is an error. A thread that clone() makes starts stopped, ready for take().
+  Result<uint64_t> call(const SystemCall& call);
+  // The thread made by the last call, as we number it.
+  pid_t cloned_thread() const { return cloned_thread_; }
+
+  // Writes even where the process itself may not.
+  Status write_code(uintptr_t address, std::span<const std::byte> code) const;
+
+  // Leaves the thread stopped as it was found.
+  Status give_back();
+  // Lets a new thread go from `start`, with every signal blocked.
+  Status launch(uintptr_t start);
+
+ private:
+  Tracee(pid_t thread, uintptr_t instruction) : thread_(thread), instruction_(instruction) {}
+
+  Status run_to_next_call_stop();
+  Status check_entry(const SystemCall& call) const;
+  void leave_restartable_sequence();
+
+  pid_t thread_;
+  uintptr_t instruction_;
+  bool unfiltered_ = false;
+  pid_t cloned_thread_ = 0;
+  Registers registers_{};
+  uint64_t blocked_signals_ = 0;
+};
 
 }  // namespace spillway

@@ -69,12 +69,12 @@ class Tracer::Session {
   // Returns, with the lock held, when nothing holds the process and all of it has been let go.
   void serve(std::unique_lock<std::mutex>& lock) {
     Duration pause = kShortestPause;
-    while (holds > 0 || !threads.empty()) {
+    while (stops > 0 || !threads.empty()) {
       auto due = std::exchange(jobs, {});
-      const bool unheld = holds == 0;
-      const bool releasing = unheld && monotonic_now() >= linger_until;
+      const bool unwanted = stops == 0;
+      const bool releasing = unwanted && monotonic_now() >= linger_until;
       if (releasing) {
-        held_since.reset();
+        stopped_since.reset();
       }
       lock.unlock();
       for (auto& job : due) {
@@ -86,7 +86,7 @@ class Tracer::Session {
       }
       lock.lock();
       const bool news = changed.wait_for(lock, pause, [&] {
-        return !jobs.empty() || unheld != (holds == 0) || (releasing && threads.empty());
+        return !jobs.empty() || unwanted != (stops == 0) || (releasing && threads.empty());
       });
       pause = news ? kShortestPause : std::min(pause * 3 / 2, kLongestPause);
       if (tracer_closing && !threads.empty()) {
@@ -101,9 +101,9 @@ class Tracer::Session {
   std::condition_variable changed;
   std::deque<std::packaged_task<Status()>> jobs;
   std::shared_future<Status> interrupted;
-  int holds = 0;
+  int stops = 0;
   std::vector<std::string_view> purposes;  // One for each hold, the oldest first.
-  std::optional<Instant> held_since;
+  std::optional<Instant> stopped_since;
   Instant linger_until{};
   bool tracer_closing = false;
   std::atomic<pid_t> spared = 0;
@@ -117,7 +117,7 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
-Tracer::Hold Tracer::begin_hold(pid_t process, std::string_view purpose) {
+Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
@@ -138,26 +138,26 @@ Tracer::Hold Tracer::begin_hold(pid_t process, std::string_view purpose) {
     session->spared = spared->second;
   }
   // Only the first hold queues a job: a later one must not wait behind a job that takes long.
-  if (session->holds++ == 0) {
+  if (session->stops++ == 0) {
     session->interrupted = session->queue_interruption();
   }
   session->purposes.push_back(purpose);
-  session->held_since = session->held_since.value_or(monotonic_now());
+  session->stopped_since = session->stopped_since.value_or(monotonic_now());
   return {session, purpose};
 }
 
-Tracer::Hold Tracer::hold(pid_t process, std::string_view purpose) {
-  Hold hold = begin_hold(process, purpose);
-  hold.wait_until_begun();
-  return hold;
+Tracer::PtraceStop Tracer::stop(pid_t process, std::string_view purpose) {
+  PtraceStop stop = begin_stop(process, purpose);
+  stop.wait_until_begun();
+  return stop;
 }
 
-std::vector<Tracer::Held> Tracer::held() {
+std::vector<Tracer::StoppedProcess> Tracer::stopped_processes() {
   const std::lock_guard lock(mutex_);
-  std::vector<Held> all;
+  std::vector<StoppedProcess> all;
   for (const auto& [process, session] : sessions_) {
-    if (session->holds > 0 && session->held_since) {
-      all.push_back({process, *session->held_since, session->purposes.front()});
+    if (session->stops > 0 && session->stopped_since) {
+      all.push_back({process, *session->stopped_since, session->purposes.front()});
     }
   }
   return all;
@@ -168,16 +168,16 @@ void Tracer::forget(pid_t process) {
   spared_.erase(process);
 }
 
-Tracer::Hold::~Hold() {
+Tracer::PtraceStop::~PtraceStop() {
   if (session_) {
     const std::lock_guard lock(session_->tracer.mutex_);
-    --session_->holds;
+    --session_->stops;
     session_->purposes.erase(std::ranges::find(session_->purposes, purpose_));
     session_->changed.notify_one();
   }
 }
 
-bool Tracer::Hold::wait_until_begun() const {
+bool Tracer::PtraceStop::wait_until_begun() const {
   std::unique_lock lock(session_->tracer.mutex_);
   const std::shared_future<Status> interrupted = session_->interrupted;
   lock.unlock();
@@ -185,14 +185,14 @@ bool Tracer::Hold::wait_until_begun() const {
   return static_cast<bool>(interrupted.get());
 }
 
-void Tracer::Hold::include_newcomers() const {
+void Tracer::PtraceStop::include_newcomers() const {
   std::unique_lock lock(session_->tracer.mutex_);
   const std::future<Status> done = session_->queue_interruption();
   lock.unlock();
   done.wait_for(kNewcomerPatience);  // An earlier job may be waiting for our caller.
 }
 
-bool Tracer::Hold::wait_until_quiet(Duration patience) const {
+bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
   TracedThreads& threads = session_->threads;
   return static_cast<bool>(session_->call_until(patience, [&]() -> std::optional<Status> {
     if (!threads.quiet()) {
@@ -204,8 +204,8 @@ bool Tracer::Hold::wait_until_quiet(Duration patience) const {
   }));
 }
 
-std::vector<HeldCall> Tracer::Hold::calls() const {
-  const auto calls = std::make_shared<std::vector<HeldCall>>();
+std::vector<StoppedCall> Tracer::PtraceStop::calls() const {
+  const auto calls = std::make_shared<std::vector<StoppedCall>>();
   std::unique_lock lock(session_->tracer.mutex_);
   const std::future<Status> done = session_->queue([&threads = session_->threads, calls] {
     *calls = threads.calls();
@@ -214,11 +214,11 @@ std::vector<HeldCall> Tracer::Hold::calls() const {
   lock.unlock();
   // An earlier job may be waiting for our caller.
   const bool in_time = done.wait_for(kCallsPatience) == std::future_status::ready;
-  return in_time ? *calls : std::vector<HeldCall>();
+  return in_time ? *calls : std::vector<StoppedCall>();
 }
 
-Status Tracer::Hold::with_stopped_thread(Duration patience,
-                                         const std::function<Status(pid_t)>& job) const {
+Status Tracer::PtraceStop::with_stopped_thread(Duration patience,
+                                               const std::function<Status(pid_t)>& job) const {
   TracedThreads& threads = session_->threads;
   const Instant choosy_until = monotonic_now() + kFirstThreadPatience;
   return session_->call_until(patience, [&]() -> std::optional<Status> {
@@ -233,8 +233,8 @@ Status Tracer::Hold::with_stopped_thread(Duration patience,
   });
 }
 
-Status Tracer::Hold::with_each_thread(Duration patience,
-                                      const std::function<Status(pid_t)>& job) const {
+Status Tracer::PtraceStop::with_each_thread(Duration patience,
+                                            const std::function<Status(pid_t)>& job) const {
   TracedThreads& threads = session_->threads;
   return session_->call_until(patience, [&]() -> std::optional<Status> {
     if (!threads.all_stopped()) {
@@ -252,12 +252,12 @@ Status Tracer::Hold::with_each_thread(Duration patience,
   });
 }
 
-void Tracer::Hold::linger(Duration duration) const {
+void Tracer::PtraceStop::linger(Duration duration) const {
   const std::lock_guard lock(session_->tracer.mutex_);
   session_->linger_until = monotonic_now() + duration;
 }
 
-void Tracer::Hold::spare(pid_t thread) const {
+void Tracer::PtraceStop::spare(pid_t thread) const {
   const std::lock_guard lock(session_->tracer.mutex_);
   session_->tracer.spared_[session_->process] = thread;
   session_->spared = thread;

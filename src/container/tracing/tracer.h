@@ -17,11 +17,12 @@ class Tracer {
   class Session;
 
  public:
-  // While any Hold on a process exists, none of its threads begins a system call or runs code.
-  class Hold {
+  // While any PtraceStop on a process exists, none of its threads begins a system call or runs
+  // code.
+  class PtraceStop {
    public:
-    Hold(Hold&&) = default;
-    ~Hold();
+    PtraceStop(PtraceStop&&) = default;
+    ~PtraceStop();
 
     // Waits until no thread will begin another system call, but not for them to stop. False if
     // some thread could not be traced.
@@ -31,7 +32,7 @@ class Tracer {
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
     // Waits until no thread runs. Some calls or all may be missing.
-    std::vector<HeldCall> calls() const;
+    std::vector<StoppedCall> calls() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
     // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
@@ -44,29 +45,29 @@ class Tracer {
 
    private:
     friend Tracer;
-    Hold(std::shared_ptr<Session> session, std::string_view purpose)
+    PtraceStop(std::shared_ptr<Session> session, std::string_view purpose)
         : session_(std::move(session)), purpose_(purpose) {}
 
     std::shared_ptr<Session> session_;
     std::string_view purpose_;
   };
 
-  struct Held {
+  struct StoppedProcess {
     pid_t process;
     Instant since;             // When it was last free to run.
-    std::string_view purpose;  // Of the oldest Hold on it.
+    std::string_view purpose;  // Of the oldest PtraceStop on it.
   };
 
-  // Waits until every process has been let go. No Hold may be left.
+  // Waits until every process has been let go. No PtraceStop may be left.
   ~Tracer();
 
   // Does not wait at all. The holder must soon call wait_until_begun(). The purpose, a
   // literal, tells in the log why the process is stopped.
-  Hold begin_hold(pid_t process, std::string_view purpose);
+  PtraceStop begin_stop(pid_t process, std::string_view purpose);
   // Both at once.
-  Hold hold(pid_t process, std::string_view purpose = "while its pages or mappings change");
+  PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
   // The processes that are being held. It waits for none of them.
-  std::vector<Held> held();
+  std::vector<StoppedProcess> stopped_processes();
   // The process has ended.
   void forget(pid_t process);
 

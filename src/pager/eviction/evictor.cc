@@ -1,8 +1,8 @@
 #include "pager/eviction/evictor.h"
 
 #include "os/threads.h"
-#include "pager/eviction/sweep.h"
-#include "pager/faults/held_mutexes.h"
+#include "pager/eviction/held_mutexes.h"
+#include "pager/eviction/region_reclaim.h"
 
 namespace spillway::pager {
 namespace {
@@ -12,8 +12,9 @@ constexpr Duration kStarvedAfter = 200ms;
 
 }  // namespace
 
-Evictor::Evictor(Services& services, size_t threads)
-    : services_(services), victims_(services.spaces) {
+Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageInPath& page_in,
+                 EvictionFeedback& feedback, size_t threads)
+    : page_out_(page_out), page_in_(page_in), feedback_(feedback), victims_(spaces) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
   }
@@ -21,7 +22,7 @@ Evictor::Evictor(Services& services, size_t threads)
 
 Evictor::~Evictor() {
   closed_ = true;
-  services_.room.close();
+  page_out_.budget.close();
   for (std::thread& thread : threads_) {
     thread.join();
   }
@@ -29,59 +30,60 @@ Evictor::~Evictor() {
 
 std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
   pause_wanted_ = true;
-  std::unique_lock lock(sweeping_, std::chrono::system_clock::now() + patience);
+  std::unique_lock lock(reclaiming_, std::chrono::system_clock::now() + patience);
   pause_wanted_ = false;
   return lock;
 }
 
 // The first thread does it all as long as it keeps up.
 void Evictor::work(const Lane& lane) {
-  Room& room = services_.room;
+  MemoryBudget& budget = page_out_.budget;
   const bool first = lane.number == 0;
-  while (!closed_ && room.wait_for(first ? Room::Need::kShortage : Room::Need::kFallingBehind)) {
+  while (!closed_ && budget.wait_for(first ? MemoryBudget::Need::kShortage
+                                           : MemoryBudget::Need::kFallingBehind)) {
     const Instant woke_at = monotonic_now();
     while (!closed_) {
-      const Room::Reading reading = room.measure();
+      const MemoryBudget::Reading reading = budget.measure();
       const bool enough =
-          reading.unpromised() >= (first ? reading.levels.plenty : reading.levels.reserve);
-      if (enough && first && sweep(victims_.next_to_sample(), lane)) {
+          reading.unpromised() >= (first ? reading.watermarks.plenty : reading.watermarks.reserve);
+      if (enough && first && reclaim(victims_.next_to_sample(), lane)) {
         continue;
       }
       if (enough) {
         break;
       }
-      if (!sweep(victims_.next(), lane)) {
+      if (!reclaim(victims_.next(), lane)) {
         std::this_thread::sleep_for(500us);
       }
       const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
       if (first) {
-        room.set_starved(fruitless > kStarvedAfter);
+        budget.set_starved(fruitless > kStarvedAfter);
       }
-      if (room.starved() || pause_wanted_) {
+      if (budget.starved() || pause_wanted_) {
         std::this_thread::sleep_for(first ? 5ms : 50ms);
       }
     }
-    room.set_starved(false);
+    budget.set_starved(false);
   }
 }
 
 // False if there was none.
-bool Evictor::sweep(const std::optional<Victim>& victim, const Lane& lane) {
-  const std::shared_lock lock(sweeping_);
+bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
+  const std::shared_lock lock(reclaiming_);
   if (!victim || closed_) {
     return false;
   }
   const auto alone =
       victim->thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
-  const auto foothold = victim->space->foothold();
-  const Sweep::Outcome outcome = Sweep(services_, *victim, *foothold, lane).run();
-  fetch_held_mutexes(services_, victim->space, *foothold->helper);
+  const auto injected = victim->space->process().injected();
+  const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, *victim, *injected, lane).run();
+  fetch_held_mutexes(page_in_, page_out_.exit_pages, victim->space, *injected->helper);
   victims_.finish(*victim, outcome.some_were_shared);
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();
   }
-  services_.eviction_payoff = victims_.recent_payoff();
-  services_.bytes_out = victims_.bytes_out();
+  feedback_.payoff = victims_.recent_payoff();
+  feedback_.bytes_out = victims_.bytes_out();
   return true;
 }
 

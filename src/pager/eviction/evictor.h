@@ -4,16 +4,18 @@
 #include <shared_mutex>
 #include <thread>
 
-#include "pager/eviction/departure.h"
+#include "pager/accounting/eviction_feedback.h"
+#include "pager/eviction/eviction_batch.h"
 #include "pager/eviction/victims.h"
-#include "pager/services/services.h"
+#include "pager/faults/page_in_path.h"
 
 namespace spillway::pager {
 
 // The threads that keep room free, so that no fault has to wait for a page to leave.
 class Evictor {
  public:
-  Evictor(Services& services, size_t threads);
+  Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageInPath& page_in,
+          EvictionFeedback& feedback, size_t threads);
   ~Evictor();
 
   // Nothing is evicted while the lock is held. It is not, if the evictor stayed busy for too long.
@@ -23,12 +25,14 @@ class Evictor {
 
  private:
   void work(const Lane& lane);
-  bool sweep(const std::optional<Victim>& victim, const Lane& lane);
+  bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
 
-  Services& services_;
+  const PageOutPath page_out_;
+  const PageInPath page_in_;
+  EvictionFeedback& feedback_;
   Victims victims_;
   std::mutex thorough_;  // Unsharing takes memory before it frees any, so one sweep at a time does.
-  std::shared_timed_mutex sweeping_;
+  std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
   std::atomic<bool> closed_ = false;

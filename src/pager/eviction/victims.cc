@@ -103,7 +103,7 @@ void spread(std::span<const Scanned> scanned, std::span<Appraisal> appraisals) {
 }
 
 std::vector<Victim> best_of(std::span<Appraisal> all, size_t count,
-                            std::span<const AddressSpaces::Pointer> spaces) {
+                            std::span<const SpaceRegistry::Pointer> spaces) {
   count = std::min(count, all.size());
   std::ranges::partial_sort(all, all.begin() + static_cast<ptrdiff_t>(count), std::greater(),
                             &Appraisal::merit);
@@ -128,7 +128,7 @@ class Candidates {
     }
   }
 
-  std::vector<Victim> best(std::span<const AddressSpaces::Pointer> spaces) && {
+  std::vector<Victim> best(std::span<const SpaceRegistry::Pointer> spaces) && {
     spread(scanned_, all_);
     return best_of(all_, std::max(kLeastRanked, all_.size() / kRegionsPerRanked), spaces);
   }
@@ -150,7 +150,7 @@ class Unknowns {
 
   size_t most_samples() const { return samples_out_ < kMostSamplesOut ? kMostSamplesAtOnce : 0; }
 
-  std::vector<Victim> best(size_t count, std::span<const AddressSpaces::Pointer> spaces) && {
+  std::vector<Victim> best(size_t count, std::span<const SpaceRegistry::Pointer> spaces) && {
     return best_of(all_, count, spaces);
   }
 
@@ -160,7 +160,7 @@ class Unknowns {
 };
 
 // A few regions at a time, so that a change of layout need not wait for all of them.
-void survey(AddressSpace& space, const auto& visit) {
+void survey(PagedSpace& space, const auto& visit) {
   constexpr size_t kRegionsAtOnce = 32;
   for (uintptr_t next = 0; true;) {
     const std::shared_lock layout(space.layout_lock());
@@ -190,7 +190,7 @@ std::optional<Victim> Victims::next() {
 std::optional<Victim> Victims::next_to_sample() {
   const std::lock_guard lock(mutex_);
   auto victim = take_from(to_sample_);
-  lone_faults_ -= victim ? kFaultsPerSample : 0;
+  random_faults_ -= victim ? kFaultsPerSample : 0;
   return victim;
 }
 
@@ -198,7 +198,7 @@ std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
   while (!best_last.empty()) {
     Victim best = std::move(best_last.back());
     best_last.pop_back();
-    if (being_swept_.emplace(best.space.get(), best.base).second) {
+    if (being_reclaimed_.emplace(best.space.get(), best.base).second) {
       return best;
     }
   }
@@ -207,12 +207,12 @@ std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
 
 void Victims::finish(const Victim& victim, bool some_were_shared) {
   const std::lock_guard lock(mutex_);
-  being_swept_.erase({victim.space.get(), victim.base});
+  being_reclaimed_.erase({victim.space.get(), victim.base});
   if (!some_were_shared || victim.relative) {
     return;
   }
-  for (const AddressSpaces::Pointer& space : spaces_.all()) {
-    if (space != victim.space && space->foothold()) {
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    if (space != victim.space && space->process().injected()) {
       best_last_.push_back({space, victim.base, Victim::Extent::kThorough, true});
     }
   }
@@ -222,16 +222,16 @@ void Victims::finish(const Victim& victim, bool some_were_shared) {
 void Victims::rank(Instant now) {
   // What was shared with a process that has gone may not be awkward any more.
   const bool one_has_gone = std::exchange(spaces_dropped_, spaces_.dropped()) != spaces_.dropped();
-  const std::vector<AddressSpaces::Pointer> spaces = spaces_.all();
+  const std::vector<SpaceRegistry::Pointer> spaces = spaces_.all();
   Candidates candidates;
   Unknowns unknowns;
   Experience lately;
   uint64_t pages_out = 0;
   for (uint32_t i = 0; i < spaces.size(); ++i) {
-    if (!spaces[i]->foothold()) {
+    if (!spaces[i]->process().injected()) {
       continue;
     }
-    lone_faults_ += spaces[i]->lone_faults.exchange(0);
+    random_faults_ += spaces[i]->random_faults.exchange(0);
     survey(*spaces[i], [&](uintptr_t base, Region& region) {
       pages_out += region.out().size();
       region.heat.contribute(lately, now);
@@ -239,7 +239,8 @@ void Victims::rank(Instant now) {
       Appraisal appraisal = appraise(region, experience_, spaces.size(), now);
       appraisal.base = base;
       appraisal.space = i;
-      const bool eligible = appraisal.merit > 0 && !being_swept_.contains({spaces[i].get(), base});
+      const bool eligible =
+          appraisal.merit > 0 && !being_reclaimed_.contains({spaces[i].get(), base});
       candidates.consider(region, appraisal, eligible, now);
       unknowns.consider(region, appraisal, now);
     });
@@ -248,8 +249,8 @@ void Victims::rank(Instant now) {
   bytes_out_ = pages_out * kPageSize;
   recent_payoff_ = lately.exchange();
   best_last_ = std::move(candidates).best(spaces);
-  lone_faults_ = std::min(lone_faults_, unknowns.most_samples() * kFaultsPerSample);
-  to_sample_ = std::move(unknowns).best(lone_faults_ / kFaultsPerSample, spaces);
+  random_faults_ = std::min(random_faults_, unknowns.most_samples() * kFaultsPerSample);
+  to_sample_ = std::move(unknowns).best(random_faults_ / kFaultsPerSample, spaces);
   ranked_at_ = now;
 }
 

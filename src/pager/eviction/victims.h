@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "pager/spaces/address_spaces.h"
+#include "pager/spaces/space_registry.h"
 
 namespace spillway::pager {
 
@@ -17,7 +17,7 @@ struct Victim {
 
   bool thorough() const { return extent == Extent::kThorough; }
 
-  AddressSpaces::Pointer space;
+  SpaceRegistry::Pointer space;
   uintptr_t base = 0;
   Extent extent = Extent::kEasy;
   bool relative = false;  // Chosen only because of another victim.
@@ -26,7 +26,7 @@ struct Victim {
 // The replacement policy: which region of the whole container to sweep next. Thread-safe.
 class Victims {
  public:
-  explicit Victims(AddressSpaces& spaces) : spaces_(spaces) {}
+  explicit Victims(SpaceRegistry& spaces) : spaces_(spaces) {}
 
   // Takes each space's lock in turn. The region is not given out again until finish().
   std::optional<Victim> next();
@@ -41,20 +41,20 @@ class Victims {
   uint64_t bytes_out() const { return bytes_out_; }
 
  private:
-  using Key = std::pair<const AddressSpace*, uintptr_t>;
+  using Key = std::pair<const PagedSpace*, uintptr_t>;
 
   void rank(Instant now);
   std::optional<Victim> take_from(std::vector<Victim>& best_last);
 
-  AddressSpaces& spaces_;
+  SpaceRegistry& spaces_;
   std::atomic<Payoff> recent_payoff_ = 0;
   std::atomic<uint64_t> bytes_out_ = 0;
 
   std::mutex mutex_;
   std::vector<Victim> best_last_;
   std::vector<Victim> to_sample_;
-  size_t lone_faults_ = 0;  // That have not paid for a sample yet.
-  std::set<Key> being_swept_;
+  size_t random_faults_ = 0;  // That have not paid for a sample yet.
+  std::set<Key> being_reclaimed_;
   Experience experience_;
   Instant ranked_at_{};
   uint64_t spaces_dropped_ = 0;

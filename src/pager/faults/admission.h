@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pager/services/services.h"
+#include "pager/faults/page_in_path.h"
 #include "pager/spaces/transfer.h"
 
 namespace spillway::pager {
@@ -13,8 +13,8 @@ enum class Admission : uint8_t {
 };
 
 // Takes room under the limit for a transfer. One that eviction itself depends on gets it even if
-// there is none. Unless refused, the caller must Room::settle() it. Call it without the space's
-// lock.
-Admission find_room(Services& services, const Transfer& transfer, Duration patience);
+// there is none. Unless refused, the caller must MemoryBudget::settle() it. Call it without the
+// space's lock.
+Admission find_room(const PageInPath& path, const Transfer& transfer, Duration patience);
 
 }  // namespace spillway::pager

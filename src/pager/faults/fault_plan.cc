@@ -9,7 +9,7 @@ namespace {
 // its pages are claimed.
 class Planner final : public PageView {
  public:
-  Planner(const std::shared_ptr<AddressSpace>& space, const Userfaultfd::Fault& fault, Slots& slots)
+  Planner(const std::shared_ptr<PagedSpace>& space, const Userfaultfd::Fault& fault, Slots& slots)
       : space_(space), fault_(fault), slots_(slots) {}
 
   std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Outlook>& outlook) && {
@@ -70,8 +70,8 @@ class Planner final : public PageView {
   // Zeros are filled in only within the faulting mapping.
   Range mapping() {
     if (mapping_.empty()) {
-      const auto foothold = space_->foothold();
-      const auto found = foothold ? foothold->view.mapping_from(fault_.page) : std::nullopt;
+      const auto injected = space_->process().injected();
+      const auto found = injected ? injected->view.mapping_from(fault_.page) : std::nullopt;
       mapping_ = found && found->range.contains(fault_.page) ? found->range
                                                              : Range::of_pages(fault_.page, 1);
     }
@@ -122,7 +122,7 @@ class Planner final : public PageView {
     }
   }
 
-  const std::shared_ptr<AddressSpace>& space_;
+  const std::shared_ptr<PagedSpace>& space_;
   const Userfaultfd::Fault& fault_;
   Slots& slots_;
   const Instant now_ = monotonic_now();
@@ -135,7 +135,7 @@ class Planner final : public PageView {
 
 }  // namespace
 
-std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<AddressSpace>& space,
+std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
                                         const std::optional<FetchPolicy::Outlook>& outlook,
                                         Slots& slots) {

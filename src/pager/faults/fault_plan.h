@@ -14,7 +14,7 @@ struct FaultPlan {
 
 // Asks the policy, and claims the pages that it names; without an outlook, the faulting page alone.
 // Gives nothing for a fault that is being served already. Takes the locks that it needs.
-std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<AddressSpace>& space,
+std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
                                         const std::optional<FetchPolicy::Outlook>& outlook,
                                         Slots& slots);

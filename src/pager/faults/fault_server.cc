@@ -11,8 +11,8 @@ namespace {
 
 using Fault = Userfaultfd::Fault;
 
-constexpr size_t kMostShadows = 12;
-constexpr size_t kFaultThreads = kMostShadows + 4;
+constexpr size_t kMostPinnedHandlers = 12;
+constexpr size_t kFaultThreads = kMostPinnedHandlers + 4;
 constexpr size_t kMostReadAheadThreads = 6;
 constexpr size_t kLargestWindow = 512;
 // After this the faulting thread is sent round again, so that a server is never stuck for long and
@@ -22,14 +22,14 @@ constexpr Duration kWaitForRoom = 2ms;
 constexpr Duration kReadEvery = 150us;
 constexpr int kMostTurnsInVain = 8;
 
-FetchPolicy::Outlook outlook_of(const Services& services, Duration round_trip) {
-  return {
-      .exchange = services.room.plentiful() && KNOB("PLENTY", 1)
-                      ? std::numeric_limits<Payoff>::infinity()
-                      : services.eviction_payoff.load(),
-      .round_trip = round_trip,
-      .largest_window = std::clamp<size_t>(services.room.limit() / kPageSize / 128, kMaxBatchPages,
-                                           size_t(KNOB("WINDOW", kLargestWindow)))};
+FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
+                                Duration round_trip) {
+  return {.exchange = budget.plentiful() && KNOB("PLENTY", 1)
+                          ? std::numeric_limits<Payoff>::infinity()
+                          : feedback.payoff.load(),
+          .round_trip = round_trip,
+          .largest_window = std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages,
+                                               size_t(KNOB("WINDOW", kLargestWindow)))};
 }
 
 }  // namespace
@@ -38,25 +38,28 @@ FetchPolicy::Outlook outlook_of(const Services& services, Duration round_trip) {
 class FaultServer::Server {
  public:
   explicit Server(FaultServer& owner)
-      : services_(owner.services_),
+      : spaces_(owner.spaces_),
+        path_(owner.path_),
+        feedback_(owner.feedback_),
+        demand_only_(owner.demand_only_),
         read_ahead_(owner.read_ahead_),
-        shadows_(owner.shadows_),
+        pinned_handlers_(owner.pinned_handlers_),
         round_trip_(owner.round_trip_),
-        installer_(owner.services_) {}
+        installer_(owner.path_) {}
 
   void run() {
-    while (auto call = services_.spaces.wait_for_call()) {
+    while (auto call = spaces_.wait_for_call()) {
       space_ = std::move(call->space);
-      if (!call->summons) {
-        space_->read_all();
+      if (!call->wakeup) {
+        space_->reader().read_all();
       }
-      Inbox& inbox = space_->inbox();
-      if (const auto fault =
-              call->summons ? inbox.answer_summons() : inbox.take(Inbox::kAnyThread)) {
-        services_.spaces.summon_to(space_);
+      FaultQueue& fault_queue = space_->fault_queue();
+      if (const auto fault = call->wakeup ? fault_queue.take_after_wakeup()
+                                          : fault_queue.take(FaultQueue::kAnyThread)) {
+        spaces_.wake_servers_for(space_);
         const bool random = serve(*fault);
         if (KNOB("SHADOW", 1) == 2 || (random && KNOB("SHADOW", 1) == 1)) {
-          shadow(fault->thread);
+          serve_pinned(fault->thread);
         }
         wake();
       }
@@ -66,23 +69,25 @@ class FaultServer::Server {
 
  private:
   // Stays with the thread for as long as that is worthwhile, which is usually not at all.
-  void shadow(pid_t thread) {
-    shadow_ = shadows_.consider(space_, thread);
-    if (shadow_ == nullptr) {
+  void serve_pinned(pid_t thread) {
+    pinned_ = pinned_handlers_.consider(space_, thread);
+    if (pinned_ == nullptr) {
       return;
     }
-    for (int in_vain = 0; in_vain < kMostTurnsInVain &&
-                          shadow_->step_aside(shadows_.manner(), [this] { wake(); });) {
-      in_vain = (shadow_->hint() ? serve_hinted(thread) : serve_next(thread)) ? 0 : in_vain + 1;
+    for (int in_vain = 0;
+         in_vain < kMostTurnsInVain &&
+         pinned_->wait_for_fault(pinned_handlers_.wait_mode(), [this] { wake(); });) {
+      in_vain = (pinned_->hint() ? serve_hinted(thread) : serve_next(thread)) ? 0 : in_vain + 1;
     }
     wake();
-    shadows_.end(*std::exchange(shadow_, nullptr));
+    pinned_handlers_.end(*std::exchange(pinned_, nullptr));
   }
 
   // Returns whether it served a fault of that thread's.
   bool serve_next(pid_t thread) {
-    shadow_->step_up();  // Reading can mean waiting for others, and others waiting for us.
-    const auto fault = space_->next_fault(thread, [this] { return shadow_->has_newer_hint(); });
+    pinned_->leave_idle_class();  // Reading can mean waiting for others, and others waiting for us.
+    const auto fault =
+        space_->reader().next_fault(thread, [this] { return pinned_->has_newer_hint(); });
     if (fault) {
       serve(*fault);
     }
@@ -91,7 +96,7 @@ class FaultServer::Server {
 
   // Likewise. Bringing in a page that is out is right whether or not anybody is waiting for it.
   bool serve_hinted(pid_t thread) {
-    const uintptr_t address = shadow_->hint()->address;
+    const uintptr_t address = pinned_->hint()->address;
     const Fault fault{round_down(address, kPageSize), thread,
                       static_cast<uint16_t>(address % kPageSize)};
     const size_t index = index_in_region(fault.page);
@@ -109,14 +114,14 @@ class FaultServer::Server {
       return !resident && serve_next(thread);
     }
     if (!arriving) {
-      space_->inbox().forestall(fault);
+      space_->fault_queue().suppress(fault);
     }
-    serve(fault, &*shadow_->hint());
-    space_->inbox().withdraw(fault);
+    serve(fault, &*pinned_->hint());
+    space_->fault_queue().withdraw(fault);
     // Another thread claimed the page just before us, and may have woken this one without it. Its
     // next fault could have been dropped meanwhile.
     if (!arriving && !demand_) {
-      space_->faults().wake(Range::of_pages(fault.page, 1));
+      space_->process().uffd().wake(Range::of_pages(fault.page, 1));
     }
     return true;
   }
@@ -133,10 +138,10 @@ class FaultServer::Server {
       demand_->demand = fault;
     }
     if (plan->random) {
-      ++space_->lone_faults;
+      ++space_->random_faults;
       fetch_along_pointers(fault, sample);
     }
-    if (demand_ && !demand_->zeros() && services_.room.has(demand_->pages.size())) {
+    if (demand_ && !demand_->zeros() && path_.budget.has(demand_->pages.size())) {
       const Instant began = monotonic_now();
       installer_.install(*demand_, kWaitForRoom, [this] { do_chores(); });
       if (plan->random) {
@@ -157,92 +162,101 @@ class FaultServer::Server {
     const Duration before = round_trip_;
     round_trip_ =
         took < before ? (before + took) / 2 : before + std::min(took - before, before + 1ms) / 64;
-    if (shadow_ == nullptr) {
-      shadows_.note_lone_fetch(took);
+    if (pinned_ == nullptr) {
+      pinned_handlers_.note_random_fetch(took);
     }
   }
 
   void fetch_along_pointers(const Fault& fault, const FaultSample* hint) {
-    Slots& slots = services_.backing.slots();
+    Slots& slots = path_.backing.slots();
     std::vector<Transfer> transfers;
     if (hint != nullptr) {
-      transfers = plan_for_pointers(space_, shadow_->walks(), *hint, slots);
+      transfers = plan_for_pointers(space_, pinned_->walks(), *hint, slots);
     } else {
-      shadows_.use_trail(*space_, fault.thread, [&](Trail& trail) {
-        const auto sample = trail.ring.latest();
+      pinned_handlers_.use_sampler(*space_, fault.thread, [&](FaultSampler& sampler) {
+        const auto sample = sampler.ring.latest();
         if (sample && round_down(sample->address, kPageSize) == fault.page) {
-          transfers = plan_for_pointers(space_, trail.walks, *sample, slots);
+          transfers = plan_for_pointers(space_, sampler.walks, *sample, slots);
         }
       });
     }
     if (!transfers.empty()) {
-      if (shadow_ != nullptr) {
-        shadow_->step_up();
+      if (pinned_ != nullptr) {
+        pinned_->leave_idle_class();
       }
       installer_.install_together(transfers);
       for (const Transfer& transfer : transfers) {
         PageInstaller::wake(transfer);
-        services_.tally.along_pointers += transfer.pages.size();
+        path_.counters.along_pointers += transfer.pages.size();
       }
     }
   }
 
   std::optional<FaultPlan> make_plan(const Fault& fault) {
-    const auto outlook =
-        services_.demand_only ? std::nullopt : std::optional(outlook_of(services_, round_trip_));
-    auto plan = plan_for_fault(space_, fault, outlook, services_.backing.slots());
+    const auto outlook = demand_only_
+                             ? std::nullopt
+                             : std::optional(outlook_of(path_.budget, feedback_, round_trip_));
+    auto plan = plan_for_fault(space_, fault, outlook, path_.backing.slots());
     if (plan) {
-      services_.tally.first_touch_faults += plan->paged_out ? 0 : 1;
-      services_.trace.note(plan->paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,
-                           space_->short_name(), Range::of_pages(fault.page, 1), fault.thread);
+      path_.counters.first_touch_faults += plan->paged_out ? 0 : 1;
+      path_.trace.note(plan->paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,
+                       space_->process().short_name(), Range::of_pages(fault.page, 1),
+                       fault.thread);
     }
     return plan;
   }
 
   // All that can wait until the request is on the wire.
   void do_chores() {
-    if (shadow_ != nullptr) {
-      shadow_->step_up();
+    if (pinned_ != nullptr) {
+      pinned_->leave_idle_class();
     }
     read_ahead_.submit(std::exchange(ahead_, {}));
-    services_.spaces.summon_to(space_);  // A fault that has a shadow would have been taken by now.
-    if (shadow_ != nullptr && shadow_->hint() &&
-        monotonic_now() - space_->emptied_at() > kReadEvery) {
-      space_->read_all_if_convenient();
+    spaces_.wake_servers_for(space_);  // A fault that has a shadow would have been taken by now.
+    if (pinned_ != nullptr && pinned_->hint() &&
+        monotonic_now() - space_->reader().emptied_at() > kReadEvery) {
+      space_->reader().read_all_if_convenient();
     }
   }
 
   void wake() {
-    services_.spaces.summon_to(space_);
+    spaces_.wake_servers_for(space_);
     if (const auto served = std::exchange(demand_, std::nullopt)) {
       PageInstaller::wake(*served);
     }
   }
 
-  Services& services_;
+  SpaceRegistry& spaces_;
+  const PageInPath path_;
+  const EvictionFeedback& feedback_;
+  const bool demand_only_;
   ReadAhead& read_ahead_;
-  Shadows& shadows_;
+  PinnedHandlers& pinned_handlers_;
   std::atomic<Duration>& round_trip_;
   PageInstaller installer_;
 
-  AddressSpaces::Pointer space_;
-  Shadow* shadow_ = nullptr;
+  SpaceRegistry::Pointer space_;
+  PinnedHandler* pinned_ = nullptr;
   std::optional<Transfer> demand_;  // Until its thread has been woken.
   std::vector<Transfer> ahead_;     // Until it has been submitted.
 };
 
-FaultServer::FaultServer(Services& services)
-    : services_(services),
-      read_ahead_(services, std::clamp<size_t>(usable_cpus() / 2, 1,
-                                               size_t(KNOB("RA", kMostReadAheadThreads)))),
-      shadows_(services.spaces, kMostShadows) {
+FaultServer::FaultServer(SpaceRegistry& spaces, const PageInPath& path,
+                         const EvictionFeedback& feedback, bool demand_only)
+    : spaces_(spaces),
+      path_(path),
+      feedback_(feedback),
+      demand_only_(demand_only),
+      read_ahead_(path, std::clamp<size_t>(usable_cpus() / 2, 1,
+                                           size_t(KNOB("RA", kMostReadAheadThreads)))),
+      pinned_handlers_(spaces, kMostPinnedHandlers) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { Server(*this).run(); }));
   }
 }
 
 FaultServer::~FaultServer() {
-  services_.spaces.close();
+  spaces_.close();
   for (std::thread& thread : threads_) {
     thread.join();
   }

@@ -2,25 +2,31 @@
 
 #include <thread>
 
+#include "pager/accounting/eviction_feedback.h"
 #include "pager/faults/fault_plan.h"
 #include "pager/faults/page_installer.h"
+#include "pager/faults/pinned_handlers.h"
 #include "pager/faults/read_ahead.h"
-#include "pager/faults/shadows.h"
 
 namespace spillway::pager {
 
 // The threads that read every userfaultfd. Each serves one fault from start to finish.
 class FaultServer {
  public:
-  explicit FaultServer(Services& services);
+  // With `demand_only`, a fault brings in its own page and no other.
+  FaultServer(SpaceRegistry& spaces, const PageInPath& path, const EvictionFeedback& feedback,
+              bool demand_only);
   ~FaultServer();
 
  private:
   class Server;
 
-  Services& services_;
+  SpaceRegistry& spaces_;
+  const PageInPath path_;
+  const EvictionFeedback& feedback_;
+  const bool demand_only_;
   ReadAhead read_ahead_;
-  Shadows shadows_;
+  PinnedHandlers pinned_handlers_;
   std::atomic<Duration> round_trip_{};  // To fetch a page, on the quick side of lately.
   std::vector<std::thread> threads_;
 };

@@ -47,24 +47,24 @@ bool demand_is_still_wanted(const Transfer& transfer) {
 }
 
 bool poison_if_still_wanted(const Transfer& transfer) {
-  const std::lock_guard lock(*transfer.space);
+  const std::lock_guard lock(transfer.space->layout_lock());
   return demand_is_still_wanted(transfer) &&
-         transfer.space->faults().poison(transfer.demand->page).pages > 0;
+         transfer.space->process().uffd().poison(transfer.demand->page).pages > 0;
 }
 
 }  // namespace
 
-PageInstaller::PageInstaller(Services& services)
-    : services_(services), reader_(services.backing), buffer_(kMaxBatchPages * kPageSize) {}
+PageInstaller::PageInstaller(const PageInPath& path)
+    : path_(path), reader_(path.backing), buffer_(kMaxBatchPages * kPageSize) {}
 
 bool PageInstaller::install(const Transfer& transfer, Duration patience_for_room,
                             const Meanwhile& meanwhile) {
-  const Admission admission = find_room(services_, transfer, patience_for_room);
+  const Admission admission = find_room(path_, transfer, patience_for_room);
   const bool admitted = admission != Admission::kRefused;
-  services_.last_faults.note(transfer.demand, admitted ? Stage::kFetching : Stage::kNoRoom);
+  path_.last_faults.note(transfer.demand, admitted ? Stage::kFetching : Stage::kNoRoom);
   const PageSet fetched = admitted ? fetch(transfer, meanwhile) : PageSet();
   if (admitted) {
-    services_.last_faults.note(transfer.demand, Stage::kFetched);
+    path_.last_faults.note(transfer.demand, Stage::kFetched);
   }
   if (admission == Admission::kGrantedToEndTheCall) {
     fail_call_and_copy_in(transfer, fetched);
@@ -81,7 +81,7 @@ void PageInstaller::install_together(std::span<const Transfer> transfers) {
     std::copy_n(transfer.slots.begin(), transfer.pages.size(), slots.begin() + count);
     count += transfer.pages.size();
   }
-  const bool admitted = services_.room.take(count, 0s);
+  const bool admitted = path_.budget.take(count, 0s);
   const PageMask lost =
       admitted ? reader_.read(std::span(slots).first(count), buffer_.data(), Urgency::kDemand) : 0;
   for (const Transfer& transfer : transfers) {
@@ -106,41 +106,41 @@ void PageInstaller::end(const Transfer& transfer, const PageSet& fetched, bool a
     }
   }
   if (admitted) {
-    services_.room.settle(transfer.pages.size());
+    path_.budget.settle(transfer.pages.size());
   }
-  services_.backing.slots().release(std::span(transfer.slots).first(transfer.pages.size()));
+  path_.backing.slots().release(std::span(transfer.slots).first(transfer.pages.size()));
 }
 
 void PageInstaller::wake(const Transfer& transfer) {
   Range all = Range::of_pages(transfer.base + transfer.pages.next(0) * kPageSize, 0);
   transfer.pages.for_each_run(transfer.base, [&](Range run) { all.end = run.end; });
-  transfer.space->faults().wake(all);
+  transfer.space->process().uffd().wake(all);
 }
 
 // A poisoned page fails the call. The program never meets it: it is held until a copy has taken the
 // poison's place.
 void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSet& pages) {
-  AddressSpace& space = *transfer.space;
+  PagedSpace& space = *transfer.space;
   const uintptr_t page = transfer.demand->page;
-  if (!pages.has(index_in_region(page)) || !services_.spaces.find_process_of(space)) {
+  if (!pages.has(index_in_region(page)) || !space.process().find_pid()) {
     return;
   }
-  const Tracer::Hold hold = space.hold_still();
-  if (!hold.wait_until_begun() || !poison_if_still_wanted(transfer)) {
+  const Tracer::PtraceStop stop = space.process().stop_threads();
+  if (!stop.wait_until_begun() || !poison_if_still_wanted(transfer)) {
     return;
   }
-  space.faults().wake(Range::of_pages(page, 1));
-  hold.wait_until_quiet(kStopPatience);
+  space.process().uffd().wake(Range::of_pages(page, 1));
+  stop.wait_until_quiet(kStopPatience);
   for (int tries = 0; tries < kMostTries; ++tries) {  // The kernel may have no memory just now.
     copy_in(transfer, pages);
     if (const std::shared_lock layout(space.layout_lock());
-        !demand_is_still_wanted(transfer) || space.gone()) {
+        !demand_is_still_wanted(transfer) || space.process().gone()) {
       return;
     }
     std::this_thread::sleep_for(1ms);
   }
   spdlog::error("page {:#x} of process {} found no room, so it raises SIGBUS", page,
-                space.process());
+                space.process().pid());
 }
 
 // Returns the pages that it got.
@@ -163,12 +163,12 @@ PageSet PageInstaller::take_delivery(const Transfer& transfer, PageMask lost) {
     }
     ++rank;
   });
-  services_.tally.paged_in += fetched.size();
+  path_.counters.paged_in += fetched.size();
   return fetched;
 }
 
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
-  AddressSpace& space = *transfer.space;
+  PagedSpace& space = *transfer.space;
   size_t longest = kLongestCopy;
   while (!pages.empty()) {
     int error = 0;
@@ -178,9 +178,9 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
     }
     if (error == EAGAIN) {
       // It keeps the lock, since a thread may begin its next change as soon as it is let go.
-      const std::lock_guard lock(space);
+      const std::lock_guard lock(space.layout_lock());
       while (error == EAGAIN) {
-        space.settle_layout();
+        space.reader().settle_layout();
         error = copy_run(transfer, pages, longest, nullptr);
       }
     }
@@ -189,7 +189,7 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
     } else if (error == EEXIST || error == ENOENT) {
       pages.remove(pages.next(0));
     } else if (error != 0) {
-      services_.last_faults.note(transfer.demand, Stage::kRefused, error);
+      path_.last_faults.note(transfer.demand, Stage::kRefused, error);
       return;  // The memory is gone, or the kernel has none to give just now.
     }
   }
@@ -215,8 +215,8 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
   const Range run = Range::of_pages(transfer.base + first * kPageSize,
                                     std::min((~pages).next(first) - first, longest));
   const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
-  const auto [copied, error] =
-      transfer.space->faults().copy(run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+  const auto [copied, error] = transfer.space->process().uffd().copy(
+      run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
   if (ioctl != nullptr) {
     ioctl->done();
   }
@@ -237,15 +237,16 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
   const Instant now = monotonic_now();
   region.note_arrived(pages, region.heat.rewrites.worth_keeping_slots());
   if (transfer.zeros()) {
-    services_.tally.zero_filled += pages.size();
+    path_.counters.zero_filled += pages.size();
   } else {
     region.heat.note_arrived(pages.size(), region.out(), now);
-    services_.trace.note(Trace::Kind::kPagedIn, transfer.space->short_name(), transfer.base, pages);
+    path_.trace.note(Trace::Kind::kPagedIn, transfer.space->process().short_name(), transfer.base,
+                     pages);
   }
   std::erase_if(region.waiters, [&](const Region::Waiter& waiter) {
     if (pages.has(waiter.page)) {
-      services_.tally.record_wait(now - waiter.since);
-      services_.backing.note_wait(now - waiter.since);
+      path_.counters.record_wait(now - waiter.since);
+      path_.backing.note_wait(now - waiter.since);
     }
     return pages.has(waiter.page);
   });
@@ -253,15 +254,15 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
 
 // The page stays on the map as out, so that a forked child that wants it fails in the same way.
 void PageInstaller::report_lost(const Transfer& transfer) {
-  AddressSpace& space = *transfer.space;
+  PagedSpace& space = *transfer.space;
   const uintptr_t page = transfer.demand->page;
   if (poison_if_still_wanted(transfer)) {
-    if (space.is_being_torn_down()) {
+    if (space.process().is_being_torn_down()) {
       return;  // It took with it some pages that were on their way out.
     }
-    ++services_.tally.lost;
+    ++path_.counters.lost;
     spdlog::error("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",
-                  page, space.process());
+                  page, space.process().pid());
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "pager/services/services.h"
+#include "pager/faults/page_in_path.h"
 #include "pager/spaces/transfer.h"
 
 namespace spillway::pager {
@@ -10,7 +10,7 @@ namespace spillway::pager {
 // that does this has its own.
 class PageInstaller {
  public:
-  explicit PageInstaller(Services& services);
+  explicit PageInstaller(const PageInPath& path);
 
   // Ends the transfer, one way or another: a page that could not be filled stays missing, and
   // faults again. The caller must then wake() the transfer. False if there was no room in time.
@@ -32,8 +32,8 @@ class PageInstaller {
   void note_arrival(const Transfer& transfer, Region& region, const PageSet& pages);
   void report_lost(const Transfer& transfer);
 
-  Services& services_;
-  Backing::Reader reader_;
+  const PageInPath path_;
+  BackingStore::Reader reader_;
   Buffer buffer_;
   size_t first_ = 0;  // Where in it the transfer at hand begins, in pages.
 };

@@ -19,7 +19,7 @@ bool is_missing(PageMap& map, uintptr_t address) {
 
 class SpaceMemory final : public PointerWalks::Memory {
  public:
-  SpaceMemory(AddressSpace& space, const MemoryView& view) : space_(space), view_(view) {}
+  SpaceMemory(PagedSpace& space, const MemoryView& view) : space_(space), view_(view) {}
 
   bool peek(uintptr_t address, std::span<uint64_t> into) override {
     const Range range{address, address + into.size_bytes()};
@@ -50,11 +50,11 @@ class SpaceMemory final : public PointerWalks::Memory {
       }
     }
     layout.unlock();
-    return is_unwatched_but_present(address);
+    return is_unregistered_but_present(address);
   }
 
   // The map knows nothing of a small new mapping, which is just where an array is likely to be.
-  bool is_unwatched_but_present(uintptr_t address) const {
+  bool is_unregistered_but_present(uintptr_t address) const {
     const auto mapping = view_.mapping_from(address);
     bool present = false;
     if (mapping && mapping->anonymous && mapping->range.start <= address) {
@@ -64,20 +64,20 @@ class SpaceMemory final : public PointerWalks::Memory {
     return present;
   }
 
-  AddressSpace& space_;
+  PagedSpace& space_;
   const MemoryView& view_;
 };
 
 }  // namespace
 
-std::vector<Transfer> plan_for_pointers(const std::shared_ptr<AddressSpace>& space,
+std::vector<Transfer> plan_for_pointers(const std::shared_ptr<PagedSpace>& space,
                                         PointerWalks& walks, const FaultSample& fault,
                                         Slots& slots) {
-  const auto foothold = space->foothold();
-  if (!foothold) {
+  const auto injected = space->process().injected();
+  if (!injected) {
     return {};
   }
-  SpaceMemory memory(*space, foothold->view);
+  SpaceMemory memory(*space, injected->view);
   std::vector<uintptr_t> pages = walks.note_fault(fault, memory);
   if (pages.empty()) {
     return {};

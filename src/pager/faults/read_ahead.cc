@@ -10,7 +10,7 @@ constexpr Duration kPatienceForRoom = 20ms;
 
 }  // namespace
 
-ReadAhead::ReadAhead(Services& services, size_t threads) : services_(services) {
+ReadAhead::ReadAhead(const PageInPath& path, size_t threads) : path_(path) {
   while (threads_.size() < threads) {
     threads_.push_back(start_thread("read-ahead", [this] { work(); }));
   }
@@ -38,7 +38,7 @@ void ReadAhead::submit(std::vector<Transfer> transfers) {
   changed_.notify_one();  // The caller has a fault to serve; that thread wakes the others.
 }
 
-std::optional<Transfer> ReadAhead::withdraw(const AddressSpace& space, uintptr_t page) {
+std::optional<Transfer> ReadAhead::withdraw(const PagedSpace& space, uintptr_t page) {
   const std::lock_guard lock(mutex_);
   const auto found = std::ranges::find_if(queue_, [&](const Transfer& transfer) {
     return transfer.has(page) && transfer.space.get() == &space;
@@ -52,7 +52,7 @@ std::optional<Transfer> ReadAhead::withdraw(const AddressSpace& space, uintptr_t
 }
 
 void ReadAhead::work() {
-  PageInstaller installer(services_);
+  PageInstaller installer(path_);
   bool room_is_scarce = false;
   for (std::unique_lock lock(mutex_); true; lock.lock()) {
     changed_.wait(lock, [&] { return closed_ || !queue_.empty(); });

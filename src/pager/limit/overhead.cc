@@ -16,8 +16,10 @@ constexpr Duration kOverheadReviewEvery = 10ms;
 
 }  // namespace
 
-Overhead::Overhead(Services& services)
-    : services_(services), sizes_(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)) {}
+Overhead::Overhead(MemoryBudget& budget, const EvictionFeedback& feedback)
+    : budget_(budget),
+      feedback_(feedback),
+      sizes_(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC)) {}
 
 void Overhead::review(Instant now) {
   if (now - reviewed_at_ < kOverheadReviewEvery) {
@@ -28,11 +30,11 @@ void Overhead::review(Instant now) {
   (void)!::pread(sizes_.get(), buffer.data(), buffer.size() - 1, 0);
   const std::string_view sizes(buffer.data());
   const uint64_t resident = to_number(sizes.substr(sizes.find(' ') + 1)) * kPageSize;
-  const uint64_t out = services_.bytes_out;
+  const uint64_t out = feedback_.bytes_out;
   const uint64_t excess =
       std::min(minus_or_zero(resident, kOutsideTheLimit + out / kPagedOutPerByteOutside),
-               services_.room.limit() / kLimitOverMostCounted);
-  services_.room.set_overhead(static_cast<int64_t>(excess));
+               budget_.limit() / kLimitOverMostCounted);
+  budget_.set_overhead(static_cast<int64_t>(excess));
 }
 
 }  // namespace spillway::pager

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "pager/services/services.h"
+#include "pager/accounting/eviction_feedback.h"
+#include "pager/accounting/memory_budget.h"
 
 namespace spillway::pager {
 
@@ -10,13 +11,14 @@ namespace spillway::pager {
 // Not thread-safe.
 class Overhead {
  public:
-  explicit Overhead(Services& services);
+  Overhead(MemoryBudget& budget, const EvictionFeedback& feedback);
 
   // Call it often. It waits for nothing.
   void review(Instant now);
 
  private:
-  Services& services_;
+  MemoryBudget& budget_;
+  const EvictionFeedback& feedback_;
   Fd sizes_;
   Instant reviewed_at_{};
 };

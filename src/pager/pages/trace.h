@@ -30,13 +30,6 @@ struct TraceRecord {
 };
 static_assert(sizeof(TraceRecord) == 24);
 
-// For studying a program or the policy. The defaults are for everything else.
-struct Study {
-  Fd trace;
-  // Bring in only the page that faulted, so that the faults show which pages the program uses.
-  bool demand_only = false;
-};
-
 // Writes down what happens to every page, if it has been given a file. Thread-safe.
 class Trace {
  public:

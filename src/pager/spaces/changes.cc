@@ -1,9 +1,25 @@
 #include "pager/spaces/changes.h"
 
 #include <algorithm>
+#include <set>
+#include <thread>
 #include <utility>
 
 namespace spillway::pager {
+
+namespace {
+
+// For a wait that is nearly always a matter of microseconds.
+void back_off(int tries) {
+  constexpr int kEagerTries = 300;
+  if (tries < kEagerTries) {
+    std::this_thread::yield();
+  } else {
+    std::this_thread::sleep_for(50us);
+  }
+}
+
+}  // namespace
 
 bool is_change(const Message& message) {
   return !std::holds_alternative<Userfaultfd::Fault>(message) &&
@@ -74,6 +90,21 @@ void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& fault
   std::erase_if(absent, mapped);
   for (const Range range : absent) {
     map.forget(range);
+  }
+}
+
+void read_until_settled(const ProcessHandle& process,
+                        const std::function<void(const FaultTaker&)>& read_some) {
+  std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
+  for (int tries = 0; process.layout_is_changing(); ++tries) {
+    if (process.uffd().has_message()) {
+      read_some([&](const Userfaultfd::Fault& fault) { faulted.insert(fault.page); });
+    } else {
+      back_off(tries);
+    }
+  }
+  for (const uintptr_t page : faulted) {
+    process.uffd().wake(Range::of_pages(page, 1));
   }
 }
 

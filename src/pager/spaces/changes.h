@@ -2,6 +2,7 @@
 
 #include "container/memory/memory_view.h"
 #include "pager/spaces/layout_race.h"
+#include "pager/spaces/process_handle.h"
 
 // What a userfaultfd tells of a layout: the changes that it reports, and what it says when asked.
 namespace spillway::pager {
@@ -29,5 +30,11 @@ std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_st
                                 const MemoryView& view, const Userfaultfd& any);
 // Forgets the cold pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
 void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults);
+
+// Has `read_some` read messages until no event is on its way. The faults that it hands to its
+// argument are not served: their threads are woken at the end, and fault again.
+using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
+void read_until_settled(const ProcessHandle& process,
+                        const std::function<void(const FaultTaker&)>& read_some);
 
 }  // namespace spillway::pager

@@ -2,7 +2,7 @@
 
 namespace spillway::pager {
 
-void claim_in_batches(const std::shared_ptr<AddressSpace>& space, uintptr_t base, Region& region,
+void claim_in_batches(const std::shared_ptr<PagedSpace>& space, uintptr_t base, Region& region,
                       const PageSet& pages, Slots& slots, std::vector<Transfer>& into) {
   region.claim(pages);
   for (PageSet left = pages; !left.empty(); left -= into.back().pages) {
@@ -16,8 +16,8 @@ void claim_in_batches(const std::shared_ptr<AddressSpace>& space, uintptr_t base
   }
 }
 
-void claim_pages_out(const std::shared_ptr<AddressSpace>& space, uintptr_t base,
-                     const PageSet& pages, Slots& slots, std::vector<Transfer>& into) {
+void claim_pages_out(const std::shared_ptr<PagedSpace>& space, uintptr_t base, const PageSet& pages,
+                     Slots& slots, std::vector<Transfer>& into) {
   const std::shared_lock layout(space->layout_lock());
   if (Region* region = space->map().find(base)) {
     const std::lock_guard lock(*region);

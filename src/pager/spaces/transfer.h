@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pager/spaces/address_space.h"
+#include "pager/spaces/paged_space.h"
 
 namespace spillway::pager {
 
@@ -13,7 +13,7 @@ struct Transfer {
     return region_of(page) == base && pages.has(index_in_region(page));
   }
 
-  std::shared_ptr<AddressSpace> space;
+  std::shared_ptr<PagedSpace> space;
   uintptr_t base = 0;
   PageSet pages;
   std::array<Slot, kMaxBatchPages> slots{};  // In the order of the pages.
@@ -26,11 +26,11 @@ struct Transfer {
 
 // Claims pages of the region, which must be locked, in as many transfers as that takes. Either all
 // of them or none must be out.
-void claim_in_batches(const std::shared_ptr<AddressSpace>& space, uintptr_t base, Region& region,
+void claim_in_batches(const std::shared_ptr<PagedSpace>& space, uintptr_t base, Region& region,
                       const PageSet& pages, Slots& slots, std::vector<Transfer>& into);
 
 // Claims those of the pages that are out and unclaimed. Takes the locks that it needs.
-void claim_pages_out(const std::shared_ptr<AddressSpace>& space, uintptr_t base,
-                     const PageSet& pages, Slots& slots, std::vector<Transfer>& into);
+void claim_pages_out(const std::shared_ptr<PagedSpace>& space, uintptr_t base, const PageSet& pages,
+                     Slots& slots, std::vector<Transfer>& into);
 
 }  // namespace spillway::pager

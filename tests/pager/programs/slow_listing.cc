@@ -11,7 +11,7 @@
 extern "C" int open(const char* path, int flags, int mode) {
   constexpr useconds_t kStall = 20'000;
   const std::string_view name = path;
-  if (name.ends_with("/cgroup.procs") && name.find("nursery") == name.npos &&
+  if (name.ends_with("/cgroup.procs") && name.find("freezer") == name.npos &&
       (flags & O_ACCMODE) == O_RDONLY && access(getenv("STALL_TRIGGER"), F_OK) == 0) {
     usleep(kStall);
   }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+// ptrace and waitid, for the thread that is the tracer.
+namespace spillway {
+
+constexpr long kStopOptions = PTRACE_O_TRACESYSGOOD;
+
+template <typename A = long, typename D = long>
+bool trace(int request, pid_t thread, A address = 0, D data = 0) {
+  return ::syscall(SYS_ptrace, request, thread, address, data) == 0;
+}
+
+struct Stop {
+  enum Kind : uint8_t { kNone, kGone, kTrap, kSystemCall, kClone, kSignal };
+  Kind kind = kNone;
+  int signal = 0;
+};
+
+// Collects the thread's stop, if it has one to report. Does not wait.
+Stop poll_stop(pid_t thread);
+Stop await_stop(pid_t thread);
+bool has_exited(pid_t thread);
+
+}  // namespace spillway

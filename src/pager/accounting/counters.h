@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/histogram.h"
+#include "base/spin_mutex.h"
+
+namespace spillway::pager {
+
+// What a pager has done, for its report. Thread-safe.
+class Counters {
+ public:
+  void record_wait(Duration wait) {
+    const std::lock_guard lock(mutex_);
+    waits_.record(wait);
+  }
+
+  // One for each fault that waited for a page-in, from when the pager learned of it.
+  Histogram waits() const {
+    const std::lock_guard lock(mutex_);
+    return waits_;
+  }
+
+  std::atomic<uint64_t> first_touch_faults = 0;
+
+  // In pages.
+  std::atomic<uint64_t> paged_in = 0;
+  std::atomic<uint64_t> along_pointers = 0;
+  std::atomic<uint64_t> zero_filled = 0;
+  std::atomic<uint64_t> paged_out = 0;
+  std::atomic<uint64_t> evicted_unchanged = 0;
+  std::atomic<uint64_t> evicted_zeros = 0;
+  std::atomic<uint64_t> lost = 0;
+
+  std::atomic<uint64_t> attaches = 0;
+  std::atomic<uint64_t> throttle_stops = 0;
+
+ private:
+  mutable SpinMutex mutex_;
+  Histogram waits_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,203 @@
+#include "pager/accounting/memory_budget.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/size.h"
+
+namespace spillway::pager {
+namespace {
+
+// Eight threads fill this in about two milliseconds, a few times what the warden needs.
+constexpr int64_t kUsualReserve = 32 * kMiB;
+constexpr int64_t kLeastReserve = 2 * kMiB;
+constexpr Duration kEnlargeReserveFor = 1s;
+// On crowded cores, pages that can leave only while their process stands still may take a while.
+// Where memory has proved unpageable, though, the program should not wait so long each time.
+constexpr Duration kDoubtStarvationFor = 2s;
+constexpr Duration kBelieveStarvationFor = 30s;
+constexpr Duration kBreakdownLifetime = 1ms;
+
+int64_t bytes_of(uint64_t pages) {
+  return static_cast<int64_t>(pages * kPageSize);
+}
+
+}  // namespace
+
+int64_t MemoryBudget::Reading::unpageable() const {
+  return usage - static_cast<int64_t>(breakdown.page_cache + breakdown.anonymous);
+}
+
+MemoryBudget::MemoryBudget(const Cgroup& cgroup, uint64_t limit)
+    : cgroup_(cgroup), limit_(static_cast<int64_t>(limit)) {
+  measure();
+}
+
+MemoryBudget::Watermarks MemoryBudget::watermarks_for(int64_t limit, int64_t unpageable,
+                                                      bool reserve_enlarged) {
+  const int64_t wanted = std::max(kUsualReserve, limit / 64);
+  const int64_t parts = reserve_enlarged ? 2 : 4;
+  // In steps of 1 MiB, or the levels would tremble with every reading.
+  const auto affordable =
+      static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / parts, kMiB));
+  const int64_t reserve = std::max(std::min(wanted, affordable), kLeastReserve);
+  return {.far = 4 * wanted,
+          .attach = std::min(4 * wanted, limit * 3 / 4),
+          .registration = std::min(2 * wanted, reserve_enlarged ? limit * 3 / 4 : limit / 2),
+          .plenty = reserve + reserve / 8,
+          .reserve = reserve,
+          .admit = reserve * 3 / 4,
+          .alarm = reserve * 5 / 8,
+          .throttle = reserve / 2,
+          .exhausted = kLeastReserve / 4};
+}
+
+MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const {
+  Reading reading{
+      .limit = limit_, .promised = unsettled_, .admitted = admitted_, .breakdown = breakdown};
+  reading.usage = static_cast<int64_t>(cgroup_.usage());
+  // The programs' own code is cache too, but they would stall on it if it went.
+  const auto cache = static_cast<int64_t>(breakdown.page_cache);
+  const auto mapped =
+      static_cast<int64_t>(breakdown.mapped_cache) - static_cast<int64_t>(breakdown.shared);
+  const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
+  reading.free = reading.limit - reading.usage + droppable;
+  const auto shared = static_cast<int64_t>(breakdown.shared);
+  reading.watermarks = watermarks_for(reading.limit, shared, reserve_enlarged());
+  const int64_t more = allowance_ + overhead_;
+  for (const auto level : {&Watermarks::far, &Watermarks::attach, &Watermarks::registration,
+                           &Watermarks::plenty, &Watermarks::reserve, &Watermarks::admit}) {
+    reading.watermarks.*level += more;
+  }
+  reading.usual_watermarks = watermarks_for(reading.limit, shared, false);
+  return reading;
+}
+
+MemoryBudget::Reading MemoryBudget::glance() {
+  const Reading reading = read(cgroup_.breakdown());
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    breakdown_ = reading.breakdown;
+    breakdown_at_ = monotonic_now();
+    announce(read(breakdown_));
+  }
+  return reading;
+}
+
+MemoryBudget::Reading MemoryBudget::measure() {
+  const std::lock_guard lock(mutex_);
+  if (const Instant now = monotonic_now(); now - breakdown_at_ > kBreakdownLifetime) {
+    breakdown_ = cgroup_.breakdown();
+    breakdown_at_ = now;
+  }
+  const Reading reading = read(breakdown_);
+  announce(reading);
+  return reading;
+}
+
+void MemoryBudget::announce(const Reading& reading) {
+  free_ = reading.unpromised();
+  plentiful_above_ = reading.watermarks.plenty + reading.watermarks.reserve / 2;
+  short_below_ = reading.watermarks.reserve;
+  admit_above_ = starved_ ? reading.watermarks.exhausted / 2 : reading.watermarks.admit;
+  behind_below_ = (reading.watermarks.reserve + reading.watermarks.admit) / 2;
+  call_for_eviction();
+  if (free_ > admit_above_) {
+    relief_.notify_all();
+  }
+}
+
+void MemoryBudget::set_limit(uint64_t bytes) {
+  limit_ = static_cast<int64_t>(bytes);
+}
+
+bool MemoryBudget::has(uint64_t pages) const {
+  return free_ - bytes_of(pages) >= admit_above_;
+}
+
+bool MemoryBudget::take(uint64_t pages, Duration patience) {
+  if (!has(pages)) {
+    measure();
+    std::unique_lock lock(mutex_);
+    if (!relief_.wait_for(lock, patience, [&] { return has(pages) || closed_; })) {
+      return false;
+    }
+  }
+  take_regardless(pages);
+  return true;
+}
+
+void MemoryBudget::take_regardless(uint64_t pages) {
+  unsettled_ += bytes_of(pages);
+  admitted_ += bytes_of(pages);
+  const int64_t before = free_.fetch_sub(bytes_of(pages));
+  const auto crossed = [&](int64_t level) {
+    return before >= level && before - bytes_of(pages) < level;
+  };
+  if (crossed(short_below_) || crossed(behind_below_)) {
+    const std::lock_guard lock(mutex_);
+    call_for_eviction();
+  }
+}
+
+void MemoryBudget::call_for_eviction() {
+  if (free_ < short_below_) {
+    shortage_.notify_one();
+  }
+  if (free_ < behind_below_) {
+    falling_behind_.notify_all();
+  }
+}
+
+void MemoryBudget::settle(uint64_t pages) {
+  unsettled_ -= bytes_of(pages);
+}
+
+bool MemoryBudget::wait_for(Need need) {
+  std::unique_lock lock(mutex_);
+  if (need == Need::kShortage) {
+    shortage_.wait(lock, [&] { return free_ < short_below_ || closed_; });
+  } else {
+    falling_behind_.wait(lock, [&] { return free_ < behind_below_ || closed_; });
+  }
+  return !closed_;
+}
+
+void MemoryBudget::set_starved(bool starved) {
+  const Instant now = monotonic_now();
+  if (!starved) {
+    starved_ = false;
+    doubted_since_ = Instant::max();
+    return;
+  }
+  if (now < victims_expected_until_.load()) {
+    return;
+  }
+  const bool was_enlarged = reserve_enlarged();
+  reserve_enlarged_until_ = Instant();  // It may only be the larger reserve that cannot be had.
+  doubted_since_ = std::min(doubted_since_.load(), now);
+  const bool believed =
+      now - doubted_since_.load() > kDoubtStarvationFor || now < believe_starvation_until_.load();
+  if (believed && !was_enlarged) {
+    if (!starved_) {
+      spdlog::debug("nothing can be evicted, so the reserve is given up");
+    }
+    give_up_reserve();
+    ++starved_rounds_;
+    believe_starvation_until_ = now + kBelieveStarvationFor;
+  }
+}
+
+void MemoryBudget::enlarge_reserve() {
+  reserve_enlarged_until_ = monotonic_now() + kEnlargeReserveFor;
+}
+
+void MemoryBudget::close() {
+  const std::lock_guard lock(mutex_);
+  closed_ = true;
+  shortage_.notify_all();
+  falling_behind_.notify_all();
+  relief_.notify_all();
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/clock.h"
+#include "container/cgroups/cgroup.h"
+
+namespace spillway::pager {
+
+// How much of its limit the container has left, counting page cache as free, and what each amount
+// means. Every page that the pager puts in takes its room from here first. Thread-safe.
+//
+// The reserve is for growth that the pager does not see coming: a new mapping, a new process, a
+// copy on write. It has to last until the warden has reacted.
+class MemoryBudget {
+ public:
+  static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
+
+  // In bytes free, from most to least.
+  struct Watermarks {
+    int64_t far;           // Above this, no growth is fast enough to matter.
+    int64_t attach;        // Below this, processes get a helper,
+    int64_t registration;  // and below this, their mappings are registered.
+    int64_t plenty;        // The evictor stops here,
+    int64_t reserve;       // having started here.
+    int64_t admit;         // Faults wait rather than go below this.
+    int64_t alarm;         // So something else is growing: the warden looks at once,
+    int64_t throttle;      // and here holds it still.
+    int64_t exhausted;     // The kernel is refusing memory, or about to.
+  };
+
+  struct Reading {
+    int64_t limit = 0;
+    int64_t usage = 0;
+    int64_t free = 0;
+    int64_t promised = 0;  // Of that, to pages on their way in.
+    int64_t admitted = 0;  // All the room that has ever been taken.
+    MemoryBreakdown breakdown;
+    Watermarks watermarks{};
+    Watermarks
+        usual_watermarks{};  // The same when the room is not wary, and keeps nothing more free.
+
+    int64_t unpromised() const { return free - promised; }
+    // Shared memory and the kernel's own.
+    int64_t unpageable() const;
+  };
+
+  MemoryBudget(const Cgroup& cgroup, uint64_t limit);
+
+  // Asks the kernel, and wakes whoever the answer concerns.
+  Reading measure();
+  // The same, but it never waits for another thread, and then leaves the waking to that one.
+  Reading glance();
+  void set_limit(uint64_t bytes);
+  // Mappings that are left unwatched on purpose can grow by this much, so the reserve does too.
+  void set_allowance(int64_t bytes) { allowance_ = bytes; }
+  int64_t allowance() const { return allowance_; }
+  // So much of the pager's own memory counts inside the limit, and is kept free too.
+  void set_overhead(int64_t bytes) { overhead_ = bytes; }
+  // For a while, lets the reserve take half of a small limit rather than a quarter.
+  void enlarge_reserve();
+
+  // Whether pages could come in without any having to leave.
+  bool plentiful() const { return free_ > plentiful_above_; }
+  uint64_t limit() const { return limit_; }
+
+  bool has(uint64_t pages) const;
+  // False if there was no room within `patience`. Call settle() once the pages are in, or are not
+  // going to be.
+  bool take(uint64_t pages, Duration patience);
+  void take_regardless(uint64_t pages);
+  void settle(uint64_t pages);
+
+  // For the evictor. False once close() has been called.
+  enum class Need : uint8_t { kShortage, kFallingBehind };
+  bool wait_for(Need need);
+  // While nothing can be evicted, the reserve is better used than kept.
+  void set_starved(bool starved);
+  // Until then, that there is nothing to evict only means that the census has not got to it.
+  void expect_victims_until(Instant until) { victims_expected_until_ = until; }
+  // Starved, whatever might be evicted.
+  void give_up_reserve() { starved_ = true; }
+  bool starved() const { return starved_; }
+  // How often it has been said, which the evictor does after each sweep.
+  uint64_t starved_rounds() const { return starved_rounds_; }
+  void close();
+
+ private:
+  Reading read(const MemoryBreakdown& breakdown) const;
+  void announce(const Reading& reading);
+  void call_for_eviction();
+  bool reserve_enlarged() const { return monotonic_now() < reserve_enlarged_until_.load(); }
+  static Watermarks watermarks_for(int64_t limit, int64_t unpageable, bool reserve_enlarged);
+
+  const Cgroup& cgroup_;
+  std::atomic<int64_t> limit_;
+  std::atomic<int64_t> allowance_ = 0;
+  std::atomic<int64_t> overhead_ = 0;
+  std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
+  std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
+  std::atomic<int64_t> admitted_ = 0;
+  std::atomic<int64_t> plentiful_above_ = 0;
+  std::atomic<int64_t> short_below_ = 0;
+  std::atomic<int64_t> behind_below_ = 0;
+  std::atomic<int64_t> admit_above_ = 0;
+  std::atomic<Instant> reserve_enlarged_until_{};
+  std::atomic<Instant> victims_expected_until_{};
+  std::atomic<Instant> doubted_since_ = Instant::max();
+  std::atomic<Instant> believe_starvation_until_{};
+  std::atomic<bool> starved_ = false;
+  std::atomic<uint64_t> starved_rounds_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable shortage_;
+  std::condition_variable falling_behind_;
+  std::condition_variable relief_;
+  MemoryBreakdown breakdown_;
+  Instant breakdown_at_{};
+  bool closed_ = false;
+};
+
+}  // namespace spillway::pager

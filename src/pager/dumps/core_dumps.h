@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "container/dumps/dump_notices.h"
+#include "pager/accounting/counters.h"
+#include "pager/dumps/core_ban.h"
+#include "pager/pages/backing_store.h"
+
+namespace spillway::pager {
+
+// A core dump does not wait for a pager, and writes cold pages as zeros. This puts them into the
+// file before the process's parent learns that it has died. Where it knows that it could not, it
+// bans the dump. A dump that gets past both bears the warning of core_warning.h, and is logged.
+class CoreDumps {
+ public:
+  CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, BackingStore& backing,
+            CoreBan& core_ban, const Counters& counters, bool partial_cores);
+  // Finishes with the dumps that have begun, and lifts the ban.
+  ~CoreDumps();
+
+ private:
+  void listen();
+  void review_ban();
+  void consider(const DumpNotices::Notice& notice);
+  void repair_dump(pid_t thread, pid_t process);
+  bool claim(pid_t process);
+
+  const Cgroup& cgroup_;
+  const SpaceRegistry& spaces_;
+  BackingStore& backing_;
+  CoreBan& core_ban_;
+  const Counters& counters_;
+  const bool partial_cores_;
+  const Result<DumpNotices> notices_;
+  Fd closed_;
+  std::list<std::future<void>> repairs_;
+  std::mutex mutex_;
+  std::deque<pid_t> claimed_;  // The latest processes whose dumps have been seen to.
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

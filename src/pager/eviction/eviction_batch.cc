@@ -1,0 +1,242 @@
+#include "pager/eviction/eviction_batch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "container/memory/plain_references.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr size_t kPagesReadAtOnce = 32;
+
+}  // namespace
+
+PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
+  move_to_staging(pages, grain);
+  if (moved_.empty() && !reference_check_) {
+    return {};
+  }
+  if (!reference_check_) {
+    read_staging();
+    publish();
+  }
+  (void)injected_.helper->empty_staging(lane_);
+  path_.budget.measure();
+  page_out();
+  slots_.release(held_);
+  return moved_;
+}
+
+void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
+  const std::lock_guard reservation(*injected_.helper);
+  const PageSet kept = path_.exit_pages.in_region(space_.process().pid(), *injected_.helper, base_);
+  const bool staging_is_empty = look_at_staging() && moved_.empty();
+  moved_ = {};
+  // A move's destination must be registered. Emptying it while it is would be an event.
+  registered_ = staging_is_empty && space_.process().uffd().register_missing_only(staging_);
+  if (registered_ && (may_be_held_by_plain_references(space_.process().pid()) ||
+                      !try_beside_faults(pages - kept, grain))) {
+    move_exclusively(pages - kept, grain);
+  }
+  end_move();
+}
+
+// False if the layout is changing, which only an exclusive lock can wait out.
+bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
+  LayoutLock::Ioctl ioctl(space_.layout_lock(), LayoutLock::kMove);
+  Region* region = space_.map().find(base_);
+  if (region == nullptr) {
+    return true;
+  }
+  const std::lock_guard lock(*region);
+  move(safe_to_move(*region, pages), grain);
+  const bool needs_check =
+      may_be_held_by_plain_references(space_.process().pid());  // Since just now.
+  if (!needs_check) {
+    ioctl.done();
+  }
+  while (!look_at_staging() && !space_.process().gone()) {
+  }
+  if (moved_.empty()) {
+    return !space_.process().layout_is_changing();
+  }
+  if (needs_check) {
+    check_references([] {});
+  }
+  record(*region);
+  return true;
+}
+
+// Vetting may have to put a page back, and for that to read events. One that concerns this region
+// first has the outcome recorded.
+void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
+  const std::lock_guard lock(space_.layout_lock());
+  space_.reader().settle_layout();
+  const Region* region = space_.map().find(base_);
+  const std::vector<Range> runs = region ? safe_to_move(*region, pages) : std::vector<Range>();
+  if (runs.empty()) {
+    return;
+  }
+  move(runs, grain);
+  while (!look_at_staging() && !space_.process().gone()) {
+  }
+  space_.evictions().begin(runs, [this] { record(*space_.map().find(base_)); });
+  if (!moved_.empty() && may_be_held_by_plain_references(space_.process().pid())) {
+    check_references([this] { space_.reader().settle_layout(); });
+  }
+  space_.evictions().finish();
+}
+
+// The kernel would move a page out of any anonymous mapping. If that were not registered, the
+// program would read zeros there. What is registered now stays so until the move has ended, or else
+// the move is refused.
+std::vector<Range> EvictionBatch::safe_to_move(const Region& region, const PageSet& pages) const {
+  const PageSet wanted = pages - region.out() - region.arriving() - region.discard_pending();
+  std::vector<Range> safe;
+  for (size_t page = wanted.next(0); page < kRegionPages && region.copies_in_flight == 0;) {
+    const auto mapping = injected_.view.mapping_from(base_ + page * kPageSize);
+    const Range piece = mapping ? mapping->range & region_range(base_) : Range();
+    if (piece.empty()) {
+      break;
+    }
+    if (space_.process().pageable(*mapping, injected_) &&
+        space_.process().uffd().state_of(piece) == Userfaultfd::State::kRegistered) {
+      const PageSet here = wanted & PageSet::within(base_, piece);
+      here.for_each_run(base_, [&](Range run) { safe.push_back(run); });
+    }
+    page = wanted.next((piece.end - base_) / kPageSize);
+  }
+  return safe;
+}
+
+void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
+  std::vector<Helper::Move> moves;
+  for (const Range run : runs) {
+    const uint64_t step = grain == Grain::kRuns ? run.bytes() : kPageSize;
+    for (uintptr_t at = run.start; at < run.end; at += step) {
+      moves.push_back({{at, at + step}, staging_.start + (at - base_)});
+    }
+  }
+  (void)injected_.helper->move(moves);
+}
+
+// What has moved is what is there now. A look fails only for lack of kernel memory.
+bool EvictionBatch::look_at_staging() {
+  moved_ = {};
+  return injected_.view.scan(
+      staging_, [&](Range run, Residence) { moved_ |= PageSet::within(staging_.start, run); });
+}
+
+// This also waits for any write through /proc/PID/mem that had hold of a page as it moved.
+void EvictionBatch::end_move() {
+  if (std::exchange(registered_, false)) {
+    (void)space_.process().uffd().unregister_range(staging_);
+  }
+}
+
+void EvictionBatch::check_references(const std::function<void()>& settle_layout) {
+  end_move();
+  reference_check_.emplace(injected_, base_, staging_, moved_, buffer_);
+  reference_check_->run(settle_layout);
+}
+
+void EvictionBatch::record(Region& region) {
+  if (reference_check_) {
+    reference_check_->wait_for_claims();
+    moved_ = reference_check_->taken() | reference_check_->lost();
+  } else if (moved_.empty()) {
+    return;
+  }
+  held_.resize(moved_.size());
+  slots_.allocate(held_);
+  slots_.share(held_);
+  size_t rank = 0;
+  moved_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
+  region.note_evicted(moved_, old_slots_);
+  moved_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
+  space_.evictions().note_staged();
+  path_.trace.note(Trace::Kind::kEvicted, space_.process().short_name(), base_, moved_);
+  if (!reference_check_) {
+    return;
+  }
+  if (const PageSet lost = reference_check_->lost(); !lost.empty() && injected_.helper->alive()) {
+    spdlog::error(
+        "{} pages from {:#x} of process {} are lost: the kernel was still using them when they "
+        "were evicted, and their mapping changed before they could go back (see docs/limits.md)",
+        lost.size(), base_ + lost.next(0) * kPageSize, space_.process().pid());
+  }
+  (reference_check_->taken() - reference_check_->lost()).for_each([&](size_t page) {
+    classify(page, buffer_ + page * kPageSize);
+  });
+  publish();
+}
+
+// A few at a time, each lot over those of the last that need not be kept, so that all stays in the
+// processor's cache. It fails if the memory has gone, or the kernel has none to read it with.
+void EvictionBatch::read_staging() {
+  for (PageSet left = moved_; !left.empty();) {
+    const PageSet lot = left.first(kPagesReadAtOnce);
+    left -= lot;
+    std::byte* data = buffer_ + to_write_.size() * kPageSize;
+    if (!injected_.read(lot.runs(staging_.start), data)) {
+      return;
+    }
+    lot.for_each([&](size_t page) { classify(page, std::exchange(data, data + kPageSize)); });
+  }
+}
+
+void EvictionBatch::classify(size_t page, const std::byte* data) {
+  if (is_all_zeros(data)) {
+    slots_.set_original(new_slots_[page], kNoSlot);
+    zeros_.add(page);
+    return;
+  }
+  const Fingerprint fingerprint = fingerprint_of(data);
+  if (const Slot old = slots_.original_of(old_slots_[page]);
+      old != kNoSlot && slots_.has_fingerprint(old, fingerprint)) {
+    slots_.set_original(new_slots_[page], old);
+    unchanged_.add(page);
+    return;
+  }
+  slots_.set_fingerprint(new_slots_[page], fingerprint);
+  if (std::byte* place = buffer_ + to_write_.size() * kPageSize; place != data) {
+    std::memcpy(place, data, kPageSize);
+  }
+  to_write_.push_back(new_slots_[page]);
+  changed_.add(page);
+}
+
+// From here on the slots can be read. Those of pages that could not be read count as lost.
+void EvictionBatch::publish() {
+  const auto advance = [&](const PageSet& pages, Slots::State state) {
+    std::vector<Slot> slots;
+    pages.for_each([&](size_t page) { slots.push_back(new_slots_[page]); });
+    slots_.advance(slots, state);
+  };
+  path_.backing.begin_write(to_write_, buffer_);
+  advance(zeros_ | unchanged_, Slots::State::kAlias);
+  advance(moved_ - zeros_ - unchanged_ - changed_, Slots::State::kStored);
+  space_.evictions().note_read();
+}
+
+void EvictionBatch::page_out() {
+  size_t had_slots = 0;
+  moved_.for_each([&](size_t page) { had_slots += old_slots_[page] != kNoSlot ? 1 : 0; });
+  {
+    const std::shared_lock layout(space_.layout_lock());
+    if (Region* region = space_.map().find(base_)) {
+      const std::lock_guard lock(*region);
+      region->resolve_aliases(zeros_ | unchanged_, new_slots_);
+      region->heat.rewrites.note_eviction(moved_.size(), had_slots, unchanged_.size());
+    }
+  }
+  path_.counters.evicted_zeros += zeros_.size();
+  path_.counters.evicted_unchanged += unchanged_.size();
+  path_.backing.write(to_write_, buffer_);
+  path_.counters.paged_out += to_write_.size();
+}
+
+}  // namespace spillway::pager

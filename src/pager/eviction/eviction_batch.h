@@ -1,0 +1,82 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "pager/eviction/page_out_path.h"
+#include "pager/eviction/reference_check.h"
+
+namespace spillway::pager {
+
+// What one evicting thread has to itself.
+struct Lane {
+  size_t number;  // Of the staging area that it uses in every process.
+  Buffer buffer{kRegionBytes};
+};
+
+// The way out, for some pages of one region: the helper moves them into its staging area, which no
+// thread of the program can reach, and only then are they read, compared and paged out. A page that
+// the kernel will not move stays where it is.
+//
+// The pages count as out, each in a new slot, from the moment that they have moved. So all the rest
+// needs no lock, and the layout may change meanwhile.
+class EvictionBatch {
+ public:
+  enum class Grain : uint8_t {
+    kRuns,  // Fast, but a page that cannot move holds back the rest of its run.
+    kSinglePages
+  };
+
+  EvictionBatch(const PageOutPath& path, PagedSpace& space, const InjectedContext& injected,
+                uintptr_t base, const Lane& lane)
+      : path_(path),
+        slots_(path.backing.slots()),
+        space_(space),
+        injected_(injected),
+        base_(base),
+        lane_(lane.number),
+        staging_(injected.helper->staging(lane.number)),
+        buffer_(lane.buffer.data()) {}
+
+  // Evicts what it can of `pages`, and returns those. Takes the locks that it needs. Call it once.
+  PageSet run(const PageSet& pages, Grain grain);
+
+ private:
+  // Out of the program's reach.
+  void move_to_staging(const PageSet& pages, Grain grain);
+  bool try_beside_faults(const PageSet& pages, Grain grain);
+  void move_exclusively(const PageSet& pages, Grain grain);
+  std::vector<Range> safe_to_move(const Region& region, const PageSet& pages) const;
+  void move(std::span<const Range> runs, Grain grain);
+  bool look_at_staging();
+  void end_move();
+  void check_references(const std::function<void()>& settle_layout);
+  void record(Region& region);
+
+  // Sorted into zeros, unchanged pages and the rest.
+  void read_staging();
+  void classify(size_t page, const std::byte* data);
+  void publish();
+  void page_out();
+
+  const PageOutPath path_;
+  Slots& slots_;
+  PagedSpace& space_;
+  const InjectedContext& injected_;
+  const uintptr_t base_;
+  const size_t lane_;
+  const Range staging_;
+  std::byte* const buffer_;  // The pages to be paged out, one after another.
+
+  bool registered_ = false;  // Whether staging is.
+  PageSet moved_;
+  std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
+  std::vector<Slot> held_;                         // A reference to each of the slots below.
+  Region::SlotOfPage new_slots_;
+  Region::SlotOfPage old_slots_;
+
+  PageSet zeros_;
+  PageSet unchanged_;
+  PageSet changed_;
+  std::vector<Slot> to_write_;  // Those of `changed_`, in order.
+};
+
+}  // namespace spillway::pager

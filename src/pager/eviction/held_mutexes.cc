@@ -1,0 +1,29 @@
+#include "pager/eviction/held_mutexes.h"
+
+#include "pager/faults/page_installer.h"
+
+namespace spillway::pager {
+
+void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
+                        const SpaceRegistry::Pointer& space, const Helper& helper) {
+  std::map<uintptr_t, PageSet> tried;  // A page that is lost stays out.
+  // Each mutex that comes back may lead to others.
+  while (true) {
+    std::vector<Transfer> transfers;
+    for (const auto& [base, pages] : exit_pages.of_mutexes(space->process().pid(), helper)) {
+      claim_pages_out(space, base, pages - tried[base], path.backing.slots(), transfers);
+    }
+    if (transfers.empty()) {
+      return;
+    }
+    PageInstaller installer(path);
+    for (Transfer& transfer : transfers) {
+      tried[transfer.base] |= transfer.pages;
+      transfer.holds_up_eviction = true;
+      installer.install(transfer, 0s);
+      PageInstaller::wake(transfer);
+    }
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,133 @@
+#include "pager/eviction/reference_check.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kPause = 1ms;
+constexpr int kMostWaits = 2000;
+constexpr int kMovesPerWait = 16;
+
+// Each processor keeps references to the last few pages that it has put on the kernel's lists. A
+// request to migrate no pages makes them all let go.
+void drain_page_batches() {
+  const int node = 0;
+  ::syscall(SYS_move_pages, 0, 0, nullptr, &node, nullptr, 0);
+}
+
+}  // namespace
+
+void ReferenceCheck::run(const std::function<void()>& settle_layout) {
+  take_unclaimed();
+  for (int moves = 1; undecided(); ++moves) {
+    move_back();
+    if (undecided()) {
+      settle_layout();
+    }
+    if (undecided() && moves % kMovesPerWait == 0) {
+      wait_and_try_again();
+    }
+  }
+}
+
+void ReferenceCheck::wait_for_claims() {
+  while (undecided()) {
+    wait_and_try_again();
+  }
+  // The program has ended, so as they are will do for its core.
+  if (!staged_.empty() && !injected_.helper->alive()) {
+    copy(staged_ & look());
+    taken_ |= std::exchange(staged_, {});
+  }
+}
+
+bool ReferenceCheck::undecided() const {
+  return !staged_.empty() && waits_ < kMostWaits && injected_.helper->alive();
+}
+
+void ReferenceCheck::wait_and_try_again() {
+  ++waits_;
+  std::this_thread::sleep_for(kPause);
+  drain_page_batches();
+  take_unclaimed();
+}
+
+void ReferenceCheck::take_unclaimed() {
+  const auto take_dropped = [&] {
+    const PageSet left = look();
+    taken_ |= staged_ - left;
+    staged_ &= left;
+  };
+  give_up_and_copy();
+  (void)injected_.helper->advise(std::array{staging_}, MADV_PAGEOUT);
+  take_dropped();
+  // The rest must count as written again, or reclaim could still drop them.
+  if (const auto pinned = pin()) {
+    take_dropped();
+    (void)injected_.helper->advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE);
+  }
+}
+
+void ReferenceCheck::give_up_and_copy() {
+  const auto pinned = pin();
+  const PageSet before = look();
+  if (pinned) {
+    (void)injected_.helper->advise(std::array{staging_}, MADV_FREE);
+  }
+  copy(staged_);
+  vanished_ |= before - look();  // None, unless a kernel should pin less than it reads.
+  staged_ -= vanished_;
+}
+
+void ReferenceCheck::copy(PageSet pages) {
+  pages.for_each_run(staging_.start, [&](Range run) {
+    if (!injected_.read(std::array{run}, buffer_ + (run.start - staging_.start))) {
+      vanished_ |= PageSet::within(staging_.start, run);
+    }
+  });
+  staged_ -= vanished_;
+}
+
+void ReferenceCheck::move_back() {
+  std::vector<Helper::Move> moves;
+  staged_.for_each([&](size_t page) {
+    const uint64_t offset = page * kPageSize;
+    moves.push_back({Range::of_pages(staging_.start + offset, 1), base_ + offset});
+  });
+  (void)injected_.helper->move(moves);
+  staged_ &= look();
+}
+
+// This and look() fail for a while if the kernel is short of memory, so they keep trying.
+std::optional<RemotePin> ReferenceCheck::pin() const {
+  const std::vector<Range> runs = staged_.runs(staging_.start);
+  for (; !runs.empty() && injected_.helper->alive(); std::this_thread::sleep_for(kPause)) {
+    if (auto pinned =
+            RemotePin::take(injected_.helper->id(), {runs.front().start, runs.back().end})) {
+      return *std::move(pinned);
+    }
+  }
+  return std::nullopt;
+}
+
+// The pages that staging holds, without the zero page.
+PageSet ReferenceCheck::look() const {
+  while (true) {
+    PageSet pages;
+    const bool seen = injected_.view.scan(staging_, [&](Range run, Residence residence) {
+      pages |= residence == Residence::kZeroPage ? PageSet() : PageSet::within(staging_.start, run);
+    });
+    if (seen) {
+      return pages;
+    }
+    if (!injected_.helper->alive()) {
+      return staged_;
+    }
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "container/memory/remote_pin.h"
+#include "pager/spaces/paged_space.h"
+
+namespace spillway::pager {
+
+// Sorts pages that have been moved into staging, on a host where the kernel may be about to write
+// to some of them through a plain reference. Such a page is *claimed*, and has to go back.
+//
+// No call tells of references, but reclaim looks at them: it drops a page that MADV_FREE has given
+// up only if nothing else refers to it and nothing has written to it since. So a copy that was made
+// after MADV_FREE, of a page that reclaim then drops, is that page's last state.
+class ReferenceCheck {
+ public:
+  // `staged` came from the region at `base`, and `staging` is no longer watched. Each page is
+  // copied to its own place in `buffer`, which is as large as a region.
+  ReferenceCheck(const InjectedContext& injected, uintptr_t base, Range staging,
+                 const PageSet& staged, std::byte* buffer)
+      : injected_(injected), base_(base), staging_(staging), buffer_(buffer), staged_(staged) {}
+
+  // Takes what it can, and moves the rest back. An unread event prevents that, so it then calls
+  // `settle_layout`, which must call wait_for_claims() if the region is concerned.
+  void run(const std::function<void()>& settle_layout);
+  // For when pages can no longer go back. It gives up after some seconds.
+  void wait_for_claims();
+
+  // These are in the buffer, and nowhere else.
+  const PageSet& taken() const { return taken_; }
+  // These could be neither taken nor moved back.
+  PageSet lost() const { return staged_ | vanished_; }
+
+ private:
+  bool undecided() const;
+  void take_unclaimed();
+  void give_up_and_copy();
+  void copy(PageSet pages);
+  void move_back();
+  void wait_and_try_again();
+  std::optional<RemotePin> pin() const;
+  PageSet look() const;
+
+  const InjectedContext& injected_;
+  const uintptr_t base_;
+  const Range staging_;
+  std::byte* const buffer_;
+
+  PageSet staged_;
+  PageSet taken_;
+  PageSet vanished_;
+  int waits_ = 0;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,200 @@
+#include "pager/eviction/region_reclaim.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+namespace spillway::pager {
+namespace {
+
+constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+constexpr Duration kQuietPatience = 20ms;
+constexpr uint64_t kSmallestStack = 64 * kKiB;
+
+// The record of a thread too new to be among the ExitPages lies at the top of its stack.
+bool is_thread_stack(const Mapping& mapping, const MemoryView& view) {
+  if (mapping.range.bytes() < kSmallestStack) {
+    return false;
+  }
+  const auto below = view.mapping_from(mapping.range.start - 1);
+  return below && below->range.end == mapping.range.start && below->protection == PROT_NONE;
+}
+
+}  // namespace
+
+RegionReclaim::RegionReclaim(const PageOutPath& path, const Victim& victim,
+                             const InjectedContext& injected, const Lane& lane)
+    : path_(path),
+      space_(*victim.space),
+      injected_(injected),
+      base_(victim.base),
+      thorough_(victim.thorough()),
+      sample_(victim.extent == Victim::Extent::kSample),
+      lane_(lane),
+      kept_(path.exit_pages.in_region(space_.process().pid(), *injected.helper, base_)) {}
+
+RegionReclaim::Outcome RegionReclaim::run() {
+  if (!look()) {
+    return {};
+  }
+  look_at_mappings();
+  injected_.view.find_shared(region_range(base_),
+                             [&](uintptr_t page) { shared_.add(index_in_region(page)); });
+  shared_ &= resident_;
+  const bool stopped =
+      thorough_ && !((guarded_ | discard_pending_) & resident_).empty() && stop_threads();
+  const PageSet awkward =
+      (stopped ? PageSet() : guarded_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
+  kept_ |= awkward;
+
+  const PageSet chosen = choose();
+  // The kernel moves pages only between mappings that are both writable, and alike.
+  std::erase_if(guarded_mappings_, [&](const Mapping& mapping) {
+    return (chosen & PageSet::within(base_, mapping.range)).empty() ||
+           !injected_.helper->protect(mapping.range, kReadWrite);
+  });
+  const PageSet evicted = evict(chosen);
+  for (const Mapping& mapping : guarded_mappings_) {
+    const Status restored = injected_.helper->protect(mapping.range, mapping.protection);
+    CHECK(restored || !injected_.helper->alive() || restored.error().code == ESRCH);
+  }
+  spdlog::trace(
+      "{} {:#x} of process {}{}: {} resident, {} shared, {} guarded, {} discard pending, {} "
+      "chosen, {} "
+      "evicted",
+      sample_ ? "sampled" : "reclaimed", base_, space_.process().pid(),
+      stopped     ? " (stopped)"
+      : thorough_ ? " (thorough)"
+                  : "",
+      resident_.size(), shared_.size(), (guarded_ & resident_).size(), discard_pending_.size(),
+      chosen.size(), evicted.size());
+  remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
+  return {evicted.size(), !(evicted & shared_).empty()};
+}
+
+// Brings the region's hints up to date. False if there is nothing to evict.
+bool RegionReclaim::look() {
+  const std::shared_lock layout(space_.layout_lock());
+  Region* region = space_.map().find(base_);
+  if (region == nullptr) {
+    return false;
+  }
+  const std::lock_guard lock(*region);
+  mapped_ = {};
+  resident_ = {};
+  injected_.view.scan(region_range(base_), [&](Range run, Residence residence) {
+    mapped_ |= PageSet::within(base_, run);
+    if (residence != Residence::kZeroPage) {
+      resident_ |= PageSet::within(base_, run);
+    }
+  });
+  // While a mapping is moving, its pages are not where the map has them.
+  if (!space_.process().layout_is_changing()) {
+    region->set_mapped(mapped_);
+  }
+  discard_pending_ = region->discard_pending() & mapped_;
+  if (resident_.empty()) {
+    region->heat.awkward_pages = 0;
+    // This counts as a sweep, or a region of zero pages could stay the best victim for ever.
+    region->heat.sweep({}, region->out(), monotonic_now());
+  }
+  return !resident_.empty();
+}
+
+void RegionReclaim::look_at_mappings() {
+  guarded_ = {};
+  guarded_mappings_.clear();
+  PageSet pageable;
+  for (size_t page = resident_.next(0); page < kRegionPages;) {
+    const auto mapping = injected_.view.mapping_from(base_ + page * kPageSize);
+    const Range piece = mapping ? mapping->range & region_range(base_) : Range();
+    if (piece.empty()) {
+      break;
+    }
+    page = resident_.next((piece.end - base_) / kPageSize);
+    if (!space_.process().pageable(*mapping, injected_)) {
+      continue;
+    }
+    pageable |= PageSet::within(base_, piece);
+    if (mapping->protection != kReadWrite) {
+      guarded_ |= PageSet::within(base_, piece);
+      guarded_mappings_.push_back({piece, mapping->protection});
+    } else if (piece.end == mapping->range.end && is_thread_stack(*mapping, injected_.view)) {
+      kept_.add(index_in_region(piece.end - 1));
+    }
+  }
+  kept_ |= ~pageable;
+}
+
+// With the program still, every madvise() that we have heard of is complete, and a mapping's
+// protection can be changed and changed back unseen.
+bool RegionReclaim::stop_threads() {
+  stop_.emplace(space_.process().stop_threads());
+  if (!stop_->wait_until_quiet(kQuietPatience)) {
+    stop_.reset();
+    return false;
+  }
+  {
+    const std::lock_guard lock(space_.layout_lock());
+    space_.map().for_each(kUserAddresses, [](uintptr_t, Region& region) {
+      if (!region.discard_pending().empty()) {
+        region.end_pending_discards();
+        region.heat.awkward_pages = 0;
+      }
+    });
+  }
+  look();
+  look_at_mappings();
+  return true;
+}
+
+PageSet RegionReclaim::choose() {
+  const Instant now = monotonic_now();
+  const PageSet eligible = resident_ - kept_;
+  const PageSet idle = eligible - space_.policies.being_walked(base_, now);
+  const std::shared_lock layout(space_.layout_lock());
+  Region* region = space_.map().find(base_);
+  if (region == nullptr || (eligible.empty() && !thorough_)) {
+    return {};
+  }
+  const std::lock_guard lock(*region);
+  return sample_ ? region->heat.sample(idle, region->out(), now)
+                 : region->heat.sweep(idle, region->out(), now);
+}
+
+PageSet RegionReclaim::evict(const PageSet& pages) {
+  const auto evict_batch = [&](const PageSet& some, EvictionBatch::Grain grain) {
+    return EvictionBatch(path_, space_, injected_, base_, lane_).run(some, grain);
+  };
+  PageSet left = pages;
+  if (!(left - shared_).empty()) {
+    left -= evict_batch(left - shared_, EvictionBatch::Grain::kRuns);
+  }
+  if (left.empty()) {
+    return pages;
+  }
+  // A page that has been through a fork cannot move until it has been written to. Whatever still
+  // refuses after that is locked, or pinned for I/O.
+  const PageSet stubborn = left & (look() ? resident_ - discard_pending_ : PageSet());
+  (void)injected_.helper->unlock_staging();
+  (void)injected_.helper->empty_staging(lane_.number);
+  (void)injected_.helper->advise(stubborn.runs(base_), MADV_POPULATE_WRITE);
+  for (const auto grain : {EvictionBatch::Grain::kRuns, EvictionBatch::Grain::kSinglePages}) {
+    if (!(left & stubborn).empty()) {
+      left -= evict_batch(left & stubborn, grain);
+    }
+  }
+  return pages - left;
+}
+
+void RegionReclaim::remember(const PageSet& left_behind) {
+  const std::shared_lock layout(space_.layout_lock());
+  if (Region* region = space_.map().find(base_)) {
+    const std::lock_guard lock(*region);
+    if (thorough_ || region->heat.awkward_pages == 0) {
+      region->heat.awkward_since = monotonic_now();
+    }
+    region->heat.awkward_pages = left_behind.size();
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,261 @@
+#include "pager/limit/attach.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+#include <thread>
+
+#include "container/dumps/core_warning.h"
+#include "container/procfs.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kStopPatience = 1s;
+constexpr Duration kNamePatience = 1s;
+constexpr Duration kNamePause = 1ms;
+// The same in every process, so that one look tells which of the spaces a process runs in.
+// Above the stack, so that a fork rings the doorbell only when it has copied all else.
+constexpr uintptr_t kUsualNamePage = 0x7fff'ffff'd000;
+
+// Whether another userfaultfd than `fresh` watches a page where a relative would keep its name.
+bool has_inherited_handles(const Userfaultfd& fresh, const SpaceRegistry& spaces) {
+  std::set<uintptr_t> name_pages;
+  for (const SpaceRegistry::Pointer& space : spaces.all()) {
+    name_pages.insert(space->process().name_page());
+  }
+  return std::ranges::any_of(name_pages, [&](uintptr_t page) {
+    const Status registered = fresh.register_range(Range::of_pages(page, 1));
+    if (registered) {
+      (void)fresh.unregister_range(Range::of_pages(page, 1));
+    }
+    return !registered && registered.error().code == EBUSY;
+  });
+}
+
+// `fresh` watches nothing, but answers for any userfaultfd.
+bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
+  auto mapping = view.mapping_from(0);
+  while (mapping && !(mapping->anonymous &&
+                      fresh.state_of(mapping->range) == Userfaultfd::State::kRegistered)) {
+    mapping = view.mapping_from(mapping->range.end);
+  }
+  return mapping.has_value();
+}
+
+// EBUSY if the process has ties already.
+Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
+  TRY_ASSIGN(Fd first, helper.new_userfaultfd());
+  TRY_ASSIGN(Fd second, helper.new_userfaultfd());
+  TRY_ASSIGN(Userfaultfd faults, Userfaultfd::enable(std::move(first), Userfaultfd::Events::kAll));
+  TRY_ASSIGN(Userfaultfd fork_barrier,
+             Userfaultfd::enable(std::move(second), Userfaultfd::Events::kForksOnly));
+  if (has_inherited_handles(faults, spaces)) {
+    return Error{EBUSY, "it has inherited a userfaultfd, but bears no known name"};
+  }
+  TRY_ASSIGN(const MemoryView view, MemoryView::open(helper.id()));
+  if (has_registered_mapping(faults, view)) {
+    return call_ban::own_userfaultfd_in_the_way();
+  }
+  TRY_ASSIGN(std::shared_ptr<FdKeepAlive> keep_alive, spaces.keep_alive());
+  TRY(helper.map_keep_alive(*keep_alive));
+  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
+  TRY(helper.map_empty_file(pages.start, kCoreWarning));
+  const uintptr_t name_page = pages.start + kPageSize;
+  // A fork tells the userfaultfds in the order of their lowest pages, and the doorbell must be
+  // last.
+  TRY(faults.register_range(Range::of_pages(name_page, 1)));
+  TRY(fork_barrier.register_range(Range::of_pages(name_page + kPageSize, 1)));
+  keep_alive->add(faults.fd());
+  keep_alive->add(fork_barrier.fd());
+  return UffdHandles{std::move(faults), std::move(fork_barrier), name_page, std::move(keep_alive)};
+}
+
+// A forked child can run before its space is listed, or before there is memory for its name. It
+// must not get a second space: pages that one evicted, the other would fill with zeros.
+Result<SpaceRegistry::Pointer> find_or_make_space(Helper& helper, SpaceRegistry& spaces) {
+  for (const Instant deadline = monotonic_now() + kNamePatience; true;) {
+    if (SpaceRegistry::Pointer known = spaces.identify(helper.id())) {
+      return known;
+    }
+    auto handles = make_handles(helper, spaces);
+    if (handles) {
+      return spaces.add_new(*std::move(handles));
+    }
+    if (handles.error().code != EBUSY || monotonic_now() > deadline) {
+      return handles.error();
+    }
+    std::this_thread::sleep_for(kNamePause);
+  }
+}
+
+Status ban_calls(pid_t process, Helper& helper, call_ban::Rings rings) {
+  TRY_ASSIGN(const Helper::Ban ban, helper.ban_calls(rings));
+  if (ban == Helper::Ban::kImposedWithNoNewPrivileges) {
+    spdlog::warn(
+        "process {} and its future children now have no_new_privs, so sudo and other setuid "
+        "programs will not gain privileges there (see docs/limits.md)",
+        process);
+  }
+  return {};
+}
+
+Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Helper>& helper,
+                                             SpaceRegistry& spaces) {
+  TRY_ASSIGN(MemoryView view, MemoryView::open(helper->id()));
+  // Only now is it certain which memory this is: until it stopped, the process could exec.
+  TRY_ASSIGN(SpaceRegistry::Pointer space, find_or_make_space(*helper, spaces));
+  if (const auto earlier = space->process().injected(); earlier && earlier->helper->alive()) {
+    return failure("it shares its memory with process {}", space->process().pid());
+  }
+  space->process().set_pid(process);
+  TRY(helper->keep(space->process().uffd().fd()));
+  TRY(helper->confine());
+  space->process().set_injected(
+      std::make_shared<InjectedContext>(InjectedContext{std::move(helper), std::move(view)}));
+  return space;
+}
+
+// Anonymous mappings with nothing but holes between them.
+struct Stretch {
+  Range with_holes;  // From the foreign mapping below to the foreign mapping above.
+  std::vector<Range> unregistered;
+};
+
+bool register_stretch(PagedSpace& space, const MemoryView& view, const Stretch& stretch) {
+  if (!stretch.unregistered.empty()) {
+    space.reader().settle_layout();
+  }
+  // The program may be resizing a mapping this very moment. Registering only the part that we saw
+  // would split it, and mremap() refuses a split mapping; so the holes around it go in too.
+  for (const Range range : stretch.unregistered) {
+    space.layout().forget_unregistered(range);
+  }
+  bool complete = true;
+  const bool all_at_once =
+      stretch.unregistered.empty() || space.process().uffd().register_range(stretch.with_holes);
+  for (const Range range : stretch.unregistered) {
+    if (const Status alone = all_at_once ? Status() : space.process().uffd().register_range(range);
+        !alone) {
+      complete &= alone.error().code == EBUSY;  // Another userfaultfd has it, for good.
+    }
+  }
+  if (!stretch.unregistered.empty()) {
+    space.reader().settle_layout();
+  }
+  const Instant now = monotonic_now();
+  for (const Range range : stretch.unregistered) {
+    view.scan(range, [&](Range run, Residence) {
+      for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
+        space.map().find_or_add(base, now).note_mapped(PageSet::within(base, run));
+      }
+    });
+  }
+  return complete;
+}
+
+uint64_t unregistered_bytes_of(const PagedSpace& space, const InjectedContext& injected,
+                               const ChurnExemptions& churn) {
+  uint64_t bytes = 0;
+  for (auto mapping = injected.view.mapping_from(0); mapping;
+       mapping = injected.view.mapping_from(mapping->range.end)) {
+    if (space.process().pageable(*mapping, injected) && !churn.exempts(mapping->range) &&
+        !space.process().is_surely_registered(mapping->range)) {
+      bytes += mapping->range.bytes();
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
+                                      SpaceRegistry& spaces, call_ban::Rings rings,
+                                      AttachExtent extent) {
+  stop.wait_until_begun();
+  std::unique_ptr<Helper> helper;
+  bool filtered = false;
+  TRY(stop.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+    filtered = has_seccomp_filter(thread);
+    const bool has_handles = spaces.identify(thread) != nullptr;
+    if (!has_handles && extent == AttachExtent::kIfForkedFromPaged) {
+      return Error{ECANCELED, "it has called exec meanwhile"};
+    }
+    if (!has_handles && has_descriptor(thread, "/pagemap")) {
+      return failure("it reads page tables, where a cold page would pass for one never written");
+    }
+    return {};
+  }));
+  const auto needs_ban = call_ban::examine(stop, rings);
+  const auto inject = [&](pid_t thread) -> Status {
+    TRY_ASSIGN(helper, Helper::inject(thread));
+    stop.spare(helper->id());
+    return {};
+  };
+  const Status injected =
+      needs_ban ? stop.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
+  const Status banned = injected && *needs_ban ? ban_calls(process, *helper, rings) : injected;
+  auto space = banned ? attach_helper(process, helper, spaces) : banned.error();
+  if (space && extent == AttachExtent::kHelperAndMappings) {
+    register_new_mappings(**space, 0, ChurnExemptions());
+  }
+  if (!space && helper) {
+    helper->dismiss(0);
+    // There will be other attempts, and each would leave as much.
+    (void)stop.with_stopped_thread(kStopPatience,
+                                   [&](pid_t thread) { return helper->remove_remains(thread); });
+  }
+  if (!space && filtered && (space.error().code == ESRCH || space.error().code == EPIPE)) {
+    spdlog::warn(
+        "process {} died while it was being adopted; if of SIGSYS, its seccomp filter kills on a "
+        "call that paging needs (see docs/limits.md)",
+        process);
+  }
+  return space;
+}
+
+bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
+                           const ChurnExemptions& churn) {
+  const auto injected = space.process().injected();
+  // Mostly there is nothing to do, and finding that out need hold up no fault.
+  if (unregistered_bytes_of(space, *injected, churn) <= negligible_bytes) {
+    return true;
+  }
+  const std::lock_guard lock(space.layout_lock());
+  // Registering a mapping in the place of one whose unmapping lies unread would leave a fork under
+  // way unable to tell the two apart.
+  space.reader().settle_layout();
+  std::vector<Stretch> stretches(1);
+  uint64_t unregistered_bytes = 0;
+  uintptr_t next = 0;
+  while (const auto mapping = injected->view.mapping_from(next)) {
+    Stretch& stretch = stretches.back();
+    stretch.with_holes.start =
+        stretch.with_holes.end == 0 ? mapping->range.start : stretch.with_holes.start;
+    next = mapping->range.end;
+    if (!space.process().pageable(*mapping, *injected)) {
+      stretch.with_holes.end = mapping->range.start;
+      stretches.push_back({.with_holes = {next, next}});
+      continue;
+    }
+    if (churn.exempts(mapping->range)) {
+      stretch.with_holes.end = mapping->range.start;
+      stretches.emplace_back();  // Without the hole above, into which this one may be growing.
+      continue;
+    }
+    stretch.with_holes.end = next;
+    if (!space.process().is_surely_registered(mapping->range)) {
+      stretch.unregistered.push_back(mapping->range);
+      unregistered_bytes += mapping->range.bytes();
+    }
+  }
+  bool complete = true;
+  for (const Stretch& stretch : stretches) {
+    complete &=
+        unregistered_bytes <= negligible_bytes || register_stretch(space, injected->view, stretch);
+  }
+  space.reader().settle_layout();
+  return complete;
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,173 @@
+#include "pager/limit/limit_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kRoundInARace = 250us;
+constexpr Duration kRoundNearLimit = 5ms;
+// Both this thread and the census go before all others, so a host's many must not add up to much.
+constexpr Duration kRoundInACalm = 25ms;
+constexpr int kRoundsPerCalm = 50;
+constexpr Duration kRoundFarFromLimit = 100ms;
+// systemd lifts the throttle whenever it reloads, or changes another setting of the cgroup.
+constexpr Duration kMemoryHighCheckInterval = 250ms;
+
+constexpr Duration kDeadlockAfter = 20ms;
+constexpr Duration kPatienceWithCall = 10s;
+constexpr int64_t kLimitRaiseStep = 2 * kMiB;
+constexpr int64_t kLargestLimitRaise = 8 * kMiB;
+constexpr Duration kHopelessAfter = 3s;
+// Ten seconds' worth or more. Time alone proves nothing: the evictor may have been waiting.
+constexpr uint64_t kHopelessRounds = 2000;
+
+std::string cause_and_remedy(const MemoryBudget::Reading& reading,
+                             const ProcessScanner::Refused& refused) {
+  // Every container has a few small processes that are never paged, and they are not to blame.
+  if (static_cast<int64_t>(refused.resident_bytes) > reading.limit / 4) {
+    return fmt::format("{} belongs to processes that the pager cannot enter, chiefly {}: {}",
+                       format_size(refused.resident_bytes), refused.largest, refused.reason);
+  }
+  const auto shared = static_cast<int64_t>(reading.breakdown.shared);
+  return fmt::format(
+      "{} of shared memory, {} of the kernel's, and {} that is locked, pinned, mapped from a file "
+      "or out of reach; raise the limit",
+      format_size(shared), format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
+      format_size(reading.breakdown.anonymous));
+}
+
+}  // namespace
+
+LimitMonitor::LimitMonitor(const AttachPath& path, const BackingStore& backing,
+                           const EvictionFeedback& feedback, std::function<void()> engage)
+    : cgroup_(path.cgroup),
+      budget_(path.budget),
+      backing_(backing),
+      poller_(path.cgroup),
+      scanner_(path, std::move(engage), [this] { poller_.interrupt(); }),
+      throttle_(path.cgroup, path.budget, path.tracer, path.counters, scanner_),
+      overhead_(path.budget, feedback),
+      thread_(start_thread("limit-monitor", [this] { work(); })) {
+  run_first(thread_.native_handle());
+}
+
+LimitMonitor::~LimitMonitor() {
+  closed_ = true;
+  poller_.interrupt();
+  thread_.join();
+  if (limit_raised_by_ > 0) {
+    (void)cgroup_.set_limit(budget_.limit());
+  }
+}
+
+void LimitMonitor::work() {
+  bool engaged = false;
+  while (!closed_) {
+    follow_limit(monotonic_now());
+    const MemoryBudget::Reading reading = budget_.glance();
+    const Instant now = monotonic_now();
+    throttle_.consider(reading, now);
+    engaged |= throttle_.applied() || reading.free < reading.watermarks.attach;
+    if (engaged) {
+      scanner_.request(scan_needed_for(reading));
+      overhead_.review(now);
+    }
+    if (cgroup_.version() == 2) {
+      keep_memory_high(reading, now);
+    }
+    break_deadlock(reading, now);
+    give_up_if_hopeless(reading, now);
+    const bool racing = engaged && throttle_.scan_overdue(reading);
+    const Duration near =
+        std::clamp(scanner_.calm_for() / kRoundsPerCalm, kRoundNearLimit, kRoundInACalm);
+    poller_.wait(reading, racing ? kRoundInARace : engaged ? near : kRoundFarFromLimit);
+  }
+}
+
+ProcessScanner::Call LimitMonitor::scan_needed_for(const MemoryBudget::Reading& reading) const {
+  if (throttle_.applied() || reading.free < reading.watermarks.alarm) {
+    return ProcessScanner::Call::kPressing;
+  }
+  return throttle_.scan_overdue(reading) ? ProcessScanner::Call::kPrompt
+                                         : ProcessScanner::Call::kRoutine;
+}
+
+// A limit that somebody else has set replaces the overdraft too.
+void LimitMonitor::follow_limit(Instant now) {
+  const auto limit = static_cast<int64_t>(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
+  if (limit != static_cast<int64_t>(budget_.limit()) + limit_raised_by_) {
+    budget_.set_limit(limit);
+    limit_raised_by_ = 0;
+    had_room_at_ = now;
+  }
+}
+
+void LimitMonitor::keep_memory_high(const MemoryBudget::Reading& reading, Instant now) {
+  bool lifted = false;
+  if (now - memory_high_checked_at_ > kMemoryHighCheckInterval) {
+    memory_high_checked_at_ = now;
+    lifted = !cgroup_.is_throttled();
+  }
+  // Under the brake, a throttle would only keep system calls from ending.
+  const bool throttled = !scanner_.starved() && !throttle_.applied();
+  const int64_t from = reading.limit - (throttled ? reading.watermarks.alarm : 0);
+  if (std::exchange(memory_high_, from) != from || lifted) {
+    (void)cgroup_.throttle(from);
+  }
+}
+
+// Getting into a process takes a little of the container's memory, and so can evicting. If it has
+// lost the race and none is left, the only way out is to lend it some for a moment.
+void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant now) {
+  // Page cache counts as free, but the kernel cannot drop what is in use. A thread that it has put
+  // to sleep for that does not wake when the use ends, and cannot be stopped for adoption.
+  const int64_t unused = reading.limit - reading.usage;
+  cache_is_stuck_ = throttle_.applied() && unused <= reading.watermarks.exhausted &&
+                    (cache_is_stuck_ || cgroup_.has_oom_waiters());
+  const int64_t free = cache_is_stuck_ ? unused : reading.free;
+  if (free + limit_raised_by_ > reading.watermarks.exhausted || backing_.congested()) {
+    had_room_at_ = now;
+  }
+  int64_t wanted = free > reading.watermarks.exhausted ? 0 : limit_raised_by_;
+  // A call that is still running would use up the loan; without it, it will soon fail.
+  const Duration patience = scanner_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
+  if (now - had_room_at_ > patience && !scanner_.starved()) {
+    wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
+    had_room_at_ = now;
+  }
+  if (wanted != limit_raised_by_ && cgroup_.set_limit(budget_.limit() + wanted)) {
+    spdlog::debug("the overdraft is now {}", format_size(wanted));
+    limit_raised_by_ = wanted;
+  }
+}
+
+void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now) {
+  const std::string limit = format_size(reading.limit);
+  const auto shared = static_cast<int64_t>(reading.breakdown.shared);
+  if (shared > reading.limit * 9 / 10 && !std::exchange(warned_of_shared_memory_, true)) {
+    spdlog::warn("shared memory cannot be paged, and already takes {} of the limit of {}",
+                 format_size(shared), limit);
+  }
+  const bool full = reading.free <= 2 * reading.watermarks.exhausted && reading.promised == 0 &&
+                    !backing_.congested();
+  const uint64_t rounds = budget_.starved_rounds();
+  if (!full || reading.unpageable() <= reading.limit * 15 / 16) {
+    had_hope_at_ = now;
+  }
+  if (!full || !scanner_.starved()) {
+    had_hope_at_round_ = rounds;
+  }
+  if (now - had_hope_at_ > kHopelessAfter || rounds - had_hope_at_round_ > kHopelessRounds) {
+    spdlog::error("killing the container: its limit of {} is full of what cannot be paged: {}",
+                  limit, cause_and_remedy(reading, scanner_.refused()));
+    throttle_.release();
+    cgroup_.kill_all();
+    had_hope_at_ = monotonic_now();
+    had_hope_at_round_ = rounds;
+  }
+}
+
+}  // namespace spillway::pager

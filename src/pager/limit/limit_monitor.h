@@ -1,0 +1,51 @@
+#pragma once
+
+#include <thread>
+
+#include "pager/limit/overhead.h"
+#include "pager/limit/throttle.h"
+#include "pager/limit/usage_poller.h"
+#include "pager/pages/backing_store.h"
+
+namespace spillway::pager {
+
+// The thread that keeps the container under its limit when it grows in ways that do not pass
+// through the pager. It runs at real-time priority if it may, because it is in a race, and
+// it waits for nothing that a program or an ordinary thread can hold up.
+class LimitMonitor {
+ public:
+  // `engage` is called once, when the container first nears its limit.
+  LimitMonitor(const AttachPath& path, const BackingStore& backing,
+               const EvictionFeedback& feedback, std::function<void()> engage);
+  ~LimitMonitor();
+
+ private:
+  void work();
+  ProcessScanner::Call scan_needed_for(const MemoryBudget::Reading& reading) const;
+  void follow_limit(Instant now);
+  void keep_memory_high(const MemoryBudget::Reading& reading, Instant now);
+  void break_deadlock(const MemoryBudget::Reading& reading, Instant now);
+  void give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now);
+
+  const Cgroup& cgroup_;
+  MemoryBudget& budget_;
+  const BackingStore& backing_;
+  UsagePoller poller_;
+  ProcessScanner scanner_;
+  Throttle throttle_;
+  Overhead overhead_;
+
+  int64_t memory_high_ = 0;
+  Instant memory_high_checked_at_{};
+  int64_t limit_raised_by_ = 0;
+  bool cache_is_stuck_ = false;
+  Instant had_room_at_ = monotonic_now();
+  Instant had_hope_at_ = monotonic_now();
+  uint64_t had_hope_at_round_ = 0;
+  bool warned_of_shared_memory_ = false;
+
+  std::atomic<bool> closed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

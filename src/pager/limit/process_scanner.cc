@@ -1,0 +1,306 @@
+#include "pager/limit/process_scanner.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include "os/threads.h"
+#include "pager/limit/attach.h"
+
+namespace spillway::pager {
+namespace {
+
+// Most processes that exit or exec at all soon do so within this.
+constexpr Duration kYouth = 5ms;
+constexpr Duration kRetryAfter = 1s;
+constexpr Duration kAttachPatience = 10s;
+constexpr Duration kLongCall = 10ms;
+// A mapping can be replaced by another of the same size, so size alone is not trusted for long.
+constexpr Duration kRegistrationLifetime = 50ms;
+constexpr Duration kNewsLifetime = 500ms;
+constexpr Duration kLongestRest = 100ms;
+// Routine looks come this many times in the time for which nothing has changed.
+constexpr int kLooksPerCalm = 20;
+constexpr int kSignalCameFirst = 513;  // The kernel's ERESTARTNOINTR, which only a tracer sees.
+constexpr size_t kMostAttachesAtOnce = 16;
+constexpr int64_t kLimitOverMostExempt = 16;
+
+// A process whose own threads have all exited must not be kept alive by ours.
+void dismiss_if_alone(pid_t process, const TaskStat& stat, Helper& helper) {
+  if (stat.threads == 2) {
+    if (const auto first = thread_stat(process); first && first->exited()) {
+      helper.dismiss(WEXITSTATUS(first->wait_status));
+    }
+  }
+}
+
+}  // namespace
+
+ProcessScanner::ProcessScanner(const AttachPath& path, std::function<void()> engage,
+                               std::function<void()> on_news)
+    : path_(path),
+      on_news_(std::move(on_news)),
+      thread_(
+          start_thread("process-scanner", [this, engage = std::move(engage)] { work(engage); })) {
+  run_first(thread_.native_handle());
+}
+
+ProcessScanner::~ProcessScanner() {
+  request(Call::kClose);
+  thread_.join();
+}
+
+void ProcessScanner::request(Call call) {
+  if (call == Call::kRoutine && monotonic_now() < routine_due_.load()) {
+    return;
+  }
+  for (Call earlier = call_; earlier < call && !call_.compare_exchange_weak(earlier, call);) {
+  }
+  call_.notify_one();
+}
+
+void ProcessScanner::work(const std::function<void()>& engage) {
+  while (true) {
+    call_.wait(Call::kNone);
+    const Call call = call_.exchange(Call::kNone);
+    if (call == Call::kClose) {
+      return;
+    }
+    if (begun_ == 0) {
+      engage();
+    }
+    pressing_ = call == Call::kPressing;
+    const Instant start = monotonic_now();
+    take(path_.budget.measure());
+    const Duration cost = monotonic_now() - start;
+    routine_due_ = start + std::min(std::max(10 * cost, calm_for() / kLooksPerCalm), kLongestRest);
+    if (call != Call::kRoutine) {
+      stirred_at_ = start;
+      // A real-time thread must leave time for the others.
+      std::this_thread::sleep_for(std::min(cost / 2, kYouth));
+    }
+  }
+}
+
+void ProcessScanner::take(const MemoryBudget::Reading& reading) {
+  const uint64_t number = ++begun_;
+  path_.budget.expect_victims_until(Instant::max());
+  path_.spaces.drop_gone();
+  update_members();
+  Instant last_helper_due{};
+  bool waits_for_a_call = false;
+  for (auto& [process, member] : members_) {
+    visit(process, member, reading);
+    waits_for_a_call |= extend_patience(process, member);
+    last_helper_due = std::max(last_helper_due, member.helper_due.value_or(Instant()));
+  }
+  last_helper_due_ = last_helper_due;
+  note_refusals();
+  review_churn(reading);
+  waits_for_a_call_ = waits_for_a_call;
+  path_.budget.expect_victims_until(std::max(last_helper_due, news_at_ + kNewsLifetime));
+  attached_ = std::ranges::count_if(
+      members_, [](const auto& entry) { return !entry.second.space.expired(); });
+  finished_ = number;
+  if (attaches_under_way() == 0) {
+    settled_ = number;
+  }
+}
+
+void ProcessScanner::update_members() {
+  std::map<pid_t, Member> before = std::exchange(members_, {});
+  for (const pid_t process : path_.cgroup.processes()) {
+    if (auto known = before.extract(process)) {
+      members_.insert(std::move(known));
+    } else {
+      stirred_at_ = monotonic_now();
+      members_[process].attach_after = stirred_at_.load() + kYouth;
+    }
+  }
+  // An adoption is waited for when it is destroyed, and the census must not wait. And one that
+  // still has its helper has not gone: the list can leave out a process that is changing cgroups.
+  for (auto& [process, member] : before) {
+    const SpaceRegistry::Pointer space = member.space.lock();
+    const auto injected =
+        space && space->process().pid() == process ? space->process().injected() : nullptr;
+    if (member.attaching.valid() || (injected && injected->helper->alive())) {
+      members_.emplace(process, std::move(member));
+    } else {
+      path_.tracer.forget(process);
+    }
+  }
+}
+
+void ProcessScanner::note_refusals() {
+  std::map<pid_t, std::string> refusals;
+  for (const auto& [process, member] : members_) {
+    if (!member.refusal.empty()) {
+      refusals.emplace(process, member.refusal);
+    }
+  }
+  const std::lock_guard lock(refusals_mutex_);
+  refusals_ = std::move(refusals);
+}
+
+ProcessScanner::Refused ProcessScanner::refused() const {
+  const std::lock_guard lock(refusals_mutex_);
+  Refused refused;
+  uint64_t most = 0;
+  for (const auto& [process, reason] : refusals_) {
+    const uint64_t resident =
+        thread_stat(live_thread_of(process).value_or(process)).value_or(TaskStat{}).resident_bytes;
+    refused.resident_bytes += resident;
+    if (resident > most) {
+      most = resident;
+      refused.largest = process;
+      refused.reason = reason;
+    }
+  }
+  return refused;
+}
+
+void ProcessScanner::review_churn(const MemoryBudget::Reading& reading) {
+  int64_t exempt = 0;
+  for (const auto& [process, member] : members_) {
+    exempt += member.churn.exempt_bytes();
+  }
+  for (auto& [process, member] : members_) {
+    exempt -= member.churn.exempt_bytes();
+    const SpaceRegistry::Pointer space = member.space.lock();
+    if (!space || path_.budget.starved()) {
+      member.churn.end_exemptions();
+    } else if (!pressing_) {
+      const int64_t spent = exempt + member.churn.exempt_bytes();
+      member.churn.review(*space, reading.limit / kLimitOverMostExempt - spent, monotonic_now());
+    }
+    exempt += member.churn.exempt_bytes();
+  }
+  path_.budget.set_allowance(exempt);
+}
+
+void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Reading& reading) {
+  finish_attaching(process, member);
+  const SpaceRegistry::Pointer space = member.space.lock();
+  const auto injected = space ? space->process().injected() : nullptr;
+  const bool attached = injected && injected->helper->alive();
+  auto stat = process_stat(attached ? injected->helper->id() : process);
+  if (stat && stat->exited()) {
+    stat = process_stat(live_thread_of(process).value_or(0));
+  }
+  if (!stat) {
+    return;
+  }
+
+  const Instant now = monotonic_now();
+  if (!attached) {
+    consider_attaching(process, member, *stat, reading);
+  } else if (pressing_ || (reading.free < reading.watermarks.registration &&
+                           (stat->virtual_bytes != member.registered_size ||
+                            now - member.registered_at > kRegistrationLifetime))) {
+    const int64_t negligible =
+        reading.free < reading.watermarks.admit ? 0 : reading.watermarks.reserve / 8;
+    member.registered_size =
+        register_new_mappings(*space, negligible, member.churn) ? stat->virtual_bytes : 0;
+    member.registered_at = now;
+    if (std::exchange(member.seen_size, stat->virtual_bytes) != stat->virtual_bytes ||
+        monotonic_now() - now > kRegistrationLifetime) {
+      stirred_at_ = news_at_ = monotonic_now();
+    }
+  }
+  if (attached) {
+    dismiss_if_alone(process, *stat, *injected->helper);
+  }
+}
+
+void ProcessScanner::consider_attaching(pid_t process, Member& member, const TaskStat& stat,
+                                        const MemoryBudget::Reading& reading) {
+  const Instant now = monotonic_now();
+  const auto resident = static_cast<int64_t>(stat.resident_bytes);
+  const bool registration = pressing_ || reading.free < reading.watermarks.registration;
+  const bool needed = registration || (reading.free < reading.watermarks.attach &&
+                                       resident > reading.watermarks.reserve / 4);
+  const bool large = needed && resident > reading.watermarks.throttle;
+  const bool too_soon = now < member.attach_after && (member.attempts > 0 || !(large || pressing_));
+  if (member.attaching.valid() || too_soon ||
+      (attaches_under_way() >= kMostAttachesAtOnce && !large) ||
+      share_memory(process, stat.parent)) {
+    return;
+  }
+  // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.
+  if (needed || path_.spaces.identify(process)) {
+    ++member.attempts;
+    if (!member.helper_due) {
+      member.helper_due = now + kAttachPatience;
+      member.first_attempt_at = now;
+    }
+    stirred_at_ = now;
+    const AttachExtent extent = registration ? AttachExtent::kHelperAndMappings
+                                : needed     ? AttachExtent::kHelper
+                                             : AttachExtent::kIfForkedFromPaged;
+    // The hold begins here, for an ordinary thread may have to wait its turn.
+    member.attaching = std::async(
+        std::launch::async,
+        [this, process, extent](Tracer::PtraceStop stop) {
+          auto space = attach(process, stop, path_.spaces, path_.rings, extent);
+          if (space) {
+            path_.core_ban.admit(process);
+          }
+          on_news_();
+          return space;
+        },
+        path_.tracer.begin_stop(process, "until it has been adopted"));
+  }
+}
+
+// One read() can fill the whole limit, take minutes over it, and be stopped only at its end.
+bool ProcessScanner::extend_patience(pid_t process, Member& member) {
+  const Instant now = monotonic_now();
+  const bool in_a_long_call = member.helper_due > now &&
+                              now - member.first_attempt_at > kLongCall && has_busy_thread(process);
+  if (in_a_long_call) {
+    member.helper_due = now + kAttachPatience;
+  }
+  return in_a_long_call;
+}
+
+size_t ProcessScanner::attaches_under_way() const {
+  return std::ranges::count_if(members_,
+                               [](const auto& entry) { return entry.second.attaching.valid(); });
+}
+
+void ProcessScanner::finish_attaching(pid_t process, Member& member) {
+  if (!member.attaching.valid() || member.attaching.wait_for(0s) != std::future_status::ready) {
+    return;
+  }
+  const auto space = member.attaching.get();
+  if (space) {
+    member.space = *space;
+    member.helper_due.reset();
+    member.refusal.clear();
+    member.registered_size = 0;
+    ++path_.counters.attaches;
+    return;
+  }
+  spdlog::debug("cannot adopt process {}: {}", process, space.error().message);
+  const int code = space.error().code;
+  if (code == ECANCELED) {
+    member.helper_due.reset();
+    return;
+  }
+  const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
+                       code == EFAULT || code == EIO || code == kSignalCameFirst ||
+                       !live_thread_of(process);
+  member.attach_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
+  member.helper_due = passing ? member.helper_due : Instant();
+  if (!passing) {
+    member.refusal = space.error().message;
+  }
+  if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
+    spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);
+  }
+}
+
+bool ProcessScanner::starved() const {
+  return path_.budget.starved() && last_helper_due_.load() < monotonic_now();
+}
+
+}  // namespace spillway::pager

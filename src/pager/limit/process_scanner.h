@@ -1,0 +1,117 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "container/procfs.h"
+#include "pager/accounting/counters.h"
+#include "pager/accounting/memory_budget.h"
+#include "pager/dumps/core_ban.h"
+#include "pager/limit/churn_exemptions.h"
+
+namespace spillway::pager {
+
+// What it takes to attach to the container's processes. Every part is thread-safe.
+struct AttachPath {
+  const Cgroup& cgroup;
+  Tracer& tracer;
+  SpaceRegistry& spaces;
+  MemoryBudget& budget;
+  CoreBan& core_ban;
+  Counters& counters;
+  call_ban::Rings rings;
+};
+
+// The thread that keeps track of the container's processes: it adopts them, and watches their new
+// mappings. That can mean waiting for a program's locks, which is why the warden does not do it.
+// Thread-safe.
+class ProcessScanner {
+ public:
+  // `engage` is called before the first census, and `on_news`, from any thread, when an adoption
+  // has ended.
+  ProcessScanner(const AttachPath& path, std::function<void()> engage,
+                 std::function<void()> on_news);
+  ~ProcessScanner();
+
+  // Asks for a census. A routine one is skipped if the last was too recent for what it cost; a
+  // pressing one overlooks no process for being young, or mapping for seeming unchanged.
+  enum class Call : uint8_t { kNone, kRoutine, kPrompt, kPressing, kClose };
+  void request(Call call);
+
+  // Censuses are numbered from one. A settled census is one that left no adoption under way.
+  uint64_t begun() const { return begun_; }
+  uint64_t finished() const { return finished_; }
+  uint64_t settled() const { return settled_; }
+
+  // How many processes had a helper at the last one.
+  int64_t attached() const { return attached_; }
+
+  // Whether nothing can be evicted, and no process is about to get a helper and change that.
+  bool starved() const;
+  // For how long there has been no new process or mapping, and no growth to explain.
+  Duration calm_for() const { return monotonic_now() - stirred_at_.load(); }
+
+  // Whether an adoption is waiting for a long system call to end.
+  bool waits_for_a_call() const { return waits_for_a_call_; }
+
+  // The processes that could not be adopted, for a reason that is not likely to pass.
+  struct Refused {
+    uint64_t resident_bytes = 0;  // Of them all.
+    pid_t largest = 0;
+    std::string reason;  // Of the largest. It gives the remedy.
+  };
+  Refused refused() const;
+
+ private:
+  struct Member {
+    std::weak_ptr<PagedSpace> space;
+    std::future<Result<SpaceRegistry::Pointer>> attaching;
+    std::optional<Instant> helper_due;  // From the first attempt at adoption until one succeeds.
+    Instant attach_after{};
+    Instant first_attempt_at{};
+    int attempts = 0;
+    int failures = 0;
+    std::string refusal;           // Why it cannot be adopted, if that is known.
+    uint64_t registered_size = 0;  // Its virtual size when all its mappings were last watched.
+    Instant registered_at{};
+    uint64_t seen_size = 0;
+    ChurnExemptions churn;
+  };
+
+  void work(const std::function<void()>& engage);
+  void take(const MemoryBudget::Reading& reading);
+  void update_members();
+  void note_refusals();
+  void review_churn(const MemoryBudget::Reading& reading);
+  void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
+  void consider_attaching(pid_t process, Member& member, const TaskStat& stat,
+                          const MemoryBudget::Reading& reading);
+  void finish_attaching(pid_t process, Member& member);
+  static bool extend_patience(pid_t process, Member& member);
+  size_t attaches_under_way() const;
+
+  const AttachPath path_;
+  const std::function<void()> on_news_;
+  std::atomic<Call> call_ = Call::kNone;
+  std::atomic<uint64_t> begun_ = 0;
+  std::atomic<uint64_t> finished_ = 0;
+  std::atomic<uint64_t> settled_ = 0;
+  std::atomic<int64_t> attached_ = 0;
+  std::atomic<bool> waits_for_a_call_ = false;
+  std::atomic<Instant> stirred_at_ = monotonic_now();
+  std::atomic<Instant> routine_due_{};
+  std::atomic<Instant> last_helper_due_{};
+  mutable std::mutex refusals_mutex_;
+  std::map<pid_t, std::string> refusals_;
+
+  // Only the census's own thread touches these.
+  std::map<pid_t, Member> members_;
+  bool pressing_ = false;
+  Instant news_at_{};  // When it last gave the evictor something new to look at.
+
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,102 @@
+#include "pager/limit/throttle.h"
+
+#include "container/procfs.h"
+
+namespace spillway::pager {
+namespace {
+
+// Until there is a census, growth counts as unseen for one or two of these.
+constexpr Duration kGrowthWindow = 5ms;
+constexpr int64_t kNegligibleGrowth = 2 * kMiB;
+
+}  // namespace
+
+void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
+  note_growth(reading, now);
+  if (scanner_.starved()) {
+    release();
+    return;
+  }
+  if (reading.free < reading.watermarks.throttle || outrun(reading)) {
+    if (!applied()) {
+      budget_.enlarge_reserve();
+    }
+    stop_growing_processes(reading);
+  } else if (reading.free > reading.watermarks.admit && scanner_.settled() >= awaited_scan_) {
+    release();
+  }
+}
+
+void Throttle::release() {
+  shield_.reset();
+  stops_.clear();
+}
+
+bool Throttle::scan_overdue(const MemoryBudget::Reading& reading) const {
+  return reading.free < reading.watermarks.alarm || applied() ||
+         (reading.free < reading.watermarks.registration &&
+          unseen_growth_ > reading.watermarks.reserve / 8);
+}
+
+void Throttle::note_growth(const MemoryBudget::Reading& reading, Instant now) {
+  // Each stretch of growth is forgotten when the first census to begin after it has finished.
+  if (growth_.empty() || growth_.back().scan != scanner_.begun() + 1 ||
+      now - growth_.back().since > kGrowthWindow) {
+    growth_.push_back({scanner_.begun() + 1, now});
+  }
+  if (previous_ && previous_->limit == reading.limit) {
+    const int64_t growth =
+        previous_->unpromised() - reading.unpromised() - (reading.admitted - previous_->admitted);
+    growth_.back().bytes = std::max<int64_t>(growth_.back().bytes + growth, 0);
+  }
+  previous_ = reading;
+  const bool far = reading.free > reading.watermarks.attach;
+  std::erase_if(growth_, [&](const Growth& stretch) {
+    return stretch.scan <= scanner_.finished() || (far && now - stretch.since > 2 * kGrowthWindow);
+  });
+  unseen_growth_ = -budget_.allowance();
+  for (const Growth& stretch : growth_) {
+    unseen_growth_ += stretch.bytes;
+  }
+}
+
+// As much again may come before a census has caught up, and before the threads have finished their
+// system calls; and it takes that much longer for each process that has still to be adopted.
+bool Throttle::outrun(const MemoryBudget::Reading& reading) const {
+  if (unseen_growth_ < kNegligibleGrowth || reading.free > reading.watermarks.far) {
+    return false;
+  }
+  const auto unattached = std::ssize(cgroup_.processes()) - scanner_.attached();
+  return unseen_growth_ * (3 + 2 * std::max<int64_t>(unattached - 1, 0)) > reading.free;
+}
+
+void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
+  const std::map<pid_t, uint64_t> before = std::exchange(page_faults_, {});
+  for (const pid_t process : cgroup_.processes()) {
+    const auto stat = stops_.contains(process) ? std::nullopt : process_stat(process);
+    if (!stat) {
+      continue;
+    }
+    page_faults_[process] = stat->page_faults;
+    const auto known = before.find(process);
+    // A process that waits in the kernel for memory shows no new faults, yet would take the first
+    // that it could get.
+    if (known == before.end() || known->second != stat->page_faults ||
+        reading.free <= reading.watermarks.exhausted) {
+      stops_.emplace(process, tracer_.begin_stop(process, "until there is room under the limit"));
+      awaited_scan_ = scanner_.begun() + 1;
+      ++counters_.throttle_stops;
+    }
+  }
+  // A hold does not stop a system call that has begun, and one call can take any amount.
+  if (shield_) {
+    shield_->extend();
+  } else if (applied() && cgroup_.version() == 2) {
+    shield_.emplace(cgroup_);
+  }
+  for (const auto& [process, stop] : stops_) {
+    stop.wait_until_begun();
+  }
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/spin_mutex.h"
+#include "container/memory/userfaultfd.h"
+
+namespace spillway::pager {
+
+// The faults of one address space that have been read, and that no server has taken yet. They come
+// in the kernel's order, but each is best served by the one server that shares its thread's core.
+// Thread-safe.
+class FaultQueue {
+ public:
+  using Fault = Userfaultfd::Fault;
+  static constexpr pid_t kAnyThread = 0;
+
+  bool empty() const { return size_ == 0; }
+  // Drops a fault that is there already.
+  void put(const Fault& fault);
+  // The thread's, or the oldest.
+  std::optional<Fault> take(pid_t thread);
+  // How many more servers the caller must summon, for there to be one for each fault.
+  size_t announce();
+  std::optional<Fault> take_after_wakeup();
+
+  // For a fault that a server has learnt of in another way: until withdraw(), it is dropped if it
+  // is read. So the server must wake the thread afterwards.
+  void suppress(const Fault& fault);
+  void withdraw(const Fault& fault);
+
+ private:
+  SpinMutex mutex_;
+  std::vector<Fault> faults_;
+  std::vector<Fault> suppressed_;
+  std::atomic<size_t> size_ = 0;
+  size_t wakeups_pending_ = 0;  // Servers that have yet to answer.
+};
+
+}  // namespace spillway::pager

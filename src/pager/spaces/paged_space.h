@@ -1,0 +1,43 @@
+#pragma once
+
+#include "pager/spaces/thread_policies.h"
+#include "pager/spaces/uffd_reader.h"
+
+namespace spillway::pager {
+
+// One address space that is being paged. It only joins the parts; each says which lock it needs.
+class PagedSpace {
+ public:
+  PagedSpace(const Cgroup& cgroup, Tracer& tracer, Trace& trace, UffdHandles handles, PageMap map,
+             ForkHandler::ChildSink on_child)
+      : process_(cgroup, tracer, std::move(handles)),
+        map_(std::move(map)),
+        layout_(process_, map_, evictions_, fault_queue_, trace, std::move(on_child)),
+        reader_(process_, lock_, map_, evictions_, fault_queue_, layout_) {}
+
+  ProcessHandle& process() { return process_; }
+  const ProcessHandle& process() const { return process_; }
+  LayoutLock& layout_lock() { return lock_; }
+  PageMap& map() { return map_; }
+  PendingEvictions& evictions() { return evictions_; }
+  FaultQueue& fault_queue() { return fault_queue_; }
+  LayoutTracker& layout() { return layout_; }
+  UffdReader& reader() { return reader_; }
+  const UffdReader& reader() const { return reader_; }
+
+  ThreadPolicies policies;
+  std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.
+  // Since when its faults have found no room under the limit, if it has no helper yet.
+  std::atomic<Instant> refused_since = Instant::max();
+
+ private:
+  LayoutLock lock_;
+  ProcessHandle process_;
+  PageMap map_;
+  PendingEvictions evictions_;
+  FaultQueue fault_queue_;
+  LayoutTracker layout_;
+  UffdReader reader_;
+};
+
+}  // namespace spillway::pager

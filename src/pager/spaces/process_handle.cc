@@ -1,0 +1,107 @@
+#include "pager/spaces/process_handle.h"
+
+#include <sys/random.h>
+
+#include <algorithm>
+
+#include "container/procfs.h"
+
+namespace spillway::pager {
+
+ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, UffdHandles handles)
+    : cgroup_(cgroup), tracer_(tracer), handles_(std::move(handles)) {
+  CHECK(::getrandom(name_.data(), name_.size(), 0) == sizeof name_);
+  write_name();
+}
+
+ProcessHandle::~ProcessHandle() {
+  handles_.keep_alive->release(handles_.faults.fd());
+  handles_.keep_alive->release(handles_.fork_barrier.fd());
+}
+
+void ProcessHandle::write_name() {
+  std::array<std::byte, kPageSize> page{};
+  std::ranges::copy(name_, page.begin());
+  const auto [copied, error] = uffd().copy(Range::of_pages(name_page(), 1), page.data());
+  if (copied > 0 || error == EEXIST) {
+    named_ = true;
+  }
+}
+
+std::optional<ProcessHandle::Name> ProcessHandle::name_at(pid_t thread, uintptr_t page) {
+  Name name;
+  return peek_memory(thread, page, name) ? std::optional(name) : std::nullopt;
+}
+
+bool ProcessHandle::find_pid() {
+  write_name();
+  return find_pid_among(std::array{pid()}) || find_pid_among(cgroup_.processes());
+}
+
+bool ProcessHandle::find_pid_among(std::span<const pid_t> processes) {
+  // The newest is the likeliest.
+  for (auto next = processes.rbegin(); next != processes.rend(); ++next) {
+    const auto thread = live_thread_of(*next);
+    if (thread && name_at(*thread, name_page()) == name_) {
+      pid_ = *next;
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<pid_t> ProcessHandle::processes_sharing(pid_t thread) const {
+  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
+  std::vector<pid_t> processes = cgroup_.processes();
+  std::erase_if(processes,
+                [&](pid_t other) { return other == own || !share_memory(thread, other); });
+  processes.push_back(own);
+  return processes;
+}
+
+std::optional<pid_t> ProcessHandle::any_thread() {
+  if (const auto known = injected(); known && known->helper->alive()) {
+    return known->helper->id();
+  }
+  return find_pid() ? live_thread_of(pid_) : std::nullopt;
+}
+
+std::shared_ptr<const MemoryView> ProcessHandle::view() {
+  if (const auto known = injected()) {
+    return {known, &known->view};
+  }
+  const auto thread = any_thread();
+  auto opened = thread ? MemoryView::open(*thread) : failure("it has no thread");
+  return opened ? std::make_shared<MemoryView>(*std::move(opened)) : nullptr;
+}
+
+bool ProcessHandle::gone() const {
+  return uffd().state_of(Range::of_pages(name_page(), 1)) == Userfaultfd::State::kGone;
+}
+
+// Either kills the helper. A child made by vfork may outlive that, and is then found in its place.
+bool ProcessHandle::is_being_torn_down() {
+  const pid_t earlier = pid_;
+  const auto known = injected();
+  if (!find_pid()) {
+    return earlier != 0;
+  }
+  const auto helper = known ? thread_stat(known->helper->id()) : std::nullopt;
+  return known && pid_ == earlier && (!helper || helper->virtual_bytes == 0);
+}
+
+bool ProcessHandle::layout_is_changing() const {
+  return uffd().state_of(Range::of_pages(name_page(), 1)) == Userfaultfd::State::kChanging;
+}
+
+bool ProcessHandle::fork_is_under_way() const {
+  return handles_.fork_barrier.state_of(handles_.fork_barrier_page()) ==
+         Userfaultfd::State::kChanging;
+}
+
+bool ProcessHandle::pageable(const Mapping& mapping, const InjectedContext& injected) const {
+  return mapping.anonymous && !mapping.range.overlaps(handles_.pages()) &&
+         !mapping.range.overlaps(injected.helper->own_range());
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <bit>
+#include <memory>
+
+#include "container/cgroups/cgroup.h"
+#include "container/tracing/tracer.h"
+#include "pager/spaces/uffd_handles.h"
+
+namespace spillway::pager {
+
+// The kernel's handles on one address space, and which process runs in it. Thread-safe, and it
+// needs no lock.
+//
+// A fork event does not say which process it has made. So each address space gets a random name,
+// written into a page of its own, and its process is the one in which that name can be read.
+class ProcessHandle {
+ public:
+  using Name = std::array<std::byte, 16>;
+
+  ProcessHandle(const Cgroup& cgroup, Tracer& tracer, UffdHandles handles);
+  ~ProcessHandle();
+
+  const UffdHandles& handles() const { return handles_; }
+  const Userfaultfd& uffd() const { return handles_.faults; }
+  Range warning_page() const { return handles_.warning_page(); }
+
+  uintptr_t name_page() const { return handles_.name_page; }
+  const Name& name() const { return name_; }
+  uint32_t short_name() const { return std::bit_cast<std::array<uint32_t, 4>>(name_)[0]; }
+  // It fails while the container has no memory left, and can be tried again.
+  void write_name();
+  bool named() const { return named_; }
+  // What the thread's memory holds at that page, if it can be read.
+  static std::optional<Name> name_at(pid_t thread, uintptr_t page);
+
+  // Zero until known.
+  pid_t pid() const { return pid_; }
+  void set_pid(pid_t pid) { pid_ = pid; }
+  // These set the pid if they succeed. The first searches the cgroup.
+  bool find_pid();
+  bool find_pid_among(std::span<const pid_t> processes);
+  // All the processes that run in the same memory as this thread, its own included.
+  std::vector<pid_t> processes_sharing(pid_t thread) const;
+
+  // Null until the pager has attached to the process.
+  std::shared_ptr<const InjectedContext> injected() const { return injected_.load(); }
+  void set_injected(std::shared_ptr<const InjectedContext> injected) {
+    injected_ = std::move(injected);
+  }
+  // These give nothing once the process has gone.
+  std::optional<pid_t> any_thread();
+  std::shared_ptr<const MemoryView> view();
+  Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
+
+  // Whether no process uses this memory any more.
+  bool gone() const;
+  // Whether its process is exiting, or leaving it by exec.
+  bool is_being_torn_down();
+  // Whether an event is on its way, or lies unread.
+  bool layout_is_changing() const;
+  bool fork_is_under_way() const;
+  // This asks the fork barrier, which answers for any userfaultfd and is hindered only by a fork.
+  bool is_surely_registered(Range range) const {
+    return handles_.fork_barrier.state_of(range) == Userfaultfd::State::kRegistered;
+  }
+  // Whether the pager may register and evict this mapping.
+  bool pageable(const Mapping& mapping, const InjectedContext& injected) const;
+
+ private:
+  const Cgroup& cgroup_;
+  Tracer& tracer_;
+  const UffdHandles handles_;
+  Name name_{};
+  std::atomic<bool> named_ = false;
+  std::atomic<pid_t> pid_ = 0;
+  std::atomic<std::shared_ptr<const InjectedContext>> injected_;
+};
+
+}  // namespace spillway::pager

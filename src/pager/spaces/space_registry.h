@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <future>
+#include <map>
+#include <shared_mutex>
+
+#include "container/cgroups/cgroup.h"
+#include "pager/pages/trace.h"
+#include "pager/spaces/paged_space.h"
+
+namespace spillway::pager {
+
+// All the address spaces of a container that have ties to the pager. Thread-safe, and may be
+// called with a space's lock held.
+class SpaceRegistry {
+ public:
+  using Pointer = std::shared_ptr<PagedSpace>;
+
+  SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace);
+  ~SpaceRegistry();
+
+  // One for the whole container, made when it is first asked for.
+  Result<std::shared_ptr<FdKeepAlive>> keep_alive();
+
+  // For a process that has no evicted pages. Forked children are added as their events are read.
+  Pointer add_new(UffdHandles handles);
+  // How many children have cold pages and are not listed yet.
+  size_t unlisted_children() const;
+  std::vector<Pointer> all() const;
+  // Drops the spaces that no process uses any more, which frees their slots.
+  void drop_gone();
+  uint64_t dropped() const { return dropped_; }
+  // Whether the process runs in one of the spaces, or did until lately.
+  bool has_known(pid_t process) const;
+
+  // The space that this thread runs in, if it is one of ours.
+  Pointer identify(pid_t thread) const;
+
+  struct Call {
+    Pointer space;
+    // Else it has new messages. They are told of once, so all of them must be read.
+    bool wakeup;
+  };
+  // Each call wakes one waiting thread. Gives nothing once close() has been called.
+  std::optional<Call> wait_for_call();
+  void close();
+  // Makes a call for each fault in the space's inbox that has had none.
+  void wake_servers_for(const Pointer& space);
+
+  // Whether a space's messages make calls. At first they always do.
+  enum class Listening : uint8_t { kAlways, kOnce, kNever };
+  void set_listening(const PagedSpace& space, Listening listening);
+
+ private:
+  Pointer make(UffdHandles handles, PageMap map);
+  void add(Pointer space);
+  void add_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate);
+  std::optional<pid_t> await_first_thread(PagedSpace& space, const ChildGate& gate) const;
+
+  const Cgroup& cgroup_;
+  Tracer& tracer_;
+  Slots& slots_;
+  Trace& trace_;
+  Fd epoll_;
+  Fd closed_;
+  Fd wakeup_;  // Counts the entries of summoned_to_.
+
+  mutable std::shared_mutex mutex_;
+  std::shared_ptr<FdKeepAlive> keep_alive_;
+  std::vector<std::future<void>> new_children_;
+  std::map<int, Pointer> by_descriptor_;
+  std::deque<Pointer> wakeup_targets_;
+  std::atomic<bool> ending_ = false;
+  std::atomic<uint64_t> dropped_ = 0;
+  std::array<pid_t, 256> last_dropped_{};
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "container/helper/fd_keep_alive.h"
+#include "container/helper/helper.h"
+#include "container/memory/memory_view.h"
+#include "container/memory/userfaultfd.h"
+
+namespace spillway::pager {
+
+// What ties an address space to the pager. A forked child is born with ties of its own.
+struct UffdHandles {
+  Userfaultfd faults;
+  // Watches one page and reports only forks. A fork waits for each userfaultfd in turn, so while
+  // this one's event lies unread, neither side runs.
+  Userfaultfd fork_barrier;
+  // Holds the space's name, since a fork event does not say which process it has made. The
+  // doorbell's page comes next.
+  uintptr_t name_page = 0;
+  // Holds both userfaultfds, and those of all other spaces.
+  std::shared_ptr<FdKeepAlive> keep_alive;
+
+  Range fork_barrier_page() const { return Range::of_pages(name_page + kPageSize, 1); }
+  // See core_warning.h.
+  Range warning_page() const { return Range::of_pages(name_page - kPageSize, 1); }
+  Range pages() const { return Range::of_pages(name_page, 2); }
+};
+
+// What the pager needs, beyond ties, to evict from an address space.
+struct InjectedContext {
+  std::unique_ptr<Helper> helper;
+  MemoryView view;
+
+  // The memory can outlive the helper: while core is dumped, or in a child made by vfork.
+  bool read(std::span<const Range> ranges, std::byte* into) const {
+    return gather_memory(helper->id(), ranges, into) || view.peek(ranges, into);
+  }
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "container/cgroups/cgroup.h"
+
+namespace spillway::pager {
+
+// A small process that outlives the pager just long enough to kill the container.
+//
+// When a userfaultfd closes, the pages that were out read as zeros. The guardian shares the pager's
+// table of descriptors, so every one stays open, even that of a child forked a moment ago, until no
+// process is left to read them.
+//
+// On cgroup v2 it also stands in for a pager that has been stopped: a container that then reaches
+// its throttle is frozen until the pager runs again, or it would be OOM-killed.
+//
+// Destroying this object dismisses the guardian.
+class Watchdog {
+ public:
+  enum class Afterwards : uint8_t { kRemoveCgroup, kRestoreCgroup };
+
+  struct Watched {
+    pid_t process;
+    Fd handle;
+    Fd frozen;  // An eventfd, which is set while the container is frozen on this pager's account.
+  };
+
+  // Call it before starting any thread.
+  static Result<Watchdog> start(const Cgroup& cgroup, Afterwards afterwards);
+
+  Watchdog(Watchdog&& other) noexcept
+      : cgroup_(other.cgroup_),
+        process_(std::exchange(other.process_, 0)),
+        pager_(std::move(other.pager_)) {}
+  ~Watchdog();
+
+ private:
+  Watchdog(const Cgroup& cgroup, pid_t process, Watched pager)
+      : cgroup_(cgroup), process_(process), pager_(std::move(pager)) {}
+
+  const Cgroup& cgroup_;
+  pid_t process_;
+  Watched pager_;
+};
+
+}  // namespace spillway::pager
