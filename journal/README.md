@@ -67,7 +67,7 @@ things are now.
 | | |
 |---|---|
 | [judging-the-pager](judging-the-pager.md) | Proving that a test's pages were out. |
-| [stalls](stalls.md) | Three waits that never ended, and how the next is noticed. |
+| [stalls](stalls.md) | Waits that never ended, and how the next is noticed. |
 | [unexplained-failures](unexplained-failures.md) | Hunting failures that were seen once or twice. |
 | [small-machines](small-machines.md) | What `make test` takes on two cores, and on a fresh Debian. |
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |

@@ -27,6 +27,14 @@ The kernel hands faults over oldest first. So when one comes a second time, all 
 have been read, and the reader now stops there. The inbox holds each fault once. The job went from not ending
 to 2.0 to 2.5 s in eight runs. A plain signal does the same harm, which is how the test provokes it.
 
+That was half of it. On crowded cores the same job still stood in 3 runs of 44, now with the stall in its log. Some
+threads had ended, and glibc had discarded their stacks. The kernel hands over such an event only while no fault is queued,
+and takes no page while one is unread, so the spinning threads kept out the very event that kept them waiting. Nothing lets a
+reader ask for events first, and nothing puts those threads to sleep. But on one processor they are slower than the reader. So
+after a thousand faults in one stretch of reading, `SpinningThreads` confines those that repeat to one processor until the
+stretch ends. A hazard that had not ended after 8 s in five runs of five then took 1.0 to 1.7 s, and the
+job ended within 8 s in each of 150 runs.
+
 ## Asleep at the limit, beside page cache
 
 The new report showed a third while a lowered limit was being tested: "held until there is room", for a minute. On cgroup v1

@@ -5,6 +5,8 @@
 #include <thread>
 #include <utility>
 
+#include "container/memory/spinning_threads.h"
+
 namespace spillway::pager {
 
 namespace {
@@ -96,9 +98,13 @@ void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& fault
 void read_until_settled(const ProcessHandle& process,
                         const std::function<void(const FaultTaker&)>& read_some) {
   std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
+  SpinningThreads spinning(process.pid());
   for (int tries = 0; process.layout_is_changing(); ++tries) {
     if (process.uffd().has_message()) {
-      read_some([&](const Userfaultfd::Fault& fault) { faulted.insert(fault.page); });
+      read_some([&](const Userfaultfd::Fault& fault) {
+        spinning.note_fault(fault.thread);
+        faulted.insert(fault.page);
+      });
     } else {
       back_off(tries);
     }

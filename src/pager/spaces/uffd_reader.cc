@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "container/memory/spinning_threads.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -47,6 +49,7 @@ void UffdReader::read_until(const std::function<bool()>& satisfied) {
 void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
   const Instant began = monotonic_now();
   std::vector<Fault> seen;
+  SpinningThreads spinning(process_.pid());
   for (bool repeated = false; !satisfied();) {
     const Instant now = monotonic_now();
     if ((repeated && !process_.layout_is_changing()) || !process_.uffd().has_message()) {
@@ -61,6 +64,7 @@ void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
       } else {
         seen.push_back(fault);
       }
+      spinning.note_fault(fault.thread);
       fault_queue_.put(fault);
     });
   }
