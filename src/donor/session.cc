@@ -217,7 +217,8 @@ Status Session::lease(const Header& request, Bytes body) {
 Status Session::read(const Header& request, Bytes body) {
   TRY(take_extents(body));
   if ((request.flags & kFlagDemand) != 0) {
-    ledger_.env().clock.stay_alert();
+    const bool threaded = (request.flags & kFlagThreaded) != 0;
+    ledger_.env().clock.stay_alert(threaded ? Waiter::kOneOfMany : Waiter::kWholeProgram);
   }
   Slab* const slab = tenant_->find(request.slab);
   if (slab == nullptr) {

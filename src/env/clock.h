@@ -7,6 +7,9 @@
 
 namespace spillway {
 
+// Who waits for an urgent request: a whole program, or one thread while others go on working.
+enum class Waiter : uint8_t { kWholeProgram, kOneOfMany };
+
 // Calls its action once for each time it is set, never from inside set(). Destroying it cancels
 // it, which its own action may do.
 class Timer {
@@ -38,7 +41,7 @@ class Clock {
 
   // Hints that polling could pay. A program is waiting on a request that has just come, and more
   // may follow; or on one that has just been sent.
-  virtual void stay_alert() {}
+  virtual void stay_alert(Waiter /*waiter*/) {}
   virtual void expect_reply() {}
 };
 

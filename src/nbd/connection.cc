@@ -91,7 +91,7 @@ void Connection::receive() {
   }
   inbox_used_ += minus_or_zero(progress.bytes, direct);
   listening_ = progress.state == StreamState::kOpen;
-  clock_.stay_alert();
+  clock_.stay_alert(Waiter::kWholeProgram);
 }
 
 Status Connection::parse() {

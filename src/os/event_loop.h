@@ -57,7 +57,7 @@ class EventLoop final : public Clock {
 
   Instant now() const override { return monotonic_now(); }
   std::unique_ptr<Timer> new_timer(std::function<void()> action) override;
-  void stay_alert() override { governor_.note_demand(now()); }
+  void stay_alert(Waiter waiter) override { governor_.note_demand(now(), waiter); }
   void expect_reply() override { governor_.expect_reply(now()); }
 
   // Waits up to `max_wait` for something to do, and does all that is ready. It may return early

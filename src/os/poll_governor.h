@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "base/clock.h"
+#include "env/clock.h"
 
 namespace spillway {
 
@@ -13,7 +13,7 @@ class PollGovernor {
  public:
   // An urgent request has just turned up. The poll that follows is as long as would have paid best
   // after the last few dozen, which may be no time at all.
-  void note_demand(Instant now);
+  void note_demand(Instant now, Waiter waiter = Waiter::kWholeProgram);
   // An urgent request has just been sent, and its reply is a round trip away.
   void expect_reply(Instant now);
   // Between polls the thread offers its processor to others, and this time it was away for `away`.

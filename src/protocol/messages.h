@@ -67,10 +67,11 @@ struct Header {
   uint32_t payload_size = 0;  // The payload is not: it is sealed pages.
 };
 
-constexpr uint16_t kFlagDemand = 1;    // A program is waiting for this read.
-constexpr uint16_t kFlagNeed = 2;      // This ping is from a volume that finds too little room.
-constexpr uint16_t kFlagRepair = 4;    // This write restores protection, and has a deadline.
-constexpr uint16_t kFlagSlowDisk = 8;  // On a notice: page-outs would do better elsewhere.
+constexpr uint16_t kFlagDemand = 1;     // A program is waiting for this read.
+constexpr uint16_t kFlagNeed = 2;       // This ping is from a volume that finds too little room.
+constexpr uint16_t kFlagRepair = 4;     // This write restores protection, and has a deadline.
+constexpr uint16_t kFlagSlowDisk = 8;   // On a notice: page-outs would do better elsewhere.
+constexpr uint16_t kFlagThreaded = 16;  // On a demand: the program has other threads at work.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;

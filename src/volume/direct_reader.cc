@@ -36,7 +36,11 @@ class DirectReader final : public PageReader {
     for (size_t i = 0; i < tickets.size(); ++i) {
       pages_[i] = Whereabouts::from(tickets[i]);
     }
-    ask(tickets.size(), data, urgency, monotonic_now());
+    uint16_t flags = 0;
+    if (urgency == Urgency::kDemand) {
+      flags = keys_.demands.begin() ? kFlagDemand | kFlagThreaded : kFlagDemand;
+    }
+    ask(tickets.size(), data, flags, monotonic_now());
     if (meanwhile) {
       meanwhile();
     }
@@ -44,6 +48,9 @@ class DirectReader final : public PageReader {
     const Instant start = monotonic_now();
     const bool polls = urgency == Urgency::kDemand && !asked_.empty() && may_poll();
     const Instant heard_at = await(start, polls ? kPollTime : 0s, patience);
+    if (urgency == Urgency::kDemand) {
+      keys_.demands.end();
+    }
     if (polls) {
       note_poll(heard_at - start < kPollTime);
     }
@@ -55,7 +62,7 @@ class DirectReader final : public PageReader {
   }
 
  private:
-  void ask(size_t count, std::byte* data, Urgency urgency, Instant now) {
+  void ask(size_t count, std::byte* data, uint16_t flags, Instant now) {
     asked_.clear();
     run_count_ = 0;
     for (size_t first = 0, end = 0; first < count; first = end) {
@@ -70,7 +77,7 @@ class DirectReader final : public PageReader {
       if (line != nullptr || donor == nullptr) {
         run.slab = page.slab;
         run.space = {data + first * kPageSize, (end - first) * kPageSize};
-        run.flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
+        run.flags = flags;
         run.state = Run::State::kAwaited;
         first_pages_[run_count_++] = first;
       }

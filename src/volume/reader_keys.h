@@ -3,6 +3,7 @@
 #include <mutex>
 #include <string>
 
+#include "volume/demand_overlap.h"
 #include "volume/options.h"
 #include "volume/seal.h"
 
@@ -30,6 +31,7 @@ class ReaderKeys {
   // Of the readers' requests that were answered, and of the replies.
   mutable std::atomic<uint64_t> sent_bytes = 0;
   mutable std::atomic<uint64_t> received_bytes = 0;
+  mutable DemandOverlap demands;
 
  private:
   mutable std::mutex mutex_;

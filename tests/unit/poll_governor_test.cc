@@ -4,16 +4,18 @@
 
 #include <vector>
 
+#include "volume/demand_overlap.h"
+
 namespace spillway {
 namespace {
 
 // For how long it polls after requests that have come with these gaps, over and over.
-Duration poll_after(const std::vector<Duration>& gaps) {
+Duration poll_after(const std::vector<Duration>& gaps, Waiter waiter = Waiter::kWholeProgram) {
   PollGovernor governor;
   Instant now = Instant() + 1h;
   for (int round = 0; round < 200; ++round) {
     for (const Duration gap : gaps) {
-      governor.note_demand(now += gap);
+      governor.note_demand(now += gap, waiter);
     }
   }
   Duration polled{};
@@ -31,6 +33,29 @@ TEST(PollGovernorTest, CatchesRequestsThatComeCloseTogether) {
 TEST(PollGovernorTest, SleepsBetweenRequestsThatAreNotWorthWaitingFor) {
   EXPECT_EQ(poll_after({800us}), 0us);
   EXPECT_EQ(poll_after({10ms}), 0us);
+}
+
+TEST(PollGovernorTest, PollsLessForOneThreadOfMany) {
+  EXPECT_EQ(poll_after({200us}, Waiter::kOneOfMany), 0us);
+  EXPECT_GT(poll_after({20us}, Waiter::kOneOfMany), 20us);
+}
+
+TEST(DemandOverlapTest, TellsSeveralThreadsFromOneAndForgetsThem) {
+  DemandOverlap demands;
+  const auto read_alone = [&] {
+    const bool threaded = demands.begin();
+    demands.end();
+    return threaded;
+  };
+  EXPECT_FALSE(read_alone());
+  EXPECT_FALSE(demands.begin());
+  EXPECT_TRUE(read_alone());
+  demands.end();
+  EXPECT_TRUE(read_alone());
+  for (int i = 0; i < 50; ++i) {
+    read_alone();
+  }
+  EXPECT_FALSE(read_alone());
 }
 
 TEST(PollGovernorTest, WaitsOnlyForTheRestOfABurst) {
