@@ -69,7 +69,7 @@ class Reader {
 
   void add(Kind kind, Page page) { history_.steps.push_back({kind, page, now_}); }
 
-  // Pages from before the process was adopted are born when they are first heard of.
+  // Pages from before the pager attached are born when they are first heard of.
   Page page_at(uint32_t space, uint64_t address) {
     const auto [found, born] = pages_.try_emplace({space, address}, history_.birthplaces.size());
     if (born) {

@@ -5,15 +5,14 @@
 #include "borrower/borrower.h"
 #include "cli/commands.h"
 #include "cli/unsafe_flags.h"
+#include "container/supervision/watchdog.h"
 #include "control/messages.h"
 #include "pager/pager.h"
-#include "pager/watchdog.h"
 
 namespace spillway {
 namespace {
 
 using pager::Pager;
-using pager::Watchdog;
 
 struct AttachOptions {
   Path cgroup;

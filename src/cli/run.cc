@@ -6,15 +6,13 @@
 #include "cli/commands.h"
 #include "cli/unsafe_flags.h"
 #include "container/procfs.h"
+#include "container/supervision/watchdog.h"
 #include "pager/report.h"
-#include "pager/watchdog.h"
 
 namespace spillway {
 namespace {
 
-using pager::Job;
 using pager::Pager;
-using pager::Watchdog;
 
 constexpr const char* kCgroupPrefix = "spillway-";
 constexpr uint64_t kSmallestLimit = 8 * kMiB;

@@ -15,7 +15,7 @@ struct UnsafeOptions {
   }
 };
 
-// For studying a program or the policy. The defaults are for everything else.
+// For studying a program or the policy.
 struct DebugOptions {
   Fd trace;
   // Bring in only the page that faulted, so that the faults show which pages the program uses.

@@ -105,7 +105,8 @@ bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installe
 Status Pager::page_in_everything() {
   PageInstaller installer(page_in_path());
   Instant progress_at = monotonic_now();
-  // Forks and moves meanwhile can put pages behind our back, so it may take more than one round.
+  // A fork or an mremap can meanwhile put evicted pages where we have already been, so it may take
+  // more than one round.
   for (uint64_t out = bytes_out(), least = out; out > 0;) {
     budget_.give_up_reserve();  // It is there to be used now.
     const int64_t free = budget_.measure().free;

@@ -12,8 +12,8 @@
 namespace spillway::pager {
 
 // Keeps the processes of one cgroup under its limit by paging them to a store. Until they near the
-// limit it only watches. Destroy it when they have all exited, or after let_go() has succeeded;
-// at any other time that kills them.
+// limit it only reads the cgroup's counters. Destroy it when they have all exited, or after
+// let_go() has succeeded; at any other time that kills them.
 class Pager {
  public:
   // Whether this host and these privileges will do. The error gives the remedy.
@@ -24,8 +24,8 @@ class Pager {
         StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug = {});
   ~Pager();
 
-  // Brings every page home and leaves the processes as they were found. If they do not fit, it
-  // says so and paging goes on.
+  // Pages everything in and leaves the processes as they were found. If they do not fit, it says so
+  // and paging goes on.
   Status let_go();
 
   const Counters& counters() const { return counters_; }

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "pager/job.h"
+#include "container/supervision/job.h"
 #include "pager/pager.h"
 
 namespace spillway::pager {

@@ -42,7 +42,7 @@ def puppet(_seed):
 
 
 def walker(seed):
-    """Strides and lone faults, which are read ahead of and sampled for."""
+    """Strides and random faults, which are read ahead of and sampled for."""
     return Job([PUPPET], f"pin grow {2 * LIMIT_MIB} stride {3 + seed % 60} wander check\n")
 
 

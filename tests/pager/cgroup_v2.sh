@@ -115,7 +115,7 @@ attach_and_let_go() {
   has_core_limit "$puppet" 1 || fail "it may dump core into a pipe"
   echo 256M >$cgroups/running/memory.max
   tell check
-  # With room to spare, that one is not adopted.
+  # With room to spare, that one gets no helper.
   eventually "a program that it starts may dump core" has_core_limit "$(ask spawn)" 4096
   kill $pager
   wait $pager || fail "attach gave status $?"
@@ -144,7 +144,7 @@ run_from_a_busy_cgroup() {
   rmdir $cgroups/session || fail "something was left in the caller's cgroup"
 }
 
-# A parent that moves to its nursery must not seem to have left the container.
+# A parent that moves to its freezer cgroup must not seem to have left the container.
 forks_while_being_listed() {
   start_puppet env STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_listing.so \
     spillway run --memory 32M -- env -u LD_PRELOAD puppet

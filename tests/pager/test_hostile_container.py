@@ -10,7 +10,7 @@ from harness.puppet import PROGRAMS
 AS_NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 
 
-def test_it_cannot_use_its_adoption_to_get_past_seccomp(contain, tmp_path):
+def test_it_cannot_use_the_injection_of_its_helper_to_get_past_seccomp(contain, tmp_path):
     forbidden = tmp_path / "forbidden"
     outcome = contain(48 * MIB, PROGRAMS / "hostile", "hijack", forbidden).finish()
     assert not forbidden.exists()

@@ -13,10 +13,10 @@ from harness import MIB, PAGE, process, wait_until
 from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading, without_cgroups
 
 
-def guardians(container, puppet):
+def watchdogs(container, puppet):
     """The pager's own processes, which clean up after it."""
     found = set(process.children(container.pager.pid)) - set(puppet.cgroup.pids())
-    assert found, "the pager has no guardian"
+    assert found, "the pager has no watchdog"
     return found
 
 
@@ -49,10 +49,10 @@ def start_churning(contain):
     return container, puppet
 
 
-def test_killing_the_pager_while_its_guardian_is_slow(contain):
+def test_killing_the_pager_while_its_watchdog_is_slow(contain):
     for _ in range(5):
         container, puppet = start_churning(contain)
-        slow = guardians(container, puppet)
+        slow = watchdogs(container, puppet)
         for pid in slow:
             os.kill(pid, signal.SIGSTOP)
         container.pager.kill()
@@ -63,9 +63,9 @@ def test_killing_the_pager_while_its_guardian_is_slow(contain):
         expect_stopped_without_a_wrong_byte(container, puppet)
 
 
-def kill_with_its_guardian(container, puppet):
+def kill_with_its_watchdog(container, puppet):
     """As `killall -9 spillway` does. Nobody is left to clean up, but no wrong byte may be read."""
-    victims = [container.pager.pid, *guardians(container, puppet)]
+    victims = [container.pager.pid, *watchdogs(container, puppet)]
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in victims:
             os.kill(pid, number)
@@ -74,9 +74,9 @@ def kill_with_its_guardian(container, puppet):
     expect_stopped_without_a_wrong_byte(container, puppet)
 
 
-def test_killing_the_pager_and_its_guardian_together(contain):
+def test_killing_the_pager_and_its_watchdog_together(contain):
     for _ in range(5):
-        kill_with_its_guardian(*start_churning(contain))
+        kill_with_its_watchdog(*start_churning(contain))
 
 
 @pytest.mark.parametrize("first", [(), ("confine",)], ids=["plain", "with_a_seccomp_filter"])
@@ -85,7 +85,7 @@ def test_killing_both_while_a_child_has_no_helper(contain, first):
     puppet = Puppet(container.pager)
     puppet.do(*first, "grow 48", "churn")
     wait_until(lambda: len(puppet.cgroup.pids()) > 1, "it has forked")
-    kill_with_its_guardian(container, puppet)
+    kill_with_its_watchdog(container, puppet)
 
 
 @pytest.mark.parametrize("wrapper", [(), without_cgroups("unified")], ids=["any", "version_1"])
@@ -93,16 +93,16 @@ def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain, wrapper):
     command = (PROGRAMS / "hazards", "threads_make_bare_forks_at_once", 32)
     container = contain(32 * MIB, *command, wrapper=(*wrapper, *preloading("slow_naming")))
 
-    def nurseries():
+    def freezers():
         names = {f"spillway-freezer-{process.unique_name(pid)}" for pid in container.members()}
         return [Path(top, name) for top, folders, _ in os.walk("/sys/fs/cgroup")
                 for name in names.intersection(folders)]
 
-    nursery = wait_until(nurseries, "a child is being born")[0]
+    freezer = wait_until(freezers, "a child is being born")[0]
     container.pager.kill()
     outcome = container.finish(seconds=10)
     assert outcome.status == -signal.SIGKILL and "FAILED" not in outcome.log
-    wait_until(lambda: not nursery.exists(), "the frozen cgroup is removed")
+    wait_until(lambda: not freezer.exists(), "the frozen cgroup is removed")
 
 
 def test_a_paused_pager_only_costs_time(spilling):

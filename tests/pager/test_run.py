@@ -131,13 +131,13 @@ def test_a_job_that_is_suspended_in_the_middle_of_a_fork_resumes(spilling):
     wait_until(lambda: children.update(puppet.cgroup.pids()) or len(children) > 4, "it forks on", 10)
 
 
-def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_with_its_guardian(contain, cleanup):
+def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_with_its_watchdog(contain, cleanup):
     killed = contain(64 * MIB, PUPPET)
     puppet = Puppet(killed.pager)
     cleanup.callback(puppet.cgroup.remove)
-    (guardian,) = set(process.children(killed.pager.pid)) - {puppet.pid}
-    os.kill(guardian, signal.SIGKILL)
-    wait_until(lambda: not process.state(guardian), "the guardian has died")
+    (watchdog,) = set(process.children(killed.pager.pid)) - {puppet.pid}
+    os.kill(watchdog, signal.SIGKILL)
+    wait_until(lambda: not process.state(watchdog), "the watchdog has died")
     killed.pager.kill()
     killed.finish()
     wait_until(lambda: not process.state(puppet.pid), "the puppet has ended")

@@ -66,7 +66,7 @@ def test_a_fault_whose_pager_is_stuck(faulty, trigger):
     expect_recovery(container)
 
 
-def test_a_hold_that_does_not_end(faulty, trigger):
+def test_a_ptrace_stop_that_does_not_end(faulty, trigger):
     trigger.touch()
     container, puppet = faulty("BLOCK_REGISTERS")
     puppet.send("grow 48")

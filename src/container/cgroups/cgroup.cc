@@ -112,7 +112,7 @@ Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
   TRY_ASSIGN(const Path own, path_of(::getpid()));
   TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
   const Path path = delegation.parent() / name;
-  ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its guardian.
+  ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its watchdog.
   if (::mkdir(path.c_str(), 0755) < 0) {
     return failure("{}; run as root, with the cgroup file system writable",
                    errno_failure("cannot create the cgroup {}", path.string()).message);

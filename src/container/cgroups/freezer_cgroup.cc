@@ -26,7 +26,8 @@ struct Use {
 std::mutex uses_mutex;
 std::map<Path, Use> uses;
 
-// Apart, since a move takes milliseconds, and nobody who lists processes should wait for it.
+// A mutex of its own, since a move takes milliseconds, and nobody who lists processes should wait
+// for it.
 std::mutex moves_mutex;
 std::map<pid_t, Instant> moved_by;
 

@@ -12,7 +12,7 @@
 
 namespace spillway {
 
-// A frozen cgroup, of version 2 if that is mounted. A child that is born there has run no
+// A frozen cgroup, of version 2 if that is mounted. A child that is forked into it has run no
 // instruction for as long as it stays. A fork chooses the child's cgroup only after it has copied
 // the memory, so there is still time to make one. Forks that overlap share it, and it thaws with
 // the last of them.
@@ -20,7 +20,7 @@ class FreezerCgroup {
  public:
   static Status check_support();
   // Makes one beneath the process's own cgroup, and moves the process in. That takes some
-  // milliseconds, and interrupts its calls as SIGSTOP would, unless it is being held.
+  // milliseconds, and interrupts its calls as SIGSTOP would, unless it is under a PtraceStop.
   static Result<FreezerCgroup> around(pid_t parent);
   // For a fork that names the child's cgroup.
   static Result<FreezerCgroup> in(const Path& cgroup);

@@ -18,7 +18,8 @@ OomShield::OomShield(const Cgroup& cgroup) : cgroup_(cgroup) {
 }
 
 OomShield::~OomShield() {
-  // A child that is forked meanwhile may inherit the immunity of a parent not yet seen to.
+  // A child that is forked meanwhile may inherit the immunity of a parent whose score has yet to be
+  // put back.
   for (int round = 0; round < 2; ++round) {
     for (const pid_t process : cgroup_.processes()) {
       if (read_file(score_file(process)).value_or("") == kImmune) {

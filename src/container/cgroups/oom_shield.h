@@ -9,7 +9,7 @@ namespace spillway {
 
 // Keeps the OOM killer off a cgroup's processes for as long as it exists. A system call that then
 // meets the limit of cgroup v2 is cut short, as on v1, where it would have got a process killed.
-// Each such call leaves a report in the kernel's log, so the processes should be held meanwhile.
+// Each such call leaves a report in the kernel's log, so the processes should be stopped meanwhile.
 // Without CAP_SYS_RESOURCE it does nothing.
 class OomShield {
  public:

@@ -8,7 +8,7 @@
 
 namespace spillway {
 
-// A core dump that the kernel has just written, open for mending.
+// A core dump that the kernel has just written, open so that its missing pages can be written.
 class CoreFile {
  public:
   // Fails unless kernel.core_pattern names a file.

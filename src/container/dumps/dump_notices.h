@@ -9,8 +9,8 @@
 
 namespace spillway {
 
-// The kernel's word of every core dump on the host, from its process connector. Nothing waits for
-// a notice to be read.
+// Notices of every core dump on the host, from the kernel's process connector. Nothing waits for a
+// notice to be read.
 class DumpNotices {
  public:
   struct Notice {

@@ -27,7 +27,7 @@ constexpr int signature(Rings rings) {
   return rings == Rings::kDenied ? EALREADY : EINPROGRESS;
 }
 
-// A process can make its calls in any of these manners.
+// A process can make its calls through any of these ABIs.
 struct Abi {
   uint32_t architecture;
   uint32_t base;  // Added to each number.
@@ -73,7 +73,7 @@ void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
       BPF_STMT(BPF_RET | BPF_K, error == 0 ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | error));
 }
 
-// Where there are no guards, a ring can do no harm.
+// On a kernel without MADV_GUARD_INSTALL, a ring can do no harm.
 Rings on_this_kernel(Rings wanted) {
   const bool has_guards =
       ::syscall(SYS_madvise, kSignatureAddress, 0, kInstallGuard) == 0 || errno != EINVAL;

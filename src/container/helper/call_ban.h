@@ -13,7 +13,7 @@
 // - MADV_GUARD_INSTALL (Linux 6.13) and shmat(SHM_REMAP) discard pages without an event. No filter
 //   sees that advice when it goes through an io_uring, so where there are guards, it may have none.
 // - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
-//   take cold pages for holes, and the pager could take that one's mappings for its own.
+//   take evicted pages for holes, and the pager could take its mappings for its own.
 namespace spillway::call_ban {
 
 // As a fourth argument, which the kernel ignores, this lets the helper use a userfaultfd.
@@ -24,11 +24,11 @@ enum class Rings : uint8_t { kDenied, kTrusted };
 
 std::vector<sock_filter> filter(Rings rings);
 
-// Whether the held process has yet to be given the filter. Fails, with any remedy, if the filter
+// Whether the stopped process has yet to be given the filter. Fails, with any remedy, if the filter
 // would come too late to keep those calls out of its memory.
 Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings);
 
-// Why a process that is found to have one cannot be paged.
+// Why a process that has a userfaultfd of its own cannot be paged.
 Error own_userfaultfd_in_the_way();
 
 // For this thread, and whatever it starts or becomes. Needs CAP_SYS_ADMIN.

@@ -117,7 +117,7 @@ Status Helper::advise(std::span<const Range> ranges, int advice) {
 
 Status Helper::empty_staging(size_t lane) {
   // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
-  // One is a single page, for which no processor need forget all that it knows.
+  // One is a single page, which needs no full TLB flush.
   const Range all = staging(lane);
   List list(*this);
   list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED}});

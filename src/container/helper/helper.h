@@ -40,9 +40,9 @@ class Helper {
   // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
   Range staging(size_t lane) const;
 
-  // Setting up, in this order.
+  // For setting up. Call them in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
-  // In the place of one of those, where it shows by its name.
+  // Replaces one of those pages, so that `name` shows among the process's mappings.
   Status map_empty_file(uintptr_t page, std::string_view name);
   Result<Fd> new_userfaultfd();
   // See call_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.

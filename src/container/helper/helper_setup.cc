@@ -27,7 +27,7 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kTerritoryBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
+constexpr uint64_t kOwnRangeBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
 constexpr uint64_t kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr uint64_t kNoFile = ~uint64_t{0};
 // Without CLONE_FS: a program that shares that cannot enter a mount namespace.
@@ -128,9 +128,9 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   const Status cloned = [&]() -> Status {
     TRY_ASSIGN(const uintptr_t start,
                borrowed.call({SYS_mmap,
-                              {random_remote_address(), kTerritoryBytes, PROT_READ | PROT_EXEC,
+                              {random_remote_address(), kOwnRangeBytes, PROT_READ | PROT_EXEC,
                                kAnonymous, kNoFile}}));
-    helper->own_range_ = {start, start + kTerritoryBytes};
+    helper->own_range_ = {start, start + kOwnRangeBytes};
     TRY(borrowed.write_code(start, helper_code::bytes()));
     const uintptr_t list = start + helper_code::kListOffset;
     TRY(borrowed.call(
@@ -147,7 +147,7 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
     return {};
   }();
   if (!cloned && !helper->own_range_.empty()) {
-    (void)borrowed.call({SYS_munmap, {helper->own_range_.start, kTerritoryBytes}});
+    (void)borrowed.call({SYS_munmap, {helper->own_range_.start, kOwnRangeBytes}});
   }
   const Status given_back = borrowed.give_back();
   TRY(cloned);
@@ -156,7 +156,7 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   helper->id_ = borrowed.cloned_thread();
   TRY_ASSIGN(Tracee thread, Tracee::take(helper->id_, instruction));
   if (const Status started = helper->start(thread); !started) {
-    (void)thread.call({SYS_munmap, {helper->own_range_.start, kTerritoryBytes}});
+    (void)thread.call({SYS_munmap, {helper->own_range_.start, kOwnRangeBytes}});
     (void)thread.call({SYS_exit});
     return started.error();
   }

@@ -95,26 +95,26 @@ ChildGate ChildGate::close(const Userfaultfd& child, std::span<const pid_t> pare
       gate.keep(FreezerCgroup::around(parent));
     }
   }
-  if (gate.tight_ && gate.protected_.empty()) {
-    gate.tight_ = failure("no process of the container was seen to fork");
+  if (gate.protection_suffices_ && gate.protected_.empty()) {
+    gate.protection_suffices_ = failure("no process of the container was seen to fork");
   }
   return gate;
 }
 
 void ChildGate::keep(Result<FreezerCgroup> freezer) {
   if (!freezer) {
-    tight_ = freezer.error();
+    protection_suffices_ = freezer.error();
     return;
   }
   freezers_.push_back(*std::move(freezer));
-  if (tight_) {
-    tight_ = failure("it was not born where it was expected");
+  if (protection_suffices_) {
+    protection_suffices_ = failure("it was not forked into the frozen cgroup");
   }
 }
 
 Status ChildGate::has_stopped(pid_t child) const {
   const auto has_child = [&](const FreezerCgroup& freezer) { return freezer.has(child); };
-  return std::ranges::any_of(freezers_, has_child) ? Status() : tight_;
+  return std::ranges::any_of(freezers_, has_child) ? Status() : protection_suffices_;
 }
 
 void ChildGate::release_parents() const {

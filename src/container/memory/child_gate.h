@@ -12,7 +12,7 @@ namespace spillway {
 
 // Stops a forked child before its first instruction, so that its memory's flags show what the fork
 // saw. The child has no process yet when we hear of it. But for glibc the kernel stores its id in a
-// page that we can write-protect, and any other child can be born in a FreezerCgroup.
+// page that we can write-protect, and any other child can be forked into a FreezerCgroup.
 class ChildGate {
  public:
   // For a fork that is waiting at a userfaultfd. `parents` are the processes that share the memory.
@@ -29,9 +29,9 @@ class ChildGate {
   bool protect(const Userfaultfd& child, uintptr_t address);
   void keep(Result<FreezerCgroup> freezer);
 
-  Status tight_;  // Whether write protection is enough.
+  Status protection_suffices_;  // Whether write protection is enough.
   std::vector<Range> protected_;
-  std::vector<Range> borrowed_;  // Watched only for this.
+  std::vector<Range> borrowed_;  // Registered only for this.
   std::vector<FreezerCgroup> freezers_;
 };
 

@@ -23,7 +23,7 @@ constexpr std::array kDrivers = {"/sys/class/cuse", "/sys/class/ublk-char",
                                  "/sys/module/vhost_scsi"};
 constexpr uint32_t kFuseMajor = 10;
 constexpr uint32_t kFuseMinor = 229;
-// To look at more would take longer than to vet the pages.
+// To look at more would take longer than a reference check of the pages.
 constexpr off_t kMostDescriptors = 128;
 // A FUSE connection is listed a moment after its device, so that may first be taken for worse.
 constexpr Duration kWorstVerdictLifetime = 1s;

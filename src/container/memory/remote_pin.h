@@ -12,7 +12,8 @@ namespace spillway {
 // read, stalled on a destination that is missing.
 class RemotePin {
  public:
-  // At most 2 MiB, which no userfaultfd may watch. Holes are filled with the zero page.
+  // At most 2 MiB, which must not be registered with a userfaultfd. Holes are filled with the zero
+  // page.
   static Result<RemotePin> take(pid_t thread, Range range);
 
  private:

@@ -95,7 +95,7 @@ class Userfaultfd {
 
   // The range may have holes, but every mapping in it must be anonymous.
   Status register_range(Range range) const;
-  // The same, but it cannot be write-protected, and so is cheaper to unwatch.
+  // The same, but it cannot be write-protected, and so is cheaper to unregister.
   Status register_missing_only(Range range) const;
   Status unregister_range(Range range) const;
   State state_of(Range range) const;

@@ -21,7 +21,7 @@ Stop poll_stop(pid_t thread) {
     return {};
   }
   if (info.si_code != CLD_TRAPPED) {
-    // A process's status is its parent's to collect; a lesser thread's is ours.
+    // A process's status is its parent's to collect; any other thread's is ours.
     if (threads_of(thread).size() > 1) {
       ::waitid(P_PID, thread, &info, WEXITED | kOurs);
     }

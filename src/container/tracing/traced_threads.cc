@@ -98,7 +98,7 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     return true;
   }
   if (thread.state != State::kStopping) {
-    // An interrupt left over from the last hold can stop it before the call has begun. So can a
+    // An interrupt left over from the last stop can stop it before the call has begun. So can a
     // signal that it ignores, which would not have reached it had it not been traced.
     thread.unfinished =
         stop.kind == Stop::kTrap || (stop.kind == Stop::kSignal && ignores_signal(id, stop.signal));

@@ -109,8 +109,9 @@ Status Tracee::check_entry(const SystemCall& call) const {
     return {};
   }
   ::kill(thread_, SIGKILL);
-  spdlog::error("thread {} has tampered with its adoption, so its process has been killed",
-                thread_);
+  spdlog::error(
+      "thread {} has tampered with the injection of its helper, so its process has been killed",
+      thread_);
   return Error{ESRCH, fmt::format("thread {} made another system call than it was given", thread_)};
 }
 

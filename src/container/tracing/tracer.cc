@@ -66,7 +66,8 @@ class Tracer::Session {
     });
   }
 
-  // Returns, with the lock held, when nothing holds the process and all of it has been let go.
+  // Returns, with the lock held, when no PtraceStop on the process is left and all its threads have
+  // been let go.
   void serve(std::unique_lock<std::mutex>& lock) {
     Duration pause = kShortestPause;
     while (stops > 0 || !threads.empty()) {
@@ -102,7 +103,7 @@ class Tracer::Session {
   std::deque<std::packaged_task<Status()>> jobs;
   std::shared_future<Status> interrupted;
   int stops = 0;
-  std::vector<std::string_view> purposes;  // One for each hold, the oldest first.
+  std::vector<std::string_view> purposes;  // One for each PtraceStop, the oldest first.
   std::optional<Instant> stopped_since;
   Instant linger_until{};
   bool tracer_closing = false;
@@ -130,14 +131,14 @@ Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
       sessions_.erase(process);
       session_ended_.notify_all();
     });
-    run_first(tracing.native_handle());  // A hold is often in a race with the process.
+    run_first(tracing.native_handle());  // A stop often races the process.
     tracing.detach();
   }
   const std::shared_ptr<Session> session = entry;
   if (const auto spared = spared_.find(process); spared != spared_.end()) {
     session->spared = spared->second;
   }
-  // Only the first hold queues a job: a later one must not wait behind a job that takes long.
+  // Only the first PtraceStop queues a job: a later one must not wait behind a job that takes long.
   if (session->stops++ == 0) {
     session->interrupted = session->queue_interruption();
   }

@@ -11,8 +11,9 @@
 
 namespace spillway {
 
-// Holds processes still for a moment, in a way that they cannot notice. Thread-safe. ptrace ties a
-// tracee to one thread, so each held process gets a thread of ours for as long as it takes.
+// Stops processes with ptrace for a moment, in a way that they cannot notice. Thread-safe. ptrace
+// ties a tracee to one thread, so each stopped process gets a thread of ours for as long as it
+// takes.
 class Tracer {
   class Session;
 
@@ -27,7 +28,8 @@ class Tracer {
     // Waits until no thread will begin another system call, but not for them to stop. False if
     // some thread could not be traced.
     bool wait_until_begun() const;
-    // A thread that was inside clone() when the hold began has made one that is not held yet.
+    // A thread that was inside clone() when the stop began has made one that is still running. This
+    // stops that too.
     void include_newcomers() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
@@ -38,9 +40,9 @@ class Tracer {
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
-    // Keeps the process still for at least this long, even if every hold ends sooner.
+    // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.
     void linger(Duration duration) const;
-    // Leaves a thread out of this hold and all later ones, until forget().
+    // Leaves a thread out of this stop and all later ones, until forget().
     void spare(pid_t thread) const;
 
    private:
@@ -66,7 +68,7 @@ class Tracer {
   PtraceStop begin_stop(pid_t process, std::string_view purpose);
   // Both at once.
   PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
-  // The processes that are being held. It waits for none of them.
+  // The processes that are stopped. It waits for none of them.
   std::vector<StoppedProcess> stopped_processes();
   // The process has ended.
   void forget(pid_t process);

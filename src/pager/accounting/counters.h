@@ -15,7 +15,7 @@ class Counters {
     waits_.record(wait);
   }
 
-  // One for each fault that waited for a page-in, from when the pager learned of it.
+  // How long faults have waited for a page-in, counted from when the pager learned of each.
   Histogram waits() const {
     const std::lock_guard lock(mutex_);
     return waits_;

@@ -23,7 +23,7 @@ class LastFaults {
   struct Entry {
     uintptr_t page = 0;
     Stage stage = Stage::kFetched;
-    uint32_t changes = 0;   // Differs between two looks if anything was noted in between.
+    uint32_t changes = 0;   // Differs between two calls of of() if anything was noted in between.
     uint32_t refusals = 0;  // The same for kRefused alone.
     int error = 0;          // Of the last refusal.
   };

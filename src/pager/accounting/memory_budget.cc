@@ -9,11 +9,11 @@
 namespace spillway::pager {
 namespace {
 
-// Eight threads fill this in about two milliseconds, a few times what the warden needs.
+// Eight threads fill this in about two milliseconds, a few times the LimitMonitor's reaction time.
 constexpr int64_t kUsualReserve = 32 * kMiB;
 constexpr int64_t kLeastReserve = 2 * kMiB;
 constexpr Duration kEnlargeReserveFor = 1s;
-// On crowded cores, pages that can leave only while their process stands still may take a while.
+// On crowded cores, pages that can leave only while their process is stopped may take a while.
 // Where memory has proved unpageable, though, the program should not wait so long each time.
 constexpr Duration kDoubtStarvationFor = 2s;
 constexpr Duration kBelieveStarvationFor = 30s;
@@ -38,7 +38,7 @@ MemoryBudget::Watermarks MemoryBudget::watermarks_for(int64_t limit, int64_t unp
                                                       bool reserve_enlarged) {
   const int64_t wanted = std::max(kUsualReserve, limit / 64);
   const int64_t parts = reserve_enlarged ? 2 : 4;
-  // In steps of 1 MiB, or the levels would tremble with every reading.
+  // In steps of 1 MiB, or the watermarks would change with every reading.
   const auto affordable =
       static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / parts, kMiB));
   const int64_t reserve = std::max(std::min(wanted, affordable), kLeastReserve);
@@ -74,7 +74,7 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
   return reading;
 }
 
-MemoryBudget::Reading MemoryBudget::glance() {
+MemoryBudget::Reading MemoryBudget::measure_without_waiting() {
   const Reading reading = read(cgroup_.breakdown());
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
     breakdown_ = reading.breakdown;

@@ -9,11 +9,11 @@
 
 namespace spillway::pager {
 
-// How much of its limit the container has left, counting page cache as free, and what each amount
-// means. Every page that the pager puts in takes its room from here first. Thread-safe.
+// How much of its limit the container has left, counting page cache as free, and the watermarks at
+// which the pager acts. Every page that the pager puts in is charged here first. Thread-safe.
 //
 // The reserve is for growth that the pager does not see coming: a new mapping, a new process, a
-// copy on write. It has to last until the warden has reacted.
+// copy on write. It has to last until the LimitMonitor has reacted.
 class MemoryBudget {
  public:
   static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
@@ -21,13 +21,13 @@ class MemoryBudget {
   // In bytes free, from most to least.
   struct Watermarks {
     int64_t far;           // Above this, no growth is fast enough to matter.
-    int64_t attach;        // Below this, processes get a helper,
-    int64_t registration;  // and below this, their mappings are registered.
-    int64_t plenty;        // The evictor stops here,
-    int64_t reserve;       // having started here.
+    int64_t attach;        // Below this, the pager attaches to processes.
+    int64_t registration;  // Below this, it registers their mappings.
+    int64_t plenty;        // The evictor stops above this.
+    int64_t reserve;       // The evictor starts below this.
     int64_t admit;         // Faults wait rather than go below this.
-    int64_t alarm;         // So something else is growing: the warden looks at once,
-    int64_t throttle;      // and here holds it still.
+    int64_t alarm;         // Below this, untracked memory is growing: scan for it at once.
+    int64_t throttle;      // Below this, growing processes are stopped with ptrace.
     int64_t exhausted;     // The kernel is refusing memory, or about to.
   };
 
@@ -35,12 +35,12 @@ class MemoryBudget {
     int64_t limit = 0;
     int64_t usage = 0;
     int64_t free = 0;
-    int64_t promised = 0;  // Of that, to pages on their way in.
-    int64_t admitted = 0;  // All the room that has ever been taken.
+    int64_t promised = 0;  // The part of `free` that is set aside for pages on their way in.
+    int64_t admitted = 0;  // The sum of all that has ever been taken.
     MemoryBreakdown breakdown;
     Watermarks watermarks{};
-    Watermarks
-        usual_watermarks{};  // The same when the room is not wary, and keeps nothing more free.
+    Watermarks usual_watermarks{};  // The watermarks without enlarge_reserve(), the allowance or
+                                    // the overhead.
 
     int64_t unpromised() const { return free - promised; }
     // Shared memory and the kernel's own.
@@ -49,12 +49,13 @@ class MemoryBudget {
 
   MemoryBudget(const Cgroup& cgroup, uint64_t limit);
 
-  // Asks the kernel, and wakes whoever the answer concerns.
+  // Reads the cgroup's counters, and wakes the evictor or waiting faults if that is called for.
   Reading measure();
-  // The same, but it never waits for another thread, and then leaves the waking to that one.
-  Reading glance();
+  // The same, but if another thread is measuring, it leaves the waking to that one, and never
+  // waits.
+  Reading measure_without_waiting();
   void set_limit(uint64_t bytes);
-  // Mappings that are left unwatched on purpose can grow by this much, so the reserve does too.
+  // Mappings that are left unregistered on purpose can grow by this much, so the reserve does too.
   void set_allowance(int64_t bytes) { allowance_ = bytes; }
   int64_t allowance() const { return allowance_; }
   // So much of the pager's own memory counts inside the limit, and is kept free too.
@@ -73,17 +74,19 @@ class MemoryBudget {
   void take_regardless(uint64_t pages);
   void settle(uint64_t pages);
 
-  // For the evictor. False once close() has been called.
+  // For the evictor: sleeps until free memory is below the reserve, or well below it. False once
+  // close() has been called.
   enum class Need : uint8_t { kShortage, kFallingBehind };
   bool wait_for(Need need);
-  // While nothing can be evicted, the reserve is better used than kept.
+  // Says whether the evictor finds nothing to evict. Once that has lasted, the budget is starved,
+  // and faults may use up the reserve.
   void set_starved(bool starved);
-  // Until then, that there is nothing to evict only means that the census has not got to it.
+  // Until then, ignores reports of starvation: the ProcessScanner is about to find pages to evict.
   void expect_victims_until(Instant until) { victims_expected_until_ = until; }
-  // Starved, whatever might be evicted.
+  // Lets faults use up the reserve, even if pages could be evicted.
   void give_up_reserve() { starved_ = true; }
   bool starved() const { return starved_; }
-  // How often it has been said, which the evictor does after each sweep.
+  // How many of the evictor's rounds have ended in starvation.
   uint64_t starved_rounds() const { return starved_rounds_; }
   void close();
 

@@ -23,7 +23,7 @@ void CoreBan::review(std::optional<std::string> reason) {
     return;
   }
   std::vector<pid_t> processes = cgroup_.processes();
-  std::ranges::sort(processes, std::greater());  // Children, mostly, while their parents are known.
+  std::ranges::sort(processes, std::greater());  // Newest first, so children precede their parents.
   for (const pid_t process : processes) {
     set_banned(process, reason_ && spaces_.identify(live_thread_of(process).value_or(process)));
   }
@@ -65,7 +65,8 @@ void CoreBan::set_banned(pid_t process, bool banned) {
   own_limits_.erase(process);
 }
 
-// For a process that has the ban, or has inherited it. An orphan gets no more than anybody had.
+// The limit that a process would have without the ban, which it may have inherited. If no ancestor
+// is known, it gets the lowest limit that any process had.
 rlim_t CoreBan::own_limit_of(pid_t process) const {
   for (pid_t heir = process; heir != 0; heir = thread_stat(heir).value_or(TaskStat{}).parent) {
     if (const auto known = own_limits_.find(heir); known != own_limits_.end()) {

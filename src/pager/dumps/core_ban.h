@@ -17,10 +17,10 @@ class CoreBan {
  public:
   CoreBan(const Cgroup& cgroup, const SpaceRegistry& spaces) : cgroup_(cgroup), spaces_(spaces) {}
 
-  // With a reason, bans every process that is paged. All others get their own limits back: a
-  // program that a banned process execs inherits the ban, but no cold pages.
+  // Given a reason, bans every process that is paged. All others get their own limits back: a
+  // program that a banned process execs inherits the ban, but has no evicted pages.
   void review(std::optional<std::string> reason);
-  // For a process that has just been adopted.
+  // For a process that the pager has just attached to.
   void admit(pid_t process);
 
   std::optional<std::string> reason_for(pid_t process) const;

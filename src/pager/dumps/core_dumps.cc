@@ -15,7 +15,7 @@ namespace {
 using Notice = DumpNotices::Notice;
 
 constexpr size_t kClaimsRemembered = 64;
-// The pattern can be changed, and a program can change its own limit.
+// kernel.core_pattern can be changed, and a program can change its own limit.
 constexpr Duration kReviewInterval = 1s;
 
 struct Death {
@@ -42,8 +42,8 @@ void report_missed(pid_t process) {
       process);
 }
 
-Status put_cold_pages(const CoreFile& core, PageMap& map, Range range,
-                      BackingStore::Reader& reader) {
+Status put_evicted_pages(const CoreFile& core, PageMap& map, Range range,
+                         BackingStore::Reader& reader) {
   std::vector<std::byte> data(kMaxBatchPages * kPageSize);
   for (uintptr_t base = region_of(range.start); base < range.end; base += kRegionBytes) {
     const Region* region = map.find(base);
@@ -89,7 +89,8 @@ Status put_late_arrivals(const CoreFile& core, PageMap& map, Range range, const 
   return {};
 }
 
-// What the kernel would have written, had it not given up.
+// The kernel abandons a dump if the container has no memory for its page cache. This writes the
+// rest.
 Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
   TRY_ASSIGN(const std::vector<Range> blank, core.extend(thread));
   std::vector<Range> wanted;
@@ -112,16 +113,16 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, BackingStore&
   std::unique_lock lock(space.layout_lock());
   PageMap map = space.map().copy(kUserAddresses, 0);
   lock.unlock();
-  uint64_t cold_bytes = 0;
+  uint64_t evicted_bytes = 0;
   map.for_each(kUserAddresses, [&](uintptr_t, const Region& region) {
-    cold_bytes += region.out().size() * kPageSize;
+    evicted_bytes += region.out().size() * kPageSize;
   });
 
   auto core = CoreFile::find(thread, space.process().name_page(), space.process().name());
   if (!core) {
-    if (cold_bytes > 0) {
+    if (evicted_bytes > 0) {
       spdlog::error("the core dump of process {} has zeros for the {} that were paged out: {}",
-                    process, format_size(cold_bytes), core.error().message);
+                    process, format_size(evicted_bytes), core.error().message);
     }
     return;
   }
@@ -132,7 +133,7 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, BackingStore&
     TRY(put_remainder(*core, thread, view));
     for (const Range range : core->ranges()) {
       TRY(put_late_arrivals(*core, map, range, view));
-      TRY(put_cold_pages(*core, map, range, reader));
+      TRY(put_evicted_pages(*core, map, range, reader));
     }
     TRY(core->withdraw_warning());
     return core->set_valid(true);

@@ -13,9 +13,10 @@
 
 namespace spillway::pager {
 
-// A core dump does not wait for a pager, and writes cold pages as zeros. This puts them into the
-// file before the process's parent learns that it has died. Where it knows that it could not, it
-// bans the dump. A dump that gets past both bears the warning of core_warning.h, and is logged.
+// A core dump does not wait for a pager, and writes evicted pages as zeros. This puts them into the
+// file before the process's parent learns that it has died. Where it knows that it could not do so,
+// it bans the dump. A dump that is neither completed nor banned bears the warning of
+// core_warning.h, and is logged.
 class CoreDumps {
  public:
   CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, BackingStore& backing,
@@ -40,7 +41,7 @@ class CoreDumps {
   Fd closed_;
   std::list<std::future<void>> repairs_;
   std::mutex mutex_;
-  std::deque<pid_t> claimed_;  // The latest processes whose dumps have been seen to.
+  std::deque<pid_t> claimed_;  // The latest processes whose dumps have been handled.
   std::thread thread_;
 };
 

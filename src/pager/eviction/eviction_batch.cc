@@ -35,7 +35,8 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   const PageSet kept = path_.exit_pages.in_region(space_.process().pid(), *injected_.helper, base_);
   const bool staging_is_empty = look_at_staging() && moved_.empty();
   moved_ = {};
-  // A move's destination must be registered. Emptying it while it is would be an event.
+  // A move's destination must be registered. It is unregistered again before it is emptied, since
+  // that would raise an event.
   registered_ = staging_is_empty && space_.process().uffd().register_missing_only(staging_);
   if (registered_ && (may_be_held_by_plain_references(space_.process().pid()) ||
                       !try_beside_faults(pages - kept, grain))) {
@@ -54,7 +55,7 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
   const std::lock_guard lock(*region);
   move(safe_to_move(*region, pages), grain);
   const bool needs_check =
-      may_be_held_by_plain_references(space_.process().pid());  // Since just now.
+      may_be_held_by_plain_references(space_.process().pid());  // It may have changed.
   if (!needs_check) {
     ioctl.done();
   }
@@ -70,8 +71,8 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
   return true;
 }
 
-// Vetting may have to put a page back, and for that to read events. One that concerns this region
-// first has the outcome recorded.
+// A reference check may have to move a page back, and to read events first. An event that concerns
+// this region has the batch's outcome recorded before it is applied.
 void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
   const std::lock_guard lock(space_.layout_lock());
   space_.reader().settle_layout();
@@ -123,14 +124,15 @@ void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
   (void)injected_.helper->move(moves);
 }
 
-// What has moved is what is there now. A look fails only for lack of kernel memory.
+// The staging area's page table is the only reliable account of what has moved. Reading it fails
+// only for lack of kernel memory.
 bool EvictionBatch::look_at_staging() {
   moved_ = {};
   return injected_.view.scan(
       staging_, [&](Range run, Residence) { moved_ |= PageSet::within(staging_.start, run); });
 }
 
-// This also waits for any write through /proc/PID/mem that had hold of a page as it moved.
+// This also waits for any write through /proc/PID/mem that was using a page as it moved.
 void EvictionBatch::end_move() {
   if (std::exchange(registered_, false)) {
     (void)space_.process().uffd().unregister_range(staging_);
@@ -174,8 +176,9 @@ void EvictionBatch::record(Region& region) {
   publish();
 }
 
-// A few at a time, each lot over those of the last that need not be kept, so that all stays in the
-// processor's cache. It fails if the memory has gone, or the kernel has none to read it with.
+// Reads a few pages at a time, over those in the buffer that need not be paged out, so that the
+// data stays in the processor's cache. Reading fails if the process has gone, or the kernel has no
+// memory to do it with.
 void EvictionBatch::read_staging() {
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);

@@ -12,9 +12,9 @@ struct Lane {
   Buffer buffer{kRegionBytes};
 };
 
-// The way out, for some pages of one region: the helper moves them into its staging area, which no
-// thread of the program can reach, and only then are they read, compared and paged out. A page that
-// the kernel will not move stays where it is.
+// Evicts some pages of one region. The helper moves them into its staging area, which no thread of
+// the program can reach, and only then are they read, compared and paged out. A page that the
+// kernel will not move stays where it is.
 //
 // The pages count as out, each in a new slot, from the moment that they have moved. So all the rest
 // needs no lock, and the layout may change meanwhile.
@@ -40,7 +40,7 @@ class EvictionBatch {
   PageSet run(const PageSet& pages, Grain grain);
 
  private:
-  // Out of the program's reach.
+  // The first step: the pages leave the program's reach, and the page map records that.
   void move_to_staging(const PageSet& pages, Grain grain);
   bool try_beside_faults(const PageSet& pages, Grain grain);
   void move_exclusively(const PageSet& pages, Grain grain);
@@ -51,7 +51,7 @@ class EvictionBatch {
   void check_references(const std::function<void()>& settle_layout);
   void record(Region& region);
 
-  // Sorted into zeros, unchanged pages and the rest.
+  // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
   void read_staging();
   void classify(size_t page, const std::byte* data);
   void publish();
@@ -66,10 +66,10 @@ class EvictionBatch {
   const Range staging_;
   std::byte* const buffer_;  // The pages to be paged out, one after another.
 
-  bool registered_ = false;  // Whether staging is.
+  bool registered_ = false;  // Whether the staging area is registered.
   PageSet moved_;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
-  std::vector<Slot> held_;                         // A reference to each of the slots below.
+  std::vector<Slot> held_;                         // Keeps a reference to each of the slots below.
   Region::SlotOfPage new_slots_;
   Region::SlotOfPage old_slots_;
 

@@ -11,14 +11,16 @@
 
 namespace spillway::pager {
 
-// The threads that keep room free, so that no fault has to wait for a page to leave.
+// The threads that keep the MemoryBudget's reserve free, so that no fault has to wait for a page to
+// leave.
 class Evictor {
  public:
   Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageInPath& page_in,
           EvictionFeedback& feedback, size_t threads);
   ~Evictor();
 
-  // Nothing is evicted while the lock is held. It is not, if the evictor stayed busy for too long.
+  // Nothing is evicted while the returned lock is held. It comes back unlocked if the evictor
+  // stayed busy for longer than `patience`.
   std::unique_lock<std::shared_timed_mutex> pause(Duration patience);
   // Nothing is evicted ever again.
   void retire() { closed_ = true; }
@@ -31,7 +33,7 @@ class Evictor {
   const PageInPath page_in_;
   EvictionFeedback& feedback_;
   Victims victims_;
-  std::mutex thorough_;  // Unsharing takes memory before it frees any, so one sweep at a time does.
+  std::mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;

@@ -93,7 +93,7 @@ void ExitPages::bring_up_to_date(pid_t process, const Helper& helper, Threads& t
     }
   }
   for (auto& [thread, record] : threads.records) {
-    record = record ? record : thread_record_of(thread);  // A new thread may not have said yet.
+    record = record ? record : thread_record_of(thread);  // A new thread may not have one yet.
   }
   if (stale || threads.uses_robust_mutexes) {
     threads.mutexes.clear();

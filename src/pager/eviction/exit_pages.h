@@ -9,16 +9,16 @@
 
 namespace spillway::pager {
 
-// The pages that the kernel writes to when a thread exits: its record, to wake whoever has joined
-// it, and the robust mutexes that it holds. Those writes do not wait for a pager, so the pages must
-// stay. So must the command line and the environment, which /proc reads without waiting.
-// Thread-safe.
+// The pages that the kernel writes to when a thread exits: its record in the C library, to wake
+// whoever has joined it, and the robust mutexes that it holds. Those writes do not wait for a
+// pager, so the pages must stay. So must the command line and the environment, which /proc reads
+// without waiting. Thread-safe.
 class ExitPages {
  public:
   // Those in the region at `base`. Threads come and go, so ask at the last moment.
   PageSet in_region(pid_t process, const Helper& helper, uintptr_t base);
-  // By region, those of the robust mutexes. The list of them runs through the mutexes themselves,
-  // so this ends with the first one that is out.
+  // By region, those of the robust mutexes. The kernel's list of them runs through the mutexes
+  // themselves, so this ends with the first one that is out.
   std::map<uintptr_t, PageSet> of_mutexes(pid_t process, const Helper& helper);
 
  private:

@@ -6,9 +6,9 @@
 
 namespace spillway::pager {
 
-// Fetches back the robust mutexes that the process holds. No sweep takes one knowingly, but a
-// thread can lock one between the sweep's look and its move. Call it after each sweep, without the
-// space's lock.
+// Pages in the robust mutexes that the process holds (see ExitPages). None is evicted knowingly,
+// but a thread can lock one just before its page is moved. Call it after each RegionReclaim,
+// without the LayoutLock.
 void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
                         const SpaceRegistry::Pointer& space, const Helper& helper);
 

@@ -38,7 +38,7 @@ void ReferenceCheck::wait_for_claims() {
   while (undecided()) {
     wait_and_try_again();
   }
-  // The program has ended, so as they are will do for its core.
+  // The program has ended, and the pages as they are now will do for its core dump.
   if (!staged_.empty() && !injected_.helper->alive()) {
     copy(staged_ & look());
     taken_ |= std::exchange(staged_, {});

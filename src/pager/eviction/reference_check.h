@@ -8,15 +8,16 @@
 
 namespace spillway::pager {
 
-// Sorts pages that have been moved into staging, on a host where the kernel may be about to write
-// to some of them through a plain reference. Such a page is *claimed*, and has to go back.
+// Finds the pages in a staging area that the kernel may still write to through a plain reference
+// (see plain_references.h). Such a page is *claimed*, and has to be moved back.
 //
-// No call tells of references, but reclaim looks at them: it drops a page that MADV_FREE has given
-// up only if nothing else refers to it and nothing has written to it since. So a copy that was made
-// after MADV_FREE, of a page that reclaim then drops, is that page's last state.
+// No system call reports a page's references, but the kernel's reclaim checks them: it drops a page
+// that MADV_FREE has given up only if nothing else refers to it and nothing has written to it
+// since. So a copy that was made after MADV_FREE, of a page that reclaim then drops, is that page's
+// last state.
 class ReferenceCheck {
  public:
-  // `staged` came from the region at `base`, and `staging` is no longer watched. Each page is
+  // `staged` came from the region at `base`, and `staging` is no longer registered. Each page is
   // copied to its own place in `buffer`, which is as large as a region.
   ReferenceCheck(const InjectedContext& injected, uintptr_t base, Range staging,
                  const PageSet& staged, std::byte* buffer)
@@ -25,7 +26,8 @@ class ReferenceCheck {
   // Takes what it can, and moves the rest back. An unread event prevents that, so it then calls
   // `settle_layout`, which must call wait_for_claims() if the region is concerned.
   void run(const std::function<void()>& settle_layout);
-  // For when pages can no longer go back. It gives up after some seconds.
+  // For when pages can no longer be moved back: waits for the kernel to let go of them, and gives
+  // up after some seconds.
   void wait_for_claims();
 
   // These are in the buffer, and nowhere else.

@@ -41,31 +41,31 @@ RegionReclaim::Outcome RegionReclaim::run() {
                              [&](uintptr_t page) { shared_.add(index_in_region(page)); });
   shared_ &= resident_;
   const bool stopped =
-      thorough_ && !((guarded_ | discard_pending_) & resident_).empty() && stop_threads();
+      thorough_ && !((unwritable_ | discard_pending_) & resident_).empty() && stop_threads();
   const PageSet awkward =
-      (stopped ? PageSet() : guarded_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
+      (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
   kept_ |= awkward;
 
   const PageSet chosen = choose();
   // The kernel moves pages only between mappings that are both writable, and alike.
-  std::erase_if(guarded_mappings_, [&](const Mapping& mapping) {
+  std::erase_if(unwritable_mappings_, [&](const Mapping& mapping) {
     return (chosen & PageSet::within(base_, mapping.range)).empty() ||
            !injected_.helper->protect(mapping.range, kReadWrite);
   });
   const PageSet evicted = evict(chosen);
-  for (const Mapping& mapping : guarded_mappings_) {
+  for (const Mapping& mapping : unwritable_mappings_) {
     const Status restored = injected_.helper->protect(mapping.range, mapping.protection);
     CHECK(restored || !injected_.helper->alive() || restored.error().code == ESRCH);
   }
   spdlog::trace(
-      "{} {:#x} of process {}{}: {} resident, {} shared, {} guarded, {} discard pending, {} "
+      "{} {:#x} of process {}{}: {} resident, {} shared, {} unwritable, {} discard pending, {} "
       "chosen, {} "
       "evicted",
       sample_ ? "sampled" : "reclaimed", base_, space_.process().pid(),
       stopped     ? " (stopped)"
       : thorough_ ? " (thorough)"
                   : "",
-      resident_.size(), shared_.size(), (guarded_ & resident_).size(), discard_pending_.size(),
+      resident_.size(), shared_.size(), (unwritable_ & resident_).size(), discard_pending_.size(),
       chosen.size(), evicted.size());
   remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
   return {evicted.size(), !(evicted & shared_).empty()};
@@ -94,15 +94,16 @@ bool RegionReclaim::look() {
   discard_pending_ = region->discard_pending() & mapped_;
   if (resident_.empty()) {
     region->heat.awkward_pages = 0;
-    // This counts as a sweep, or a region of zero pages could stay the best victim for ever.
+    // The policy must hear of this attempt, or a region of zero pages could stay the best victim
+    // for ever.
     region->heat.sweep({}, region->out(), monotonic_now());
   }
   return !resident_.empty();
 }
 
 void RegionReclaim::look_at_mappings() {
-  guarded_ = {};
-  guarded_mappings_.clear();
+  unwritable_ = {};
+  unwritable_mappings_.clear();
   PageSet pageable;
   for (size_t page = resident_.next(0); page < kRegionPages;) {
     const auto mapping = injected_.view.mapping_from(base_ + page * kPageSize);
@@ -116,8 +117,8 @@ void RegionReclaim::look_at_mappings() {
     }
     pageable |= PageSet::within(base_, piece);
     if (mapping->protection != kReadWrite) {
-      guarded_ |= PageSet::within(base_, piece);
-      guarded_mappings_.push_back({piece, mapping->protection});
+      unwritable_ |= PageSet::within(base_, piece);
+      unwritable_mappings_.push_back({piece, mapping->protection});
     } else if (piece.end == mapping->range.end && is_thread_stack(*mapping, injected_.view)) {
       kept_.add(index_in_region(piece.end - 1));
     }
@@ -125,7 +126,7 @@ void RegionReclaim::look_at_mappings() {
   kept_ |= ~pageable;
 }
 
-// With the program still, every madvise() that we have heard of is complete, and a mapping's
+// With the program stopped, every madvise() that we have heard of is complete, and a mapping's
 // protection can be changed and changed back unseen.
 bool RegionReclaim::stop_threads() {
   stop_.emplace(space_.process().stop_threads());
@@ -174,13 +175,13 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   }
   // A page that has been through a fork cannot move until it has been written to. Whatever still
   // refuses after that is locked, or pinned for I/O.
-  const PageSet stubborn = left & (look() ? resident_ - discard_pending_ : PageSet());
+  const PageSet unmoved = left & (look() ? resident_ - discard_pending_ : PageSet());
   (void)injected_.helper->unlock_staging();
   (void)injected_.helper->empty_staging(lane_.number);
-  (void)injected_.helper->advise(stubborn.runs(base_), MADV_POPULATE_WRITE);
+  (void)injected_.helper->advise(unmoved.runs(base_), MADV_POPULATE_WRITE);
   for (const auto grain : {EvictionBatch::Grain::kRuns, EvictionBatch::Grain::kSinglePages}) {
-    if (!(left & stubborn).empty()) {
-      left -= evict_batch(left & stubborn, grain);
+    if (!(left & unmoved).empty()) {
+      left -= evict_batch(left & unmoved, grain);
     }
   }
   return pages - left;

@@ -5,8 +5,8 @@
 
 namespace spillway::pager {
 
-// One visit to a victim: finds out what is there, lets the policy choose, and gets the chosen pages
-// into a state in which the kernel will move them.
+// Reclaims from one victim region: finds out which pages are there, lets the policy choose among
+// them, and gets the chosen ones into a state in which the kernel will move them.
 class RegionReclaim {
  public:
   struct Outcome {
@@ -40,8 +40,8 @@ class RegionReclaim {
   PageSet kept_;      // Never to be evicted.
   PageSet shared_;    // With another process, since a fork.
   PageSet discard_pending_;
-  PageSet guarded_;  // In mappings that are not plainly readable and writable: these ones.
-  std::vector<Mapping> guarded_mappings_;
+  PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
+  std::vector<Mapping> unwritable_mappings_;
   std::optional<Tracer::PtraceStop> stop_;
 };
 

@@ -6,9 +6,9 @@ namespace {
 constexpr Duration kUseReserveAfter = 200ms;
 constexpr Duration kEndCallAfter = 1s;
 
-// A forked child can begin a call before it has a helper. It cannot be adopted until the call has
-// ended, nor give up a page until it has been adopted. So the call gets most of the reserve, and if
-// that is not enough it is cut short, for the tracer to complete.
+// A forked child can begin a system call before it has a helper. The pager cannot attach to it
+// until the call has ended, nor evict from it until it has attached. So the call gets most of the
+// reserve, and if that is not enough it is cut short, for the Tracer to complete.
 Admission find_room_before_attach(const PageInPath& path, const Transfer& transfer) {
   const Instant now = monotonic_now();
   std::atomic<Instant>& since = transfer.space->refused_since;

@@ -12,9 +12,9 @@ enum class Admission : uint8_t {
   kGrantedToEndTheCall,
 };
 
-// Takes room under the limit for a transfer. One that eviction itself depends on gets it even if
-// there is none. Unless refused, the caller must MemoryBudget::settle() it. Call it without the
-// space's lock.
+// Charges a transfer to the MemoryBudget. One that eviction itself depends on is granted even if
+// there is no room. Unless it is refused, the caller must settle() it. Call it without the
+// LayoutLock.
 Admission find_room(const PageInPath& path, const Transfer& transfer, Duration patience);
 
 }  // namespace spillway::pager

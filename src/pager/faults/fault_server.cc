@@ -15,10 +15,10 @@ constexpr size_t kMostPinnedHandlers = 12;
 constexpr size_t kFaultThreads = kMostPinnedHandlers + 4;
 constexpr size_t kMostReadAheadThreads = 6;
 constexpr size_t kLargestWindow = 512;
-// After this the faulting thread is sent round again, so that a server is never stuck for long and
-// some thread is always there to read events.
+// After this the faulting thread is woken and faults again, so that a server is never stuck for
+// long and some thread is always there to read events.
 constexpr Duration kWaitForRoom = 2ms;
-// Shadows that go by hints must still look for the faults of other threads.
+// A pinned handler that learns of faults from a perf ring must still read those of other threads.
 constexpr Duration kReadEvery = 150us;
 constexpr int kMostTurnsInVain = 8;
 
@@ -68,7 +68,8 @@ class FaultServer::Server {
   }
 
  private:
-  // Stays with the thread for as long as that is worthwhile, which is usually not at all.
+  // Serves this thread's faults as its PinnedHandler for as long as that pays, which is usually not
+  // at all.
   void serve_pinned(pid_t thread) {
     pinned_ = pinned_handlers_.consider(space_, thread);
     if (pinned_ == nullptr) {
@@ -94,7 +95,8 @@ class FaultServer::Server {
     return fault && fault->thread == thread;
   }
 
-  // Likewise. Bringing in a page that is out is right whether or not anybody is waiting for it.
+  // The same for a fault that the perf ring has reported. Bringing in a page that is out is right
+  // whether or not anybody is waiting for it.
   bool serve_hinted(pid_t thread) {
     const uintptr_t address = pinned_->hint()->address;
     const Fault fault{round_down(address, kPageSize), thread,
@@ -212,7 +214,7 @@ class FaultServer::Server {
       pinned_->leave_idle_class();
     }
     read_ahead_.submit(std::exchange(ahead_, {}));
-    spaces_.wake_servers_for(space_);  // A fault that has a shadow would have been taken by now.
+    spaces_.wake_servers_for(space_);  // A pinned handler would have taken its own by now.
     if (pinned_ != nullptr && pinned_->hint() &&
         monotonic_now() - space_->reader().emptied_at() > kReadEvery) {
       space_->reader().read_all_if_convenient();

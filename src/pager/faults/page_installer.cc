@@ -12,7 +12,7 @@ namespace {
 using Stage = LastFaults::Stage;
 
 constexpr Duration kStopPatience = 2s;
-constexpr int kMostTries = 30'000;  // Longer than the warden takes to lend memory.
+constexpr int kMostTries = 30'000;  // Longer than the LimitMonitor takes to raise the limit.
 // No fault can be read during a copy, which takes about a microsecond a page.
 constexpr size_t kLongestCopy = 32;
 
@@ -85,7 +85,7 @@ void PageInstaller::install_together(std::span<const Transfer> transfers) {
   const PageMask lost =
       admitted ? reader_.read(std::span(slots).first(count), buffer_.data(), Urgency::kDemand) : 0;
   for (const Transfer& transfer : transfers) {
-    end(transfer, admitted ? take_delivery(transfer, lost >> first_) : PageSet(), admitted);
+    end(transfer, admitted ? note_fetched(transfer, lost >> first_) : PageSet(), admitted);
     first_ += transfer.pages.size();
   }
   first_ = 0;
@@ -117,8 +117,8 @@ void PageInstaller::wake(const Transfer& transfer) {
   transfer.space->process().uffd().wake(all);
 }
 
-// A poisoned page fails the call. The program never meets it: it is held until a copy has taken the
-// poison's place.
+// A poisoned page fails the call. The program never meets it: it is stopped until a copy has taken
+// the poison's place.
 void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSet& pages) {
   PagedSpace& space = *transfer.space;
   const uintptr_t page = transfer.demand->page;
@@ -143,18 +143,18 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
                 space.process().pid());
 }
 
-// Returns the pages that it got.
+// Returns the pages that are not lost.
 PageSet PageInstaller::fetch(const Transfer& transfer, const Meanwhile& meanwhile) {
   if (transfer.zeros()) {
     return transfer.pages;
   }
   const size_t count = transfer.pages.size();
-  return take_delivery(
+  return note_fetched(
       transfer, reader_.read(std::span(transfer.slots).first(count), buffer_.data(),
                              transfer.demand ? Urgency::kDemand : Urgency::kReadAhead, meanwhile));
 }
 
-PageSet PageInstaller::take_delivery(const Transfer& transfer, PageMask lost) {
+PageSet PageInstaller::note_fetched(const Transfer& transfer, PageMask lost) {
   PageSet fetched;
   size_t rank = 0;
   transfer.pages.for_each([&](size_t page) {
@@ -258,7 +258,7 @@ void PageInstaller::report_lost(const Transfer& transfer) {
   const uintptr_t page = transfer.demand->page;
   if (poison_if_still_wanted(transfer)) {
     if (space.process().is_being_torn_down()) {
-      return;  // It took with it some pages that were on their way out.
+      return;  // Its staging area has gone, with the pages that were being evicted.
     }
     ++path_.counters.lost;
     spdlog::error("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",

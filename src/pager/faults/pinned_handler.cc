@@ -10,7 +10,8 @@ namespace {
 
 // Opening a ring takes as long as two faults.
 constexpr uint64_t kStepsBeforeRing = 12;
-// Without one, other threads' faults can hide from a shadow that its own thread has moved.
+// Without a ring, other threads' faults can keep a handler from noticing that its own thread has
+// moved to another core.
 constexpr uint64_t kStepsBetweenLooks = 64;
 constexpr Duration kYieldFor = 40us;
 constexpr int kLongestSleepMilliseconds = 10;

@@ -8,33 +8,34 @@
 
 namespace spillway::pager {
 
-// Where one thread has faulted, and the arrays that it is walking.
+// One thread's perf ring, and the arrays of pointers that its samples show it to be walking.
 struct FaultSampler {
   FaultRing ring;
   PointerWalks walks;
 };
 
-// A server thread, while it serves one busily faulting thread from that thread's own core.
+// A fault thread, while it is pinned to the core of one busily faulting thread and serves that one.
 //
 // Waking an idle core costs more than fetching a page, and an ordinary fault does it twice: once
-// for the server, once for the thread. A shadow is never asleep but always behind its thread, so it
-// runs the moment that blocks, and nothing polls while the program runs. It learns where the thread
-// has faulted from a FaultRing, and so need not wait for its turn at the userfaultfd.
+// for the handler, once for the program's thread. A pinned handler stays runnable, but gives way to
+// its thread, so it runs the moment that thread blocks, and nothing polls while the program runs.
+// It learns where the thread has faulted from a FaultRing, and so need not wait for its turn at the
+// userfaultfd.
 class PinnedHandler {
  public:
-  // How it gets out of the thread's way.
+  // How it gives way to the thread.
   enum class WaitMode : uint8_t {
     // The scheduler counts a core with only idle-class work as free, so the thread is woken right
-    // there. But the shadow starves if anything else wants that core.
+    // there. But the handler starves if anything else wants that core.
     kIdleClass,
     // Never starves, but the thread is woken on another core if there is a free one.
     kYield
   };
 
-  // These are for the shadow's own thread.
+  // These are for the handler's own thread.
   PinnedHandler(SpaceRegistry::Pointer space, pid_t inner_thread, pid_t thread,
                 std::optional<FaultSampler> sampler);
-  // For the thread's next shadow.
+  // For the thread's next pinned handler.
   std::optional<FaultSampler> release_sampler() { return std::exchange(sampler_, std::nullopt); }
 
   // Runs `wake`, and returns when there may be another fault to serve. False if it is time to end.
@@ -45,7 +46,7 @@ class PinnedHandler {
   bool has_newer_hint() const { return sampler_ && sampler_->ring.has_news(); }
   // Only while there is a hint.
   PointerWalks& walks() { return sampler_->walks; }
-  // Leaves the idle class, if it is in it.
+  // Leaves SCHED_IDLE, if it is in it.
   void leave_idle_class();
 
   // These are thread-safe.
@@ -53,9 +54,9 @@ class PinnedHandler {
   pid_t inner_thread() const { return inner_thread_; }
   pid_t thread() const { return thread_; }
   uint64_t steps() const { return steps_; }
-  // For how long it has been in the idle class and not been heard of; zero outside it.
+  // For how long it has been in SCHED_IDLE without a sign of running. Zero outside that class.
   Duration unheard_for(Instant now) const;
-  // Whether anybody is waiting for it to get on.
+  // Whether it is in the middle of serving a fault.
   bool has_work() const { return has_work_; }
   // Makes it an ordinary thread again, on these cores, and has it end.
   void dismiss(const cpu_set_t& cores);

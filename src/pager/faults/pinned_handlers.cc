@@ -13,12 +13,13 @@ constexpr int kStreakForPinning = 3;
 
 constexpr Duration kMonitorRound = 1ms;
 constexpr Duration kStarvedAfter = 500us;
-// One that yields gets its turn within a time slice.
+// A handler that yields gets its turn within a time slice.
 constexpr Duration kLostAfter = 5ms;
 constexpr Duration kUnneededAfter = 10ms;
 // An open ring adds a microsecond or two to every fault, the kernel's own included.
 constexpr Duration kSpareSamplerLifetime = 500ms;
-// From this many faults in a round, shadows read so often that nobody else needs to.
+// From this many faults in a round, pinned handlers read the userfaultfd so often that nobody else
+// needs to.
 constexpr uint64_t kBusySteps = 4;
 constexpr Duration kUnreadTooLong = 400us;
 
@@ -26,7 +27,7 @@ constexpr Duration kSlowFetch = 300us;
 constexpr int kMostSlowness = 64;
 constexpr uint64_t kMissesPerSampler = 16;  // One may never be used again, or be refused.
 
-// A fault that waits for the sentry loses what so many gain by a shadow.
+// A fault that waits for the starvation monitor loses as much time as this many gain by pinning.
 constexpr int64_t kCostOfStarving = 64;
 constexpr int64_t kMostCredit = 8 * kCostOfStarving;
 constexpr Duration kShortestYielding = 2ms;
@@ -96,8 +97,8 @@ PinnedHandler* PinnedHandlers::consider(const SpaceRegistry::Pointer& space, pid
       note_starved(pinned, now);
     }
   }
-  // A lone thread on busy cores is waiting for other containers, and yielding would only add to
-  // that.
+  // A single faulting thread on busy cores is waiting for other containers, and yielding would only
+  // add to that.
   const bool wanted =
       often && (wait_mode() == PinnedHandler::WaitMode::kIdleClass || several_fault(now));
   const auto thread =
@@ -252,7 +253,7 @@ bool PinnedHandlers::wait_for_assignments(std::unique_lock<std::mutex>& lock) {
 }
 
 void PinnedHandlers::monitor_starvation() {
-  const auto first_ring = FaultRing::open(::gettid());  // So that the shadows' open quickly.
+  const auto first_ring = FaultRing::open(::gettid());  // Later rings then open quickly.
   std::unique_lock lock(mutex_);
   while (wait_for_assignments(lock)) {
     changed_.wait_for(lock, kMonitorRound);

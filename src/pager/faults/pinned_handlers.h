@@ -9,24 +9,26 @@
 
 namespace spillway::pager {
 
-// Decides which threads get a PinnedHandler, and in what manner. Thread-safe.
+// Decides which threads get a PinnedHandler, and how it waits. Thread-safe.
 //
-// A sentry frees the shadows that starve in the idle class. Where that costs more than it gains,
-// they yield instead for a while: with the cores busy, there is no free one to lose a thread to.
+// A starvation monitor unpins the handlers that get no processor in SCHED_IDLE. Where that costs
+// more than pinning gains, they use sched_yield() for a while instead: with all cores busy, the
+// program's thread has no free one to be woken on.
 class PinnedHandlers {
  public:
   PinnedHandlers(SpaceRegistry& spaces, size_t most);
   ~PinnedHandlers();
 
-  // A server that is not a shadow has served a fault. Makes it one if that seems worthwhile; it
-  // must then call end().
+  // An unpinned fault thread has served a fault of this thread's. Makes it that thread's pinned
+  // handler if that seems worthwhile; it must then call end().
   PinnedHandler* consider(const SpaceRegistry::Pointer& space, pid_t inner_thread);
   void end(PinnedHandler& pinned);
 
   PinnedHandler::WaitMode wait_mode() const;
 
-  // A thread may have no shadow because the cores are busy, or its faults slow. Its pointers are
-  // worth following all the same, so then any server may use its trail for one fault.
+  // A thread may have no pinned handler because the cores are busy, or its faults slow. Its
+  // pointers are worth following all the same, so then any fault thread may borrow its sampler for
+  // one fault.
   void note_random_fetch(Duration took);
   void use_sampler(const PagedSpace& space, pid_t inner_thread,
                    const std::function<void(FaultSampler&)>& use);
@@ -50,7 +52,7 @@ class PinnedHandlers {
     int streak = 0;
   };
 
-  // A thread that has lost its shadow usually gets another soon.
+  // A thread that has lost its pinned handler usually gets another soon.
   struct SpareSampler {
     FaultSampler sampler;
     const PagedSpace* space;
@@ -81,9 +83,9 @@ class PinnedHandlers {
   std::condition_variable changed_;
   std::list<Assignment> assignments_;
   SpareSamplers spare_samplers_;
-  std::vector<const PagedSpace*> left_to_pinned_;  // No other server listens to these.
+  std::vector<const PagedSpace*> left_to_pinned_;  // Not watched by epoll.
   std::array<LastFault, 64> last_faults_{};
-  int64_t credit_ = 0;  // In faults: what shadows have gained lately, less what starving has cost.
+  int64_t credit_ = 0;  // In faults: what pinning has gained lately, less what starvation has cost.
   Duration yield_for_{};
   uint64_t samplers_missed_ = 0;
   bool monitor_is_idle_ = false;

@@ -14,11 +14,11 @@ namespace {
 constexpr Duration kStopPatience = 1s;
 constexpr Duration kNamePatience = 1s;
 constexpr Duration kNamePause = 1ms;
-// The same in every process, so that one look tells which of the spaces a process runs in.
-// Above the stack, so that a fork rings the doorbell only when it has copied all else.
+// The same in every process, so that one look tells which of the spaces a process runs in. Above
+// the stack, so that a fork reaches the fork barrier's page only when it has copied all else.
 constexpr uintptr_t kUsualNamePage = 0x7fff'ffff'd000;
 
-// Whether another userfaultfd than `fresh` watches a page where a relative would keep its name.
+// Whether another userfaultfd than `fresh` has registered a name page, as in a forked child.
 bool has_inherited_handles(const Userfaultfd& fresh, const SpaceRegistry& spaces) {
   std::set<uintptr_t> name_pages;
   for (const SpaceRegistry::Pointer& space : spaces.all()) {
@@ -33,7 +33,7 @@ bool has_inherited_handles(const Userfaultfd& fresh, const SpaceRegistry& spaces
   });
 }
 
-// `fresh` watches nothing, but answers for any userfaultfd.
+// `fresh` has registered nothing, but answers for any userfaultfd.
 bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
   auto mapping = view.mapping_from(0);
   while (mapping && !(mapping->anonymous &&
@@ -43,7 +43,7 @@ bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
   return mapping.has_value();
 }
 
-// EBUSY if the process has ties already.
+// EBUSY if the process has inherited the pager's userfaultfds.
 Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
   TRY_ASSIGN(Fd first, helper.new_userfaultfd());
   TRY_ASSIGN(Fd second, helper.new_userfaultfd());
@@ -62,7 +62,7 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
   TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
   TRY(helper.map_empty_file(pages.start, kCoreWarning));
   const uintptr_t name_page = pages.start + kPageSize;
-  // A fork tells the userfaultfds in the order of their lowest pages, and the doorbell must be
+  // A fork tells the userfaultfds in the order of their lowest pages, and the fork barrier must be
   // last.
   TRY(faults.register_range(Range::of_pages(name_page, 1)));
   TRY(fork_barrier.register_range(Range::of_pages(name_page + kPageSize, 1)));
@@ -207,7 +207,8 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
   }
   if (!space && filtered && (space.error().code == ESRCH || space.error().code == EPIPE)) {
     spdlog::warn(
-        "process {} died while it was being adopted; if of SIGSYS, its seccomp filter kills on a "
+        "process {} died while the pager was attaching; if of SIGSYS, its seccomp filter kills on "
+        "a "
         "call that paging needs (see docs/limits.md)",
         process);
   }

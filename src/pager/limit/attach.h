@@ -5,25 +5,25 @@
 
 namespace spillway::pager {
 
-// How much of an adoption is wanted, from least to most.
+// How far attach() is to go, from least to most.
 enum class AttachExtent : uint8_t {
-  kIfForkedFromPaged,  // It is a forked child, and needs no helper once it has called exec.
+  kIfForkedFromPaged,  // Only a forked child that has not called exec yet gets a helper.
   kHelper,
-  kHelperAndMappings,  // They are watched too.
+  kHelperAndMappings,  // Its mappings are registered too.
 };
 
-// Gives a held process a helper, and ties too unless it was born with them. That takes a
+// Gives a stopped process a helper, and userfaultfds too unless it has inherited them. That takes a
 // millisecond or two. An error's code is ESRCH if it has exited, ECANCELED if it needs no helper
 // after all, and ENOMEM or ETIMEDOUT if another try may succeed.
 Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
                                       SpaceRegistry& spaces, call_ban::Rings rings,
                                       AttachExtent extent);
 
-// Registers whatever anonymous mappings are not registered yet, and puts their pages on the map.
-// It leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in
-// small steps becomes a separate mapping for each time that it is registered.
-// It also leaves alone those that `churn` exempts.
-// Takes the space's lock. False if the layout was changing, so that some may have been missed.
+// Registers whatever anonymous mappings are not registered yet, and puts their pages on the map. It
+// leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in small
+// steps becomes a separate mapping for each time that it is registered. It also leaves alone those
+// that `churn` exempts. Takes the LayoutLock. False if the layout was changing, so that some may
+// have been missed.
 bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
                            const ChurnExemptions& churn);
 

@@ -7,18 +7,20 @@
 namespace spillway::pager {
 namespace {
 
-// A mapping churns if this much of it, and this many times its size, is discarded within a count.
+// A mapping churns if this much of it, and this many times its size, is discarded within kCount.
 constexpr uint64_t kLeastDiscarded = 16 * kMiB;
 constexpr uint64_t kLeastTurnovers = 8;
 constexpr Duration kCount = 1s;
 
-// Nothing tells us when an unwatched mapping calms down, so it has to prove itself again.
+// An unregistered mapping raises no events, so it is registered again after this to see whether it
+// still churns.
 constexpr Duration kExemptFor = 4s;
 constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kQuietPatience = 5ms;
 
-// The kernel does not refuse this during a change of layout, as it does a copy. So the process must
-// be quiet, or the range might by now be a mapping that has moved here with its pages out.
+// The kernel does not refuse UFFDIO_UNREGISTER during a change of layout, as it does a copy. So the
+// process must be stopped, or the range might by now be a mapping that has moved here with its
+// pages out.
 bool unregister_mapping(PagedSpace& space, Range mapping) {
   space.reader().settle_layout();
   const auto present = space.process().injected()->view.mapping_from(mapping.start);

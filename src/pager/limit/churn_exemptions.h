@@ -9,12 +9,12 @@ namespace spillway::pager {
 // and the kernel fills them at a fraction of our cost. Not thread-safe.
 class ChurnExemptions {
  public:
-  // Stops watching the mappings that churn, up to `budget` more bytes of them. It takes the space's
-  // lock, and may hold the process still for a moment.
+  // Unregisters the mappings that churn, up to `budget` more bytes of them. It takes the
+  // LayoutLock, and may stop the process for a moment.
   void review(PagedSpace& space, int64_t budget, Instant now);
   void end_exemptions() { exemptions_.clear(); }
 
-  // Whether this mapping is to stay unwatched. One that has grown is not.
+  // Whether this mapping is to stay unregistered. One that has grown is not.
   bool exempts(Range mapping) const;
   // By how much all of those could grow unseen.
   int64_t exempt_bytes() const;

@@ -7,13 +7,14 @@
 namespace spillway::pager {
 namespace {
 
-constexpr Duration kRoundInARace = 250us;
+constexpr Duration kRoundWhenGrowing = 250us;
 constexpr Duration kRoundNearLimit = 5ms;
-// Both this thread and the census go before all others, so a host's many must not add up to much.
-constexpr Duration kRoundInACalm = 25ms;
-constexpr int kRoundsPerCalm = 50;
+// This thread and the scanner run at real-time priority, so on a host with many pagers they must
+// not wake often.
+constexpr Duration kRoundWhenInactive = 25ms;
+constexpr int kRoundsPerInactivity = 50;
 constexpr Duration kRoundFarFromLimit = 100ms;
-// systemd lifts the throttle whenever it reloads, or changes another setting of the cgroup.
+// systemd resets memory.high whenever it reloads, or changes another setting of the cgroup.
 constexpr Duration kMemoryHighCheckInterval = 250ms;
 
 constexpr Duration kDeadlockAfter = 20ms;
@@ -67,7 +68,7 @@ void LimitMonitor::work() {
   bool engaged = false;
   while (!closed_) {
     follow_limit(monotonic_now());
-    const MemoryBudget::Reading reading = budget_.glance();
+    const MemoryBudget::Reading reading = budget_.measure_without_waiting();
     const Instant now = monotonic_now();
     throttle_.consider(reading, now);
     engaged |= throttle_.applied() || reading.free < reading.watermarks.attach;
@@ -81,9 +82,9 @@ void LimitMonitor::work() {
     break_deadlock(reading, now);
     give_up_if_hopeless(reading, now);
     const bool racing = engaged && throttle_.scan_overdue(reading);
-    const Duration near =
-        std::clamp(scanner_.calm_for() / kRoundsPerCalm, kRoundNearLimit, kRoundInACalm);
-    poller_.wait(reading, racing ? kRoundInARace : engaged ? near : kRoundFarFromLimit);
+    const Duration near = std::clamp(scanner_.inactive_for() / kRoundsPerInactivity,
+                                     kRoundNearLimit, kRoundWhenInactive);
+    poller_.wait(reading, racing ? kRoundWhenGrowing : engaged ? near : kRoundFarFromLimit);
   }
 }
 
@@ -95,7 +96,7 @@ ProcessScanner::Call LimitMonitor::scan_needed_for(const MemoryBudget::Reading& 
                                          : ProcessScanner::Call::kRoutine;
 }
 
-// A limit that somebody else has set replaces the overdraft too.
+// A limit that somebody else has set also replaces what break_deadlock() has added.
 void LimitMonitor::follow_limit(Instant now) {
   const auto limit = static_cast<int64_t>(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
   if (limit != static_cast<int64_t>(budget_.limit()) + limit_raised_by_) {
@@ -111,7 +112,7 @@ void LimitMonitor::keep_memory_high(const MemoryBudget::Reading& reading, Instan
     memory_high_checked_at_ = now;
     lifted = !cgroup_.is_throttled();
   }
-  // Under the brake, a throttle would only keep system calls from ending.
+  // While processes are being stopped, memory.high would only keep system calls from ending.
   const bool throttled = !scanner_.starved() && !throttle_.applied();
   const int64_t from = reading.limit - (throttled ? reading.watermarks.alarm : 0);
   if (std::exchange(memory_high_, from) != from || lifted) {
@@ -119,11 +120,11 @@ void LimitMonitor::keep_memory_high(const MemoryBudget::Reading& reading, Instan
   }
 }
 
-// Getting into a process takes a little of the container's memory, and so can evicting. If it has
-// lost the race and none is left, the only way out is to lend it some for a moment.
+// Attaching to a process takes a little of the container's memory, and so can evicting. If none is
+// left, the only way out is to raise the hard limit for a moment.
 void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant now) {
   // Page cache counts as free, but the kernel cannot drop what is in use. A thread that it has put
-  // to sleep for that does not wake when the use ends, and cannot be stopped for adoption.
+  // to sleep for that does not wake when the use ends, and cannot be stopped to be attached to.
   const int64_t unused = reading.limit - reading.usage;
   cache_is_stuck_ = throttle_.applied() && unused <= reading.watermarks.exhausted &&
                     (cache_is_stuck_ || cgroup_.has_oom_waiters());
@@ -132,14 +133,14 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
     had_room_at_ = now;
   }
   int64_t wanted = free > reading.watermarks.exhausted ? 0 : limit_raised_by_;
-  // A call that is still running would use up the loan; without it, it will soon fail.
+  // A call that is still running would use up the extra memory; without it, it will soon fail.
   const Duration patience = scanner_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
   if (now - had_room_at_ > patience && !scanner_.starved()) {
     wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
     had_room_at_ = now;
   }
   if (wanted != limit_raised_by_ && cgroup_.set_limit(budget_.limit() + wanted)) {
-    spdlog::debug("the overdraft is now {}", format_size(wanted));
+    spdlog::debug("the limit is now raised by {}", format_size(wanted));
     limit_raised_by_ = wanted;
   }
 }
@@ -155,18 +156,18 @@ void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Ins
                     !backing_.congested();
   const uint64_t rounds = budget_.starved_rounds();
   if (!full || reading.unpageable() <= reading.limit * 15 / 16) {
-    had_hope_at_ = now;
+    pageable_at_ = now;
   }
   if (!full || !scanner_.starved()) {
-    had_hope_at_round_ = rounds;
+    pageable_at_round_ = rounds;
   }
-  if (now - had_hope_at_ > kHopelessAfter || rounds - had_hope_at_round_ > kHopelessRounds) {
+  if (now - pageable_at_ > kHopelessAfter || rounds - pageable_at_round_ > kHopelessRounds) {
     spdlog::error("killing the container: its limit of {} is full of what cannot be paged: {}",
                   limit, cause_and_remedy(reading, scanner_.refused()));
     throttle_.release();
     cgroup_.kill_all();
-    had_hope_at_ = monotonic_now();
-    had_hope_at_round_ = rounds;
+    pageable_at_ = monotonic_now();
+    pageable_at_round_ = rounds;
   }
 }
 

@@ -10,8 +10,8 @@
 namespace spillway::pager {
 
 // The thread that keeps the container under its limit when it grows in ways that do not pass
-// through the pager. It runs at real-time priority if it may, because it is in a race, and
-// it waits for nothing that a program or an ordinary thread can hold up.
+// through the pager. It runs at real-time priority if it may, because it must react before the
+// reserve is used up, and it waits for nothing that a program or an ordinary thread can hold up.
 class LimitMonitor {
  public:
   // `engage` is called once, when the container first nears its limit.
@@ -40,8 +40,8 @@ class LimitMonitor {
   int64_t limit_raised_by_ = 0;
   bool cache_is_stuck_ = false;
   Instant had_room_at_ = monotonic_now();
-  Instant had_hope_at_ = monotonic_now();
-  uint64_t had_hope_at_round_ = 0;
+  Instant pageable_at_ = monotonic_now();
+  uint64_t pageable_at_round_ = 0;
   bool warned_of_shared_memory_ = false;
 
   std::atomic<bool> closed_ = false;

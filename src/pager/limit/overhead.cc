@@ -7,7 +7,7 @@
 namespace spillway::pager {
 namespace {
 
-// The other four are for the guardian, and for growth between two reviews.
+// Of the 32 MiB allowed, the other four are for the watchdog and for growth between two reviews.
 constexpr uint64_t kOutsideTheLimit = 28 * kMiB;
 constexpr uint64_t kPagedOutPerByteOutside = 100;
 // Beyond that, making room would only put more out, and so add to the records.

@@ -10,16 +10,16 @@ namespace spillway::pager {
 namespace {
 
 // Most processes that exit or exec at all soon do so within this.
-constexpr Duration kYouth = 5ms;
+constexpr Duration kAttachDelay = 5ms;
 constexpr Duration kRetryAfter = 1s;
 constexpr Duration kAttachPatience = 10s;
 constexpr Duration kLongCall = 10ms;
 // A mapping can be replaced by another of the same size, so size alone is not trusted for long.
 constexpr Duration kRegistrationLifetime = 50ms;
-constexpr Duration kNewsLifetime = 500ms;
+constexpr Duration kTimeToEvictNewMemory = 500ms;
 constexpr Duration kLongestRest = 100ms;
-// Routine looks come this many times in the time for which nothing has changed.
-constexpr int kLooksPerCalm = 20;
+// The time between routine scans is that for which nothing has changed, divided by this.
+constexpr int kScansPerInactivity = 20;
 constexpr int kSignalCameFirst = 513;  // The kernel's ERESTARTNOINTR, which only a tracer sees.
 constexpr size_t kMostAttachesAtOnce = 16;
 constexpr int64_t kLimitOverMostExempt = 16;
@@ -36,9 +36,9 @@ void dismiss_if_alone(pid_t process, const TaskStat& stat, Helper& helper) {
 }  // namespace
 
 ProcessScanner::ProcessScanner(const AttachPath& path, std::function<void()> engage,
-                               std::function<void()> on_news)
+                               std::function<void()> on_attach_ended)
     : path_(path),
-      on_news_(std::move(on_news)),
+      on_attach_ended_(std::move(on_attach_ended)),
       thread_(
           start_thread("process-scanner", [this, engage = std::move(engage)] { work(engage); })) {
   run_first(thread_.native_handle());
@@ -72,11 +72,12 @@ void ProcessScanner::work(const std::function<void()>& engage) {
     const Instant start = monotonic_now();
     take(path_.budget.measure());
     const Duration cost = monotonic_now() - start;
-    routine_due_ = start + std::min(std::max(10 * cost, calm_for() / kLooksPerCalm), kLongestRest);
+    routine_due_ =
+        start + std::min(std::max(10 * cost, inactive_for() / kScansPerInactivity), kLongestRest);
     if (call != Call::kRoutine) {
-      stirred_at_ = start;
+      last_activity_ = start;
       // A real-time thread must leave time for the others.
-      std::this_thread::sleep_for(std::min(cost / 2, kYouth));
+      std::this_thread::sleep_for(std::min(cost / 2, kAttachDelay));
     }
   }
 }
@@ -97,7 +98,8 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   note_refusals();
   review_churn(reading);
   waits_for_a_call_ = waits_for_a_call;
-  path_.budget.expect_victims_until(std::max(last_helper_due, news_at_ + kNewsLifetime));
+  path_.budget.expect_victims_until(
+      std::max(last_helper_due, new_memory_at_ + kTimeToEvictNewMemory));
   attached_ = std::ranges::count_if(
       members_, [](const auto& entry) { return !entry.second.space.expired(); });
   finished_ = number;
@@ -112,12 +114,13 @@ void ProcessScanner::update_members() {
     if (auto known = before.extract(process)) {
       members_.insert(std::move(known));
     } else {
-      stirred_at_ = monotonic_now();
-      members_[process].attach_after = stirred_at_.load() + kYouth;
+      last_activity_ = monotonic_now();
+      members_[process].attach_after = last_activity_.load() + kAttachDelay;
     }
   }
-  // An adoption is waited for when it is destroyed, and the census must not wait. And one that
-  // still has its helper has not gone: the list can leave out a process that is changing cgroups.
+  // Keep two kinds of member that are no longer listed. Destroying the future of an attempt to
+  // attach would wait for it, and a scan must not wait. And a process that still has its helper has
+  // not gone: the list can leave out one that is changing cgroups.
   for (auto& [process, member] : before) {
     const SpaceRegistry::Pointer space = member.space.lock();
     const auto injected =
@@ -203,7 +206,7 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
     member.registered_at = now;
     if (std::exchange(member.seen_size, stat->virtual_bytes) != stat->virtual_bytes ||
         monotonic_now() - now > kRegistrationLifetime) {
-      stirred_at_ = news_at_ = monotonic_now();
+      last_activity_ = new_memory_at_ = monotonic_now();
     }
   }
   if (attached) {
@@ -215,9 +218,9 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
                                         const MemoryBudget::Reading& reading) {
   const Instant now = monotonic_now();
   const auto resident = static_cast<int64_t>(stat.resident_bytes);
-  const bool registration = pressing_ || reading.free < reading.watermarks.registration;
-  const bool needed = registration || (reading.free < reading.watermarks.attach &&
-                                       resident > reading.watermarks.reserve / 4);
+  const bool must_register = pressing_ || reading.free < reading.watermarks.registration;
+  const bool needed = must_register || (reading.free < reading.watermarks.attach &&
+                                        resident > reading.watermarks.reserve / 4);
   const bool large = needed && resident > reading.watermarks.throttle;
   const bool too_soon = now < member.attach_after && (member.attempts > 0 || !(large || pressing_));
   if (member.attaching.valid() || too_soon ||
@@ -232,11 +235,12 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
       member.helper_due = now + kAttachPatience;
       member.first_attempt_at = now;
     }
-    stirred_at_ = now;
-    const AttachExtent extent = registration ? AttachExtent::kHelperAndMappings
-                                : needed     ? AttachExtent::kHelper
-                                             : AttachExtent::kIfForkedFromPaged;
-    // The hold begins here, for an ordinary thread may have to wait its turn.
+    last_activity_ = now;
+    const AttachExtent extent = must_register ? AttachExtent::kHelperAndMappings
+                                : needed      ? AttachExtent::kHelper
+                                              : AttachExtent::kIfForkedFromPaged;
+    // The ptrace stop begins on this real-time thread, since the new one may have to wait for a
+    // core.
     member.attaching = std::async(
         std::launch::async,
         [this, process, extent](Tracer::PtraceStop stop) {
@@ -244,10 +248,10 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
           if (space) {
             path_.core_ban.admit(process);
           }
-          on_news_();
+          on_attach_ended_();
           return space;
         },
-        path_.tracer.begin_stop(process, "until it has been adopted"));
+        path_.tracer.begin_stop(process, "until the pager has attached"));
   }
 }
 
@@ -280,7 +284,7 @@ void ProcessScanner::finish_attaching(pid_t process, Member& member) {
     ++path_.counters.attaches;
     return;
   }
-  spdlog::debug("cannot adopt process {}: {}", process, space.error().message);
+  spdlog::debug("cannot attach to process {}: {}", process, space.error().message);
   const int code = space.error().code;
   if (code == ECANCELED) {
     member.helper_due.reset();
@@ -289,7 +293,7 @@ void ProcessScanner::finish_attaching(pid_t process, Member& member) {
   const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
                        code == EFAULT || code == EIO || code == kSignalCameFirst ||
                        !live_thread_of(process);
-  member.attach_after = monotonic_now() + (passing ? 2 * kYouth : kRetryAfter);
+  member.attach_after = monotonic_now() + (passing ? 2 * kAttachDelay : kRetryAfter);
   member.helper_due = passing ? member.helper_due : Instant();
   if (!passing) {
     member.refusal = space.error().message;

@@ -24,39 +24,40 @@ struct AttachPath {
   call_ban::Rings rings;
 };
 
-// The thread that keeps track of the container's processes: it adopts them, and watches their new
-// mappings. That can mean waiting for a program's locks, which is why the warden does not do it.
-// Thread-safe.
+// The thread that scans the container's processes: it attaches to new ones, and registers their new
+// mappings. That can mean waiting for a program's locks, which is why the LimitMonitor does not do
+// it. Thread-safe.
 class ProcessScanner {
  public:
-  // `engage` is called before the first census, and `on_news`, from any thread, when an adoption
-  // has ended.
+  // `engage` is called before the first scan, and `on_news`, from any thread, when an attempt to
+  // attach has ended.
   ProcessScanner(const AttachPath& path, std::function<void()> engage,
-                 std::function<void()> on_news);
+                 std::function<void()> on_attach_ended);
   ~ProcessScanner();
 
-  // Asks for a census. A routine one is skipped if the last was too recent for what it cost; a
-  // pressing one overlooks no process for being young, or mapping for seeming unchanged.
+  // Asks for a scan. A routine one is skipped if the last was too recent for what it cost; a
+  // pressing one also takes in processes that have only just started, and those whose size has not
+  // changed.
   enum class Call : uint8_t { kNone, kRoutine, kPrompt, kPressing, kClose };
   void request(Call call);
 
-  // Censuses are numbered from one. A settled census is one that left no adoption under way.
+  // Scans are numbered from one. A settled scan is one that left no attempt to attach under way.
   uint64_t begun() const { return begun_; }
   uint64_t finished() const { return finished_; }
   uint64_t settled() const { return settled_; }
 
-  // How many processes had a helper at the last one.
+  // How many processes had a helper at the last scan.
   int64_t attached() const { return attached_; }
 
   // Whether nothing can be evicted, and no process is about to get a helper and change that.
   bool starved() const;
-  // For how long there has been no new process or mapping, and no growth to explain.
-  Duration calm_for() const { return monotonic_now() - stirred_at_.load(); }
+  // For how long there has been no new process or mapping, and no untracked growth.
+  Duration inactive_for() const { return monotonic_now() - last_activity_.load(); }
 
-  // Whether an adoption is waiting for a long system call to end.
+  // Whether an attempt to attach is waiting for a long system call to end.
   bool waits_for_a_call() const { return waits_for_a_call_; }
 
-  // The processes that could not be adopted, for a reason that is not likely to pass.
+  // The processes that the pager could not attach to, for a reason that is not likely to pass.
   struct Refused {
     uint64_t resident_bytes = 0;  // Of them all.
     pid_t largest = 0;
@@ -68,13 +69,13 @@ class ProcessScanner {
   struct Member {
     std::weak_ptr<PagedSpace> space;
     std::future<Result<SpaceRegistry::Pointer>> attaching;
-    std::optional<Instant> helper_due;  // From the first attempt at adoption until one succeeds.
+    std::optional<Instant> helper_due;  // From the first attempt to attach until one succeeds.
     Instant attach_after{};
     Instant first_attempt_at{};
     int attempts = 0;
     int failures = 0;
-    std::string refusal;           // Why it cannot be adopted, if that is known.
-    uint64_t registered_size = 0;  // Its virtual size when all its mappings were last watched.
+    std::string refusal;           // Why attaching fails, if that is known.
+    uint64_t registered_size = 0;  // Its virtual size when all its mappings were last registered.
     Instant registered_at{};
     uint64_t seen_size = 0;
     ChurnExemptions churn;
@@ -93,23 +94,23 @@ class ProcessScanner {
   size_t attaches_under_way() const;
 
   const AttachPath path_;
-  const std::function<void()> on_news_;
+  const std::function<void()> on_attach_ended_;
   std::atomic<Call> call_ = Call::kNone;
   std::atomic<uint64_t> begun_ = 0;
   std::atomic<uint64_t> finished_ = 0;
   std::atomic<uint64_t> settled_ = 0;
   std::atomic<int64_t> attached_ = 0;
   std::atomic<bool> waits_for_a_call_ = false;
-  std::atomic<Instant> stirred_at_ = monotonic_now();
+  std::atomic<Instant> last_activity_ = monotonic_now();
   std::atomic<Instant> routine_due_{};
   std::atomic<Instant> last_helper_due_{};
   mutable std::mutex refusals_mutex_;
   std::map<pid_t, std::string> refusals_;
 
-  // Only the census's own thread touches these.
+  // Only the scanner's own thread touches these.
   std::map<pid_t, Member> members_;
   bool pressing_ = false;
-  Instant news_at_{};  // When it last gave the evictor something new to look at.
+  Instant new_memory_at_{};  // When it last gave the evictor something new to look at.
 
   std::thread thread_;
 };

@@ -5,7 +5,7 @@
 namespace spillway::pager {
 namespace {
 
-// Until there is a census, growth counts as unseen for one or two of these.
+// Far from the limit, where there are no scans, growth is remembered for one or two of these.
 constexpr Duration kGrowthWindow = 5ms;
 constexpr int64_t kNegligibleGrowth = 2 * kMiB;
 
@@ -17,7 +17,7 @@ void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
     release();
     return;
   }
-  if (reading.free < reading.watermarks.throttle || outrun(reading)) {
+  if (reading.free < reading.watermarks.throttle || growth_outruns_scans(reading)) {
     if (!applied()) {
       budget_.enlarge_reserve();
     }
@@ -39,7 +39,7 @@ bool Throttle::scan_overdue(const MemoryBudget::Reading& reading) const {
 }
 
 void Throttle::note_growth(const MemoryBudget::Reading& reading, Instant now) {
-  // Each stretch of growth is forgotten when the first census to begin after it has finished.
+  // Each stretch of growth is forgotten when the first scan to begin after it has finished.
   if (growth_.empty() || growth_.back().scan != scanner_.begun() + 1 ||
       now - growth_.back().since > kGrowthWindow) {
     growth_.push_back({scanner_.begun() + 1, now});
@@ -60,9 +60,9 @@ void Throttle::note_growth(const MemoryBudget::Reading& reading, Instant now) {
   }
 }
 
-// As much again may come before a census has caught up, and before the threads have finished their
-// system calls; and it takes that much longer for each process that has still to be adopted.
-bool Throttle::outrun(const MemoryBudget::Reading& reading) const {
+// As much again may come before a scan has caught up, and before the threads have finished their
+// system calls; and it takes that much longer for each process that the pager has yet to attach to.
+bool Throttle::growth_outruns_scans(const MemoryBudget::Reading& reading) const {
   if (unseen_growth_ < kNegligibleGrowth || reading.free > reading.watermarks.far) {
     return false;
   }
@@ -88,7 +88,7 @@ void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
       ++counters_.throttle_stops;
     }
   }
-  // A hold does not stop a system call that has begun, and one call can take any amount.
+  // A ptrace stop does not end a system call that has begun, and one call can take any amount.
   if (shield_) {
     shield_->extend();
   } else if (applied() && cgroup_.version() == 2) {

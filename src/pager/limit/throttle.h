@@ -7,32 +7,32 @@
 
 namespace spillway::pager {
 
-// Holds the container's processes still when they grow faster than the census can follow, or than
-// pages can leave. Not thread-safe.
+// Stops the container's processes with ptrace when they grow faster than the ProcessScanner can
+// follow, or than pages can leave. Not thread-safe.
 class Throttle {
  public:
   Throttle(const Cgroup& cgroup, MemoryBudget& budget, Tracer& tracer, Counters& counters,
            const ProcessScanner& scanner)
       : cgroup_(cgroup), budget_(budget), tracer_(tracer), counters_(counters), scanner_(scanner) {}
 
-  // Applies or releases the brake, as this reading demands.
+  // Applies or releases the throttle, as this reading demands.
   void consider(const MemoryBudget::Reading& reading, Instant now);
   void release();
 
   bool applied() const { return !stops_.empty(); }
-  // Whether the container has grown by enough, unseen by any census, that another is due at once.
+  // Whether the container has grown by so much since the last scan that another is due at once.
   bool scan_overdue(const MemoryBudget::Reading& reading) const;
 
  private:
   // Growth that did not pass through the pager.
   struct Growth {
-    uint64_t scan = 0;  // The first that will see it.
+    uint64_t scan = 0;  // The first scan that will see it.
     Instant since;
     int64_t bytes = 0;
   };
 
   void note_growth(const MemoryBudget::Reading& reading, Instant now);
-  bool outrun(const MemoryBudget::Reading& reading) const;
+  bool growth_outruns_scans(const MemoryBudget::Reading& reading) const;
   void stop_growing_processes(const MemoryBudget::Reading& reading);
 
   const Cgroup& cgroup_;

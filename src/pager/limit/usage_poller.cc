@@ -30,7 +30,7 @@ UsagePoller::UsagePoller(const Cgroup& cgroup)
   }
 }
 
-// Thresholds cannot be taken back, but a stale one only wakes the warden for nothing.
+// Thresholds cannot be taken back, but a stale one only wakes the LimitMonitor for nothing.
 void UsagePoller::arm(const MemoryBudget::Reading& reading) {
   if (arming_.valid()) {
     if (arming_.wait_for(0s) != std::future_status::ready) {

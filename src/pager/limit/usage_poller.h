@@ -8,13 +8,13 @@
 
 namespace spillway::pager {
 
-// Tells the warden when to look again: soon enough to catch the fastest growth, yet seldom while
-// the container is idle or far from its limit.
+// Tells the LimitMonitor when to read the cgroup's counters again: soon enough to catch the fastest
+// growth, yet seldom while the container is idle or far from its limit.
 class UsagePoller {
  public:
   explicit UsagePoller(const Cgroup& cgroup);
 
-  // Sleeps until the container's room may have fallen to the next level, or its limit may have been
+  // Sleeps until free memory may have fallen to the next watermark, or its limit may have been
   // changed, or for `at_most`, which stretches as the container stays idle. Always call it from the
   // same thread.
   void wait(const MemoryBudget::Reading& reading, Duration at_most);

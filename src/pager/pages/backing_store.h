@@ -12,13 +12,13 @@ namespace spillway::pager {
 // loop on a thread of its own. Thread-safe.
 class BackingStore {
  public:
-  // One thread's own way to the donors.
+  // Reads slots for one thread, over its own connections to the donors.
   class Reader {
    public:
     explicit Reader(BackingStore& backing);
 
     // Fills `data` with the slots' contents, in order. Returns those that are lost. It runs
-    // `meanwhile` before it waits for a page-out or a donor's first reply.
+    // `meanwhile` before it waits for a donor's first reply.
     PageMask read(std::span<const Slot> slots, std::byte* data, Urgency urgency,
                   const Meanwhile& meanwhile = {});
 
@@ -68,7 +68,8 @@ class BackingStore {
   SpinMutex writers_mutex_;
   std::vector<std::unique_ptr<PageWriter>> idle_writers_;
 
-  // Held while the loop sends, which can take long. So neither a fault nor sealing needs it.
+  // It is held while the loop sends, which can take long, so neither a fault's usual path nor
+  // sealing takes it.
   SpinMutex mutex_;  // Guards the loop, the store and everything below.
   std::condition_variable_any progress_;
   PageStore& store_;

@@ -35,8 +35,9 @@ class Slots {
     kAlias,
   };
 
-  // `on_garbage` is called when take_garbage() has a batch to give. For less, waking the volume's
-  // thread would cost a fault a third of its time, so that must also look now and then.
+  // `on_garbage` is called when take_garbage() has a full batch to give. It is not called for
+  // fewer, since waking the volume's thread would add a third to a fault's time, so that thread
+  // must also poll.
   explicit Slots(std::function<void()> on_garbage) : on_garbage_(std::move(on_garbage)) {}
 
   // Each new slot is unread, and has one reference.
@@ -73,7 +74,8 @@ class Slots {
 
   struct Entry {
     std::atomic<uint32_t> word;  // The state, and the count of references.
-    // The fingerprint; or first an alias's original, or the next slot of a list.
+    // The fingerprint. In an alias the first word is the original; in a free slot, the next of its
+    // list.
     std::array<uint32_t, sizeof(Fingerprint) / sizeof(uint32_t)> detail;
   };
   using Leaf = std::array<Entry, kFanOut>;

@@ -4,7 +4,7 @@
 #include "pager/spaces/layout_race.h"
 #include "pager/spaces/process_handle.h"
 
-// What a userfaultfd tells of a layout: the changes that it reports, and what it says when asked.
+// Helpers for the layout events that a userfaultfd reports, and for asking it what is registered.
 namespace spillway::pager {
 
 using Message = Userfaultfd::Message;
@@ -24,11 +24,12 @@ Range range_of(const Change& change);
 LayoutRace::Layout layout_of(const Userfaultfd& faults);
 std::vector<Range> without(std::vector<Range> ranges, Range hole);
 
-// The stretches that begin with a cold page and have no registered mapping. Such pages have been
-// unmapped or moved. It looks no further than so many mappings and gaps.
+// The *vacancies*: ranges that begin with an evicted page and have no registered mapping. Such
+// pages have been unmapped or moved. It looks at no more than `most_steps` mappings and gaps. `any`
+// may be any userfaultfd of the process.
 std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_steps,
                                 const MemoryView& view, const Userfaultfd& any);
-// Forgets the cold pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
+// Forgets the evicted pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
 void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults);
 
 // Has `read_some` read messages until no event is on its way. The faults that it hands to its

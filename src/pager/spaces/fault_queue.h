@@ -8,8 +8,8 @@
 
 namespace spillway::pager {
 
-// The faults of one address space that have been read, and that no server has taken yet. They come
-// in the kernel's order, but each is best served by the one server that shares its thread's core.
+// The faults of one address space that have been read, and that no fault thread has taken yet. They
+// come in the kernel's order, but each is best served by its thread's PinnedHandler, if it has one.
 // Thread-safe.
 class FaultQueue {
  public:
@@ -21,12 +21,13 @@ class FaultQueue {
   void put(const Fault& fault);
   // The thread's, or the oldest.
   std::optional<Fault> take(pid_t thread);
-  // How many more servers the caller must summon, for there to be one for each fault.
+  // How many more fault threads the caller must wake, for there to be one for each fault. Each must
+  // then call take_after_wakeup().
   size_t announce();
   std::optional<Fault> take_after_wakeup();
 
-  // For a fault that a server has learnt of in another way: until withdraw(), it is dropped if it
-  // is read. So the server must wake the thread afterwards.
+  // For a fault that has been learned of from a perf ring: until withdraw(), put() drops it. So the
+  // caller must wake the thread afterwards.
   void suppress(const Fault& fault);
   void withdraw(const Fault& fault);
 
@@ -35,7 +36,7 @@ class FaultQueue {
   std::vector<Fault> faults_;
   std::vector<Fault> suppressed_;
   std::atomic<size_t> size_ = 0;
-  size_t wakeups_pending_ = 0;  // Servers that have yet to answer.
+  size_t wakeups_pending_ = 0;  // Fault threads that have yet to call take_after_wakeup().
 };
 
 }  // namespace spillway::pager

@@ -20,6 +20,8 @@ namespace spillway::pager {
 //   Ioctl      Shared, and the userfaultfd is not read.
 //   Reading    The one thread that may read the userfaultfd. It can be upgraded to exclusive.
 //   exclusive  Nobody else holds it in any way, so no region's mutex is needed.
+//
+// docs/pager.md gives the order of all the pager's locks.
 class LayoutLock {
  public:
   enum Kind : uint8_t { kMove, kCopy };

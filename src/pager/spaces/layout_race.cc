@@ -9,7 +9,7 @@ using Arrivals = std::vector<std::pair<Range, PageMap>>;
 
 }  // namespace
 
-LayoutRace::LayoutRace(std::optional<Remapped> opener, std::span<const Change> others,
+LayoutRace::LayoutRace(std::optional<Remapped> first_move, std::span<const Change> others,
                        Layout final_layout)
     : final_layout_(std::move(final_layout)) {
   for (const Change& change : others) {
@@ -21,16 +21,16 @@ LayoutRace::LayoutRace(std::optional<Remapped> opener, std::span<const Change> o
       unmapped_.push_back(std::get<Unmapped>(change).range);
     }
   }
-  if (opener) {
-    place_opener(*opener);
+  if (first_move) {
+    place_first_move(*first_move);
   }
 }
 
-// With MREMAP_DONTUNMAP the opener's call has returned, so what the others do at its destination
-// may have come after it. Or it may have come before, and made the room. An unmapping came before
-// if the destination is there all the same.
-void LayoutRace::place_opener(const Remapped& opener) {
-  const Range place = opener.destination();
+// With MREMAP_DONTUNMAP the first move's call has returned, so what the others do at its
+// destination may have come after it. Or it may have come before, and made the room. An unmapping
+// came before if the destination is there all the same.
+void LayoutRace::place_first_move(const Remapped& first_move) {
+  const Range place = first_move.destination();
   bool overtaken = false;
   bool followed = false;
   for (const Range range : unmapped_) {
@@ -45,23 +45,23 @@ void LayoutRace::place_opener(const Remapped& opener) {
     followed |= move.from.overlaps(place) && keeps_source(move);
   }
   if (overtaken && followed) {
-    muddled_.push_back(place);
+    ambiguous_.push_back(place);
     for (const Remapped& move : moves_) {
       if (move.from.overlaps(place)) {
-        muddled_.push_back(move.destination());
+        ambiguous_.push_back(move.destination());
       }
     }
   }
   if (overtaken) {
-    moves_.insert(moves_.begin(), opener);
+    moves_.insert(moves_.begin(), first_move);
     first_move_precedes_forks_ = true;
   } else {
-    prelude_ = opener;
+    earlier_move_ = first_move;
   }
 }
 
-void LayoutRace::lose_muddled(PageMap& map) const {
-  for (const Range range : muddled_) {
+void LayoutRace::lose_ambiguous(PageMap& map) const {
+  for (const Range range : ambiguous_) {
     for (uintptr_t page = range.start; page < range.end; page += kPageSize) {
       map.lose(std::array{page});
     }
@@ -78,8 +78,8 @@ bool LayoutRace::is_arrival_at(uintptr_t page) const {
 }
 
 void LayoutRace::apply_to(PageMap& map) const {
-  if (prelude_) {
-    map.move(prelude_->from, prelude_->to);
+  if (earlier_move_) {
+    map.move(earlier_move_->from, earlier_move_->to);
   }
   Arrivals arrivals;
   for (const Remapped& move : moves_) {
@@ -92,7 +92,7 @@ void LayoutRace::apply_to(PageMap& map) const {
   for (auto& [range, pages] : arrivals) {
     map.paste(range, std::move(pages));
   }
-  lose_muddled(map);
+  lose_ambiguous(map);
   for (const Range range : removed_) {
     map.discard(range);
   }
@@ -100,8 +100,8 @@ void LayoutRace::apply_to(PageMap& map) const {
 
 // Removals play no part: their calls have not returned, so the old contents are as right as zeros.
 void LayoutRace::apply_for_child(PageMap& map, const Layout& child) const {
-  if (prelude_) {
-    map.move(prelude_->from, prelude_->to);
+  if (earlier_move_) {
+    map.move(earlier_move_->from, earlier_move_->to);
   }
   Arrivals arrivals;
   std::vector<uintptr_t> doubtful;
@@ -128,7 +128,7 @@ void LayoutRace::apply_for_child(PageMap& map, const Layout& child) const {
     map.paste(range, std::move(pages));
   }
   map.lose(doubtful);
-  lose_muddled(map);
+  lose_ambiguous(map);
 }
 
 // Whether the move came before the child's memory was copied.

@@ -9,8 +9,9 @@
 
 namespace spillway::pager {
 
-// Changes to a layout that were all under way at once, each in a thread of its own, and of which we
-// may have heard in any order. Any number of forks may have been under way too.
+// Works out the result of changes to a layout that were all under way at once, each in a thread of
+// its own, and whose events may have come in any order. Any number of forks may have been under way
+// too. It makes no system call.
 //
 // No call has returned, so none can have been made to act on what another has put in place. For the
 // process itself, then, everything leaves before anything arrives. A child has some of the changes
@@ -24,8 +25,10 @@ class LayoutRace {
   // Whether a page lies in a registered mapping.
   using Layout = std::function<bool(uintptr_t page)>;
 
-  // `opener`, if any, was heard of before its thread could be held, and before any fork began.
-  LayoutRace(std::optional<Remapped> opener, std::span<const Change> others, Layout final_layout);
+  // `first_move`, if any, is an mremap whose event was read before its thread could be stopped, and
+  // before any fork began.
+  LayoutRace(std::optional<Remapped> first_move, std::span<const Change> others,
+             Layout final_layout);
 
   // Both take the map as it was before all the changes.
   void apply_to(PageMap& map) const;
@@ -35,20 +38,20 @@ class LayoutRace {
  private:
   enum class Answer : uint8_t { kNo, kYes, kUnknown };
 
-  void place_opener(const Remapped& opener);
-  void lose_muddled(PageMap& map) const;
+  void place_first_move(const Remapped& first_move);
+  void lose_ambiguous(PageMap& map) const;
   bool keeps_source(const Remapped& move) const;
   bool is_arrival_at(uintptr_t page) const;
   Answer happened(const Remapped& move, const Layout& child, size_t depth) const;
   Answer has_left(uintptr_t page, const Layout& child, size_t depth) const;
 
   const Layout final_layout_;
-  std::optional<Remapped> prelude_;  // A move that the others may really have followed.
+  std::optional<Remapped> earlier_move_;  // The first move, if it came before all the others.
   bool first_move_precedes_forks_ = false;
   std::vector<Remapped> moves_;
   std::vector<Range> unmapped_;
   std::vector<Range> removed_;
-  std::vector<Range> muddled_;  // Pages both came before the opener here and went after it.
+  std::vector<Range> ambiguous_;  // Changed both before the first move and after it.
 };
 
 }  // namespace spillway::pager

@@ -39,7 +39,7 @@ void LayoutTracker::apply(Message event, bool expected) {
   } else {
     const Range range = std::get<Unmapped>(change).range;
     if (!expected && has_pages_out(range) && process_.any_thread()) {
-      // Its thread is on its way, but may not have got far yet.
+      // Its thread is running again, but may not have mapped anything there yet.
       const auto memory = process_.view();
       settle_race(std::move(event), memory ? vacancies_in(map_, range, SIZE_MAX, *memory,
                                                           process_.handles().fork_barrier)
@@ -64,7 +64,7 @@ bool LayoutTracker::has_pages_out(Range range) {
   return map_.has_pages_out(range);
 }
 
-// An event may overstate it, and only those that follow will tell: see
+// An event may overstate a move's length, and only those that follow will tell: see
 // RaceEvidence::shorten_moves().
 bool LayoutTracker::length_matters(const Remapped& move) {
   bool matters = map_.has_pages_out(move.from);
@@ -125,20 +125,20 @@ void LayoutTracker::gather(Message event, RaceEvidence& race, std::vector<Child>
     return;
   }
   if (!children.empty()) {
-    forks_.release_child(children.back());  // The doorbell cannot tell two forks apart.
+    forks_.release_child(children.back());  // The barrier cannot tell two forks apart.
   }
   children.push_back(forks_.receive_child(std::move(fork->child)));
 }
 
 void LayoutTracker::apply_race(RaceEvidence& race, std::vector<Child> children) {
-  for (const Range gone : race.prelude(map_)) {
+  for (const Range gone : race.first_unmapped(map_)) {
     map_.forget(gone);
     trace(Unmapped{gone});
   }
   const std::vector<Change> changes = race.confirmed(map_);
   const auto unknown = race.pages_out_of_order(map_, false);
   const auto unknown_to_children = children.empty() ? unknown : race.pages_out_of_order(map_, true);
-  const LayoutRace outcome(race.opener(), changes, layout_of(process_.uffd()));
+  const LayoutRace outcome(race.first_move(), changes, layout_of(process_.uffd()));
   for (Child& child : children) {
     PageMap map = map_.copy(kUserAddresses, 0);
     // One that has been released may have changed its layout since.
@@ -149,8 +149,8 @@ void LayoutTracker::apply_race(RaceEvidence& race, std::vector<Child> children) 
   }
   outcome.apply_to(map_);
   map_.lose(unknown);
-  if (const auto opener = race.opener()) {
-    trace(*opener);
+  if (const auto first_move = race.first_move()) {
+    trace(*first_move);
   }
   for (const Change& change : changes) {
     trace(change);
@@ -175,7 +175,7 @@ void LayoutTracker::apply_in_doubt(Message event) {
   doubt_ = {};
 }
 
-// Where the cold pages are that the change concerns, before it and after.
+// Where the evicted pages are that the change concerns, before it and after.
 std::vector<uintptr_t> LayoutTracker::pages_at_stake(const Change& change) {
   const auto* move = std::get_if<Remapped>(&change);
   if (move == nullptr) {

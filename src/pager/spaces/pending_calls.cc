@@ -39,14 +39,14 @@ PendingCalls CallInspector::snapshot() {
       pending.moved.push_back(call.may_move);
     }
     pending.discarded.push_back(call.discards);
-    // The doorbell answers for any userfaultfd, and need not wait for the event to be read.
+    // The fork barrier answers for any userfaultfd, and need not wait for the event to be read.
     pending.is_race |= layout_.has_pages_out(call.unmaps) &&
                        !survivors_in(call.unmaps, *memory, process_.handles().fork_barrier).empty();
     pending.vacated.push_back(call.unmaps);
   }
   if (pending.events > 0 || pending.is_race) {
-    // An event may be queued whose thread we have missed. But if it has taken cold pages away, that
-    // shows until we read it.
+    // An event may be queued whose thread we have missed. But if it has taken evicted pages away,
+    // that shows until we read it.
     evictions_.finish_unmapped(process_);
     const size_t steps = threads > 1 ? SIZE_MAX : kMappingsAtAGlance;
     pending.unmapped = evicted_part_of(

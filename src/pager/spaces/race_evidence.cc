@@ -62,7 +62,7 @@ void RaceEvidence::shorten_moves(Range unmapped) {
   }
 }
 
-std::optional<RaceEvidence::Remapped> RaceEvidence::opener() const {
+std::optional<RaceEvidence::Remapped> RaceEvidence::first_move() const {
   const auto* move = first_ ? std::get_if<Remapped>(&*first_) : nullptr;
   return move != nullptr ? std::optional(*move) : std::nullopt;
 }
@@ -72,11 +72,11 @@ bool RaceEvidence::ends_a_move(Range unmapped) const {
 }
 
 void RaceEvidence::look(PageMap& map, const Userfaultfd& faults) {
-  aftermaths_.clear();
+  unmap_results_.clear();
   const auto look_at = [&](const Change& change) {
     const auto* unmapped = std::get_if<Unmapped>(&change);
     if (unmapped != nullptr && view_ != nullptr && map.has_slots(unmapped->range)) {
-      aftermaths_.push_back(aftermath_of(unmapped->range, faults));
+      unmap_results_.push_back(result_of(unmapped->range, faults));
     }
   };
   if (first_) {
@@ -85,9 +85,8 @@ void RaceEvidence::look(PageMap& map, const Userfaultfd& faults) {
   std::ranges::for_each(changes_, look_at);
 }
 
-RaceEvidence::Aftermath RaceEvidence::aftermath_of(Range reported,
-                                                   const Userfaultfd& faults) const {
-  Aftermath after{reported, survivors_in(reported, *view_, faults)};
+RaceEvidence::UnmapResult RaceEvidence::result_of(Range reported, const Userfaultfd& faults) const {
+  UnmapResult after{reported, survivors_in(reported, *view_, faults)};
   // Only we can put a page into a registered mapping, so one that is there has been all along.
   for (const Range survivor : after.stayed) {
     view_->scan(survivor, [&](Range, Residence) { after.put_back = true; });
@@ -105,10 +104,10 @@ RaceEvidence::Aftermath RaceEvidence::aftermath_of(Range reported,
   return after;
 }
 
-std::vector<Range> RaceEvidence::what_went(Range reported, PageMap& map) {
+std::vector<Range> RaceEvidence::really_unmapped(Range reported, PageMap& map) {
   std::vector<Range> gone = {reported};
-  const auto after = std::ranges::find(aftermaths_, reported, &Aftermath::reported);
-  if (after == aftermaths_.end() || after->stayed.empty()) {
+  const auto after = std::ranges::find(unmap_results_, reported, &UnmapResult::reported);
+  if (after == unmap_results_.end() || after->stayed.empty()) {
     return gone;
   }
   if (has_call(reported, StoppedCall::kSucceeded) && !has_call(reported, StoppedCall::kFailed)) {
@@ -129,8 +128,8 @@ std::vector<Range> RaceEvidence::what_went(Range reported, PageMap& map) {
   return gone;
 }
 
-std::vector<Range> RaceEvidence::prelude(PageMap& map) {
-  return first_ && !opener() ? what_went(range_of(*first_), map) : std::vector<Range>();
+std::vector<Range> RaceEvidence::first_unmapped(PageMap& map) {
+  return first_ && !first_move() ? really_unmapped(range_of(*first_), map) : std::vector<Range>();
 }
 
 std::vector<RaceEvidence::Change> RaceEvidence::confirmed(PageMap& map) {
@@ -141,7 +140,7 @@ std::vector<RaceEvidence::Change> RaceEvidence::confirmed(PageMap& map) {
       narrowed.push_back(change);
       continue;
     }
-    for (const Range gone : what_went(unmapped->range, map)) {
+    for (const Range gone : really_unmapped(unmapped->range, map)) {
       narrowed.emplace_back(Unmapped{gone});
     }
   }

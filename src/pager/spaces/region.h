@@ -49,7 +49,7 @@ class Region {
   // The program has discarded these, but the kernel may not have acted yet. Evicting one now could
   // bring its old contents back later, in place of zeros.
   const PageSet& discard_pending() const { return discard_pending_; }
-  // Out, and nobody has sent for them.
+  // Out, and no transfer has claimed them.
   PageSet unclaimed() const { return out_ - arriving_; }
   bool is_empty() const { return (out_ | arriving_ | resident_ | discard_pending_).empty(); }
 
@@ -60,12 +60,12 @@ class Region {
   // What a missing page must be filled from.
   Slot source(size_t page) const { return out_.has(page) ? slot(page) : kNoSlot; }
 
-  // The way in.
+  // Page-in.
   void claim(const PageSet& pages) { arriving_ |= pages; }
   void unclaim(const PageSet& pages) { arriving_ -= pages; }
   void note_arrived(const PageSet& pages, bool keep_slots);
 
-  // The way out. Takes over the references in `slots`, and leaves those that the pages had there.
+  // Eviction. Takes over the references in `slots`, and leaves those that the pages had there.
   void note_evicted(const PageSet& pages, SlotOfPage& slots);
   // Has the unclaimed pages whose slots are still these aliases name the originals instead.
   void resolve_aliases(const PageSet& pages, const SlotOfPage& aliases);

@@ -92,7 +92,7 @@ void SpaceRegistry::add(Pointer space) {
   listen_to(epoll_, source, kNewMessages);
 }
 
-// The rest of the fork may need the pager, so each birth is awaited on a thread of its own.
+// The rest of the fork may need the pager, so each child is awaited on a thread of its own.
 void SpaceRegistry::add_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate) {
   Pointer space = make(std::move(handles), std::move(map));
   if (!gate) {
@@ -126,7 +126,7 @@ std::optional<pid_t> SpaceRegistry::await_first_thread(PagedSpace& space,
   const Instant start = monotonic_now();
   pollfd at_gate{space.process().uffd().fd().get(), POLLIN};
   for (int misses = 0; !ending_ && !space.process().gone() && misses < kMostMisses;) {
-    // A child in a nursery takes no fault.
+    // A child in a FreezerCgroup takes no fault.
     const bool born = ::poll(&at_gate, 1, kChildPollInterval / 1ms) > 0;
     const bool late = monotonic_now() - start > kParentPatience;
     // It may have been put into another cgroup straight away.
@@ -138,7 +138,7 @@ std::optional<pid_t> SpaceRegistry::await_first_thread(PagedSpace& space,
       gate.release_parents();
     }
     if (born || (late && !space.process().named())) {
-      misses += name_waits_for_memory(space) ? 0 : 1;  // So would the child.
+      misses += name_waits_for_memory(space) ? 0 : 1;  // The child waits for memory too.
       std::this_thread::sleep_for(kChildPollInterval);
     }
   }

@@ -11,8 +11,8 @@
 
 namespace spillway::pager {
 
-// All the address spaces of a container that have ties to the pager. Thread-safe, and may be
-// called with a space's lock held.
+// All the address spaces of a container that the pager has a userfaultfd for, and the epoll set on
+// which fault threads wait for them. Thread-safe, and it may be called with a LayoutLock held.
 class SpaceRegistry {
  public:
   using Pointer = std::shared_ptr<PagedSpace>;
@@ -25,7 +25,7 @@ class SpaceRegistry {
 
   // For a process that has no evicted pages. Forked children are added as their events are read.
   Pointer add_new(UffdHandles handles);
-  // How many children have cold pages and are not listed yet.
+  // How many children have evicted pages and are not listed yet.
   size_t unlisted_children() const;
   std::vector<Pointer> all() const;
   // Drops the spaces that no process uses any more, which frees their slots.
@@ -39,16 +39,17 @@ class SpaceRegistry {
 
   struct Call {
     Pointer space;
-    // Else it has new messages. They are told of once, so all of them must be read.
+    // If set, the space's fault queue has a fault. Otherwise its userfaultfd has new messages,
+    // which are reported only once, so all of them must be read.
     bool wakeup;
   };
-  // Each call wakes one waiting thread. Gives nothing once close() has been called.
+  // Blocks a fault thread until a space needs it. Gives nothing once close() has been called.
   std::optional<Call> wait_for_call();
   void close();
-  // Makes a call for each fault in the space's inbox that has had none.
+  // Wakes a fault thread for each fault in the space's queue that has not had one woken.
   void wake_servers_for(const Pointer& space);
 
-  // Whether a space's messages make calls. At first they always do.
+  // Whether a space's messages wake fault threads. At first they always do.
   enum class Listening : uint8_t { kAlways, kOnce, kNever };
   void set_listening(const PagedSpace& space, Listening listening);
 
@@ -64,7 +65,7 @@ class SpaceRegistry {
   Trace& trace_;
   Fd epoll_;
   Fd closed_;
-  Fd wakeup_;  // Counts the entries of summoned_to_.
+  Fd wakeup_;  // Counts the entries of wakeup_targets_.
 
   mutable std::shared_mutex mutex_;
   std::shared_ptr<FdKeepAlive> keep_alive_;

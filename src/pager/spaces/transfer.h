@@ -4,9 +4,9 @@
 
 namespace spillway::pager {
 
-// Missing pages of one region that somebody has undertaken to fill: either all from slots, or all
-// with zeros. It holds a reference to each slot, and its pages count as arriving, until it is given
-// to a PageInstaller.
+// Missing pages of one region that one thread has claimed, and must fill: either all from slots, or
+// all with zeros. It holds a reference to each slot, and its pages count as arriving, until it is
+// given to a PageInstaller.
 struct Transfer {
   bool zeros() const { return slots[0] == kNoSlot; }
   bool has(uintptr_t page) const {

@@ -9,16 +9,15 @@
 
 namespace spillway::pager {
 
-// What ties an address space to the pager. A forked child is born with ties of its own.
+// The userfaultfds of one address space. A forked child inherits a pair of its own.
 struct UffdHandles {
   Userfaultfd faults;
-  // Watches one page and reports only forks. A fork waits for each userfaultfd in turn, so while
-  // this one's event lies unread, neither side runs.
+  // Has one page registered, and reports only forks. A fork waits for each userfaultfd in turn, so
+  // while this one's event lies unread, neither side runs.
   Userfaultfd fork_barrier;
-  // Holds the space's name, since a fork event does not say which process it has made. The
-  // doorbell's page comes next.
+  // Holds the name that ProcessHandle describes. The fork barrier's page comes next.
   uintptr_t name_page = 0;
-  // Holds both userfaultfds, and those of all other spaces.
+  // Keeps both userfaultfds open, and those of all other spaces.
   std::shared_ptr<FdKeepAlive> keep_alive;
 
   Range fork_barrier_page() const { return Range::of_pages(name_page + kPageSize, 1); }
@@ -27,7 +26,7 @@ struct UffdHandles {
   Range pages() const { return Range::of_pages(name_page, 2); }
 };
 
-// What the pager needs, beyond ties, to evict from an address space.
+// What the pager gains by attaching to a process, and needs in order to evict from it.
 struct InjectedContext {
   std::unique_ptr<Helper> helper;
   MemoryView view;

@@ -77,8 +77,8 @@ void UffdReader::settle_layout() {
 
 // For when a message has just been seen. It may not read them all.
 void UffdReader::read_queued(const FaultTaker& take_fault) {
-  // At rest it is a fault, unless that is withdrawn and a change is made before we read. There is
-  // time for both only if we lose the processor, and then we ask again.
+  // If no event is on its way, the message is a fault, unless that is withdrawn and a change is
+  // made before we read. There is time for both only if we are preempted, and then we ask again.
   for (int tries = 1; true; ++tries) {
     const Instant asked_at = monotonic_now();
     if (process_.layout_is_changing()) {
@@ -89,15 +89,16 @@ void UffdReader::read_queued(const FaultTaker& take_fault) {
       return;
     }
   }
-  // Until a thread is found waiting for us, what a read brings could be an event that has only just
-  // begun. No fault could be served before the layout is at rest anyway.
+  // Do not read until some thread is found asleep in a layout call: the read could bring an event
+  // that no snapshot has seen. No fault could be served before the layout is at rest anyway.
   lock_.upgrade();
   std::optional<Tracer::PtraceStop> stop;
   const Instant start = monotonic_now();
   while (!read_if_expected(stop.has_value(), take_fault) && process_.layout_is_changing() &&
          process_.uffd().has_message()) {
-    // An event from process_madvise(), an io_uring or another process has no such thread. The hold
-    // is so that nobody forks before we have listened again, which would put it in doubt.
+    // An event from process_madvise(), an io_uring or another process has no such thread. It is
+    // read with the process stopped, so that no fork can begin meanwhile and leave its order in
+    // doubt.
     if (monotonic_now() - start >
         (process_.uffd().has_faults() ? kCallerPatienceAmidFaults : kCallerPatience)) {
       stop.emplace(process_.stop_threads());
@@ -108,14 +109,15 @@ void UffdReader::read_queued(const FaultTaker& take_fault) {
 }
 
 bool UffdReader::read_if_expected(bool or_else_anyway, const FaultTaker& take_fault) {
-  // The doorbell is asked last, so that what is foreseen precedes every fork that is yet to ring.
+  // The fork barrier is asked last, so that the calls in the snapshot precede any fork that it does
+  // not show.
   const bool was_forking = process_.fork_is_under_way();
   const PendingCalls pending = was_forking ? PendingCalls() : inspector_.snapshot();
   if ((was_forking || process_.fork_is_under_way()) && layout_.order_matters(kUserAddresses)) {
     layout_.settle_race(std::nullopt);
   } else if (pending.is_race) {
     // In a run of races, the other threads would else have no time to run, nor to be served, since
-    // a hold withdraws their faults.
+    // a ptrace stop withdraws their faults.
     if (monotonic_now() - layout_.last_race() < kRunOfRaces) {
       std::this_thread::sleep_for(kPauseBetweenRaces);
     }

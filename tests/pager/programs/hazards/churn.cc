@@ -54,7 +54,7 @@ void repeat_until_watched_is(bool wanted, const Pages& arena, int steps_enough,
       return;
     }
     if (std::chrono::steady_clock::now() > deadline) {
-      EXPECT(steps < steps_enough, "the arena is still {}", wanted ? "unwatched" : "watched");
+      EXPECT(steps < steps_enough, "the arena is still {}", wanted ? "unregistered" : "registered");
       fmt::print(stderr, "NOT TESTED: this machine is too slow for a mapping to churn\n");
       return;
     }

@@ -72,7 +72,7 @@ HAZARD(flood_by_read) {
   });
 }
 
-// In these, a process that has not been adopted yet passes the limit within one system call.
+// In these, a process that has no helper yet passes the limit within one system call.
 HAZARD(one_large_populate) {
   Pages pages = Pages::map(oversize_pages(), kPrivate | MAP_POPULATE);
   spill(pages);

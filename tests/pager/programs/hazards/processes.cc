@@ -30,7 +30,7 @@ HAZARD(fork_and_both_write) {
 }
 
 // All that is resident is shared with a sleeping child, and UFFDIO_MOVE refuses shared pages.
-// Its growth has the child adopted straight after the fork.
+// Its growth has the pager attach to the child straight after the fork.
 HAZARD(child_grows_at_once) {
   constexpr size_t kChildren = 4;
   const Pages pages = spilled();
@@ -42,7 +42,7 @@ HAZARD(child_grows_at_once) {
   }
 }
 
-// The call cannot be interrupted, so the child cannot be adopted after it has begun.
+// The call cannot be interrupted, so the pager cannot attach to the child after it has begun.
 HAZARD(child_makes_one_large_read_at_once) {
   Pages pages = spilled();
   const int holes = scratch_file();

@@ -1,4 +1,4 @@
-#include "pager/job.h"
+#include "container/supervision/job.h"
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -12,7 +12,7 @@
 #include "os/pidfd.h"
 #include "os/spawn.h"
 
-namespace spillway::pager {
+namespace spillway {
 namespace {
 
 constexpr Duration kForksFinishWithin = 5s;
@@ -20,7 +20,7 @@ constexpr int kForkCheckMilliseconds = 20;
 
 // A fork that spans a SIGSTOP to the process group and the SIGCONT after it makes a child that gets
 // only the first. A fork waits for us, and we stop with the group, so here that is no rare thing.
-void resume_those_born_stopped(const Cgroup& cgroup) {
+void resume_children_left_stopped(const Cgroup& cgroup) {
   for (const pid_t process : cgroup.processes()) {
     const auto stat = thread_stat(process);
     if (stat && stat->state == 'T' && ::getpgid(process) == ::getpgrp()) {
@@ -46,7 +46,7 @@ sigset_t signals_to_pass_on() {
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
                          const sigset_t& mask, call_ban::Rings rings) {
   const std::vector<char*> argv = to_argv(command);
-  call_ban::impose_on_self(rings);  // While we have the privilege. Else adoption tries again.
+  call_ban::impose_on_self(rings);  // While we have the privilege. Else attach() tries again.
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
   if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);
@@ -102,7 +102,7 @@ Job::Outcome Job::wait() const {
     if (signal == SIGCONT) {
       wary_until = monotonic_now() + kForksFinishWithin;
     } else if (wary) {
-      resume_those_born_stopped(cgroup_);
+      resume_children_left_stopped(cgroup_);
     }
   }
   Outcome outcome;
@@ -123,11 +123,11 @@ void Job::wait_for_orphans() const {
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
     if (const int signal = next_signal(); signal != 0) {
-      for (const pid_t process : cgroup_.processes()) {  // An id in `left` may be a stranger's now.
+      for (const pid_t process : cgroup_.processes()) {  // An id in `left` may have been reused.
         ::kill(process, signal);
       }
     }
   }
 }
 
-}  // namespace spillway::pager
+}  // namespace spillway

@@ -4,18 +4,18 @@
 
 #include "container/cgroups/cgroup.h"
 
-namespace spillway::pager {
+namespace spillway {
 
 // A small process that outlives the pager just long enough to kill the container.
 //
-// When a userfaultfd closes, the pages that were out read as zeros. The guardian shares the pager's
+// When a userfaultfd closes, the pages that were out read as zeros. The watchdog shares the pager's
 // table of descriptors, so every one stays open, even that of a child forked a moment ago, until no
 // process is left to read them.
 //
 // On cgroup v2 it also stands in for a pager that has been stopped: a container that then reaches
-// its throttle is frozen until the pager runs again, or it would be OOM-killed.
+// memory.high is frozen until the pager runs again, or it would be OOM-killed.
 //
-// Destroying this object dismisses the guardian.
+// Destroying this object dismisses the watchdog.
 class Watchdog {
  public:
   enum class Afterwards : uint8_t { kRemoveCgroup, kRestoreCgroup };
@@ -44,4 +44,4 @@ class Watchdog {
   Watched pager_;
 };
 
-}  // namespace spillway::pager
+}  // namespace spillway

@@ -9,7 +9,7 @@
 #include "container/cgroups/cgroup.h"
 #include "container/helper/call_ban.h"
 
-namespace spillway::pager {
+namespace spillway {
 
 // A command running in a cgroup, with our standard streams.
 class Job {
@@ -46,4 +46,4 @@ class Job {
   Fd go_;
 };
 
-}  // namespace spillway::pager
+}  // namespace spillway

@@ -1,4 +1,4 @@
-#include "pager/watchdog.h"
+#include "container/supervision/watchdog.h"
 
 #include <poll.h>
 #include <sched.h>
@@ -15,7 +15,7 @@
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
-namespace spillway::pager {
+namespace spillway {
 namespace {
 
 constexpr int kResumeCheckMilliseconds = 10;
@@ -54,7 +54,7 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
 
 [[noreturn]] void guard(const Cgroup& cgroup, const Watchdog::Watched& pager,
                         Watchdog::Afterwards afterwards) {
-  // Whatever kills the pager by its name, group or terminal should miss the guardian.
+  // Whatever kills the pager by its name, group or terminal should miss the watchdog.
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
@@ -101,4 +101,4 @@ Watchdog::~Watchdog() {
   }
 }
 
-}  // namespace spillway::pager
+}  // namespace spillway
