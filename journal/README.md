@@ -4,6 +4,12 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 is that of the version and the machine that its file names. [`docs/`](../docs/architecture.md) says how
 things are now.
 
+Older entries use the pager's earlier names. Room, warden, census, brake and guardian are now the memory budget,
+limit monitor, process scanner, throttle and watchdog; to adopt, watch and hold are to attach, register and stop
+with ptrace; a sweep, departure and vetting are a region reclaim, eviction batch and reference check; a shadow,
+sentry and lone fault are a pinned handler, the starvation monitor and a random fault; and the doorbell, nursery
+and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
+
 ## Results
 
 | | |
