@@ -355,7 +355,7 @@ void Mover::Move::write(PageMask lost) {
   mover_->pages_being_read_ -= size_;
   mover_->page_outs_.submit_move(versions_, job_.floor,
                                  job_.has_deadline() ? Precedence::kRepair : Precedence::kOrdinary,
-                                 *this);
+                                 job_.reason == Reason::kRescue, *this);
   mover_->context_.return_buffer(std::move(data_));
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxCallerBatches = 12;
 // A fault may be waiting for an eviction, and must not wait 100 ms.
 constexpr Duration kRerouteAfter = 30ms;
+// Nobody waits for a repair, and repair is what fills the links. Sending it twice would slow it.
+constexpr Duration kRerouteMovesAfter = 1s;
 // When a late write still beats its replacement, the delay is on this host's side, and more
 // replacements would only feed it. So for a while, writes get twice as long as that one took.
 constexpr Duration kLongestPatience = 4s;
@@ -53,9 +55,10 @@ PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
 }
 
 void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
-                           Completion& done) {
+                           bool is_rescue, Completion& done) {
   Batch& batch = batches_.emplace_back(Batch{true, floor, take_spare()});
   batch.precedence = precedence;
+  batch.can_wait = !is_rescue;
   batch.wait_until = floor == kAnyGrade ? context_.now() + kMovePatience : Instant();
   for (const Version& version : pages) {
     seal_into(batch, version.page, version.data, version.write_number);
@@ -259,6 +262,10 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
 
 // Two stalls in a row may be one dead rack. Each one after that doubles the wait.
 Duration PageOuts::patience_for(const Batch& batch) const {
+  if (batch.can_wait) {
+    return std::min<Duration>(kRerouteMovesAfter * bit(std::min(batch.stalls, kMaxDoublings)),
+                              kLongestPatience);
+  }
   const Duration least = context_.now() < congested_until_ ? congested_patience_ : kRerouteAfter;
   const unsigned doublings = std::clamp(batch.stalls, 1U, kMaxDoublings) - 1;
   return std::clamp<Duration>(kRerouteAfter * bit(doublings), least, kLongestPatience);

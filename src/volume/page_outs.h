@@ -28,9 +28,10 @@ class PageOuts {
     const std::byte* data;
   };
   // Rewrites pages to a stripe of grade `floor` or better. A page that has been overwritten or
-  // discarded by then is left alone, and so are all for which there is no room.
+  // discarded by then is left alone, and so are all for which there is no room. A rescue goes
+  // round a late donor as soon as a page-out does, and other moves only after a second.
   void submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
-                   Completion& done);
+                   bool is_rescue, Completion& done);
 
   // Ends the attempts that have been answered, and completes what is saved.
   void collect();
@@ -60,6 +61,7 @@ class PageOuts {
     PageMask unsaved = 0;
     PageMask unsent = 0;
     unsigned stalls = 0;
+    bool can_wait = false;  // Neither a program nor a reclaim is waiting for it.
     Precedence precedence = Precedence::kOrdinary;
     Instant wait_until{};                    // For a move: how long it may wait for room.
     Instant hopeful_until{};                 // And for a late write, if it has nowhere else to go.

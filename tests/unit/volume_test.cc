@@ -283,6 +283,18 @@ TEST(Volume, DoesNotHedgeARepairsReadsBecauseTheLinksAreFull) {
   EXPECT_EQ(volume.stats().hedged_reads, 0);
 }
 
+TEST(Volume, DoesNotSendARepairsWritesTwiceBecauseTheLinksAreFull) {
+  TestCluster cluster({.donors = 8, .racks = 8});
+  CheckedVolume volume(cluster, "3");
+  ASSERT_TRUE(volume.write(kAll));
+  const uint64_t before = volume.stats().rerouted_writes;
+  cluster.world().conditions.latency = 40ms;
+  cluster.crash(cluster.holders()[0]);
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume.stats().pages_repaired > 0; }, 10s));
+  ASSERT_TRUE(volume.becomes_whole());
+  EXPECT_EQ(volume.stats().rerouted_writes, before);
+}
+
 TEST(Volume, ReadsEachSurvivingCellOnlyOnceToRepairACodedStripe) {
   TestCluster cluster({.donors = 7, .racks = 7});
   CheckedVolume volume(cluster, "4+2");
