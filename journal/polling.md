@@ -50,6 +50,30 @@ virtual machine: at least 1.5 s of `redis`'s.
 
 Idle, with pages out, a pager takes 0.3% of a core and an agent 0.2 to 0.3%: counters, and leases.
 
+## Programs with many threads
+
+A fault holds up one thread. In an engine with eight, 600 µs of polling bought 35 µs of an eighth of the job, and
+polling was the largest part of the donors' CPU time. A volume of over 2 GiB also has more than one home, and each polled.
+
+The donor cannot see a program's threads, but the borrower can see its faults overlap. If one of the last 32 did, a
+read carries a flag, and catching it is worth 100 µs. Faults that come within a few tens of microseconds are still caught,
+and a program with one thread never sets the flag.
+
+The engines of `make bench` at 20% over, with one pager and eight donors, taken in turn on 16 busy cores. CPU seconds:
+
+| | the donors' event loops: 600 µs | 100 µs | their disk threads | clearing new slabs |
+|---|---|---|---|---|
+| `duckdb` (150 s of its own) | 15.3, 13.9 | 7.6, 6.9 | 1.7 to 2.3 | 7.1 to 9.6 |
+| `memcached` | 70.1, 48.1 | 21.1, 20.9 | 2.2 to 2.6 | 7.4 to 12.6 |
+
+Wall times varied twofold with the machine's other load, and showed no loss: 73 and 46 s against 72 and 40 for `memcached`.
+If no fault were caught at all, its 10,000 a second would cost it about 4%.
+
+So `duckdb`'s donors take 11 to 12% of its CPU time, against an aim of 10%. Half of that is the kernel clearing new slabs, and
+nearly all of this is the hypervisor's doing: `MADV_POPULATE_WRITE` takes 0.1 s a GiB on memory that was just freed, and 2.2 s
+on memory that the guest had reported as free. Keeping released slabs would not help, since `duckdb` leases 111 stripes and
+holds 106 at its peak. `memcached` misses the aim by far, with or without polling: it makes 400,000 small reads.
+
 ## A wrong guess: a poller will notice when it is in the way
 
 The first version backed off when a poll took long, taking that for preemption. With the borrower

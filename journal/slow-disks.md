@@ -125,3 +125,34 @@ Three older flaws came out on the way, each hidden by the one before:
   slow disks: 97 of 120 batches in a unit test, and now 34.
 - When a stripe on quick disks was full, the next batch went into holes on slow ones rather than wait a
   millisecond for the next lease. It now waits up to 10 ms.
+
+## Engines: what is saved is what is stored
+
+The aim was a third of the bytes saved for engines of 4 to 7 GiB. `duckdb` at 20% over sent its donors 18.0 GiB, and they saved
+12.6. Once the pager kept the slots of unchanged pages, it sent 7.0 to 7.9 and they saved 6.1 to 6.9: **half, not a third.**
+
+The guess was that many pages die young, and that a donor which knew could spare its disk. A request for that was built: the
+volume listed freed rows every 20 ms, and the donor forgot that they were dirty. Traces of every write and every freed row, replayed
+against a budget of 512 MiB for each copy, gave these bytes saved for a byte sent:
+
+| | GiB paged out | most stored at once | as it is | told of freed rows | and single pages, always |
+|---|---|---|---|---|---|
+| `duckdb`, freeing slots at page-in | 9.0 | 1.3 | 0.67 | 0.49 | 0.40 |
+| `duckdb`, keeping them | 3.5 | 3.1 | 0.81 | 0.79 | 0.79 |
+| `polars` | 2.8 | 2.7 | 0.82 | 0.82 | 0.82 |
+| `dask` | 3.1 | 3.0 | 0.83 | 0.83 | 0.83 |
+| `memcached` | 3.8 | 3.3 | 0.95 | 0.95 | 0.89 |
+| `lucene` | 3.8 | 2.4 | 0.97 | 0.92 | 0.80 |
+| `h2` | 7.2 | 5.3 | 1.04 | 1.01 | 0.92 |
+
+"As it is" takes whole blocks; a donor also gathers the pages of rewritten slabs, so the truth lies between the columns. The request
+paid only for a pager that no longer exists, and was dropped. So was a spell of saving shorter than 0.3 s, worth up to 0.06 in the
+replay, because that length is part of [what keeps the gauge honest](#three-more-changes). The order of saving made no difference.
+
+**The bound:** every stored page must be on both donors' disks, but for the last 0.8 s of them. For `duckdb` that is
+2 x 3.1 GiB less a budget of 1 to 1.4, or about 5 GiB. Only storing less can lower it.
+
+The same bound holds the bulk rate. `fio` writes 1.7 to 1.9 GiB/s to the test machine's disk, with 1 to 8 writers and 512 KiB to 4 MiB
+at a time. Eight donors that share it save 1.70, so a job that rewrites without pause pages out 0.85 to 0.89 GiB/s in two copies.
+With `park_limit = 0` it pages out 1.63, and as much in. The volume's thread then takes 1.6 µs a page for both copies, which
+would allow 2.4 GiB/s, and no function in its profile stands out.
