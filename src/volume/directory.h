@@ -67,6 +67,15 @@ class Directory {
     signposts_[column_of(place)] = signposts;
   }
 
+  // As PageStore::can_read(). Thread-safe.
+  bool can_read(std::span<const PageNumber> pages) const {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::all_of(pages, [&](PageNumber page) {
+      const PageEntry* entry = pages_.find(page);
+      return entry != nullptr && signposts_[column_of(entry->place)];
+    });
+  }
+
   // As PageStore::locate(). Thread-safe.
   bool locate(std::span<const PageNumber> pages, Urgency urgency, Ticket* tickets) const {
     const std::lock_guard lock(mutex_);

@@ -106,6 +106,9 @@ class PageStore {
   // For the statistics: a program had to wait this long for a page-in. Thread-safe.
   virtual void note_wait(Duration /*wait*/) {}
 
+  // Whether each page is on a responsive donor or on the local disk just now. Thread-safe.
+  virtual bool can_read(std::span<const PageNumber> /*pages*/) const { return false; }
+
   // Fills in each page's ticket for a PageReader. False if one is neither on a responsive donor nor
   // only on the local disk. Thread-safe, as are the two below.
   virtual bool locate(std::span<const PageNumber> pages, Urgency urgency,

@@ -69,6 +69,10 @@ class StripedVolume final : public Volume {
 
   void note_wait(Duration wait) override { waits_.record(wait); }
 
+  bool can_read(std::span<const PageNumber> pages) const override {
+    return parts_->layout.directory().can_read(pages);
+  }
+
   bool locate(std::span<const PageNumber> pages, Urgency urgency, Ticket* tickets) const override {
     context_.pages_demanded.fetch_add(pages.size(), std::memory_order_relaxed);
     return parts_->layout.directory().locate(pages, urgency, tickets);

@@ -130,3 +130,15 @@ def test_a_page_with_no_copy_left_raises_sigbus(cluster, contain, protection):
     assert outcome.status in (128 + signal.SIGBUS, -signal.SIGBUS)
     assert f"{int(address, 16) // PAGE * PAGE:x}" in outcome.log
     assert "wrong data" not in outcome.log
+
+
+def test_an_unchanged_page_is_sent_again_if_its_copies_were_lost_while_it_was_in(cluster, spilling):
+    container, puppet = spilling
+    puppet.cgroup.limit_file.write_text(str(192 * MIB))
+    wait_until(lambda: puppet.ask("check") == "ok" and puppet.bytes_out() == 0, "all is back")
+    for donor in cluster.hosts[1:]:
+        donor.kill()
+    wait_until(lambda: cluster[0].status()["borrowers"][0]["degraded_bytes"] > 0,
+               "the volume has noticed")
+    puppet.do("grow 192", "check")
+    assert container.finish().report["lost_pages"] == 0

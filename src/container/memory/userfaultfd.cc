@@ -117,7 +117,8 @@ std::optional<Userfaultfd::Message> Userfaultfd::read() const {
       }
       return Fault{round_down(detail.pagefault.address, kPageSize),
                    static_cast<pid_t>(detail.pagefault.feat.ptid),
-                   static_cast<uint16_t>(detail.pagefault.address % kPageSize)};
+                   static_cast<uint16_t>(detail.pagefault.address % kPageSize),
+                   (detail.pagefault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0};
     case UFFD_EVENT_FORK:
       return Forked{Fd(static_cast<int>(detail.fork.ufd))};
     case UFFD_EVENT_REMAP:

@@ -37,6 +37,7 @@ class Userfaultfd {
     uintptr_t page;
     pid_t thread;         // As the process's own namespace numbers it.
     uint16_t offset = 0;  // Within the page.
+    bool write = false;
 
     bool operator==(const Fault& other) const {
       return page == other.page && thread == other.thread;

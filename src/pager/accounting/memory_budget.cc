@@ -100,6 +100,7 @@ void MemoryBudget::announce(const Reading& reading) {
   plentiful_above_ = reading.watermarks.plenty + reading.watermarks.reserve / 2;
   short_below_ = reading.watermarks.reserve;
   admit_above_ = starved_ ? reading.watermarks.exhausted / 2 : reading.watermarks.admit;
+  kept_for_faults_ = starved_ ? 0 : (reading.watermarks.reserve - reading.watermarks.admit) / 4;
   behind_below_ = (reading.watermarks.reserve + reading.watermarks.admit) / 2;
   call_for_eviction();
   if (free_ > admit_above_) {
@@ -111,15 +112,15 @@ void MemoryBudget::set_limit(uint64_t bytes) {
   limit_ = static_cast<int64_t>(bytes);
 }
 
-bool MemoryBudget::has(uint64_t pages) const {
-  return free_ - bytes_of(pages) >= admit_above_;
+bool MemoryBudget::has(uint64_t pages, Priority priority) const {
+  return free_ - bytes_of(pages) >= admit_above_ + (priority == Priority::kBulk ? kept_for_faults_.load() : 0);
 }
 
-bool MemoryBudget::take(uint64_t pages, Duration patience) {
-  if (!has(pages)) {
+bool MemoryBudget::take(uint64_t pages, Priority priority, Duration patience) {
+  if (!has(pages, priority)) {
     measure();
     std::unique_lock lock(mutex_);
-    if (!relief_.wait_for(lock, patience, [&] { return has(pages) || closed_; })) {
+    if (!relief_.wait_for(lock, patience, [&] { return has(pages, priority) || closed_; })) {
       return false;
     }
   }

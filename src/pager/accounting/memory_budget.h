@@ -67,10 +67,13 @@ class MemoryBudget {
   bool plentiful() const { return free_ > plentiful_above_; }
   uint64_t limit() const { return limit_; }
 
-  bool has(uint64_t pages) const;
+  // A page-in that a thread is waiting for may have room that is kept from read-ahead and from new
+  // memory, so that it does not queue behind a burst of those.
+  enum class Priority : uint8_t { kFault, kBulk };
+  bool has(uint64_t pages, Priority priority = Priority::kFault) const;
   // False if there was no room within `patience`. Call settle() once the pages are in, or are not
   // going to be.
-  bool take(uint64_t pages, Duration patience);
+  bool take(uint64_t pages, Priority priority, Duration patience);
   void take_regardless(uint64_t pages);
   void settle(uint64_t pages);
 
@@ -108,6 +111,7 @@ class MemoryBudget {
   std::atomic<int64_t> short_below_ = 0;
   std::atomic<int64_t> behind_below_ = 0;
   std::atomic<int64_t> admit_above_ = 0;
+  std::atomic<int64_t> kept_for_faults_ = 0;
   std::atomic<Instant> reserve_enlarged_until_{};
   std::atomic<Instant> victims_expected_until_{};
   std::atomic<Instant> doubted_since_ = Instant::max();

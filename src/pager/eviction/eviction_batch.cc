@@ -157,7 +157,7 @@ void EvictionBatch::record(Region& region) {
   slots_.share(held_);
   size_t rank = 0;
   moved_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
-  region.note_evicted(moved_, old_slots_);
+  space_.map().note_evicted(base_, region, moved_, old_slots_);
   moved_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
   space_.evictions().note_staged();
   path_.trace.note(Trace::Kind::kEvicted, space_.process().short_name(), base_, moved_);
@@ -170,6 +170,7 @@ void EvictionBatch::record(Region& region) {
         "were evicted, and their mapping changed before they could go back (see docs/limits.md)",
         lost.size(), base_ + lost.next(0) * kPageSize, space_.process().pid());
   }
+  check_old_slots();
   (reference_check_->taken() - reference_check_->lost()).for_each([&](size_t page) {
     classify(page, buffer_ + page * kPageSize);
   });
@@ -180,6 +181,7 @@ void EvictionBatch::record(Region& region) {
 // data stays in the processor's cache. Reading fails if the process has gone, or the kernel has no
 // memory to do it with.
 void EvictionBatch::read_staging() {
+  check_old_slots();
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);
     left -= lot;
@@ -191,6 +193,19 @@ void EvictionBatch::read_staging() {
   }
 }
 
+// The donors that hold a slot may have failed since its page came back, and then the page in hand
+// may be the last good copy.
+void EvictionBatch::check_old_slots() {
+  std::vector<Slot> stored;
+  moved_.for_each([&](size_t page) {
+    if (const Slot old = slots_.original_of(old_slots_[page]);
+        old != kNoSlot && slots_.state_of(old) == Slots::State::kStored) {
+      stored.push_back(old);
+    }
+  });
+  old_slots_are_readable_ = path_.backing.can_read(stored);
+}
+
 void EvictionBatch::classify(size_t page, const std::byte* data) {
   if (is_all_zeros(data)) {
     slots_.set_original(new_slots_[page], kNoSlot);
@@ -199,7 +214,7 @@ void EvictionBatch::classify(size_t page, const std::byte* data) {
   }
   const Fingerprint fingerprint = fingerprint_of(data);
   if (const Slot old = slots_.original_of(old_slots_[page]);
-      old != kNoSlot && slots_.has_fingerprint(old, fingerprint)) {
+      old != kNoSlot && old_slots_are_readable_ && slots_.has_fingerprint(old, fingerprint)) {
     slots_.set_original(new_slots_[page], old);
     unchanged_.add(page);
     return;

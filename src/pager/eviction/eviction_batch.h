@@ -53,6 +53,7 @@ class EvictionBatch {
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
   void read_staging();
+  void check_old_slots();
   void classify(size_t page, const std::byte* data);
   void publish();
   void page_out();
@@ -71,6 +72,7 @@ class EvictionBatch {
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
   std::vector<Slot> held_;                         // Keeps a reference to each of the slots below.
   Region::SlotOfPage new_slots_;
+  bool old_slots_are_readable_ = false;
   Region::SlotOfPage old_slots_;
 
   PageSet zeros_;

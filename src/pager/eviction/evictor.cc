@@ -52,7 +52,7 @@ void Evictor::work(const Lane& lane) {
       if (enough) {
         break;
       }
-      if (!reclaim(victims_.next(), lane)) {
+      if (!reclaim(victims_.next(!budget.has(kRegionPages, MemoryBudget::Priority::kBulk)), lane)) {
         std::this_thread::sleep_for(500us);
       }
       const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
@@ -82,7 +82,7 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();
   }
-  feedback_.payoff = victims_.recent_payoff();
+  feedback_.return_rate = victims_.return_rate();
   feedback_.bytes_out = victims_.bytes_out();
   return true;
 }

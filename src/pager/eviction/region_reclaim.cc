@@ -28,7 +28,7 @@ RegionReclaim::RegionReclaim(const PageOutPath& path, const Victim& victim,
       injected_(injected),
       base_(victim.base),
       thorough_(victim.thorough()),
-      sample_(victim.extent == Victim::Extent::kSample),
+      sample_(victim.extent == Extent::kSample),
       lane_(lane),
       kept_(path.exit_pages.in_region(space_.process().pid(), *injected.helper, base_)) {}
 

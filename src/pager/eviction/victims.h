@@ -2,19 +2,12 @@
 
 #include <set>
 
+#include "pager/policy/ranking.h"
 #include "pager/spaces/space_registry.h"
 
 namespace spillway::pager {
 
 struct Victim {
-  enum class Extent : uint8_t {
-    kSample,  // A few pages, to find out how cold the region is.
-    kEasy,
-    // The awkward pages too: those shared with another process, and those that can be evicted only
-    // while the process is held still.
-    kThorough,
-  };
-
   bool thorough() const { return extent == Extent::kThorough; }
 
   SpaceRegistry::Pointer space;
@@ -29,7 +22,7 @@ class Victims {
   explicit Victims(SpaceRegistry& spaces) : spaces_(spaces) {}
 
   // Takes each space's lock in turn. The region is not given out again until finish().
-  std::optional<Victim> next();
+  std::optional<Victim> next(bool faults_wait_for_room);
   // The same for a sample, if lone faults have been costly enough to pay for one.
   std::optional<Victim> next_to_sample();
   // If some of the pages were shared, the same region of every other process comes next: a shared
@@ -37,17 +30,17 @@ class Victims {
   void finish(const Victim& victim, bool some_were_shared);
 
   // What the latest evictions have achieved.
-  Payoff recent_payoff() const { return recent_payoff_; }
+  float return_rate() const { return return_rate_; }
   uint64_t bytes_out() const { return bytes_out_; }
 
  private:
   using Key = std::pair<const PagedSpace*, uintptr_t>;
 
-  void rank(Instant now);
+  void rank(bool faults_wait_for_room, Instant now);
   std::optional<Victim> take_from(std::vector<Victim>& best_last);
 
   SpaceRegistry& spaces_;
-  std::atomic<Payoff> recent_payoff_ = 0;
+  std::atomic<float> return_rate_ = 0;
   std::atomic<uint64_t> bytes_out_ = 0;
 
   std::mutex mutex_;

@@ -31,7 +31,9 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
   const bool using_reserve = refused_before && transfer.demand &&
                              !transfer.space->process().injected() &&
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
-  if (path.budget.take(transfer.pages.size(), using_reserve ? 0s : patience)) {
+  const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
+ : MemoryBudget::Priority::kBulk;
+  if (path.budget.take(transfer.pages.size(), priority, using_reserve ? 0s : patience)) {
     if (refused_before) {
       refused_since = Instant::max();
     }

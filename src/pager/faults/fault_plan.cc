@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -20,8 +22,11 @@ class Planner final : public PageView {
     if (plan_.paged_out && !note_waiter() && on_its_way) {
       return std::nullopt;
     }
+    if (plan_.paged_out) {
+      region_.heat.note_fault(index_, now_);
+    }
     if (!outlook) {
-      region_.heat.note_fault(index_, 0, now_);  // So that the busiest pages are spared.
+      region_.heat.note_singled_out(PageSet::only(index_));  // So that the busiest pages are spared.
     }
     // Most likely it has arrived since the fault, which then says nothing of what is needed next.
     const bool outdated = !plan_.paged_out && region_.resident().has(index_);
@@ -36,6 +41,12 @@ class Planner final : public PageView {
     claim_demand(with_fault ? parts[0].pages : PageSet());
     for (const Fetch::Part& part : parts.subspan(with_fault ? 1 : 0)) {
       claim_ahead(part, fetch.backwards);
+    }
+    if (fault_.write && KNOB("WR", 1)) {
+      std::ranges::for_each(plan_.ahead, [](Transfer& transfer) { transfer.for_writing = true; });
+      if (plan_.demand) {
+        plan_.demand->for_writing = true;
+      }
     }
     plan_.random = fetch.random;
     return std::move(plan_);
@@ -97,10 +108,10 @@ class Planner final : public PageView {
       return;
     }
     const bool as_seen = region_.out().has(index_) == plan_.paged_out;
-    const PageSet pages =
-        PageSet::only(index_) | (as_seen ? along & missing_in(base_, region_) : PageSet());
+    const PageSet own = PageSet::only(index_);
+    const PageSet others = as_seen ? (along & missing_in(base_, region_)) - own : PageSet();
+    const PageSet pages = own | others.first(kMaxBatchPages - 1);
     claim_in_batches(space_, base_, region_, pages, slots_, plan_.ahead);
-    CHECK(plan_.ahead.size() == 1);
     plan_.demand = std::move(plan_.ahead.back());
     plan_.demand->demand = fault_;
     plan_.ahead.pop_back();

@@ -24,9 +24,9 @@ constexpr int kMostTurnsInVain = 8;
 
 FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
                                 Duration round_trip) {
-  return {.exchange = budget.plentiful() && KNOB("PLENTY", 1)
-                          ? std::numeric_limits<Payoff>::infinity()
-                          : feedback.payoff.load(),
+  return {.return_rate = budget.plentiful() && KNOB("PLENTY", 1)
+                          ? 0
+                          : feedback.return_rate.load(),
           .round_trip = round_trip,
           .largest_window = std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages,
                                                size_t(KNOB("WINDOW", kLargestWindow)))};
@@ -50,12 +50,12 @@ class FaultServer::Server {
   void run() {
     while (auto call = spaces_.wait_for_call()) {
       space_ = std::move(call->space);
+      FaultQueue& fault_queue = space_->fault_queue();
       if (!call->wakeup) {
+        fault_queue.expect_server();
         space_->reader().read_all();
       }
-      FaultQueue& fault_queue = space_->fault_queue();
-      if (const auto fault = call->wakeup ? fault_queue.take_after_wakeup()
-                                          : fault_queue.take(FaultQueue::kAnyThread)) {
+      if (const auto fault = fault_queue.take_after_wakeup()) {
         spaces_.wake_servers_for(space_);
         const bool random = serve(*fault);
         if (KNOB("SHADOW", 1) == 2 || (random && KNOB("SHADOW", 1) == 1)) {

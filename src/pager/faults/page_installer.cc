@@ -81,7 +81,7 @@ void PageInstaller::install_together(std::span<const Transfer> transfers) {
     std::copy_n(transfer.slots.begin(), transfer.pages.size(), slots.begin() + count);
     count += transfer.pages.size();
   }
-  const bool admitted = path_.budget.take(count, 0s);
+  const bool admitted = path_.budget.take(count, MemoryBudget::Priority::kFault, 0s);
   const PageMask lost =
       admitted ? reader_.read(std::span(slots).first(count), buffer_.data(), Urgency::kDemand) : 0;
   for (const Transfer& transfer : transfers) {
@@ -235,7 +235,7 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
 
 void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const PageSet& pages) {
   const Instant now = monotonic_now();
-  region.note_arrived(pages, region.heat.rewrites.worth_keeping_slots());
+  region.note_arrived(pages, !transfer.for_writing && region.heat.rewrites.worth_keeping_slots());
   if (transfer.zeros()) {
     path_.counters.zero_filled += pages.size();
   } else {

@@ -43,6 +43,9 @@ class BackingStore {
   // Whether a write is waiting for the volume.
   bool congested() const { return waiting_writes_ > 0; }
 
+  // For stored slots: whether the volume could give all of them back at once.
+  bool can_read(std::span<const Slot> slots) const { return slots.empty() || store_.can_read(slots); }
+
   void note_wait(Duration wait) { store_.note_wait(wait); }
 
   // Stops the loop and ends every wait: writes are dropped and reads lose their pages.

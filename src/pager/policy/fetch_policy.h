@@ -17,10 +17,19 @@ class FetchPolicy {
 
   // What bringing in more than the faulting page would cost just now.
   struct Outlook {
-    Payoff exchange;        // Of the pages that would be evicted to make room.
+    float return_rate;      // See FaultAround::Stakes.
     Duration round_trip;    // To fetch one page.
     size_t largest_window;  // In pages.
   };
+
+  // What the threads of a process learn together.
+  struct Shared {
+    FaultAround page_ins;
+    FaultAround first_touches;
+    Sequential::Offers offers;
+  };
+
+  explicit FetchPolicy(Shared& shared) : shared_(shared) {}
 
   Fetch choose(const Fault& fault, const Outlook& outlook, PageView& view);
 
@@ -29,11 +38,11 @@ class FetchPolicy {
   }
 
  private:
-  void choose_page_ins(const Fault& fault, const Outlook& outlook, PageView& view, Fetch& fetch);
-  void choose_zeros(const Fault& fault, const Outlook& outlook, PageView& view, Fetch& fetch);
+  void note_in_heat(const Fault& fault, bool continued, PageView& view, Fetch& fetch);
 
-  Sequential page_ins_;
-  Sequential first_touches_;
+  Shared& shared_;
+  Sequential page_ins_{shared_.offers};
+  Sequential first_touches_{shared_.offers};
   Strided strided_;
 };
 

@@ -2,41 +2,34 @@
 
 #include <cmath>
 
+#include "base/knob.h"
+
 namespace spillway::pager {
 namespace {
 
-constexpr float kStreamedPagesPerFault = 8;
-// A program often turns back over what it has just passed, so that becomes a victim gradually.
-constexpr int kCoolingRate = 50;
-constexpr Duration kLately = 2s;
+// What it costs to evict a page and bring it back, in microseconds of work or waiting.
+constexpr float kCleanPageCost = 6;
+#define kFaultCost float(KNOB("FCOST", 60))
 
-constexpr size_t kBlockPages = 16;
-constexpr size_t kFaultsForBlock = 3;
-constexpr float kMarginForBlock = 12;
-constexpr float kMarginForRegion = 6;
-constexpr float kMarginForSample = 16;
-constexpr float kMostUndone = 0.3;
-constexpr uint16_t kFirstTouchesForRegion = 12;
+// So many pages back count for as much as the experience of other regions.
+constexpr float kPagesForOwnRecord = 16;
+
+// A program often turns back over what it has just used, so that becomes a victim gradually.
+#define kCoolingRate float(KNOB("COOL", 50))
 
 // Between 1/4 and 1. It scatters victims among regions of like age, so that a later scan finds its
 // missing pages spread thin: they are fetched while it computes, and they show where it has got to.
 float jitter_of(uintptr_t base) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   const float even = static_cast<float>(base / kRegionBytes * kGoldenRatio >> 40) / (1 << 24);
-  return std::exp2(-2 * even);
+  return std::exp2(-KNOB("JIT", 2) * even);
 }
 
-// From 1 at the time down to 0 when it is no longer lately.
-float fading_since(Instant then, Instant now) {
-  return std::max(0.0F, 1 - to_seconds<float>(now - then) / to_seconds<float>(kLately));
+Experience::Outcome operator-(Experience::Outcome all, const Experience::Outcome& part) {
+  return all += {-part.page_seconds, -part.pages_back, -part.faults, -part.evictions};
 }
 
 }  // namespace
-
-Payoff Experience::exchange() const {
-  const float share = undone / (sweeps + 1);
-  return all.payoff() * std::clamp(2 - 2 * share / kMostUndone, 0.0F, 1.0F);
-}
 
 Heat::Heat(uintptr_t base, Instant now)
     : jitter_(jitter_of(base)), alive_at_(now), passed_at_(now) {}
@@ -51,16 +44,10 @@ void Heat::set_out(size_t pages, Instant now) {
   out_ = pages;
 }
 
-Payoff Heat::payoff_over_last(size_t faults, Instant now) const {
-  const double since = faults_ < faults ? 0 : fault_exposures_[(faults_ - faults) % kFaultsKept];
-  return static_cast<Payoff>(exposure(now) - since) /
-         static_cast<float>(std::min<size_t>(faults_ + 1, faults));
-}
-
 void Heat::note_passed(Instant now) {
   const Duration period = now - std::exchange(passed_at_, now);
   due_ = now + std::min(period, std::exchange(last_period_, period));
-  alive_at_ = scan_due_ = due_;
+  alive_at_ = now;
   sample_ = {};
 }
 
@@ -70,7 +57,11 @@ void Heat::note_expected(Instant now) {
 }
 
 void Heat::note_arrived(size_t pages, const PageSet& still_out, Instant now) {
-  arrived_ += pages;
+  // The pages of a sample say nothing of the absence before.
+  if (sampled_at_ <= last_.began || out_ > Sample::kPages) {
+    last_.pages_back += pages;
+    last_.last_return = now;
+  }
   set_out(still_out.size(), now);
   sample_.note_still_out(still_out, now);
 }
@@ -80,60 +71,71 @@ void Heat::note_singled_out(const PageSet& pages) {
   pages.for_each([&](size_t page) {
     PageHistory& history = pages_[page];
     history.returns = std::min(history.returns + 1, 3);
-    history.sweeps_spared = (1U << history.returns) - 1;
+    history.evictions_spared = (1U << history.returns) - 1;
   });
 }
 
-size_t Heat::note_fault(size_t page, Payoff exchange, Instant now) {
-  note_expected(now);
-  note_singled_out(PageSet::only(page));
+void Heat::note_fault(size_t page, Instant now) {
+  ++last_.faults;
   if (sample_.has(page)) {
     sample_.note_fault(now);
-    if (out_ <= 2 * Sample::kPages && sample_.payoff(now) * kMarginForSample < exchange) {
-      return kRegionPages;
+  }
+}
+
+float Heat::appraise(const Experience& experience, float page_out_cost, Instant now) {
+  float best = 0;
+  const auto consider = [&](Evidence evidence, float seconds, float least_faults_per_page) {
+    const float usual = experience.faults_per_page(evidence);
+    const float own = (static_cast<float>(std::min(last_.faults, last_.pages_back)) + usual * kPagesForOwnRecord) /
+                      (static_cast<float>(last_.pages_back) + kPagesForOwnRecord);
+    const float faults = std::max(own, least_faults_per_page);
+    const float merit = seconds / (1 + seconds * experience.return_rate(evidence) * float(KNOB("TRUST", 1))) /
+                        (kCleanPageCost + page_out_cost + faults * kFaultCost);
+    if (merit > best) {
+      best = merit;
+      best_evidence_ = evidence;
     }
-  }
-
-  // The fewer the faults that an estimate rests on, the wider the margin it needs against chance.
-  const auto beats = [&](size_t faults, float margin) {
-    return faults_ - faults_at_sweep_ >= faults &&
-           payoff_over_last(faults, now) * margin < exchange;
   };
-  const size_t around = beats(kFaultsKept, kMarginForRegion)      ? kRegionPages
-                        : beats(kFaultsForBlock, kMarginForBlock) ? kBlockPages
-                                                                  : 1;
-  fault_exposures_[faults_++ % kFaultsKept] = exposure(now);
-  undone_ |= around == kRegionPages;
-  return around;
-}
-
-size_t Heat::note_first_touch() {
-  first_touches_ = std::min<uint16_t>(first_touches_ + 1, kFirstTouchesForRegion);
-  return first_touches_ == kFirstTouchesForRegion ? kRegionPages : 1;
-}
-
-Payoff Heat::payoff(const Experience& experience, Instant now) const {
-  const bool measured = faults_ >= kFaultsKept;
-  const Payoff by_rate = payoff_over_last(kFaultsKept, now);
+  const float idle = std::max(to_seconds<float>(now - alive_at_), 0.0F);
   if (now < due_) {
-    const Duration absence = std::min(due_ - now, (now - passed_at_) * kCoolingRate);
-    // Whatever else touches the region meanwhile spoils the prediction.
-    const Score& like_it = experience.behind_streams;
-    const float spoiling =
-        std::max(measured ? 1 / by_rate : 0, like_it.faults / (like_it.page_seconds + 1));
-    return 1 / (1 / (to_seconds<float>(absence) * kStreamedPagesPerFault * jitter_) + spoiling);
+    const float period = std::min(to_seconds<float>(due_ - now), idle * kCoolingRate);
+    consider(Evidence::kScanPeriod, period * jitter_, experience.faults_per_page(Evidence::kScanPeriod));
+    return best;
   }
-  const Payoff by_age = std::max(to_seconds<float>(now - alive_at_) * jitter_, sample_.payoff(now));
-  if (!measured) {
-    return by_age;
+  consider(last_.began == Instant() ? Evidence::kNeverEvicted : Evidence::kIdle, idle * jitter_, 0);
+  consider(Evidence::kSample, sample_.payoff(now), sample_.has_faulted() && KNOB("SF", 1) ? 1 : 0);
+  if (last_.pages_back > 0 && last_.began != Instant()) {
+    // The pages that have come back are likelier to be hot than those that are still out.
+    const float absence =
+        std::min(outcome(now).page_seconds / static_cast<float>(last_.pages_back),
+                 to_seconds<float>(last_.last_return - last_.began));
+    consider(Evidence::kLastAbsence,
+             std::min(absence * absence / (absence + idle * float(KNOB("FADE", 1)) + 1e-6F), idle * kCoolingRate), 0);
   }
-  // Pages that have just come back are likelier to be hot than those that set the rate.
-  return std::max(by_age,
-                  std::min(by_rate, to_seconds<float>(now - std::max(swept_at_, passed_at_))));
+  return best;
+}
+
+Experience::Outcome Heat::outcome(Instant now) const {
+  return {.page_seconds = static_cast<float>(exposure(now) - last_.exposure_before),
+          .pages_back = static_cast<float>(last_.pages_back),
+          .faults = static_cast<float>(std::min(last_.faults, last_.pages_back)),
+          .evictions = 1};
+}
+
+uint64_t Heat::report(Experience& experience, Instant now) {
+  if (evicted_ > 0) {
+    last_.clock = experience.clock();
+  }
+  const Experience::Outcome so_far = outcome(now);
+  if (last_.began != Instant() && experience.is_recent(last_.clock)) {
+    experience.add(last_.evidence, so_far - reported_);
+  }
+  reported_ = so_far;
+  return std::exchange(evicted_, 0);
 }
 
 Duration Heat::ignorance(Instant now) const {
-  return now < due_ || is_being_sampled() ? 0s : now - std::max(sampled_at_, swept_at_);
+  return now < due_ || is_being_sampled() ? 0s : now - std::max(sampled_at_, last_.began);
 }
 
 PageSet Heat::sample(const PageSet& resident, const PageSet& out, Instant now) {
@@ -145,7 +147,7 @@ PageSet Heat::sample(const PageSet& resident, const PageSet& out, Instant now) {
 
 PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
   // If most of a region comes back page by page, no page in it is much hotter than another.
-  if (faults_ - faults_at_sweep_ > kRegionPages / 2) {
+  if (last_.faults > kRegionPages / 2) {
     pages_ = std::vector<PageHistory>();
   }
   PageSet victims = resident;
@@ -153,43 +155,22 @@ PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
     PageHistory& history = pages_[page];
     if (out.has(page)) {
       history = {};
-    } else if (history.sweeps_spared > 0) {
-      --history.sweeps_spared;
+    } else if (history.evictions_spared > 0) {
+      --history.evictions_spared;
       victims.remove(page);
     }
   }
   set_out((out | victims).size(), now);
   sample_ = {};
-  const float fading = fading_since(swept_at_, now);
-  earlier_sweeps_ = (earlier_sweeps_ + 1) * fading;
-  earlier_undone_ = (earlier_undone_ + (undone_ ? 1.0F : 0.0F)) * fading;
-  swept_at_ = now;
-  exposure_at_sweep_ = exposure_;
-  faults_at_sweep_ = faults_;
-  arrived_ = 0;
-  undone_ = false;
-  first_touches_ = 0;
-  swept_behind_stream_ = now < due_;
+  reported_ = {};
+  page_ins.note_eviction();
+  last_ = {.began = now,
+           .exposure_before = exposure_,
+           .clock = last_.clock,
+           .evidence = best_evidence_};
+  evicted_ += victims.size();
   note_expected(now);
   return victims;
-}
-
-void Heat::contribute(Experience& experience, Instant now) const {
-  if (now - swept_at_ > kLately) {
-    return;
-  }
-  const auto page_seconds = static_cast<float>(exposure(now) - exposure_at_sweep_);
-  const auto faults = static_cast<float>(faults_ - faults_at_sweep_);
-  const float fading = fading_since(swept_at_, now);
-  experience.sweeps += 1 + earlier_sweeps_ * fading;
-  experience.undone += (undone_ ? 1.0F : 0.0F) + earlier_undone_ * fading;
-  experience.all.page_seconds += page_seconds;
-  experience.all.faults +=
-      faults + std::max(0.0F, static_cast<float>(arrived_) - faults) / kStreamedPagesPerFault;
-  if (swept_behind_stream_) {
-    experience.behind_streams.page_seconds += page_seconds;
-    experience.behind_streams.faults += faults;
-  }
 }
 
 }  // namespace spillway::pager

@@ -22,6 +22,7 @@ class Sample {
 
   // Whether so much of it has come back that it tells little more.
   bool is_spent() const { return out_.size() <= kPages / 2; }
+  bool has_faulted() const { return between_faults_.has_value(); }
   // Page-seconds for each fault, leaning on the latest.
   float payoff(Instant now) const;
 

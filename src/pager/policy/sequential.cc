@@ -9,8 +9,9 @@ namespace spillway::pager {
 namespace {
 
 constexpr intptr_t kPage = kPageSize;
-constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages.
-constexpr size_t kLongRun = 64;              // Also the most that a fault waits for.
+constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages; a long one, fifteen.
+constexpr size_t kLongRun = kMaxFaultPages;
+#define kOfferedFrom size_t(KNOB("OFFER", 8))
 constexpr size_t kWithScanFault = 16;
 // A run of this length looks over resident memory for more, so far for each of its pages.
 #define kCrossesGapsFrom size_t(KNOB("CROSS", 16))
@@ -68,18 +69,31 @@ size_t reach_of(size_t length) {
   return length < kCrossesGapsFrom ? kWidestStep / kPage : length * kReachPerPage;
 }
 
-bool is_just_beyond(uintptr_t page, uintptr_t place, int direction) {
-  return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < kWidestStep;
+bool is_just_beyond(uintptr_t page, uintptr_t place, int direction, size_t length = 0) {
+  const uintptr_t widest = length < size_t(KNOB("WIDE", 32)) ? kWidestStep : 4 * kWidestStep;
+  return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < widest;
+}
+
+bool continues(const Run& run, uintptr_t page) {
+  return run.direction != 0 &&
+         (page == run.marker || is_just_beyond(page, run.frontier, run.direction, run.length));
 }
 
 }  // namespace
 
-Sequential::Run* Sequential::find(uintptr_t page) {
+Run* Sequential::find(uintptr_t page, PageView& view) {
   for (Run& run : runs_) {
-    if (run.direction != 0 &&
-        (page == run.marker || is_just_beyond(page, run.frontier, run.direction))) {
+    if (continues(run, page) || (page == run.position && run.last_fault == faults_)) {
       return &run;
     }
+  }
+  Run offered;
+  view.update_heat(region_of(page), [&](Heat& heat) {
+    offered = continues(heat.expected_run, page) ? std::exchange(heat.expected_run, {}) : Run();
+  });
+  if (offered.direction != 0) {
+    offers_.taken[offered.offer % offers_.taken.size()] = offered.offer;
+    return &(make_way(false) = offered);
   }
   for (Run& run : runs_) {
     if (run.direction != 0 && run.proven == 0 && is_just_beyond(page, run.position - kPage, -1)) {
@@ -90,13 +104,24 @@ Sequential::Run* Sequential::find(uintptr_t page) {
   return nullptr;
 }
 
+void Sequential::offer(Run& run, PageView& view) {
+  run.offer = run.observable && run.length >= kOfferedFrom ? ++offers_.last : 0;
+  for (const uintptr_t page : {run.marker, run.frontier}) {
+    if (run.offer != 0 && page != 0) {
+      view.update_heat(region_of(page), [&](Heat& heat) { heat.expected_run = run; });
+    }
+  }
+}
+
 // The run that has gone longest without a fault is taken to have ended.
-Sequential::Run& Sequential::make_way(bool long_run) {
+Run& Sequential::make_way(bool long_run) {
   const auto pool = std::span(runs_).subspan(long_run ? kPoolSize : 0, kPoolSize);
   Run& oldest = *std::ranges::max_element(pool, {}, [&](const Run& run) {
     return run.direction == 0 ? UINT32_MAX : faults_ - run.last_fault;
   });
-  conclude(oldest, false);
+  if (oldest.offer == 0 || offers_.taken[oldest.offer % offers_.taken.size()] != oldest.offer) {
+    conclude(oldest, false);
+  }
   return oldest = {};
 }
 
@@ -109,12 +134,14 @@ void Sequential::conclude(const Run& run, bool outlasted) {
 }
 
 bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
-  Run* run = find(page);
+  Run* run = find(page, view);
   if (run == nullptr) {
     return false;
   }
-  conclude(*run, true);
-  run->proven = run->length;
+  if (page != run->position) {  // Else the same fault has come again, for lack of room.
+    conclude(*run, true);
+    run->proven = run->length;
+  }
   if (run->proven >= kLongRun && run < &runs_[kPoolSize]) {
     run = &(make_way(true) = std::exchange(*run, {}));
   }
@@ -127,22 +154,34 @@ bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view
   } else {
     extend(*run, costs, view, fetch);
   }
+  offer(*run, view);
   return true;
 }
 
-size_t Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
+bool Sequential::is_marker(uintptr_t page) const {
+  return std::ranges::count(std::span(runs_).subspan(kPoolSize), page, &Run::marker) > 0;
+}
+
+void Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
   Run& run = make_way(false) = {.position = page, .last_fault = ++faults_, .direction = 1};
   extend(run, costs, view, fetch);
-  return run.length;
+  offer(run, view);
 }
 
 void Sequential::extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch) {
-  const size_t wanted =
+  const size_t advised =
       std::min(lengths_.choose(run.proven, costs.fault) - run.proven, costs.largest_window);
+  pages_per_fault_ +=
+      (static_cast<float>(std::min(advised, kLongRun)) - pages_per_fault_) / kWindowsRemembered / 2;
+  const uintptr_t base = region_of(run.position);
+  const Range ahead = run.direction > 0 ? Range{run.position, base + kRegionBytes}
+                                        : Range{base, run.position + kPageSize};
+  const PageSet around = costs.around & PageSet::within(base, ahead);
+  const size_t wanted = std::max(advised, (around & view.missing(base)).size());
   fetch.add(run.position);
   Cursor cursor(view, run.position, run.direction);
   cursor.skip();
-  const size_t reach = std::max(wanted - 1, reach_of(run.proven));
+  const size_t reach = std::max(std::max(wanted, around.size()) - 1, reach_of(run.proven));
   size_t taken = 1 + cursor.take(std::min(wanted, kLongRun) - 1, reach, fetch);
   if (taken == kLongRun && wanted > taken) {
     fetch.end_part();

@@ -19,40 +19,46 @@ class Sequential {
   struct Costs {
     float fault;            // As a number of pages fetched.
     size_t largest_window;  // In pages.
+    PageSet around;         // Pages of the fault's region that are wanted in any case.
   };
+
+  // Threads often share a scan. So a run is also left in the region where it is expected next, for
+  // any thread to take over. This tells the first owner which have been taken.
+  struct Offers {
+    std::atomic<uint32_t> last = 0;
+    std::array<std::atomic<uint32_t>, 1024> taken{};
+  };
+
+  explicit Sequential(Offers& offers) : offers_(offers) {}
 
   // For a fault on a missing page. False, with nothing added, if it continues no run.
   bool continue_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch);
-  // Returns how many pages it chose.
-  size_t start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch);
+  void start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch);
 
+  // Whether the fault is the marker of a scan.
+  bool is_marker(uintptr_t page) const;
+  // How many faults each page has cost lately, by RunLengths' advice alone.
+  float faults_per_page() const { return 1 / pages_per_fault_; }
   // What the thread went through on its way to the fault that last continued a run.
   Range passed() const { return passed_; }
 
  private:
-  struct Run {
-    uintptr_t position = 0;  // The latest fault.
-    uintptr_t frontier = 0;  // The first page that has not been sent for.
-    uintptr_t marker = 0;
-    uint32_t last_fault = 0;  // By the count of this thread's faults.
-    uint16_t proven = 0;      // The length that it had outlasted at that fault.
-    uint16_t length = 0;      // With what has been sent for since.
-    int8_t direction = 0;     // Zero for a free entry.
-    bool observable = false;  // Whether a fault at the frontier would follow the last page fetched.
-  };
   static constexpr size_t kPoolSize = 64;
 
-  Run* find(uintptr_t page);
+  Run* find(uintptr_t page, PageView& view);
+  void offer(Run& run, PageView& view);
   Run& make_way(bool long_run);
   void extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch);
   void scan_on(Run& run, bool overran, const Costs& costs, PageView& view, Fetch& fetch);
   void conclude(const Run& run, bool outlasted);
 
+  Offers& offers_;
   // Short runs first, then long ones, so that random faults push out no scan.
   std::array<Run, 2 * kPoolSize> runs_{};
   uint32_t faults_ = 0;
   RunLengths lengths_;
   float scans_going_on_ = 1;  // The share of recent windows that were followed by another.
+  float pages_per_fault_ = 1;
   Range passed_;
 };
 

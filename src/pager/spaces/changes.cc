@@ -56,7 +56,7 @@ std::vector<Range> without(std::vector<Range> ranges, Range hole) {
   return ranges;
 }
 
-std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_steps,
+std::vector<Range> vacancies_in(PageMap& map, Range within, size_t most_steps,
                                 const MemoryView& view, const Userfaultfd& any) {
   constexpr Mapping kEnd{{kUserAddresses.end, kUserAddresses.end}};
   std::vector<Range> vacancies;

@@ -27,7 +27,7 @@ std::vector<Range> without(std::vector<Range> ranges, Range hole);
 // The *vacancies*: ranges that begin with an evicted page and have no registered mapping. Such
 // pages have been unmapped or moved. It looks at no more than `most_steps` mappings and gaps. `any`
 // may be any userfaultfd of the process.
-std::vector<Range> vacancies_in(const PageMap& map, Range within, size_t most_steps,
+std::vector<Range> vacancies_in(PageMap& map, Range within, size_t most_steps,
                                 const MemoryView& view, const Userfaultfd& any);
 // Forgets the evicted pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
 void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults);

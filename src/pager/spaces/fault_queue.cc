@@ -40,6 +40,11 @@ size_t FaultQueue::announce() {
   return more;
 }
 
+void FaultQueue::expect_server() {
+  const std::lock_guard lock(mutex_);
+  ++wakeups_pending_;
+}
+
 std::optional<FaultQueue::Fault> FaultQueue::take_after_wakeup() {
   {
     const std::lock_guard lock(mutex_);

@@ -24,6 +24,8 @@ class FaultQueue {
   // How many more fault threads the caller must wake, for there to be one for each fault. Each must
   // then call take_after_wakeup().
   size_t announce();
+  // For a server that is awake already, so that no other is woken for the fault that it will take.
+  void expect_server();
   std::optional<Fault> take_after_wakeup();
 
   // For a fault that has been learned of from a perf ring: until withdraw(), put() drops it. So the

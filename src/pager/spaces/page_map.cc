@@ -29,6 +29,13 @@ std::vector<std::pair<uintptr_t, Region*>> PageMap::regions_from(uintptr_t addre
   return found;
 }
 
+void PageMap::note_evicted(uintptr_t base, Region& region, const PageSet& pages,
+                           Region::SlotOfPage& slots) {
+  region.note_evicted(pages, slots);
+  const std::lock_guard lock(with_pages_out_mutex_);
+  with_pages_out_.insert(base);
+}
+
 bool PageMap::has_slots(Range range) {
   return !range.empty() &&
          std::any_of(regions_.lower_bound(region_of(range.start)), regions_.lower_bound(range.end),
@@ -43,13 +50,16 @@ bool PageMap::has_pages_out(Range range) {
   return found;
 }
 
-std::optional<uintptr_t> PageMap::next_page_out(uintptr_t from) const {
-  for (auto next = regions_.lower_bound(region_of(from)); next != regions_.end(); ++next) {
-    const auto& [base, region] = *next;
-    if (const size_t page = region.out().next(from > base ? index_in_region(from) : 0);
+std::optional<uintptr_t> PageMap::next_page_out(uintptr_t from) {
+  for (auto next = with_pages_out_.lower_bound(region_of(from)); next != with_pages_out_.end();) {
+    const uintptr_t base = *next;
+    const auto found = regions_.find(base);
+    const PageSet out = found == regions_.end() ? PageSet() : found->second.out();
+    if (const size_t page = out.next(from > base ? index_in_region(from) : 0);
         page < kRegionPages) {
       return base + page * kPageSize;
     }
+    next = out.empty() ? with_pages_out_.erase(next) : std::next(next);
   }
   return std::nullopt;
 }
@@ -68,7 +78,12 @@ void PageMap::forget(Range range) {
   auto next = regions_.lower_bound(region_of(range.start));
   while (next != regions_.end() && next->first < range.end) {
     next->second.forget(PageSet::within(next->first, range));
-    next = next->second.is_empty() ? regions_.erase(next) : std::next(next);
+    if (next->second.is_empty()) {
+      with_pages_out_.erase(next->first);
+      next = regions_.erase(next);
+    } else {
+      ++next;
+    }
   }
 }
 
@@ -91,6 +106,7 @@ PageMap PageMap::copy(Range from, uintptr_t to) {
       if (target == nullptr || index_in_region(address) == 0) {
         target = &result.find_or_add(address, {});
         target->heat = region.heat;
+        result.with_pages_out_.insert(region_of(address));
       }
       target->copy_page(index_in_region(address), region, page);
     });
@@ -107,12 +123,14 @@ void PageMap::move(Range from, uintptr_t to) {
 void PageMap::lose(std::span<const uintptr_t> pages) {
   for (const uintptr_t page : pages) {
     find_or_add(page, {}).lose(PageSet::only(index_in_region(page)));
+    with_pages_out_.insert(region_of(page));
   }
 }
 
 void PageMap::paste(Range range, PageMap copy) {
   forget(range);
   regions_.merge(copy.regions_);
+  with_pages_out_.merge(copy.with_pages_out_);
   // What is left are the ends, which share a region with a neighbour.
   for (const auto& [base, piece] : copy.regions_) {
     Region& region = regions_.at(base);

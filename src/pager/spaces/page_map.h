@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <shared_mutex>
 
 #include "pager/spaces/region.h"
@@ -12,13 +13,19 @@ namespace spillway::pager {
 class PageMap {
  public:
   explicit PageMap(Slots& slots) : slots_(slots) {}
-  PageMap(PageMap&& other) noexcept : slots_(other.slots_), regions_(std::move(other.regions_)) {}
+  PageMap(PageMap&& other) noexcept
+      : slots_(other.slots_),
+        regions_(std::move(other.regions_)),
+        with_pages_out_(std::move(other.with_pages_out_)) {}
 
   // These need the LayoutLock shared, and a region stays valid for as long as that is held.
   Region* find(uintptr_t address);
   Region& find_or_add(uintptr_t address, Instant now);
   // Up to so many, in order, from the one that holds the address or else the next.
   std::vector<std::pair<uintptr_t, Region*>> regions_from(uintptr_t address, size_t most);
+  // Region::note_evicted(), for one of this map's regions, which must be locked.
+  void note_evicted(uintptr_t base, Region& region, const PageSet& pages,
+                    Region::SlotOfPage& slots);
 
   // The rest need it exclusively.
 
@@ -32,7 +39,7 @@ class PageMap {
   bool has_slots(Range range);
   bool has_pages_out(Range range);
   std::vector<uintptr_t> pages_out(Range range);
-  std::optional<uintptr_t> next_page_out(uintptr_t from) const;
+  std::optional<uintptr_t> next_page_out(uintptr_t from);
 
   // The range has been unmapped.
   void forget(Range range);
@@ -52,6 +59,9 @@ class PageMap {
   Slots& slots_;
   std::shared_mutex tree_mutex_;  // Lets a region be added while others are looked up.
   std::map<uintptr_t, Region> regions_;
+  // So that no change of layout walks all regions. It also has some that have lost their pages out.
+  SpinMutex with_pages_out_mutex_;
+  std::set<uintptr_t> with_pages_out_;
 };
 
 }  // namespace spillway::pager

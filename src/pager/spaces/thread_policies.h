@@ -18,7 +18,7 @@ class ThreadPolicies {
     Entry& entry = entries_[static_cast<size_t>(thread) % entries_.size()];
     const std::lock_guard lock(entry.mutex);
     if (!entry.policy) {
-      entry.policy = std::make_unique<FetchPolicy>();
+      entry.policy = std::make_unique<FetchPolicy>(shared_);
     }
     return entry.policy->choose(fault, outlook, view);
   }
@@ -39,6 +39,7 @@ class ThreadPolicies {
     std::unique_ptr<FetchPolicy> policy;
   };
 
+  FetchPolicy::Shared shared_;
   std::array<Entry, 31> entries_;
 };
 

@@ -20,6 +20,8 @@ struct Transfer {
 
   // Set if a thread has faulted on one of the pages.
   std::optional<Userfaultfd::Fault> demand;
+  // Set if the pages are about to be overwritten, so that their slots would be kept in vain.
+  bool for_writing = false;
   // Set if the evictor is waiting for it, so that it must not wait for the evictor.
   bool holds_up_eviction = false;
 };
