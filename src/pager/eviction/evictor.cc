@@ -1,6 +1,5 @@
 #include "pager/eviction/evictor.h"
 
-#include "base/knob.h"
 #include "os/threads.h"
 #include "pager/eviction/held_mutexes.h"
 #include "pager/eviction/region_reclaim.h"
@@ -18,9 +17,6 @@ Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageI
     : page_out_(page_out), page_in_(page_in), feedback_(feedback), victims_(spaces) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
-  }
-  if (KNOB("CLEANER", 0) > 0) {
-    threads_.push_back(start_thread("cleaner", [this] { clean_ahead(); }));
   }
 }
 
@@ -68,55 +64,6 @@ void Evictor::work(const Lane& lane) {
       }
     }
     budget.set_starved(false);
-  }
-}
-
-// Writes out the next victims where they lie, so that evicting them will need no page-out.
-void Evictor::clean_ahead() {
-  Slots& slots = page_out_.backing.slots();
-  const Buffer buffer(kRegionBytes);
-  for (uint64_t seen = 0; !closed_;) {
-    const bool hurried = !page_out_.budget.has(2 * kRegionPages, MemoryBudget::Priority::kBulk);
-    const uint64_t sent = page_out_.counters.paged_out - std::exchange(seen, page_out_.counters.paged_out);
-    cleaning_credit_ += hurried ? static_cast<int64_t>(sent * KNOB("CLEANER", 0)) : 0;
-    const auto victim = cleaning_credit_ > 0 && !hurried ? victims_.next_to_clean() : std::nullopt;
-    if (!victim) {
-      std::this_thread::sleep_for(5ms);
-      continue;
-    }
-    const auto with_region = [&](const auto& use) {
-      const std::shared_lock layout(victim->space->layout_lock());
-      if (Region* region = victim->space->map().find(victim->base)) {
-        const std::lock_guard lock(*region);
-        use(*region);
-      }
-    };
-    PageSet pages;
-    with_region([&](Region& region) {
-      (region.resident() - region.out()).for_each([&](size_t page) {
-        if (region.slot(page) == kNoSlot) {
-          pages.add(page);
-        }
-      });
-    });
-    if (!pages.empty() && victim->space->process().injected()->read(pages.runs(victim->base), buffer.data())) {
-      std::vector<Slot> fresh(pages.size());
-      slots.allocate(fresh);
-      for (size_t i = 0; i < fresh.size(); ++i) {
-        slots.set_fingerprint(fresh[i], fingerprint_of(buffer.data() + i * kPageSize));
-      }
-      page_out_.backing.begin_write(fresh, buffer.data());
-      page_out_.backing.write(fresh, buffer.data());
-      with_region([&](Region& region) {
-        size_t rank = 0;
-        pages.for_each([&](size_t page) { region.offer_slot(page, fresh[rank++]); });
-      });
-      slots.release(fresh);
-      seen += fresh.size();
-      page_out_.counters.paged_out += fresh.size();
-    }
-    cleaning_credit_ -= kRegionPages;
-    victims_.finish(*victim, false);
   }
 }
 

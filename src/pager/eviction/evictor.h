@@ -27,7 +27,6 @@ class Evictor {
 
  private:
   void work(const Lane& lane);
-  void clean_ahead();
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
 
   const PageOutPath page_out_;
@@ -38,7 +37,6 @@ class Evictor {
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
-  std::atomic<int64_t> cleaning_credit_ = 0;  // Pages that were paged out while faults waited.
   std::atomic<bool> closed_ = false;
   std::vector<std::thread> threads_;
 };

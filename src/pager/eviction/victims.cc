@@ -50,14 +50,6 @@ std::optional<Victim> Victims::next_to_sample() {
   return victim;
 }
 
-std::optional<Victim> Victims::next_to_clean() {
-  const std::lock_guard lock(mutex_);
-  if (to_clean_.empty()) {
-    rank(false, monotonic_now());
-  }
-  return take_from(to_clean_);
-}
-
 std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
   while (!best_last.empty()) {
     Victim best = std::move(best_last.back());
@@ -111,7 +103,6 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
   best_last_ = as_victims(ranking.victims());
   random_faults_ = std::min(random_faults_, kMostSamplesAtOnce * kFaultsPerSample);
   to_sample_ = as_victims(ranking.to_sample(random_faults_ / kFaultsPerSample));
-  to_clean_ = as_victims(ranking.to_clean());
   bytes_out_ = ranking.pages_out() * kPageSize;
   return_rate_ = experience_.return_rate();
   if (KNOB("DBG", 0)) {

@@ -25,8 +25,6 @@ class Victims {
   std::optional<Victim> next(bool faults_wait_for_room);
   // The same for a sample, if lone faults have been costly enough to pay for one.
   std::optional<Victim> next_to_sample();
-  // The next victim that is not clean.
-  std::optional<Victim> next_to_clean();
   // If some of the pages were shared, the same region of every other process comes next: a shared
   // page is freed only when all have let go of it.
   void finish(const Victim& victim, bool some_were_shared);
@@ -48,7 +46,6 @@ class Victims {
   std::mutex mutex_;
   std::vector<Victim> best_last_;
   std::vector<Victim> to_sample_;
-  std::vector<Victim> to_clean_;
   size_t random_faults_ = 0;  // That have not paid for a sample yet.
   std::set<Key> being_reclaimed_;
   Experience experience_;

@@ -60,9 +60,6 @@ void Ranking::consider(Candidate region, Heat& heat, const Counts& counts) {
                         std::max(quick, thorough)});
   }
 
-  if (clean < 0.5 && !heat.rewrites.are_likely() && easy > 256) {
-    dirty_.push_back({region.process, region.base, Extent::kEasy, quick});
-  }
   // A sample is wanted most where nothing is known, and the region would soon be a victim.
   const Duration ignorance = std::min(heat.ignorance(now_), kUtterIgnorance);
   if (ignorance > kBetweenSamples && easy > kLeastWorthSampling) {
@@ -75,10 +72,6 @@ std::vector<Ranking::Candidate> Ranking::victims() {
   experience_.advance(std::exchange(pages_evicted_, 0), pages_out_);
   const size_t count = std::max(kLeastRanked, victims_.size() / kRegionsPerRanked);
   return best_of(std::move(victims_), count);
-}
-
-std::vector<Ranking::Candidate> Ranking::to_clean() {
-  return best_of(std::move(dirty_), 32);
 }
 
 std::vector<Ranking::Candidate> Ranking::to_sample(size_t most) {

@@ -41,7 +41,6 @@ class Ranking {
   // These come after the last region, and give the best last.
   std::vector<Candidate> victims();
   std::vector<Candidate> to_sample(size_t most);
-  std::vector<Candidate> to_clean();
   uint64_t pages_out() const { return pages_out_; }
 
  private:
@@ -53,7 +52,6 @@ class Ranking {
 
   std::vector<Candidate> victims_;
   std::vector<Candidate> unknown_;
-  std::vector<Candidate> dirty_;
   size_t samples_out_ = 0;
   uint64_t pages_out_ = 0;
   uint64_t pages_evicted_ = 0;

@@ -69,13 +69,6 @@ class Region {
   void note_evicted(const PageSet& pages, SlotOfPage& slots);
   // Has the unclaimed pages whose slots are still these aliases name the originals instead.
   void resolve_aliases(const PageSet& pages, const SlotOfPage& aliases);
-  // A resident page that has no slot keeps this one, as if it had come from there.
-  void offer_slot(size_t page, Slot slot) {
-    if (resident_.has(page) && !out_.has(page) && !arriving_.has(page) && this->slot(page) == kNoSlot) {
-      slots_.share(std::array{slot});
-      exchange_slot(page, slot);
-    }
-  }
   // What these pages hold is not known, so from now on they are out, and have no copy.
   void lose(const PageSet& pages);
 
