@@ -2,7 +2,12 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cstdint>
 #include <thread>
 #include <utility>
 
@@ -38,6 +43,24 @@ std::thread start_thread(const char* name, Body body) {
     ::pthread_setname_np(::pthread_self(), name);
     body();
   });
+}
+
+// For a thread that others wait for, or with zero the calling one. A short time slice gets it a
+// processor as soon as it wakes, and `favour` lowers its nice value. The kernel may ignore both.
+inline void run_promptly(pid_t thread, int favour = 10) {
+  constexpr int kLowestNice = -20;
+  struct {  // The kernel's sched_attr.
+    uint32_t size = sizeof(*this);
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 0;
+    uint32_t priority = 0;
+    uint64_t slice_nanoseconds = 700'000;
+    uint64_t deadline = 0;
+    uint64_t period = 0;
+  } attributes;
+  attributes.nice = std::max(::getpriority(PRIO_PROCESS, thread) - favour, kLowestNice);
+  ::syscall(SYS_sched_setattr, thread, &attributes, 0);
 }
 
 // Puts a thread ahead of all ordinary ones, if this process may. The threads that it starts are

@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include "base/knob.h"
 #include "os/limits.h"
 #include "os/threads.h"
 
@@ -10,6 +9,9 @@ namespace spillway::pager {
 namespace {
 
 constexpr Duration kLetGoPatience = 2s;
+// An evicting thread needs 4 MiB of buffers, which a small container would have to make room for.
+constexpr uint64_t kSmallLimit = 2 * kGiB;
+constexpr size_t kEvictorsIfSmall = 3;
 
 // By default each of some thirty threads gets an arena, which keeps whatever was once freed in it.
 void keep_heap_small() {
@@ -61,8 +63,9 @@ void Pager::engage() {
     core_dumps_.emplace(cgroup_, spaces_, backing_, core_ban_, counters_, unsafe_.partial_cores);
     const PageOutPath page_out{budget_, backing_, exit_pages_, counters_, trace_};
     evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,
-                     std::clamp<size_t>(usable_cpus() / 2, 1,
-                                        budget_.limit() > 2 * kGiB ? size_t(KNOB("EV", 6)) : 3));
+                     std::clamp<size_t>(
+                         usable_cpus() / 2, 1,
+                         budget_.limit() > kSmallLimit ? Helper::kStagingLanes : kEvictorsIfSmall));
   });
 }
 

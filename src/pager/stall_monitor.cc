@@ -158,11 +158,13 @@ StallMonitor::Stall StallMonitor::explain(pid_t thread, const Waiter& waiter) co
     return stall("page refused", fmt::format("{}, which the kernel refuses to take: {}", page,
                                              std::strerror(waiter.fault.error)));
   }
-  if (waiter.repeats && !budget_.has(kMaxBatchPages, MemoryBudget::Priority::kBulk) && backing_.congested()) {
+  if (waiter.repeats && !budget_.has(kMaxBatchPages, MemoryBudget::Priority::kBulk) &&
+      backing_.congested()) {
     return stall("slow page-out",
                  page + ", and the pages that must make room for it wait for a donor or the disk");
   }
-  if (waiter.repeats && (!budget_.has(kMaxBatchPages, MemoryBudget::Priority::kBulk) || waiter.fault.stage == LastFaults::Stage::kNoRoom)) {
+  if (waiter.repeats && (!budget_.has(kMaxBatchPages, MemoryBudget::Priority::kBulk) ||
+                         waiter.fault.stage == LastFaults::Stage::kNoRoom)) {
     return stall("no room", page + ", and no page leaves to make room for it under the limit");
   }
   if (waiter.fault.stage == LastFaults::Stage::kFetching) {

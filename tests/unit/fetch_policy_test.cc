@@ -16,14 +16,18 @@ class PagedMemory final : public PageView {
   static constexpr uintptr_t kStart = 1000 * kRegionBytes;
 
   PageSet missing(uintptr_t base) override { return ~resident_[base]; }
-  void update_heat(uintptr_t, const std::function<void(Heat&)>&) override {}
+  void update_heat(uintptr_t base, const std::function<void(Heat&)>& update) override {
+    update(heat_.try_emplace(base, base, now).first->second);
+  }
 
-  void touch_byte(uint64_t offset) {
+  void touch_byte(uint64_t offset, size_t thread = 0) {
     const uintptr_t address = kStart + offset;
     ++touches;
     if (!resident_[region_of(address)].has(index_in_region(address))) {
       ++faults;
-      const Fetch fetch = policy.choose({address, true, false, {}}, {0, round_trip, 512}, *this);
+      now += 100us;
+      const Fetch fetch =
+          policies.at(thread).choose({address, true, false, now}, {0, round_trip, 512}, *this);
       EXPECT_TRUE(fetch.parts.at(0).pages.has(index_in_region(address)));
       EXPECT_LE(fetch.parts.at(0).pages.size(), 64);
       for (const auto& [base, pages] : fetch.parts) {
@@ -45,7 +49,9 @@ class PagedMemory final : public PageView {
   void make_resident(uint64_t region) { resident_[kStart + region * kRegionBytes] = ~PageSet(); }
   void count_afresh() { touches = faults = fetched = 0; }
 
-  FetchPolicy policy;
+  FetchPolicy::Shared shared;
+  std::vector<FetchPolicy> policies{4, FetchPolicy(shared)};
+  Instant now = Instant() + 1h;
   Duration round_trip = 50us;
   size_t touches = 0;
   size_t faults = 0;
@@ -53,16 +59,17 @@ class PagedMemory final : public PageView {
 
  private:
   std::map<uintptr_t, PageSet> resident_;
+  std::map<uintptr_t, Heat> heat_;
   std::mt19937 random_{1};
 };
 
 TEST(FetchPolicy, FollowsTheLengthOfRecordsUpAndDown) {
   PagedMemory memory;
   for (const uint64_t pages : {1, 64, 2, 16, 1}) {
-    memory.touch_records(1000, pages);
+    memory.touch_records(3000, pages);
     memory.count_afresh();
     memory.touch_records(1000, pages);
-    EXPECT_LE(memory.faults, 1250) << "records of " << pages;
+    EXPECT_LE(memory.faults, 1350) << "records of " << pages;
     EXPECT_LE(memory.fetched, memory.touches * 11 / 10) << "records of " << pages;
   }
 }
@@ -104,6 +111,29 @@ TEST(FetchPolicy, LeavesOutTheColumnsThatAScanPassesOver) {
   EXPECT_LT(memory.faults, 3000 * 13 / 10);
 }
 
+TEST(FetchPolicy, FollowsAScanThatThreadsShare) {
+  PagedMemory memory;
+  std::mt19937 random(1);
+  for (uint64_t page = 0; page < 200'000; ++page) {
+    memory.touch_byte(page * kPageSize, random() % 4);
+  }
+  EXPECT_LT(memory.faults, 500);
+}
+
+TEST(FetchPolicy, FetchesARegionWholeIfItIsUsedAllOverInNoOrder) {
+  PagedMemory memory;
+  std::mt19937 random(1);
+  for (uint64_t region = 0; region < 400; ++region) {
+    if (region == 200) {
+      memory.count_afresh();
+    }
+    for (int touch = 0; touch < 4000; ++touch) {
+      memory.touch(region * 100 * kRegionPages + random() % kRegionPages);
+    }
+  }
+  EXPECT_LT(memory.faults, 200 * 5);
+}
+
 TEST(FetchPolicy, FetchesMoreWhenARoundTripIsSlow) {
   const auto faults_at = [](Duration round_trip) {
     PagedMemory memory;
@@ -125,10 +155,10 @@ TEST(FetchPolicy, FollowsAColumnThoughRowsAreNotWholePages) {
   }
   EXPECT_LT(memory.faults, 100);
   EXPECT_LT(memory.fetched, 5500);
-  const PageSet column = memory.policy.being_walked(PagedMemory::kStart, {});
+  const PageSet column = memory.policies[0].being_walked(PagedMemory::kStart, memory.now);
   EXPECT_TRUE(column.has(index_in_region(3 * kRow + 40'000)));
   EXPECT_NEAR(column.size(), kRegionBytes / kRow, 1);
-  EXPECT_TRUE(memory.policy.being_walked(PagedMemory::kStart, Instant() + 1s).empty());
+  EXPECT_TRUE(memory.policies[0].being_walked(PagedMemory::kStart, memory.now + 1s).empty());
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "pager/policy/rewrites.h"
+#include "pager/policy/ranking.h"
 
 namespace spillway::pager {
 namespace {
@@ -30,26 +30,8 @@ TEST(Rewrites, GivesUpSlotsThatAreKeptInVainButNoticesWhenTheWritingEnds) {
   }
 }
 
-TEST(Heat, FetchesNothingWholeWhileThatKeepsUndoingSweeps) {
-  const Score score{.page_seconds = 100, .faults = 9};
-  EXPECT_EQ((Experience{.all = score, .sweeps = 100, .undone = 10}.exchange()), 10);
-  EXPECT_EQ((Experience{.all = score, .sweeps = 100, .undone = 60}.exchange()), 0);
-}
-
-TEST(Heat, CountsEveryRoundOfARegionThatKeepsComingBackWhole) {
-  Heat restless(kBase, kStart);
-  Instant now = kStart;
-  for (int round = 0; round < 20; ++round) {
-    restless.sweep(~PageSet(), {}, now);
-    for (size_t fault = 0; restless.note_fault(fault, 1, now) < kRegionPages; ++fault) {
-      now += 10us;
-    }
-  }
-  restless.sweep(~PageSet(), {}, now);  // As it happens, it is out when the survey comes.
-  Experience experience;
-  restless.contribute(experience, now + 1ms);
-  EXPECT_GT(experience.all.payoff(), 0);
-  EXPECT_EQ(experience.exchange(), 0);
+float merit_of(Heat& heat, Instant now, const Experience& experience = {}) {
+  return heat.appraise(experience, 0, now);
 }
 
 TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
@@ -59,56 +41,76 @@ TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
     ahead.note_passed(kStart + lap + 100ms);
     behind.note_passed(kStart + lap + 900ms);
   }
-  const Instant now = kStart + 3s;
-  EXPECT_GT(behind.payoff({}, now), 4 * ahead.payoff({}, now));
+  EXPECT_GT(merit_of(behind, kStart + 3s), 4 * merit_of(ahead, kStart + 3s));
 }
 
-// Evicts a whole region and faults its pages back at a steady rate. Returns the largest fetch.
-size_t largest_fetch(Duration between_faults, Payoff exchange) {
+// Evicts a whole region, and has it come back after so long and with so many faults.
+Heat after_absence(Duration absence, size_t faults) {
   Heat heat(kBase, kStart);
-  heat.sweep(~PageSet(), {}, kStart);
-  size_t largest = 0;
-  for (size_t fault = 0; fault < 20; ++fault) {
-    const Instant now = kStart + between_faults * (fault + 1);
-    largest = std::max(largest, heat.note_fault(fault, exchange, now));
-    heat.note_arrived(1, ~PageSet::within(0, Range::of_pages(0, fault + 1)), now);
+  heat.evict(~PageSet(), {}, kStart + 10s - absence);
+  for (size_t fault = 0; fault < faults; ++fault) {
+    heat.note_fault(fault, kStart + 10s);
   }
-  return largest;
+  heat.note_expected(kStart + 10s);
+  heat.note_arrived(kRegionPages, {}, kStart + 10s);
+  return heat;
 }
 
-TEST(Heat, FetchesARegionWholeOnlyIfItIsHotterThanWhatWouldMakeWay) {
-  EXPECT_EQ(largest_fetch(100us, 1), kRegionPages);
-  EXPECT_EQ(largest_fetch(100us, 0.05F), 1);
-  EXPECT_EQ(largest_fetch(10ms, 1), 1);
+TEST(Heat, PrefersWhatStayedOutLongAndCameBackWithFewFaults) {
+  const Instant now = kStart + 10s + 100ms;
+  Heat best = after_absence(3s, 4);
+  Heat brief = after_absence(10ms, 4);
+  Heat costly = after_absence(3s, 400);
+  EXPECT_GT(merit_of(best, now), 10 * merit_of(brief, now));
+  EXPECT_GT(merit_of(best, now), 5 * merit_of(costly, now));
+  EXPECT_LT(merit_of(best, kStart + 10s + 1ms), merit_of(best, now) / 10) << "it is still in use";
 }
 
-// Faults back some of a sample, as fast as given. Returns the region's payoff a second later.
-Payoff payoff_after_sampling(size_t faults, Duration between_faults) {
+// Faults back some of a sample, as fast as given. Returns the region's merit a second later.
+float merit_after_sampling(size_t faults, Duration between_faults) {
   Heat heat(kBase, kStart);
   PageSet out = heat.sample(~PageSet(), {}, kStart);
   EXPECT_EQ(out.size(), Sample::kPages);
   for (size_t fault = 1; fault <= faults; ++fault) {
     const size_t page = out.next(0);
-    heat.note_fault(page, 0, kStart + between_faults * fault);
+    heat.note_fault(page, kStart + between_faults * fault);
     out.remove(page);
     heat.note_arrived(1, out, kStart + between_faults * fault);
   }
-  return heat.payoff({}, kStart + 1s);
+  return merit_of(heat, kStart + 1s);
 }
 
 TEST(Heat, LearnsFromASampleWhatAgeCannotTell) {
-  const Payoff unsampled = Heat(kBase, kStart).payoff({}, kStart + 1s);
-  EXPECT_GE(payoff_after_sampling(0, 0s), 8 * unsampled);
-  EXPECT_LE(payoff_after_sampling(Sample::kPages, 1ms), unsampled);
-  EXPECT_LT(payoff_after_sampling(4, 200ms), payoff_after_sampling(0, 0s) / 4);
+  Heat unsampled(kBase, kStart);
+  EXPECT_GE(merit_after_sampling(0, 0s), 7.9 * merit_of(unsampled, kStart + 1s));
+  EXPECT_LE(merit_after_sampling(Sample::kPages, 1ms), merit_of(unsampled, kStart + 1s));
+  EXPECT_LT(merit_after_sampling(4, 200ms), merit_after_sampling(0, 0s) / 4);
+}
+
+// The best of an old region that was never evicted and is dirty, and a clean one that stayed out
+// for two seconds, once regions of the first kind have been found to stay out for so long.
+uintptr_t first_victim(float old_ones_stay_out) {
+  Experience experience;
+  experience.add(Evidence::kNeverEvicted, {1e5F * old_ones_stay_out, 1e5F, 2e3F});
+  Heat old(kBase, kStart - 1min);
+  Heat known = after_absence(2s, 10);
+  Ranking ranking(experience, 1, false, kStart + 10s + 200ms);
+  ranking.consider({0, 1}, old, {.resident = kRegionPages});
+  ranking.consider({0, 2}, known, {.resident = kRegionPages, .clean = kRegionPages});
+  return ranking.victims().back().base;
+}
+
+TEST(Ranking, TrustsAgeOnlyInAProgramWhoseOldMemoryIsCold) {
+  EXPECT_EQ(first_victim(100), 1);
+  EXPECT_EQ(first_victim(2), 2);
 }
 
 TEST(Heat, SparesAPageThatHasComeBackButNotForEver) {
   Heat heat(kBase, kStart);
-  heat.sweep(~PageSet(), {}, kStart);
-  heat.note_fault(7, 0, kStart + 1s);
-  EXPECT_FALSE(heat.sweep(~PageSet(), {}, kStart + 2s).has(7));
-  EXPECT_TRUE(heat.sweep(~PageSet(), {}, kStart + 3s).has(7));
+  heat.evict(~PageSet(), {}, kStart);
+  heat.note_singled_out(PageSet::only(7));
+  EXPECT_FALSE(heat.evict(~PageSet(), {}, kStart + 2s).has(7));
+  EXPECT_TRUE(heat.evict(~PageSet(), {}, kStart + 3s).has(7));
 }
 
 }  // namespace

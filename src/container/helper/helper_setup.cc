@@ -23,6 +23,7 @@
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -356,6 +357,8 @@ Status Helper::drop_identity() {
 }
 
 Status Helper::confine() {
+  run_promptly(id_,
+               0);  // The program can take it over, so it gets no more than that could ask for.
   TRY(drop_identity());
   const auto filter = seccomp_filter(inner_id_);
   List list(*this);

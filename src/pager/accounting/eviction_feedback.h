@@ -1,14 +1,13 @@
 #pragma once
 
 #include <atomic>
-
-#include "pager/policy/heat.h"
+#include <cstdint>
 
 namespace spillway::pager {
 
 // What the evictor tells the pager's other threads, as of its latest ranking of the regions.
 struct EvictionFeedback {
-  // What the latest evictions have achieved, and so what making room for a page is likely to cost.
+  // The share of lately evicted pages that come back in a second.
   std::atomic<float> return_rate = 0;
   std::atomic<uint64_t> bytes_out = 0;
 };

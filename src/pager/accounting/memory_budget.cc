@@ -113,7 +113,8 @@ void MemoryBudget::set_limit(uint64_t bytes) {
 }
 
 bool MemoryBudget::has(uint64_t pages, Priority priority) const {
-  return free_ - bytes_of(pages) >= admit_above_ + (priority == Priority::kBulk ? kept_for_faults_.load() : 0);
+  return free_ - bytes_of(pages) >=
+         admit_above_ + (priority == Priority::kBulk ? kept_for_faults_.load() : 0);
 }
 
 bool MemoryBudget::take(uint64_t pages, Priority priority, Duration patience) {

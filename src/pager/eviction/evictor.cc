@@ -37,6 +37,7 @@ std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
 
 // The first thread does it all as long as it keeps up.
 void Evictor::work(const Lane& lane) {
+  run_promptly(0);
   MemoryBudget& budget = page_out_.budget;
   const bool first = lane.number == 0;
   while (!closed_ && budget.wait_for(first ? MemoryBudget::Need::kShortage

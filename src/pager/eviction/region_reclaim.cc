@@ -96,7 +96,7 @@ bool RegionReclaim::look() {
     region->heat.awkward_pages = 0;
     // The policy must hear of this attempt, or a region of zero pages could stay the best victim
     // for ever.
-    region->heat.sweep({}, region->out(), monotonic_now());
+    region->heat.evict({}, region->out(), monotonic_now());
   }
   return !resident_.empty();
 }
@@ -159,7 +159,7 @@ PageSet RegionReclaim::choose() {
   }
   const std::lock_guard lock(*region);
   return sample_ ? region->heat.sample(idle, region->out(), now)
-                 : region->heat.sweep(idle, region->out(), now);
+                 : region->heat.evict(idle, region->out(), now);
 }
 
 PageSet RegionReclaim::evict(const PageSet& pages) {

@@ -3,15 +3,17 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
 #include "base/size.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr Duration kRankingLifetime = 30ms;
+constexpr int kLifetimePerRanking = 30;
 // A sample of a hot region costs two or three faults, so sampling adds a tenth at the most.
-#define kFaultsPerSample size_t(KNOB("FPS", 32))
+constexpr size_t kFaultsPerSample = 32;
+// A mistaken eviction costs as much as dozens.
+constexpr size_t kSamplesPerVictim = 2;
 constexpr size_t kMostSamplesAtOnce = 64;
 
 // A few regions at a time, so that a change of layout need not wait for all of them.
@@ -36,10 +38,10 @@ void survey(PagedSpace& space, const auto& visit) {
 std::optional<Victim> Victims::next(bool faults_wait_for_room) {
   const std::lock_guard lock(mutex_);
   const Instant now = monotonic_now();
-  if (best_last_.empty() || (now - ranked_at_ > kRankingLifetime && !best_last_.back().relative)) {
+  if (best_last_.empty() || (now > stale_at_ && !best_last_.back().relative)) {
     rank(faults_wait_for_room, now);
   }
-  random_faults_ += size_t(KNOB("SPE", 64));
+  random_faults_ += kSamplesPerVictim * kFaultsPerSample;
   return take_from(best_last_);
 }
 
@@ -74,7 +76,6 @@ void Victims::finish(const Victim& victim, bool some_were_shared) {
   }
 }
 
-// One survey serves the victims, the samples and the experience, since it holds up faults.
 void Victims::rank(bool faults_wait_for_room, Instant now) {
   // What was shared with a process that has gone may not be awkward any more.
   const bool one_has_gone = std::exchange(spaces_dropped_, spaces_.dropped()) != spaces_.dropped();
@@ -105,18 +106,8 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
   to_sample_ = as_victims(ranking.to_sample(random_faults_ / kFaultsPerSample));
   bytes_out_ = ranking.pages_out() * kPageSize;
   return_rate_ = experience_.return_rate();
-  if (KNOB("DBG", 0)) {
-    static Instant last;
-    if (now - last > 500ms) {
-      last = now;
-      std::string t;
-      for (int e = 0; e < 5; ++e) {
-        t += fmt::format(" | {:6.0f} {:5.2f}s {:.2f}", experience_.of(Evidence(e)).evictions, 1 / experience_.return_rate(Evidence(e)), experience_.faults_per_page(Evidence(e)));
-      }
-      fmt::print(stderr, "{:.1f} out {} x {:.1f}{}\n", to_seconds(now.time_since_epoch() % 100s), bytes_out_ >> 20, return_rate_.load(), t);
-    }
-  }
-  ranked_at_ = now;
+  // However many regions there are, ranking them takes a small share of the time.
+  stale_at_ = now + std::max(kRankingLifetime, kLifetimePerRanking * (monotonic_now() - now));
 }
 
 }  // namespace spillway::pager

@@ -16,20 +16,21 @@ struct Victim {
   bool relative = false;  // Chosen only because of another victim.
 };
 
-// The replacement policy: which region of the whole container to sweep next. Thread-safe.
+// Hands out the regions to evict from, of the whole container, as a Ranking orders them.
+// Thread-safe.
 class Victims {
  public:
   explicit Victims(SpaceRegistry& spaces) : spaces_(spaces) {}
 
-  // Takes each space's lock in turn. The region is not given out again until finish().
+  // The region is not given out again until finish().
   std::optional<Victim> next(bool faults_wait_for_room);
-  // The same for a sample, if lone faults have been costly enough to pay for one.
+  // The same for a sample, if random faults and evictions have cost enough to justify one.
   std::optional<Victim> next_to_sample();
   // If some of the pages were shared, the same region of every other process comes next: a shared
   // page is freed only when all have let go of it.
   void finish(const Victim& victim, bool some_were_shared);
 
-  // What the latest evictions have achieved.
+  // As of the last ranking: see Experience::return_rate().
   float return_rate() const { return return_rate_; }
   uint64_t bytes_out() const { return bytes_out_; }
 
@@ -46,10 +47,10 @@ class Victims {
   std::mutex mutex_;
   std::vector<Victim> best_last_;
   std::vector<Victim> to_sample_;
-  size_t random_faults_ = 0;  // That have not paid for a sample yet.
+  size_t random_faults_ = 0;  // Or their equivalent, not yet spent on a sample.
   std::set<Key> being_reclaimed_;
   Experience experience_;
-  Instant ranked_at_{};
+  Instant stale_at_{};
   uint64_t spaces_dropped_ = 0;
 };
 

@@ -32,7 +32,7 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
                              !transfer.space->process().injected() &&
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
   const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
- : MemoryBudget::Priority::kBulk;
+                                                             : MemoryBudget::Priority::kBulk;
   if (path.budget.take(transfer.pages.size(), priority, using_reserve ? 0s : patience)) {
     if (refused_before) {
       refused_since = Instant::max();

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
@@ -26,7 +24,8 @@ class Planner final : public PageView {
       region_.heat.note_fault(index_, now_);
     }
     if (!outlook) {
-      region_.heat.note_singled_out(PageSet::only(index_));  // So that the busiest pages are spared.
+      region_.heat.note_singled_out(
+          PageSet::only(index_));  // So that the busiest pages are spared.
     }
     // Most likely it has arrived since the fault, which then says nothing of what is needed next.
     const bool outdated = !plan_.paged_out && region_.resident().has(index_);
@@ -42,7 +41,7 @@ class Planner final : public PageView {
     for (const Fetch::Part& part : parts.subspan(with_fault ? 1 : 0)) {
       claim_ahead(part, fetch.backwards);
     }
-    if (fault_.write && KNOB("WR", 1)) {
+    if (fault_.write && fetch.continues_run) {
       std::ranges::for_each(plan_.ahead, [](Transfer& transfer) { transfer.for_writing = true; });
       if (plan_.demand) {
         plan_.demand->for_writing = true;

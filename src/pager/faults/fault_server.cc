@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/knob.h"
 #include "os/threads.h"
 #include "pager/faults/pointer_plan.h"
 
@@ -24,12 +23,10 @@ constexpr int kMostTurnsInVain = 8;
 
 FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
                                 Duration round_trip) {
-  return {.return_rate = budget.plentiful() && KNOB("PLENTY", 1)
-                          ? 0
-                          : feedback.return_rate.load(),
+  return {.return_rate = budget.plentiful() ? 0 : feedback.return_rate.load(),
           .round_trip = round_trip,
-          .largest_window = std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages,
-                                               size_t(KNOB("WINDOW", kLargestWindow)))};
+          .largest_window =
+              std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages, kLargestWindow)};
 }
 
 }  // namespace
@@ -48,6 +45,7 @@ class FaultServer::Server {
         installer_(owner.path_) {}
 
   void run() {
+    run_promptly(0);
     while (auto call = spaces_.wait_for_call()) {
       space_ = std::move(call->space);
       FaultQueue& fault_queue = space_->fault_queue();
@@ -57,8 +55,7 @@ class FaultServer::Server {
       }
       if (const auto fault = fault_queue.take_after_wakeup()) {
         spaces_.wake_servers_for(space_);
-        const bool random = serve(*fault);
-        if (KNOB("SHADOW", 1) == 2 || (random && KNOB("SHADOW", 1) == 1)) {
+        if (serve(*fault)) {
           serve_pinned(fault->thread);
         }
         wake();
@@ -249,8 +246,7 @@ FaultServer::FaultServer(SpaceRegistry& spaces, const PageInPath& path,
       path_(path),
       feedback_(feedback),
       demand_only_(demand_only),
-      read_ahead_(path, std::clamp<size_t>(usable_cpus() / 2, 1,
-                                           size_t(KNOB("RA", kMostReadAheadThreads)))),
+      read_ahead_(path, std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
       pinned_handlers_(spaces, kMostPinnedHandlers) {
   while (threads_.size() < kFaultThreads) {
     threads_.push_back(start_thread("fault", [this] { Server(*this).run(); }));

@@ -237,6 +237,7 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
   const Instant now = monotonic_now();
   region.note_arrived(pages, !transfer.for_writing && region.heat.rewrites.worth_keeping_slots());
   if (transfer.zeros()) {
+    region.heat.note_refilled();
     path_.counters.zero_filled += pages.size();
   } else {
     region.heat.note_arrived(pages.size(), region.out(), now);

@@ -52,6 +52,7 @@ std::optional<Transfer> ReadAhead::withdraw(const PagedSpace& space, uintptr_t p
 }
 
 void ReadAhead::work() {
+  run_promptly(0);
   PageInstaller installer(path_);
   bool room_is_scarce = false;
   for (std::unique_lock lock(mutex_); true; lock.lock()) {

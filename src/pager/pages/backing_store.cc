@@ -42,6 +42,7 @@ void BackingStore::abandon() {
 }
 
 void BackingStore::turn_loop() {
+  run_promptly(0);
   for (std::unique_lock lock(mutex_); !abandoned_; lock.lock()) {
     const std::vector<Slot> garbage = slots_.take_garbage(kGarbageAtOnce);
     for (const Slot slot : garbage) {

@@ -44,7 +44,9 @@ class BackingStore {
   bool congested() const { return waiting_writes_ > 0; }
 
   // For stored slots: whether the volume could give all of them back at once.
-  bool can_read(std::span<const Slot> slots) const { return slots.empty() || store_.can_read(slots); }
+  bool can_read(std::span<const Slot> slots) const {
+    return slots.empty() || store_.can_read(slots);
+  }
 
   void note_wait(Duration wait) { store_.note_wait(wait); }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
 #include "pager/pages/page_set.h"
 
 namespace spillway::pager {
@@ -11,14 +10,11 @@ namespace {
 
 constexpr uint64_t kShortestHorizon = 32 * kRegionPages;
 // Evidence that has had less than this share of the time out is given the benefit of the doubt.
-#define kShareForVerdict float(KNOB("VERDICT", 0.02))
+constexpr float kShareForVerdict = 0.02;
 constexpr float kAssumedFaultsPerPage = 0.1;
 
 void fade(Experience::Outcome& outcome, float factor) {
-  auto& [page_seconds, pages_back, faults, evictions] = outcome;
-  for (float* sum : {&page_seconds, &pages_back, &faults, &evictions}) {
-    *sum *= factor;
-  }
+  outcome = {outcome.page_seconds * factor, outcome.pages_back * factor, outcome.faults * factor};
 }
 
 }  // namespace
@@ -27,7 +23,6 @@ Experience::Outcome& Experience::Outcome::operator+=(const Outcome& other) {
   page_seconds += other.page_seconds;
   pages_back += other.pages_back;
   faults += other.faults;
-  evictions += other.evictions;
   return *this;
 }
 
@@ -39,7 +34,7 @@ void Experience::add(Evidence evidence, const Outcome& outcome) {
 void Experience::advance(uint64_t evicted, uint64_t out) {
   clock_ += evicted;
   // It shrinks no faster than the clock runs, or a phase with few pages out would wipe out all.
-  horizon_ = std::max({uint64_t(out * KNOB("HOR", 1)), kShortestHorizon, minus_or_zero(horizon_, evicted)});
+  horizon_ = std::max({out, kShortestHorizon, minus_or_zero(horizon_, evicted)});
   const float factor = std::exp(-static_cast<float>(evicted) / static_cast<float>(horizon_));
   for (Outcome& outcome : by_evidence_) {
     fade(outcome, factor);

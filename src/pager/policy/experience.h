@@ -23,7 +23,6 @@ class Experience {
     float page_seconds = 0;
     float pages_back = 0;
     float faults = 0;
-    float evictions = 0;
 
     Outcome& operator+=(const Outcome& other);
   };
@@ -42,9 +41,9 @@ class Experience {
   // The same over all evictions.
   float return_rate() const { return all_.pages_back / (all_.page_seconds + 1); }
 
+ private:
   const Outcome& of(Evidence evidence) const { return by_evidence_[static_cast<size_t>(evidence)]; }
 
- private:
   std::array<Outcome, 5> by_evidence_{};
   Outcome all_;
   uint64_t clock_ = 0;

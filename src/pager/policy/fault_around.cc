@@ -3,17 +3,15 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 // What "about to be used" and "busy lately" mean.
-#define kSoon std::chrono::milliseconds(int(KNOB("SOON", 150)))
-// Probes are placed at every fault until there have been a few, and then at one in so many.
-#define kFaultsPerProbe uint32_t(KNOB("FPP", 12))
-constexpr float kFewProbes = 12;
-constexpr float kProbesRemembered = 48;
+constexpr Duration kSoon = 100ms;
+// A probe costs a fault only if it is hit, so the fewer that are, the more are placed.
+constexpr float kFaultsPerHit = 12;
+constexpr float kProbesRemembered = 32;
+constexpr float kMarginForRegion = 4;
 
 constexpr std::array<size_t, 3> kSizes{16, kMaxFaultPages, kRegionPages};  // By distance.
 
@@ -25,12 +23,12 @@ PageSet around(size_t page, size_t distance) {
 
 }  // namespace
 
-std::optional<size_t> FaultAround::Activity::probe(Instant now) const {
-  return now < probe_until_ ? std::optional<size_t>(probe_) : std::nullopt;
+PageSet FaultAround::Activity::probe(Instant now) const {
+  return now < probe_until_ ? PageSet::only(probe_) : PageSet();
 }
 
 bool FaultAround::ends_probe(Activity& activity, size_t page, Instant now) {
-  if (activity.probe(now) != page) {
+  if (!activity.probe(now).has(page)) {
     return false;
   }
   activity.probe_until_ = {};
@@ -40,48 +38,55 @@ bool FaultAround::ends_probe(Activity& activity, size_t page, Instant now) {
 
 PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& missing,
                             const Stakes& stakes, Instant now) {
-  const float quiet = to_seconds<float>(now - std::exchange(activity.last_fault_, now));
-  activity.recent_faults_ =
-      activity.recent_faults_ * std::exp(-std::max(quiet, 0.0F) / to_seconds<float>(kSoon)) + 1;
-  const size_t degree = std::min<size_t>(std::lround(std::log2(activity.recent_faults_ * kRegionPages / std::max<size_t>(missing.size(), KNOB("MM", 64)))), kDegrees - 1);
-
-  const uint32_t random = ++faults_ * 0x9E3779B1;
-  const size_t distance = (random >> 8) % kDistances;
-  Probes& probes = probes_[degree][distance];
-  if (!activity.probe(now) && (probes.placed < kFewProbes || (random >> 20) % kFaultsPerProbe == 0)) {
-    const PageSet nearer = distance > 0 ? around(page, distance - 1) : PageSet::only(page);
-    if (const PageSet ring = (around(page, distance) - nearer) & missing; !ring.empty()) {
-      activity.probe_ = (ring - ring.first((random >> 12) % ring.size())).next(0);
-      activity.probe_until_ = now + kSoon;
-      activity.probe_degree_ = degree;
-      activity.probe_distance_ = distance;
-      probes.placed = probes.placed * (1 - 1 / kProbesRemembered) + 1;
-      probes.hits = probes.hits * (1 - 1 / kProbesRemembered);
-    }
-  }
+  const float soon = to_seconds<float>(kSoon);
+  const float quiet =
+      std::max(to_seconds<float>(now - std::exchange(activity.last_fault_, now)), 0.0F);
+  activity.recent_faults_ = activity.recent_faults_ * std::exp(-quiet / soon) + 1;
+  const auto rest = static_cast<float>(std::max<size_t>(missing.size(), 1));
+  const float padded_rest = std::max<float>(rest, kMaxFaultPages);
+  const size_t degree = std::min<size_t>(
+      std::lround(std::log2(activity.recent_faults_ * kRegionPages / padded_rest)), kDegrees - 1);
+  place_probe(activity, page, degree, missing, now);
 
   // Use that is too slow for a probe to see still adds up. Once the faults have cost as much as the
-  // rest of the region would, that is fetched, if it is busier than what would make way.
-  const auto rest = static_cast<float>(missing.size());
-  const float rate = (activity.recent_faults_ - 1) / to_seconds<float>(kSoon) / std::max(rest, 1.0F);
-  if (static_cast<float>(++activity.faults_) * stakes.fault_cost * float(KNOB("RENT", 1)) > std::max(rest, 64.0F) &&
-      rate > stakes.return_rate * float(KNOB("MARGIN", 4))) {
+  // rest of the region would, that is fetched, if it is much busier than what would make way.
+  if (static_cast<float>(++activity.faults_) * stakes.fault_cost > padded_rest &&
+      (activity.recent_faults_ - 1) / soon / rest > stakes.return_rate * kMarginForRegion) {
     activity.faults_ = 0;
-    return ~PageSet();
+    return missing - activity.probe(now);
   }
 
-  const float displaced_used = 1 - std::exp(-stakes.return_rate * to_seconds<float>(kSoon));
-  for (size_t widest = kDistances; widest-- > 0;) {
-    const Probes& seen = probes_[degree][widest];
-    // One hit is put down to chance.
-    const float used = std::clamp((seen.hits - 1) / (seen.placed + 1), 0.0F, 1.0F);
+  const float displaced_used = 1 - std::exp(-stakes.return_rate * soon);
+  for (size_t distance = kDistances; distance-- > 0;) {
+    const float used = probes_[degree][distance].share_hit();
     // Left to the next smaller size, the pages that are used would cost a fault for each such lot.
-    const float gain = stakes.fault_cost / static_cast<float>(widest > 0 ? kSizes[widest - 1] : 1);
+    const float gain =
+        stakes.fault_cost / static_cast<float>(distance > 0 ? kSizes[distance - 1] : 1);
     if ((used - displaced_used) * gain > 1 - used) {
-      return around(page, widest);
+      return (missing & around(page, distance)) - activity.probe(now);
     }
   }
   return {};
+}
+
+void FaultAround::place_probe(Activity& activity, size_t page, size_t degree,
+                              const PageSet& missing, Instant now) {
+  const uint32_t random = ++faults_ * 0x9E3779B1;
+  const size_t distance = (random >> 8) % kDistances;
+  Probes& probes = probes_[degree][distance];
+  const auto one_in = static_cast<uint32_t>(1 + kFaultsPerHit * probes.share_hit());
+  if (now < activity.probe_until_ || (random >> 20) % one_in != 0) {
+    return;
+  }
+  const PageSet nearer = distance > 0 ? around(page, distance - 1) : PageSet::only(page);
+  if (const PageSet ring = (around(page, distance) - nearer) & missing; !ring.empty()) {
+    activity.probe_ = (ring - ring.first((random >> 12) % ring.size())).next(0);
+    activity.probe_until_ = now + kSoon;
+    activity.probe_degree_ = degree;
+    activity.probe_distance_ = distance;
+    probes.placed = probes.placed * (1 - 1 / kProbesRemembered) + 1;
+    probes.hits = probes.hits * (1 - 1 / kProbesRemembered);
+  }
 }
 
 }  // namespace spillway::pager

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
-#include <optional>
 
 #include "base/clock.h"
 #include "pager/pages/page_set.h"
@@ -27,7 +27,7 @@ class FaultAround {
   class Activity {
    public:
     // The page that must not be read ahead just now, if any.
-    std::optional<size_t> probe(Instant now) const;
+    PageSet probe(Instant now) const;
     void note_eviction() { faults_ = 0; }
 
    private:
@@ -49,7 +49,7 @@ class FaultAround {
 
   // Whether the fault is on a probe, in which case it says nothing else about the program.
   bool ends_probe(Activity& activity, size_t page, Instant now);
-  // For any other fault. Returns the pages around it that are worth having, missing or not.
+  // For any other fault. Returns those of the `missing` pages of its region that are worth having.
   PageSet choose(Activity& activity, size_t page, const PageSet& missing, const Stakes& stakes,
                  Instant now);
 
@@ -60,7 +60,13 @@ class FaultAround {
   struct Probes {
     std::atomic<float> placed = 0;
     std::atomic<float> hits = 0;
+
+    // One hit is put down to chance.
+    float share_hit() const { return std::clamp((hits - 1) / (placed + 1), 0.0F, 1.0F); }
   };
+
+  void place_probe(Activity& activity, size_t page, size_t degree, const PageSet& missing,
+                   Instant now);
 
   std::array<std::array<Probes, kDistances>, kDegrees> probes_;
   std::atomic<uint32_t> faults_ = 0;

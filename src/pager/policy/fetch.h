@@ -38,6 +38,7 @@ struct Fetch {
   void end_part() { parts.push_back({parts.empty() ? 0 : parts.back().base}); }
 
   std::vector<Part> parts;  // The faulting page is in the first, unless it was on its way already.
+  bool continues_run = false;
   bool backwards = false;
   bool random = false;  // The fault continues no pattern, and few pages come with it.
 };

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 // A fault's cost is this many pages at the least, and more where the network is slow.
-#define kLeastFaultCost float(KNOB("FC", 10))
+constexpr float kLeastFaultCost = 10;
 constexpr Duration kTimePerPage = 40us;
-#define kFirstTouchCost float(KNOB("ZC", 32))
+constexpr float kFirstTouchCost = 32;
 // With more pages than this, a fault has fetched a block rather than a record.
 constexpr size_t kMostPagesOfRecord = 8;
 
@@ -33,11 +31,16 @@ class WithoutProbe final : public PageView {
   const PageSet missing_;
 };
 
-// They come with the fault if all fit into one request.
-void add_the_rest(uintptr_t base, PageSet pages, Fetch& fetch) {
+PageSet pages_in(const Fetch& fetch, uintptr_t base) {
+  PageSet pages;
   for (const Fetch::Part& part : fetch.parts) {
-    pages -= part.base == base ? part.pages : PageSet();
+    pages |= part.base == base ? part.pages : PageSet();
   }
+  return pages;
+}
+
+// They come with the fault if all fit into one request.
+void add_more(uintptr_t base, const PageSet& pages, Fetch& fetch) {
   if (PageSet& first = fetch.parts[0].pages; (first | pages).size() <= kMaxFaultPages) {
     first |= pages;
   } else {
@@ -58,46 +61,47 @@ Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& 
   const uintptr_t base = region_of(page);
   Sequential& sequential = fault.paged_out ? page_ins_ : first_touches_;
   FaultAround& fault_around = fault.paged_out ? shared_.page_ins : shared_.first_touches;
+  const auto activity = fault.paged_out ? &Heat::page_ins : &Heat::first_touches;
   const auto by_round_trip = static_cast<float>(outlook.round_trip / kTimePerPage);
-  Sequential::Costs costs{
+  const Sequential::Costs costs{
       fault.paged_out ? std::max(kLeastFaultCost, by_round_trip) : kFirstTouchCost,
       outlook.largest_window};
 
   PageSet missing = view.missing(base);
   bool on_probe = false;
-  if (!sequential.is_marker(page)) {
-    const FaultAround::Stakes stakes{costs.fault * float(KNOB("GAIN", 1)), outlook.return_rate};
-    view.update_heat(base, [&](Heat& heat) {
-      FaultAround::Activity& activity = fault.paged_out ? heat.page_ins : heat.first_touches;
-      on_probe = fault_around.ends_probe(activity, index_in_region(page), fault.now);
-      if (!on_probe) {
-        costs.around =
-            fault_around.choose(activity, index_in_region(page), missing, stakes, fault.now);
-      }
-      if (const auto probe = activity.probe(fault.now)) {
-        missing.remove(*probe);
-      }
-    });
-  }
+  view.update_heat(base, [&](Heat& heat) {
+    on_probe = fault_around.ends_probe(heat.*activity, index_in_region(page), fault.now);
+    missing -= (heat.*activity).probe(fault.now);
+  });
   WithoutProbe unprobed(view, base, missing);
-  const bool continued = sequential.continue_run(page, costs, unprobed, fetch);
-  if (!continued && on_probe) {
-    fetch.add(page);
-    return fetch;
-  }
-  if (!continued) {
+  if (!sequential.continue_run(page, costs, unprobed, fetch)) {
+    if (on_probe) {
+      fetch.add(page);
+      return fetch;
+    }
     sequential.start_run(page, costs, unprobed, fetch);
   }
-  add_the_rest(base, costs.around & missing, fetch);
+  if (!sequential.is_scan()) {
+    PageSet more;
+    missing -= pages_in(fetch, base);
+    view.update_heat(base, [&](Heat& heat) {
+      more = fault_around.choose(heat.*activity, index_in_region(page), missing,
+                                 {costs.fault, outlook.return_rate}, fault.now);
+    });
+    if (!more.empty()) {
+      sequential.pass_over(more, unprobed);
+      add_more(base, more, fetch);
+    }
+  }
   if (fault.paged_out) {
-    note_in_heat(fault, continued, view, fetch);
+    note_in_heat(fault, view, fetch);
   }
   return fetch;
 }
 
-void FetchPolicy::note_in_heat(const Fault& fault, bool continued, PageView& view, Fetch& fetch) {
+void FetchPolicy::note_in_heat(const Fault& fault, PageView& view, Fetch& fetch) {
   const uintptr_t own = region_of(fault.address);
-  if (continued) {
+  if (fetch.continues_run) {
     const Range passed = page_ins_.passed();
     for (uintptr_t base = region_of(passed.start); base < passed.end; base += kRegionBytes) {
       if (base != own) {

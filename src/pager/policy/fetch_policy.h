@@ -38,7 +38,7 @@ class FetchPolicy {
   }
 
  private:
-  void note_in_heat(const Fault& fault, bool continued, PageView& view, Fetch& fetch);
+  void note_in_heat(const Fault& fault, PageView& view, Fetch& fetch);
 
   Shared& shared_;
   Sequential page_ins_{shared_.offers};

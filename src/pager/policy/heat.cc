@@ -2,31 +2,29 @@
 
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 // What it costs to evict a page and bring it back, in microseconds of work or waiting.
 constexpr float kCleanPageCost = 6;
-#define kFaultCost float(KNOB("FCOST", 60))
+constexpr float kFaultCost = 60;
 
 // So many pages back count for as much as the experience of other regions.
 constexpr float kPagesForOwnRecord = 16;
 
 // A program often turns back over what it has just used, so that becomes a victim gradually.
-#define kCoolingRate float(KNOB("COOL", 50))
+constexpr float kCoolingRate = 50;
 
 // Between 1/4 and 1. It scatters victims among regions of like age, so that a later scan finds its
 // missing pages spread thin: they are fetched while it computes, and they show where it has got to.
 float jitter_of(uintptr_t base) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
   const float even = static_cast<float>(base / kRegionBytes * kGoldenRatio >> 40) / (1 << 24);
-  return std::exp2(-KNOB("JIT", 2) * even);
+  return std::exp2(-2 * even);
 }
 
 Experience::Outcome operator-(Experience::Outcome all, const Experience::Outcome& part) {
-  return all += {-part.page_seconds, -part.pages_back, -part.faults, -part.evictions};
+  return all += {-part.page_seconds, -part.pages_back, -part.faults};
 }
 
 }  // namespace
@@ -83,14 +81,17 @@ void Heat::note_fault(size_t page, Instant now) {
 }
 
 float Heat::appraise(const Experience& experience, float page_out_cost, Instant now) {
+  const auto back = static_cast<float>(last_.pages_back);
+  const auto own_faults = static_cast<float>(std::min(last_.faults, last_.pages_back));
   float best = 0;
-  const auto consider = [&](Evidence evidence, float seconds, float least_faults_per_page) {
-    const float usual = experience.faults_per_page(evidence);
-    const float own = (static_cast<float>(std::min(last_.faults, last_.pages_back)) + usual * kPagesForOwnRecord) /
-                      (static_cast<float>(last_.pages_back) + kPagesForOwnRecord);
-    const float faults = std::max(own, least_faults_per_page);
-    const float merit = seconds / (1 + seconds * experience.return_rate(evidence) * float(KNOB("TRUST", 1))) /
-                        (kCleanPageCost + page_out_cost + faults * kFaultCost);
+  // However long the evidence promises, it counts for no more than such evidence has lately kept.
+  const auto consider = [&](Evidence evidence, float promised, float least_faults_per_page = 0) {
+    const float seconds = promised / (1 + promised * experience.return_rate(evidence));
+    const float faults =
+        std::max((own_faults + experience.faults_per_page(evidence) * kPagesForOwnRecord) /
+                     (back + kPagesForOwnRecord),
+                 least_faults_per_page);
+    const float merit = seconds / (kCleanPageCost + page_out_cost + faults * kFaultCost);
     if (merit > best) {
       best = merit;
       best_evidence_ = evidence;
@@ -99,18 +100,18 @@ float Heat::appraise(const Experience& experience, float page_out_cost, Instant 
   const float idle = std::max(to_seconds<float>(now - alive_at_), 0.0F);
   if (now < due_) {
     const float period = std::min(to_seconds<float>(due_ - now), idle * kCoolingRate);
-    consider(Evidence::kScanPeriod, period * jitter_, experience.faults_per_page(Evidence::kScanPeriod));
+    consider(Evidence::kScanPeriod, period * jitter_,
+             experience.faults_per_page(Evidence::kScanPeriod));
     return best;
   }
-  consider(last_.began == Instant() ? Evidence::kNeverEvicted : Evidence::kIdle, idle * jitter_, 0);
-  consider(Evidence::kSample, sample_.payoff(now), sample_.has_faulted() && KNOB("SF", 1) ? 1 : 0);
-  if (last_.pages_back > 0 && last_.began != Instant()) {
+  consider(last_.began == Instant() ? Evidence::kNeverEvicted : Evidence::kIdle, idle * jitter_);
+  consider(Evidence::kSample, sample_.payoff(now), sample_.has_faulted() ? 1 : 0);
+  if (back > 0 && last_.began != Instant() && !last_.refilled) {
     // The pages that have come back are likelier to be hot than those that are still out.
-    const float absence =
-        std::min(outcome(now).page_seconds / static_cast<float>(last_.pages_back),
-                 to_seconds<float>(last_.last_return - last_.began));
-    consider(Evidence::kLastAbsence,
-             std::min(absence * absence / (absence + idle * float(KNOB("FADE", 1)) + 1e-6F), idle * kCoolingRate), 0);
+    const float absence = std::min(outcome(now).page_seconds / back,
+                                   to_seconds<float>(last_.last_return - last_.began));
+    const float remaining = absence * absence / (absence + idle + 1e-6F);
+    consider(Evidence::kLastAbsence, std::min(remaining, idle * kCoolingRate));
   }
   return best;
 }
@@ -118,8 +119,7 @@ float Heat::appraise(const Experience& experience, float page_out_cost, Instant 
 Experience::Outcome Heat::outcome(Instant now) const {
   return {.page_seconds = static_cast<float>(exposure(now) - last_.exposure_before),
           .pages_back = static_cast<float>(last_.pages_back),
-          .faults = static_cast<float>(std::min(last_.faults, last_.pages_back)),
-          .evictions = 1};
+          .faults = static_cast<float>(std::min(last_.faults, last_.pages_back))};
 }
 
 uint64_t Heat::report(Experience& experience, Instant now) {
@@ -145,7 +145,7 @@ PageSet Heat::sample(const PageSet& resident, const PageSet& out, Instant now) {
   return pages;
 }
 
-PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
+PageSet Heat::evict(const PageSet& resident, const PageSet& out, Instant now) {
   // If most of a region comes back page by page, no page in it is much hotter than another.
   if (last_.faults > kRegionPages / 2) {
     pages_ = std::vector<PageHistory>();
@@ -164,10 +164,8 @@ PageSet Heat::sweep(const PageSet& resident, const PageSet& out, Instant now) {
   sample_ = {};
   reported_ = {};
   page_ins.note_eviction();
-  last_ = {.began = now,
-           .exposure_before = exposure_,
-           .clock = last_.clock,
-           .evidence = best_evidence_};
+  last_ = {
+      .began = now, .exposure_before = exposure_, .clock = last_.clock, .evidence = best_evidence_};
   evicted_ += victims.size();
   note_expected(now);
   return victims;

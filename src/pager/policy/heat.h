@@ -25,13 +25,16 @@ class Heat {
   // Any fault on a page that is out.
   void note_fault(size_t page, Instant now);
   void note_arrived(size_t pages, const PageSet& still_out, Instant now);
+  // Pages were filled with zeros, so it may be in another use than when it was last evicted.
+  void note_refilled() { last_.refilled = true; }
   // These pages are wanted and their neighbours are not, so the next eviction should spare them.
   void note_singled_out(const PageSet& pages);
 
   // The seconds for which a page would stay out if it were evicted now, for each microsecond of
   // work that this would cause. `page_out_cost` is what sending them adds for each page.
   float appraise(const Experience& experience, float page_out_cost, Instant now);
-  // Adds what has come of the last evictions since the last call. Returns how many pages those took.
+  // Adds what has come of the last evictions since the last call. Returns how many pages those
+  // took.
   uint64_t report(Experience& experience, Instant now);
 
   // For how long nothing has been learned of the resident pages.
@@ -40,7 +43,7 @@ class Heat {
   // Which few of them to evict, to learn something.
   PageSet sample(const PageSet& resident, const PageSet& out, Instant now);
   // Which of the resident pages to evict.
-  PageSet sweep(const PageSet& resident, const PageSet& out, Instant now);
+  PageSet evict(const PageSet& resident, const PageSet& out, Instant now);
 
   Rewrites rewrites;
   Run expected_run;
@@ -65,6 +68,7 @@ class Heat {
     uint16_t pages_back = 0;
     uint16_t faults = 0;
     Evidence evidence = Evidence::kNeverEvicted;
+    bool refilled = false;
   };
 
   double exposure(Instant now) const;
@@ -87,8 +91,8 @@ class Heat {
   Instant sampled_at_{};
 
   Absence last_;
-  Experience::Outcome reported_;  // Of `last_`.
-  uint32_t evicted_ = 0;          // Since the last report.
+  Experience::Outcome reported_;                      // Of `last_`.
+  uint32_t evicted_ = 0;                              // Since the last report.
   Evidence best_evidence_ = Evidence::kNeverEvicted;  // At the last appraisal.
 
   std::vector<PageHistory> pages_;  // Empty until the first random fault.

@@ -3,18 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 constexpr size_t kLeastRanked = 4;
 constexpr size_t kRegionsPerRanked = 48;
 // In microseconds a page. While faults wait for room, every thread waits for the page-outs.
-#define kPageOutCost float(KNOB("DIRTY", 9))
-#define kHurriedPageOutCost float(KNOB("HURRY", 40))
+constexpr float kPageOutCost = 9;
+constexpr float kHurriedPageOutCost = 40;
 constexpr float kAwkwardPageCost = 400;
-constexpr float kAwkwardFactor = 16;
+constexpr float kAwkwardFactor = 16;  // The same as a multiple of what an easy page costs.
 constexpr size_t kMostSharers = 4;
 constexpr size_t kMostSamplesOut = 1024;  // Each costs the pager a table of slots.
 constexpr Duration kBetweenSamples = 500ms;
@@ -46,7 +44,8 @@ void Ranking::consider(Candidate region, Heat& heat, const Counts& counts) {
   const int64_t easy = static_cast<int64_t>(counts.resident) - heat.awkward_pages;
   const float clean = static_cast<float>(heat.rewrites.are_likely() ? 0 : counts.clean) /
                       static_cast<float>(counts.resident);
-  const float merit = heat.appraise(before_, std::max(1 - clean, 0.0F) * (hurried_ ? kHurriedPageOutCost : kPageOutCost), now_);
+  const float merit = heat.appraise(
+      before_, std::max(1 - clean, 0.0F) * (hurried_ ? kHurriedPageOutCost : kPageOutCost), now_);
   const float quick = for_pages(merit, easy);
   // Evictions of the easy pages say nothing of how cold the others are.
   const float awkward = easy > 0 ? to_seconds<float>(now_ - heat.awkward_since) / kAwkwardPageCost

@@ -34,7 +34,11 @@ class Ranking {
 
   // It updates `experience`, which lasts from one pass to the next.
   Ranking(Experience& experience, size_t processes, bool faults_wait_for_room, Instant now)
-      : experience_(experience), before_(experience), processes_(processes), hurried_(faults_wait_for_room), now_(now) {}
+      : experience_(experience),
+        before_(experience),
+        processes_(processes),
+        hurried_(faults_wait_for_room),
+        now_(now) {}
 
   void consider(Candidate region, Heat& heat, const Counts& counts);
 

@@ -4,13 +4,11 @@
 #include <bit>
 #include <limits>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 // An observation's weight falls to a third over this many later ones.
-#define kRunsRemembered float(KNOB("REMEMBER", 48))
+constexpr float kRunsRemembered = 48;
 // One choice in so many fetches less than seems best, or there would be no learning that less does.
 constexpr unsigned kChoicesPerExperiment = 8;
 

@@ -3,21 +3,19 @@
 #include <algorithm>
 #include <span>
 
-#include "base/knob.h"
-
 namespace spillway::pager {
 namespace {
 
 constexpr intptr_t kPage = kPageSize;
-constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages; a long one, fifteen.
+constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages.
 constexpr size_t kLongRun = kMaxFaultPages;
-#define kOfferedFrom size_t(KNOB("OFFER", 8))
+constexpr size_t kOfferedFrom = 8;
 constexpr size_t kWithScanFault = 16;
 // A run of this length looks over resident memory for more, so far for each of its pages.
-#define kCrossesGapsFrom size_t(KNOB("CROSS", 16))
+constexpr size_t kCrossesGapsFrom = 64;
 constexpr size_t kReachPerPage = 64;
 constexpr float kWindowsRemembered = 16;
-#define kScansWorthFullWindows float(KNOB("SCANQ", 0.7))
+constexpr float kScansWorthFullWindows = 0.8;
 
 // Steps over the missing pages in one direction, up to a distance.
 class Cursor {
@@ -69,14 +67,13 @@ size_t reach_of(size_t length) {
   return length < kCrossesGapsFrom ? kWidestStep / kPage : length * kReachPerPage;
 }
 
-bool is_just_beyond(uintptr_t page, uintptr_t place, int direction, size_t length = 0) {
-  const uintptr_t widest = length < size_t(KNOB("WIDE", 32)) ? kWidestStep : 4 * kWidestStep;
-  return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < widest;
+bool is_just_beyond(uintptr_t page, uintptr_t place, int direction) {
+  return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < kWidestStep;
 }
 
 bool continues(const Run& run, uintptr_t page) {
   return run.direction != 0 &&
-         (page == run.marker || is_just_beyond(page, run.frontier, run.direction, run.length));
+         (page == run.marker || is_just_beyond(page, run.frontier, run.direction));
 }
 
 }  // namespace
@@ -105,6 +102,7 @@ Run* Sequential::find(uintptr_t page, PageView& view) {
 }
 
 void Sequential::offer(Run& run, PageView& view) {
+  latest_ = &run - runs_.data();
   run.offer = run.observable && run.length >= kOfferedFrom ? ++offers_.last : 0;
   for (const uintptr_t page : {run.marker, run.frontier}) {
     if (run.offer != 0 && page != 0) {
@@ -148,6 +146,7 @@ bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view
   passed_ = {std::min(run->position, page), std::max(run->position, page)};
   run->position = page;
   run->last_fault = ++faults_;
+  fetch.continues_run = true;
   fetch.backwards = run->direction < 0;
   if (run->proven >= RunLengths::kLongest) {
     scan_on(*run, page != run->marker, costs, view, fetch);
@@ -158,10 +157,6 @@ bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view
   return true;
 }
 
-bool Sequential::is_marker(uintptr_t page) const {
-  return std::ranges::count(std::span(runs_).subspan(kPoolSize), page, &Run::marker) > 0;
-}
-
 void Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
   Run& run = make_way(false) = {.position = page, .last_fault = ++faults_, .direction = 1};
   extend(run, costs, view, fetch);
@@ -169,25 +164,41 @@ void Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, F
 }
 
 void Sequential::extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch) {
-  const size_t advised =
+  const size_t wanted =
       std::min(lengths_.choose(run.proven, costs.fault) - run.proven, costs.largest_window);
   pages_per_fault_ +=
-      (static_cast<float>(std::min(advised, kLongRun)) - pages_per_fault_) / kWindowsRemembered / 2;
-  const uintptr_t base = region_of(run.position);
-  const Range ahead = run.direction > 0 ? Range{run.position, base + kRegionBytes}
-                                        : Range{base, run.position + kPageSize};
-  const PageSet around = costs.around & PageSet::within(base, ahead);
-  const size_t wanted = std::max(advised, (around & view.missing(base)).size());
+      (static_cast<float>(std::min(wanted, kLongRun)) - pages_per_fault_) / kWindowsRemembered / 2;
   fetch.add(run.position);
   Cursor cursor(view, run.position, run.direction);
   cursor.skip();
-  const size_t reach = std::max(std::max(wanted, around.size()) - 1, reach_of(run.proven));
+  const size_t reach = std::max(wanted - 1, reach_of(run.proven));
   size_t taken = 1 + cursor.take(std::min(wanted, kLongRun) - 1, reach, fetch);
   if (taken == kLongRun && wanted > taken) {
     fetch.end_part();
     taken += cursor.take(wanted - taken, reach - (taken - 1), fetch);
   }
   run.length = run.proven + taken;
+  set_frontier(run, cursor.page(), view);
+}
+
+void Sequential::pass_over(const PageSet& pages, PageView& view) {
+  Run& run = runs_[latest_];
+  const uintptr_t base = region_of(run.position);
+  uintptr_t end = run.frontier;
+  for (uintptr_t at = end; region_of(at) == base; at += run.direction * kPage) {
+    if (pages.has(index_in_region(at))) {
+      end = at + run.direction * kPage;
+      ++run.length;
+    }
+  }
+  if (end != run.frontier) {
+    set_frontier(run, end, view);
+    offer(run, view);
+  }
+}
+
+void Sequential::set_frontier(Run& run, uintptr_t from, PageView& view) {
+  Cursor cursor(view, from, run.direction);
   const bool adjacent = cursor.seek(kWidestStep / kPage);
   const bool found = adjacent || cursor.seek(reach_of(run.length));
   run.observable = adjacent || (found && run.proven >= kCrossesGapsFrom);

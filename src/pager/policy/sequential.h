@@ -19,7 +19,6 @@ class Sequential {
   struct Costs {
     float fault;            // As a number of pages fetched.
     size_t largest_window;  // In pages.
-    PageSet around;         // Pages of the fault's region that are wanted in any case.
   };
 
   // Threads often share a scan. So a run is also left in the region where it is expected next, for
@@ -35,9 +34,10 @@ class Sequential {
   bool continue_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch);
   void start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch);
 
-  // Whether the fault is the marker of a scan.
-  bool is_marker(uintptr_t page) const;
-  // How many faults each page has cost lately, by RunLengths' advice alone.
+  // After either of those: these pages of the fault's region are fetched too, for another reason.
+  void pass_over(const PageSet& pages, PageView& view);
+  bool is_scan() const { return runs_[latest_].proven >= RunLengths::kLongest; }
+  // How many faults each page has cost lately.
   float faults_per_page() const { return 1 / pages_per_fault_; }
   // What the thread went through on its way to the fault that last continued a run.
   Range passed() const { return passed_; }
@@ -49,12 +49,14 @@ class Sequential {
   void offer(Run& run, PageView& view);
   Run& make_way(bool long_run);
   void extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch);
+  void set_frontier(Run& run, uintptr_t from, PageView& view);
   void scan_on(Run& run, bool overran, const Costs& costs, PageView& view, Fetch& fetch);
   void conclude(const Run& run, bool outlasted);
 
   Offers& offers_;
   // Short runs first, then long ones, so that random faults push out no scan.
   std::array<Run, 2 * kPoolSize> runs_{};
+  size_t latest_ = 0;  // The run of the last fault.
   uint32_t faults_ = 0;
   RunLengths lengths_;
   float scans_going_on_ = 1;  // The share of recent windows that were followed by another.
