@@ -23,6 +23,13 @@ PageSet around(size_t page, size_t distance) {
 
 }  // namespace
 
+float FaultAround::Probes::share_hit() const {
+  const float trials = placed + 1;
+  const float successes = std::min<float>(hits, trials);
+  const float deviation = std::sqrt(successes * (1 - successes / trials));
+  return std::max(successes - 1 - deviation, 0.0F) / trials;
+}
+
 PageSet FaultAround::Activity::probe(Instant now) const {
   return now < probe_until_ ? PageSet::only(probe_) : PageSet();
 }
@@ -50,7 +57,9 @@ PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& miss
 
   // Use that is too slow for a probe to see still adds up. Once the faults have cost as much as the
   // rest of the region would, that is fetched, if it is much busier than what would make way.
-  if (static_cast<float>(++activity.faults_) * stakes.fault_cost > padded_rest &&
+  // A thread that gets one page for each fault has most to lose, so its faults count threefold.
+  const float cost = stakes.fault_cost * (1 + 2 * stakes.faults_per_page);
+  if (static_cast<float>(++activity.faults_) * cost > padded_rest &&
       (activity.recent_faults_ - 1) / soon / rest > stakes.return_rate * kMarginForRegion) {
     activity.faults_ = 0;
     return missing - activity.probe(now);

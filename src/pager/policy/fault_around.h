@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 
@@ -43,7 +42,8 @@ class FaultAround {
   };
 
   struct Stakes {
-    float fault_cost;   // As a number of pages fetched.
+    float fault_cost;       // As a number of pages fetched.
+    float faults_per_page;  // For this thread, lately.
     float return_rate;  // The share of the pages evicted to make room that come back in a second.
   };
 
@@ -61,8 +61,8 @@ class FaultAround {
     std::atomic<float> placed = 0;
     std::atomic<float> hits = 0;
 
-    // One hit is put down to chance.
-    float share_hit() const { return std::clamp((hits - 1) / (placed + 1), 0.0F, 1.0F); }
+    // On the low side of what chance allows.
+    float share_hit() const;
   };
 
   void place_probe(Activity& activity, size_t page, size_t degree, const PageSet& missing,

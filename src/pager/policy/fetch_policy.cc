@@ -86,7 +86,8 @@ Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& 
     missing -= pages_in(fetch, base);
     view.update_heat(base, [&](Heat& heat) {
       more = fault_around.choose(heat.*activity, index_in_region(page), missing,
-                                 {costs.fault, outlook.return_rate}, fault.now);
+                                 {costs.fault, sequential.faults_per_page(), outlook.return_rate},
+                                 fault.now);
     });
     if (!more.empty()) {
       sequential.pass_over(more, unprobed);
