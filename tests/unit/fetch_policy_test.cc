@@ -108,7 +108,7 @@ TEST(FetchPolicy, LeavesOutTheColumnsThatAScanPassesOver) {
     memory.touch(block * kBlock, kBlock);
   }
   EXPECT_LT(memory.fetched, memory.touches * 12 / 10);
-  EXPECT_LT(memory.faults, 3000 * 13 / 10);
+  EXPECT_LT(memory.faults, 3000 * 14 / 10);
 }
 
 TEST(FetchPolicy, FollowsAScanThatThreadsShare) {

@@ -24,10 +24,10 @@ PageSet around(size_t page, size_t distance) {
 }  // namespace
 
 float FaultAround::Probes::share_hit() const {
-  const float trials = placed + 1;
+  const float trials = placed + 0.5F;
   const float successes = std::min<float>(hits, trials);
   const float deviation = std::sqrt(successes * (1 - successes / trials));
-  return std::max(successes - 1 - deviation, 0.0F) / trials;
+  return std::max(successes - 0.5F - deviation, 0.0F) / trials;
 }
 
 PageSet FaultAround::Activity::probe(Instant now) const {
