@@ -5,8 +5,8 @@ INSTALL := scripts/install-packages
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb test-package audit demo \
-	bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-storms \
-	sim-chaos sim-fleet format clean
+	bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-loans \
+	bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -19,6 +19,7 @@ test:
 
 test-repeats:
 	@$(INSTALL) build workloads test
+	@bench/engines/install
 	@scripts/run-tests repeats
 
 test-planted:
@@ -71,6 +72,10 @@ bench-faults bench-crowd: bench-%: all
 bench-bulk: all
 	@ninja -C build bare_workers bulk_job
 	@$(PYTHON) -m bench.bulk $(OPTIONS)
+
+bench-loans: all
+	@ninja -C build puppet
+	@$(PYTHON) -m bench.loans $(OPTIONS)
 
 bench-disks: all
 	@$(INSTALL) workloads bench

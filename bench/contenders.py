@@ -8,7 +8,7 @@ import os
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from harness import GIB, SPILLWAY, Cluster
@@ -100,6 +100,11 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False):
             verdict["failure"] = verdict["failure"] or "ended before the kill"
         donors = usage_since(idle)
     return outcome.report | verdict | donors | {"seconds": seconds, "log": outcome.log}
+
+
+def run_with_local_loan(trial):
+    """The job's own host has memory to spare, and lends it."""
+    return run_spillway(replace(trial, settings=trial.settings | {"lend_locally": "8G"}))
 
 
 def _run_in_limit(trial, environment=None):

@@ -22,12 +22,13 @@ from harness import ROOT
 from . import report
 from .builds import named_build
 from .catalog import DEFAULT_KINDS, KINDS, PROGRAMS
-from .contenders import Trial, on_cores, run_own_spilling, run_spillway, run_swap
+from .contenders import (Trial, on_cores, run_own_spilling, run_spillway, run_swap,
+                         run_with_local_loan)
 from .reference import Reference, run_reference
 from .swap import RIVALS
 
 CACHE = ROOT / "build" / "references"
-OWN_CONTENDERS = ("spillway", "donor-killed")
+OWN_CONTENDERS = ("spillway", "donor-killed", "local-loan")
 OWN_SPILL = "own-spill"
 
 
@@ -48,6 +49,7 @@ def parse_options():
         help="how much of the limit an engine that spills by itself is told to use")
     add("--no-spillway", action="store_true", help="run only the others")
     add("--kill-donor", action="store_true", help="also run with a donor killed near the peak")
+    add("--local-loan", action="store_true", help="also run on a host with `lend_locally` set")
     add("--confine", action="store_true",
         help="give the job and its pager as many cores as the job has threads; donors the rest")
     add("--link-gbit", type=float, help="model each host's link at this many Gbit/s")
@@ -87,6 +89,8 @@ def contenders_for(workload, options):
         contenders[name] = partial(run_spillway, program=program)
     if options.kill_donor:
         contenders["donor-killed"] = partial(run_spillway, kill_donor=True)
+    if options.local_loan:
+        contenders["local-loan"] = run_with_local_loan
     for rival in options.rivals:
         if rival != OWN_SPILL:
             contenders[rival] = partial(run_swap, rival=rival)

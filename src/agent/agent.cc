@@ -47,7 +47,7 @@ Status Agent::start_lending() {
                              .disk_board = config_.disk_board};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
-  offer_.emplace(loop_, *donor_, config_.governor, config_.watched_cgroup);
+  offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);
   return {};
 }
 
@@ -62,7 +62,8 @@ Status Agent::start_scouting() {
 }
 
 Status Agent::start_serving() {
-  roster_.emplace(loop_, system_->environment(), Path(config_.socket) += ".borrowers");
+  roster_.emplace(loop_, system_->environment(), local_loans_,
+                  Path(config_.socket) += ".borrowers");
   membership_.emplace(loop_, config_.membership,
                       Candidate{donor_->address(), config_.donor.site.rack},
                       [this] { publish_terms(); });
@@ -135,7 +136,10 @@ void Agent::publish_terms() {
 
 void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   if (const auto* reclaim = std::get_if<ReclaimRequest>(&request)) {
-    return offer_->reclaim(std::min<uint64_t>(reclaim->bytes, INT64_MAX), reply);
+    return offer_->reclaim(std::min<uint64_t>(reclaim->bytes, INT64_MAX),
+                           [reply](const Result<ReclaimReport>& report) {
+                             reply(report ? Message(*report) : Refusal{report.error().message});
+                           });
   }
   if (const auto* attach = std::get_if<AttachRequest>(&request)) {
     return launcher_->launch(*attach, [reply](const Status& attached) {
@@ -173,6 +177,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .peers_stale = membership_->is_stale(),
           .draining = offer_->is_draining(),
           .donor = donor_->stats(),
+          .local_loans = local_loans_.stats(),
           .tenants = donor_->tenants(),
           .borrowers = borrowers,
           .totals = roster_->totals()});

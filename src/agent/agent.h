@@ -28,7 +28,8 @@ class Agent {
   void announce_stop() const;
 
  private:
-  Agent(EventLoop& loop, AgentConfig config) : loop_(loop), config_(std::move(config)) {}
+  Agent(EventLoop& loop, AgentConfig config)
+      : loop_(loop), config_(std::move(config)), local_loans_(loop, config_.local_loans) {}
 
   Status find_rack();
   Status start_lending();
@@ -41,6 +42,7 @@ class Agent {
 
   EventLoop& loop_;
   AgentConfig config_;
+  LocalLoans local_loans_;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Donor> donor_;

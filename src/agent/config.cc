@@ -17,6 +17,7 @@ constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
 constexpr uint64_t kMinSlabSize = 64 * kKiB;
 constexpr uint64_t kHostsToFillParking = 4;
 constexpr size_t kMinSecretLength = 16;
+constexpr uint32_t kMaxTotalMultiple = 100;
 constexpr uint32_t kMaxDelayMicroseconds = 1'000'000;
 
 // Reads a string setting with Value::parse.
@@ -104,6 +105,9 @@ void read_serf(SettingsReader& in, AgentConfig& config) {
 void read_lending(SettingsReader& in, AgentConfig& config) {
   DonorOptions& donor = config.donor;
   in.size("lend", donor.offer);
+  in.size("lend_locally", config.local_loans.limit);
+  in.size("loan_return_rate", config.local_loans.return_rate);
+  config.terms.lends_locally = config.local_loans.limit != 0;
   in.size("slab", donor.slab_size);
   if (donor.slab_size < kMinSlabSize || donor.slab_size > kMaxSlabSize ||
       donor.slab_size % kPageSize != 0) {
@@ -183,6 +187,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_reclaiming(in, config);
     read_borrowing(in, config.terms);
     in.path("attach_under", config.attach_under);
+    in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     in.flag("trust_io_uring", config.trust_io_uring);
     in.flag("partial_cores", config.partial_cores);
     read_serf(in, config);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "agent/governor.h"
+#include "agent/local_loans.h"
 #include "control/messages.h"
 #include "membership/membership.h"
 
@@ -21,8 +22,10 @@ struct AgentConfig {
   Terms terms;      // But for the candidates, which membership supplies.
   MembershipOptions membership;
   Governor::Settings governor;
-  Path watched_cgroup;  // Empty to watch the whole host.
-  Path attach_under;    // Empty to look for no containers.
+  LocalLoans::Settings local_loans;
+  Path watched_cgroup;          // Empty to watch the whole host.
+  Path attach_under;            // Empty to look for no containers.
+  uint32_t total_multiple = 8;  // Zero for no total.
   bool trust_io_uring = false;
   bool partial_cores = false;
 };

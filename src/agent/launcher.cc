@@ -29,10 +29,13 @@ std::vector<std::string> common_command(const AgentConfig& config) {
   return words;
 }
 
-std::vector<std::string> command_for(std::vector<std::string> words, const AttachRequest& request) {
+std::vector<std::string> command_for(std::vector<std::string> words, const AttachRequest& request,
+                                     uint32_t total_multiple) {
   words.push_back("--cgroup=" + request.cgroup.string());
   words.push_back(fmt::format("--borrow-limit={}", request.borrow_limit));
   words.push_back(fmt::format("--disk-limit={}", request.disk_limit));
+  words.push_back(request.resident != 0 ? fmt::format("--memory={}", request.resident)
+                                        : fmt::format("--total-multiple={}", total_multiple));
   if (!request.name.empty()) {
     words.push_back("--name=" + request.name);
   }
@@ -48,7 +51,7 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
 }  // namespace
 
 Launcher::Launcher(EventLoop& loop, const AgentConfig& config)
-    : loop_(loop), command_(common_command(config)) {}
+    : loop_(loop), command_(common_command(config)), total_multiple_(config.total_multiple) {}
 
 Result<Launcher::CgroupId> Launcher::identify(const Path& cgroup) {
   struct stat status {};
@@ -109,7 +112,9 @@ Status Launcher::spawn(CgroupId id, Child& child) {
     return errno_failure("start a pager");
   }
   child.output.reset(ends[0]);
-  TRY_ASSIGN(child.pid, spawn_independent(command_for(command_, child.order.request), Fd(ends[1])));
+  TRY_ASSIGN(
+      child.pid,
+      spawn_independent(command_for(command_, child.order.request, total_multiple_), Fd(ends[1])));
   TRY_ASSIGN(child.process, open_pidfd(child.pid));
   TRY_ASSIGN(child.exit_watch,
              loop_.watch(child.process.get(), EPOLLIN, [this, id](uint32_t) { reap(id); }));

@@ -82,6 +82,10 @@ void add_host(Exposition& out, const HostStatus& status) {
     out.family("donor", figure.name, figure.kind, figure.help);
     out.sample(status.donor.*figure.value);
   }
+  for (const auto& figure : kLocalLoanFigures) {
+    out.family("host", figure.name, figure.kind, figure.help);
+    out.sample(status.local_loans.*figure.value);
+  }
 }
 
 // A container may come, lose a page and go between two scrapes. These still show it.
@@ -101,7 +105,7 @@ void add_totals(Exposition& out, const VolumeStats& totals) {
 bool is_worth_series(const BorrowerStatus& borrower) {
   const VolumeStats& volume = borrower.volume;
   return volume.pages_out != 0 || volume.waiting_for_room || !volume.stalls.reason.empty() ||
-         !borrower.responsive;
+         !borrower.responsive || borrower.loan.held != 0;
 }
 
 void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) {
@@ -124,6 +128,10 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
       [](const auto& each) { return to_seconds(each.volume.waits.total); });
   add("waiting_for_room", FigureKind::kGauge, "1 while page-outs have no room.",
       [](const auto& each) { return each.volume.waiting_for_room; });
+  add("loan_bytes", FigureKind::kGauge, "What it may keep resident beyond its limit.",
+      [](const auto& each) { return each.loan.held; });
+  add("loan_used_bytes", FigureKind::kGauge, "The part of that which is resident.",
+      [](const auto& each) { return each.loan.used; });
   add("responsive", FigureKind::kGauge, "0 if the volume's figures are stale.",
       [](const auto& each) { return each.responsive; });
   add("stalled_faults", FigureKind::kGauge, "Threads that have waited seconds for one page.",

@@ -7,13 +7,15 @@ namespace {
 
 // A headroom of 12 GiB then covers a job that grows by 8 GiB a second through a slow reclaim.
 constexpr Duration kCheckInterval = 200ms;
+constexpr uint64_t kRoomToGrowDivisor = 8;
 
 }  // namespace
 
-OfferKeeper::OfferKeeper(Clock& clock, Donor& donor, const Governor::Settings& settings,
-                         Path cgroup)
+OfferKeeper::OfferKeeper(Clock& clock, Donor& donor, LocalLoans& loans,
+                         const Governor::Settings& settings, Path cgroup)
     : clock_(clock),
       donor_(donor),
+      loans_(loans),
       governor_(settings),
       cgroup_(std::move(cgroup)),
       allowed_(donor.stats().offer_bytes),
@@ -24,13 +26,45 @@ OfferKeeper::OfferKeeper(Clock& clock, Donor& donor, const Governor::Settings& s
 void OfferKeeper::lend(uint64_t bytes) {
   allowed_ = bytes;
   draining_ &= bytes == 0;
+  if (bytes != 0) {
+    loans_.resume();
+  }
   donor_.set_offer(std::min(allowed_, affordable_));
 }
 
+// The donor and the local loans give back in proportion to what they hold, and at the same time.
 void OfferKeeper::reclaim(uint64_t bytes, Reclaimed done) {
-  start_reclaim(bytes, [this, done = std::move(done)](const ReclaimReport& report) {
+  const uint64_t local = loans_.stats().used_bytes;
+  const uint64_t all = local + donor_.stats().lent_bytes;
+  const auto from_loans =
+      bytes >= all ? local : static_cast<uint64_t>(static_cast<__uint128_t>(bytes) * local / all);
+  struct Progress {
+    Reclaimed done;
+    Instant start;
+    std::optional<ReclaimReport> donor;
+    std::optional<Result<uint64_t>> loans;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{std::move(done), clock_.now()});
+  const auto finish_if_both_have = [this, progress] {
+    if (!progress->donor || !progress->loans) {
+      return;
+    }
+    if (!*progress->loans) {
+      return progress->done(progress->loans->error());
+    }
+    ReclaimReport report = *progress->donor;
+    report.freed_bytes += **progress->loans;
+    report.took = clock_.now() - progress->start;
+    progress->done(report);
+  };
+  loans_.reclaim(from_loans, [=](const Result<uint64_t>& freed) {
+    progress->loans = freed;
+    finish_if_both_have();
+  });
+  start_reclaim(bytes - from_loans, [=, this](const ReclaimReport& report) {
     allowed_ = std::min(allowed_, donor_.stats().offer_bytes);
-    done(report);
+    progress->donor = report;
+    finish_if_both_have();
   });
 }
 
@@ -50,23 +84,43 @@ void OfferKeeper::check_memory() {
     if (!was_blind) {
       spdlog::error("{}; lending no more until that is mended", memory.error().message);
     }
-    affordable_ = 0;
-    return update_offer();
+    return share_affordable(0);
   }
   const uint64_t lent = donor_.stats().lent_bytes;
-  const Governor::Verdict verdict = governor_.assess(clock_.now(), *memory, lent);
-  affordable_ = verdict.affordable;
-  update_offer();
+  const uint64_t local = loans_.stats().used_bytes;
+  const Governor::Verdict verdict = governor_.assess(clock_.now(), *memory, lent + local);
+  const uint64_t offered_locally = loans_.stats().offer_bytes;
+  share_affordable(verdict.affordable);
+  if (const uint64_t left = loans_.stats().offer_bytes;
+      verdict.shortage != Governor::Shortage::kNone && left < local && offered_locally >= local) {
+    spdlog::warn("with {} available, calling {} of local loans", format_size(memory->available),
+                 format_size(local - left));
+  }
   if (verdict.shortage != Governor::Shortage::kNone && affordable_ < lent) {
     spdlog::warn("{} with {} available: reclaiming {}",
                  verdict.shortage == Governor::Shortage::kPressure ? "under memory pressure"
                                                                    : "short of memory",
                  format_size(memory->available), format_size(lent - affordable_));
     start_reclaim(lent - affordable_, [](const ReclaimReport&) {});
+  } else if (affordable_ < std::min(lent, verdict.affordable)) {
+    spdlog::info("making room for this host's own containers");
+    start_reclaim(std::min(lent, verdict.affordable) - affordable_, [](const ReclaimReport&) {});
   }
 }
 
-void OfferKeeper::start_reclaim(uint64_t bytes, Reclaimed done) {
+// Nobody knows what remote borrowers will want, so the donor always claims a little more than it
+// has lent. As that is taken up, its claim grows, up to its half.
+void OfferKeeper::share_affordable(uint64_t bytes) {
+  const uint64_t donors_claim =
+      std::min(allowed_, donor_.stats().lent_bytes + bytes / kRoomToGrowDivisor);
+  loans_.set_affordable(std::max(bytes / 2, minus_or_zero(bytes, donors_claim)));
+  const LocalLoanStats local = loans_.stats();
+  affordable_ =
+      minus_or_zero(bytes, std::min(local.lent_bytes, local.offer_bytes + local.overdue_bytes));
+  update_offer();
+}
+
+void OfferKeeper::start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) {
   ++reclaims_running_;
   donor_.reclaim(bytes, [this, done = std::move(done)](const ReclaimReport& report) {
     --reclaims_running_;

@@ -4,18 +4,21 @@
 #include <memory>
 
 #include "agent/governor.h"
+#include "agent/local_loans.h"
 #include "donor/donor.h"
 
 namespace spillway {
 
 // Keeps the donor's offer at the lesser of what the operator allows and what the host can afford,
-// and reclaims when the host runs short.
+// and reclaims when the host runs short. What the host can afford is shared with the loans to its
+// own containers: each side can have half, and whatever the other leaves.
 class OfferKeeper {
  public:
-  using Reclaimed = std::function<void(const ReclaimReport&)>;
+  using Reclaimed = std::function<void(const Result<ReclaimReport>&)>;
 
   // `cgroup` is as for read_memory(). The donor must outlive this, and not be turned after it.
-  OfferKeeper(Clock& clock, Donor& donor, const Governor::Settings& settings, Path cgroup);
+  OfferKeeper(Clock& clock, Donor& donor, LocalLoans& loans, const Governor::Settings& settings,
+              Path cgroup);
 
   // The operator's three commands. The last two lower the allowance until the next lend().
   void lend(uint64_t bytes);
@@ -26,15 +29,17 @@ class OfferKeeper {
 
  private:
   void check_memory();
-  void start_reclaim(uint64_t bytes, Reclaimed done);
+  void start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done);
+  void share_affordable(uint64_t bytes);
   void update_offer();
 
   Clock& clock_;
   Donor& donor_;
+  LocalLoans& loans_;
   Governor governor_;
   Path cgroup_;
   uint64_t allowed_;
-  uint64_t affordable_ = UINT64_MAX;
+  uint64_t affordable_ = UINT64_MAX;  // For the donor.
   unsigned reclaims_running_ = 0;
   bool draining_ = false;
   bool blind_ = false;

@@ -21,8 +21,9 @@ constexpr Duration kReshareDelay = 50ms;
 
 }  // namespace
 
-Roster::Roster(EventLoop& loop, const Environment& env, Path count_file)
+Roster::Roster(EventLoop& loop, const Environment& env, LocalLoans& loans, Path count_file)
     : clock_(loop),
+      loans_(loans),
       count_file_(std::move(count_file)),
       undertaker_(loop, env),
       reshare_(loop.new_timer([this] { share_repair(); })),
@@ -74,7 +75,8 @@ void Roster::send_new_terms(Member& member) {
 }
 
 void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
-  const auto member = members_.insert(members_.end(), {std::move(channel), pid, terms_version_});
+  const auto member = members_.insert(
+      members_.end(), {std::move(channel), pid, terms_version_, LocalLoans::Id{admitted_++}});
   member->channel->set_receiver(
       [this, member](Result<Message> message) { receive(member, std::move(message)); });
   member->channel->send_line(encoded_terms_);
@@ -93,6 +95,10 @@ void Roster::receive(Members::iterator member, Result<Message> message) {
   } else if (const auto* stats = std::get_if<VolumeStats>(&*message)) {
     count(*member, *stats);
     settle_question(*member);
+  } else if (const auto* loan = std::get_if<LocalLoan>(&*message); loan && member->enrolment) {
+    member->loan = *loan;
+    loans_.note(member->id, fmt::format("{} (process {})", member->enrolment->name, member->pid),
+                *loan, [member](uint64_t bytes) { member->channel->send(LoanGrant{bytes}); });
   } else {
     dismiss(member, failure("unexpected message"));
   }
@@ -119,6 +125,7 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
     undertaker_.attend(member->pid, *std::move(member->enrolment), terms_.secrets);
   }
   settle_question(*member);
+  loans_.forget(member->id);
   members_.erase(member);
   note_count();
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
@@ -179,7 +186,8 @@ void Roster::finish_survey() {
                            .name = member.enrolment->name,
                            .protection = member.enrolment->protection.to_string(),
                            .responsive = member.question == Question::kNone,
-                           .volume = member.stats});
+                           .volume = member.stats,
+                           .loan = member.loan});
       // Nobody knows then whether its copies are still there, nor even how many pages it has.
       if (!borrowers.back().responsive && !member.enrolment->donors.empty()) {
         borrowers.back().volume.degraded_bytes = std::max(member.stats.remote_bytes, kPageSize);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/local_loans.h"
 #include "agent/undertaker.h"
 #include "control/control_channel.h"
 #include "os/file.h"
@@ -19,7 +20,7 @@ class Roster {
 
   // `count_file` tells the next agent how many borrowers there were. Its first survey waits a
   // moment for them, since a host that showed none would seem to have nothing degraded.
-  Roster(EventLoop& loop, const Environment& env, Path count_file);
+  Roster(EventLoop& loop, const Environment& env, LocalLoans& loans, Path count_file);
 
   // Must come before the first admit().
   void set_terms(Terms terms);
@@ -41,8 +42,10 @@ class Roster {
     std::unique_ptr<ControlChannel> channel;
     pid_t pid;
     uint64_t terms_version;
+    LocalLoans::Id id;
     std::optional<Enrolment> enrolment;
     VolumeStats stats;
+    LocalLoan loan;
     Question question = Question::kNone;
     uint64_t repair_share = 0;
   };
@@ -60,12 +63,14 @@ class Roster {
   void finish_survey();
 
   Clock& clock_;
+  LocalLoans& loans_;
   Path count_file_;
   Undertaker undertaker_;
   Terms terms_;
   std::string encoded_terms_;
   uint64_t terms_version_ = 0;
   Members members_;
+  uint64_t admitted_ = 0;
   VolumeStats totals_;
   std::unique_ptr<Timer> reshare_;
 

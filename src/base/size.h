@@ -27,7 +27,7 @@ constexpr uint64_t minus_or_zero(uint64_t from, uint64_t amount) {
   return from > amount ? from - amount : 0;
 }
 
-// Parses "4096" or "16M". The suffixes K, M, G and T are powers of 1024.
+// Parses "4096", "16M", "4Gi" or "6.7G". K, M, G and T are powers of 1024, with or without the i.
 Result<uint64_t> parse_size(std::string_view text);
 
 // For people: "1.5 GiB".

@@ -24,7 +24,7 @@ Candidates share(std::vector<Candidate> candidates) {
   return std::make_shared<const std::vector<Candidate>>(std::move(candidates));
 }
 
-class EnrolledBorrower final : public Borrower {
+class EnrolledBorrower final : public Borrower, private LocalLender {
  public:
   EnrolledBorrower(EventLoop& loop, BorrowerOptions options)
       : loop_(loop),
@@ -49,6 +49,8 @@ class EnrolledBorrower final : public Borrower {
     stalls_ = std::move(stalls);
   }
 
+  LocalLender* local_lender() override { return lends_locally_ ? this : nullptr; }
+
   // The channel stays open, so that the agent finishes with any donor that was too slow.
   void close() override {
     final_stats_ = stats();
@@ -64,7 +66,34 @@ class EnrolledBorrower final : public Borrower {
   }
 
  private:
+  void listen(Listener listener) override {
+    const std::lock_guard lock(grant_mutex_);
+    on_grant_ = std::move(listener);
+  }
+
+  void report_loan(const LocalLoan& loan) override {
+    loop_.post([this, loan] {
+      if (closed_) {
+        return;
+      }
+      loan_ = loan;
+      volume_->set_hurried(loan_.held > granted_);
+      if (channel_) {
+        channel_->send(loan_);
+      }
+    });
+  }
+
+  void pass_on_grant(uint64_t bytes) {
+    granted_ = bytes;
+    const std::lock_guard lock(grant_mutex_);
+    if (on_grant_) {
+      on_grant_(bytes);
+    }
+  }
+
   Status create_volume(Terms terms) {
+    lends_locally_ = terms.lends_locally;
     terms.system.disk_limit = std::min(terms.system.disk_limit, options_.disk_limit);
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
     enrolment_.name = options_.name;
@@ -164,6 +193,8 @@ class EnrolledBorrower final : public Borrower {
       }
     } else if (const auto* repair = std::get_if<RepairShare>(&message)) {
       volume_->set_repair_rate(repair->bytes_per_second);
+    } else if (const auto* grant = std::get_if<LoanGrant>(&message)) {
+      pass_on_grant(grant->bytes);
     }
   }
 
@@ -173,6 +204,7 @@ class EnrolledBorrower final : public Borrower {
       return;
     }
     if (!std::exchange(orphaned_, true)) {
+      pass_on_grant(0);  // Nobody would call the loan if the host ran short.
       spdlog::warn("lost the agent at {} ({}); paging goes on without it",
                    options_.agent_socket.string(), why);
     }
@@ -188,6 +220,9 @@ class EnrolledBorrower final : public Borrower {
     channel_->send(BorrowRequest{});
     channel_->send(reported_);
     enrol();
+    if (lends_locally_) {
+      channel_->send(loan_);
+    }
   }
 
   EventLoop& loop_;
@@ -204,6 +239,11 @@ class EnrolledBorrower final : public Borrower {
   VolumeStats final_stats_;
   mutable std::mutex stalls_mutex_;
   Stalls stalls_;
+  bool lends_locally_ = false;
+  LocalLoan loan_;
+  uint64_t granted_ = 0;
+  std::mutex grant_mutex_;
+  Listener on_grant_;
 };
 
 }  // namespace

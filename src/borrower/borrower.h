@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/local_loan.h"
 #include "os/event_loop.h"
 #include "os/file.h"
 #include "volume/volume.h"
@@ -38,6 +39,9 @@ class Borrower {
   virtual VolumeStats stats() const = 0;
   // For the reports to the agent. Unlike the rest, any thread may call this at any time.
   virtual void set_stalls(Stalls stalls) = 0;
+
+  // Null unless the agent made local loans when this borrower started.
+  virtual LocalLender* local_lender() = 0;
 
   // Abandons what is in flight and frees every slab, turning the loop until the donors have
   // confirmed it or a moment has passed. Call it last, and not from inside a turn.

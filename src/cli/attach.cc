@@ -17,6 +17,7 @@ using pager::Pager;
 struct AttachOptions {
   Path cgroup;
   bool announce = false;
+  pager::SizeOptions size;
   pager::UnsafeOptions unsafe;
   BorrowerOptions borrower;
 };
@@ -85,6 +86,25 @@ void serve(Pager& pager, const Cgroup& cgroup, const sigset_t& stop_signals) {
   }
 }
 
+Status check_sizes(const pager::SizeOptions& size, uint64_t limit) {
+  constexpr uint64_t kSmallestResident = 8 * kMiB;
+  if (std::ranges::count(std::array<uint64_t, 3>{size.total, size.total_multiple, size.resident},
+                         0) < 2) {
+    return failure("give only one of --memory, --total and --total-multiple");
+  }
+  if (size.resident != 0 && (size.resident < kSmallestResident || size.resident > limit)) {
+    return failure("the resident size must be from {} to the container's limit of {}",
+                   format_size(kSmallestResident), format_size(limit));
+  }
+  if (size.total != 0 && size.total < limit) {
+    return failure("--total includes the cgroup's limit, so it cannot be less");
+  }
+  if (size.total_multiple > pager::ContainerSize::kLargestMultiple) {
+    return failure("--total-multiple must be at most {}", pager::ContainerSize::kLargestMultiple);
+  }
+  return {};
+}
+
 Result<int> attach(AttachOptions& options) {
   TRY(Pager::check_host());
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
@@ -92,6 +112,7 @@ Result<int> attach(AttachOptions& options) {
   if (!limit) {
     return failure("{} has no memory limit; set one first", options.cgroup.string());
   }
+  TRY(check_sizes(options.size, *limit));
   if (std::ranges::count(cgroup.processes(), ::getpid()) > 0) {
     return failure("the pager cannot run inside {}; start it outside", options.cgroup.string());
   }
@@ -103,8 +124,10 @@ Result<int> attach(AttachOptions& options) {
   TRY_ASSIGN(const Watchdog watchdog,
              Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
+  options.size.lender = borrower->local_lender();
+  options.size.on_configured = std::bind_front(&Watchdog::restore_limit_to, &watchdog);
   {
-    Pager pager(cgroup, *limit, *loop, borrower->store(),
+    Pager pager(cgroup, *limit, options.size, *loop, borrower->store(),
                 std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
@@ -127,6 +150,12 @@ void add_attach_command(Command program) {
     return {};
   };
   command.option("--name", "TEXT", take_text, "For the log and the status (default: the cgroup's)");
+  command.size("--memory", options->size.resident,
+               "The most to keep resident; the cgroup's limit then becomes the total");
+  command.size("--total", options->size.total,
+               "Kill the container if it uses more than this, here and elsewhere together");
+  command.number("--total-multiple", options->size.total_multiple,
+                 "The same, as a multiple of the cgroup's limit");
   command.size("--borrow-limit", options->borrower.borrow_limit,
                "The most to lease from donors, copies included; the rest goes to local disk");
   command.size("--disk-limit", options->borrower.disk_limit,

@@ -1,6 +1,8 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "container/cgroups/cgroup.h"
+#include "container/cgroups/shown_limit.h"
 #include "control/client.h"
 #include "oci/state.h"
 
@@ -32,8 +34,14 @@ Result<Attached> ask_patiently(const Path& socket, const AttachRequest& request)
 
 Result<int> hook(const Path& socket) {
   TRY_ASSIGN(const std::optional<AttachRequest> request, oci::read_state(read_standard_input()));
-  if (request) {
-    TRY(ask_patiently(socket, *request));
+  if (!request) {
+    return 0;
+  }
+  TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
+  const std::optional<uint64_t> total = cgroup.limit();  // Before the pager lowers it.
+  TRY(ask_patiently(socket, *request));
+  if (request->resident != 0 && total) {
+    TRY(show_limit_to(request->process, *total));
   }
   return 0;
 }

@@ -22,6 +22,7 @@ constexpr uint64_t kSmallestLimitForHugePages = 256 * kMiB;
 
 struct RunOptions {
   uint64_t memory = 0;
+  uint64_t total = 0;
   Path report;
   Path trace;
   bool demand_only = false;
@@ -44,15 +45,17 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
     TRY_ASSIGN(debug.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
   }
   const Instant start = monotonic_now();
-  TRY_ASSIGN(const Job job, Job::start(options.command, cgroup, options.unsafe.rings()));
-  Pager pager(cgroup, options.memory, loop, borrower.store(),
-              std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe, std::move(debug));
+  TRY_ASSIGN(const Job job,
+             Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
+  Pager pager(cgroup, options.memory, {.total = options.total, .lender = borrower.local_lender()},
+              loop, borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower),
+              options.unsafe, std::move(debug));
   const Job::Outcome outcome = job.wait();
   if (!options.report.empty()) {
     TRY(write_file(options.report,
                    format_report(pager, options.memory, outcome, monotonic_now() - start)));
   }
-  return outcome.wait_status;
+  return pager.counters().killed_past_total ? W_EXITCODE(128 + SIGKILL, 0) : outcome.wait_status;
 }
 
 // Our caller should see what it would have seen of the command itself.
@@ -74,6 +77,10 @@ Result<int> run(RunOptions options) {
   if (options.memory < kSmallestLimit) {
     return failure("--memory must be at least {}", format_size(kSmallestLimit));
   }
+  if (options.total != 0 && options.total < options.memory) {
+    return failure("--total includes --memory, so it cannot be less");
+  }
+  options.total = round_down(options.total, kPageSize);  // As the kernel does with a limit.
   TRY(Pager::check_host());
   TRY_ASSIGN(const auto loop, EventLoop::create());
   options.borrower.name = Path(options.command.front()).filename();
@@ -98,8 +105,12 @@ void add_run_command(Command program) {
   const auto options = std::make_shared<RunOptions>();
   Command command = program.subcommand(
       "run", "Run a command under a memory limit, with its coldest pages on other hosts");
-  command.size("--memory", options->memory, "The limit, for the command and all its children",
+  command.size("--memory", options->memory,
+               "The most to keep resident, for the command and all its children",
                Presence::kRequired);
+  command.size("--total", options->total,
+               "The limit that the command sees, and the most that it may use here and elsewhere "
+               "together; past it, it is killed (default: none)");
   command.protection(options->borrower.protection);
   command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
   command.path("--trace", options->trace, "Write every fault, page-in and eviction here");

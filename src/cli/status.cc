@@ -13,13 +13,15 @@ struct StatusOptions {
 };
 
 void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
-  static constexpr std::string_view kRow = "{:>8}  {:<20} {:<10} {:>10} {:>10} {:>10}  {}\n";
-  fmt::print(kRow, "PID", "BORROWER", "PROTECTION", "REMOTE", "ON DISK", "DEGRADED", "CONDITION");
+  static constexpr std::string_view kRow = "{:>8}  {:<20} {:<10} {:>10} {:>10} {:>10} {:>10}  {}\n";
+  fmt::print(kRow, "PID", "BORROWER", "PROTECTION", "REMOTE", "ON DISK", "DEGRADED", "LOCAL LOAN",
+             "CONDITION");
   for (const BorrowerStatus& borrower : borrowers) {
     const VolumeStats& volume = borrower.volume;
     fmt::print(kRow, borrower.pid, borrower.name, borrower.protection,
                format_size(volume.remote_bytes), format_size(volume.disk_bytes),
-               format_size(volume.degraded_bytes), borrower.condition());
+               format_size(volume.degraded_bytes), format_size(borrower.loan.held),
+               borrower.condition());
   }
 }
 
@@ -37,6 +39,11 @@ void print_for_people(const HostStatus& status) {
              format_size(donor.offer_bytes), count_of(donor.volumes, "volume"),
              status.draining ? " (draining)" : "");
   fmt::print("parked   {}\n", format_size(donor.parked_bytes));
+  if (const LocalLoanStats& loans = status.local_loans; loans.offer_bytes + loans.lent_bytes != 0) {
+    fmt::print("local    {} of {} offered to its own containers, {} in use, {} overdue\n",
+               format_size(loans.lent_bytes), format_size(loans.offer_bytes),
+               format_size(loans.used_bytes), format_size(loans.overdue_bytes));
+  }
   if (!status.borrowers.empty()) {
     fmt::print("\n");
     print_borrowers(status.borrowers);

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/local_loan.h"
 #include "base/size.h"
 #include "donor/stats.h"
 #include "volume/stats.h"
@@ -72,6 +73,17 @@ inline constexpr std::array kVolumeFigures = {
     FIGURE(failed_handshakes, kCounter, "Calls to donors with another version or another secret."),
     FIGURE(sent_bytes, kCounter, "Traffic to donors."),
     FIGURE(received_bytes, kCounter, "Traffic from donors."),
+};
+#undef FIGURE
+
+#define FIGURE(name, kind, help) \
+  Figure<LocalLoanStats>{"local_" #name, &LocalLoanStats::name, FigureKind::kind, help}
+inline constexpr std::array kLocalLoanFigures = {
+    FIGURE(offer_bytes, kGauge, "The most that this host will now lend to its own containers."),
+    FIGURE(lent_bytes, kGauge, "What they may keep resident beyond their limits."),
+    FIGURE(used_bytes, kGauge, "The part of that which is resident."),
+    FIGURE(overdue_bytes, kGauge, "Local loans that were called over 2 s ago and are not back."),
+    FIGURE(late_returns, kCounter, "Local loans that were not back within 2 s."),
 };
 #undef FIGURE
 // clang-format on

@@ -13,7 +13,7 @@ using Json = nlohmann::json;
 constexpr std::array<std::string_view, std::variant_size_v<Message>> kTypeNames = {
     "refusal",      "status", "lend",     "drain",     "reclaim",      "host",
     "reclaimed",    "borrow", "terms",    "enrolment", "stats_wanted", "stats",
-    "repair_share", "attach", "attached", "reload"};
+    "repair_share", "attach", "attached", "reload",    "loan",         "loan_grant"};
 
 // Each describe() lists a type's fields once, for writing and reading alike.
 template <typename T>
@@ -35,6 +35,7 @@ void describe(ReclaimRequest& request, auto&& field) {
 
 void describe(AttachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
+  field("resident", request.resident);
   field("name", request.name);
   field("protection", request.protection);
   field("borrow_limit", request.borrow_limit);
@@ -44,6 +45,16 @@ void describe(AttachRequest& request, auto&& field) {
 
 void describe(RepairShare& share, auto&& field) {
   field("bytes_per_second", share.bytes_per_second);
+}
+
+void describe(LocalLoan& loan, auto&& field) {
+  field("loan_wanted_bytes", loan.wanted);
+  field("loan_bytes", loan.held);
+  field("loan_used_bytes", loan.used);
+}
+
+void describe(LoanGrant& grant, auto&& field) {
+  field("bytes", grant.bytes);
 }
 
 void describe(ReclaimReport& report, auto&& field) {
@@ -72,6 +83,7 @@ void describe(BorrowerStatus& status, auto&& field) {
   field("protection", status.protection);
   field("responsive", status.responsive);
   describe(status.volume, field);
+  describe(status.loan, field);
 }
 
 void describe(TenantStats& tenant, auto&& field) {
@@ -100,6 +112,9 @@ void describe(HostStatus& status, auto&& field) {
   for (const auto& figure : kDonorFigures) {
     field(figure.name, status.donor.*figure.value);
   }
+  for (const auto& figure : kLocalLoanFigures) {
+    field(figure.name, status.local_loans.*figure.value);
+  }
   field("tenants", status.tenants);
   field("borrowers", status.borrowers);
   field("totals", status.totals);
@@ -127,6 +142,7 @@ void describe(Terms& terms, auto&& field) {
   field("repair_after_ns", terms.repair_after);
   field("read_deadline_ns", terms.read_deadline);
   field("refusal_grace_ns", terms.refusal_grace);
+  field("lends_locally", terms.lends_locally);
 }
 
 void describe(Enrolment& enrolment, auto&& field) {

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/local_loan.h"
 #include "donor/donor.h"
 #include "os/system_environment.h"
 #include "volume/volume.h"
@@ -37,6 +38,8 @@ struct ReclaimRequest {  // Answered by ReclaimReport.
 // Has the agent start a pager for a container. Answered by Attached, once that is watching.
 struct AttachRequest {
   Path cgroup;
+  pid_t process = 0;       // The container's first. Only the hook needs it, so it is not sent.
+  uint64_t resident = 0;   // If set, the cgroup's limit is the container's total.
   std::string name;        // Empty for the cgroup's.
   std::string protection;  // Empty for the agent's.
   uint64_t borrow_limit = INT64_MAX;
@@ -56,6 +59,7 @@ struct BorrowerStatus {
   // If not, the figures are the last that it gave, and all its remote pages count as degraded.
   bool responsive = true;
   VolumeStats volume;
+  LocalLoan loan;
 
   // For people: "protected", or the worst that is wrong.
   std::string condition() const;
@@ -73,6 +77,7 @@ struct HostStatus {
   bool peers_stale = false;  // Serf or DNS does not answer.
   bool draining = false;
   DonorStats donor;
+  LocalLoanStats local_loans;
   std::vector<TenantStats> tenants;
   std::vector<BorrowerStatus> borrowers;
   VolumeStats totals;  // The counters of all this agent's borrowers, also those that have ended.
@@ -94,6 +99,7 @@ struct Terms {
   Duration repair_after = VolumeOptions().repair_after;
   Duration read_deadline = VolumeOptions().read_deadline;
   Duration refusal_grace = VolumeOptions().refusal_grace;
+  bool lends_locally = false;
 };
 
 // Sent again whenever any of it changes.
@@ -114,10 +120,16 @@ struct RepairShare {
   uint64_t bytes_per_second = 0;
 };
 
+// From the agent, to a borrower that has sent a LocalLoan: the most that it may hold from now on.
+// Answered by a LocalLoan, which a borrower also sends whenever that changes.
+struct LoanGrant {
+  uint64_t bytes = 0;
+};
+
 using Message =
     std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest, HostStatus,
                  ReclaimReport, BorrowRequest, Terms, Enrolment, StatsRequest, VolumeStats,
-                 RepairShare, AttachRequest, Attached, ReloadRequest>;
+                 RepairShare, AttachRequest, Attached, ReloadRequest, LocalLoan, LoanGrant>;
 
 // One line, with its newline.
 std::string encode_message(const Message& message);

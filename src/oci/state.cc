@@ -43,6 +43,8 @@ Status take(std::string_view key, const std::string& value, Wishes& wishes) {
       return failure("expected true or false");
     }
     (key == "enable" ? wishes.enabled : wishes.request.trust_io_uring) = value == "true";
+  } else if (key == "memory") {
+    TRY_ASSIGN(wishes.request.resident, parse_size(value));
   } else if (key == "borrow-limit") {
     TRY_ASSIGN(wishes.request.borrow_limit, parse_size(value));
   } else if (key == "disk-limit") {
@@ -51,7 +53,8 @@ Status take(std::string_view key, const std::string& value, Wishes& wishes) {
     TRY(Protection::parse(value));
     wishes.request.protection = value;
   } else {
-    return failure("expected enable, borrow-limit, disk-limit, protection or trust-io-uring");
+    return failure(
+        "expected enable, memory, borrow-limit, disk-limit, protection or trust-io-uring");
   }
   return {};
 }
@@ -72,6 +75,7 @@ Result<std::optional<AttachRequest>> read_state(std::string_view json) {
     return std::nullopt;
   }
   TRY_ASSIGN(wishes.request.cgroup, Cgroup::path_of(state.process));
+  wishes.request.process = state.process;
   wishes.request.name = state.id;
   return wishes.request;
 }

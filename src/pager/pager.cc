@@ -29,12 +29,14 @@ Status Pager::check_host() {
   return MemoryView::check_support();
 }
 
-Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
-             StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug)
+Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop,
+             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
+             DebugOptions debug)
     : cgroup_(cgroup),
       unsafe_(unsafe),
       demand_only_(debug.demand_only),
       trace_(std::move(debug.trace)),
+      size_(std::move(size), limit),
       budget_(cgroup, limit),
       backing_(loop, store),
       spaces_(cgroup, tracer_, backing_.slots(), trace_),
@@ -43,10 +45,14 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& s
   raise_descriptor_limit();
   keep_heap_small();
   const AttachPath path{cgroup_, tracer_, spaces_, budget_, core_ban_, counters_, unsafe_.rings()};
-  limit_monitor_.emplace(path, backing_, feedback_, [this] { engage(); });
+  limit_monitor_.emplace(path, size_, backing_, feedback_, [this] { engage(); });
+  if (size_.has_total() || size_.lender() != nullptr) {
+    size_monitor_.emplace(path, size_, *limit_monitor_);
+  }
 }
 
 Pager::~Pager() {
+  size_monitor_.reset();
   limit_monitor_.reset();
   stall_monitor_.stop();
   core_dumps_.reset();
@@ -105,7 +111,23 @@ bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installe
   }
 }
 
+// Without a pager the container has its configured limit: no less, and no loan either.
+Status Pager::await_configured_limit() {
+  const uint64_t round = limit_monitor_->rounds();
+  while (limit_monitor_->rounds() < round + 2) {  // The first may have begun too early.
+    limit_monitor_->wake();
+    std::this_thread::sleep_for(1ms);
+  }
+  const uint64_t in_use = size_.lender() != nullptr ? size_monitor_->bytes_in_use() : 0;
+  if (in_use > size_.configured()) {
+    return failure("it uses {}, and its limit without a local loan is {}; raise the limit first",
+                   format_size(in_use), format_size(size_.configured()));
+  }
+  return {};
+}
+
 Status Pager::page_in_everything() {
+  TRY(await_configured_limit());
   PageInstaller installer(page_in_path());
   Instant progress_at = monotonic_now();
   // A fork or an mremap can meanwhile put evicted pages where we have already been, so it may take
@@ -135,12 +157,14 @@ Status Pager::let_go() {
   if (!paused) {
     return failure("its pages are waiting for room on a donor or on disk");
   }
-  budget_.set_limit(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
+  size_.set_letting_go(true);
   if (const Status paged_in = page_in_everything(); !paged_in) {
+    size_.set_letting_go(false);
     budget_.set_starved(false);
     return paged_in;
   }
   evictor_->retire();
+  size_monitor_.reset();
   limit_monitor_.reset();
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     if (const auto injected = space->process().injected()) {

@@ -5,7 +5,7 @@
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
 #include "pager/faults/fault_server.h"
-#include "pager/limit/limit_monitor.h"
+#include "pager/limit/size_monitor.h"
 #include "pager/options.h"
 #include "pager/stall_monitor.h"
 
@@ -20,7 +20,7 @@ class Pager {
   static Status check_host();
 
   // From now on the pager's own threads turn the loop and call the store.
-  Pager(const Cgroup& cgroup, uint64_t limit, EventLoop& loop, PageStore& store,
+  Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop, PageStore& store,
         StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug = {});
   ~Pager();
 
@@ -29,12 +29,14 @@ class Pager {
   Status let_go();
 
   const Counters& counters() const { return counters_; }
+  const ContainerSize& size() const { return size_; }
   uint64_t peak_remote_bytes() { return backing_.slots().most_in_use() * kPageSize; }
 
  private:
   void engage();
   uint64_t bytes_out();
   Status page_in_everything();
+  Status await_configured_limit();
   bool page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer);
 
   PageInPath page_in_path() { return {budget_, backing_, counters_, last_faults_, trace_}; }
@@ -46,6 +48,7 @@ class Pager {
   Counters counters_;
   LastFaults last_faults_;
   EvictionFeedback feedback_;
+  ContainerSize size_;
   MemoryBudget budget_;
   BackingStore backing_;
   Tracer tracer_;
@@ -60,6 +63,7 @@ class Pager {
   std::optional<Evictor> evictor_;
   std::optional<CoreDumps> core_dumps_;
   std::optional<LimitMonitor> limit_monitor_;
+  std::optional<SizeMonitor> size_monitor_;  // Only with a total or a lender.
 };
 
 }  // namespace spillway::pager

@@ -71,6 +71,7 @@ class Summary {
     lent_ += period.now.donor.lent_bytes;
     offered_ += period.now.donor.offer_bytes;
     parked_ += period.now.donor.parked_bytes;
+    lent_locally_ += period.now.local_loans.lent_bytes;
     for (const BorrowerStatus& borrower : period.now.borrowers) {
       stored_ += borrower.volume.stored_bytes;
       degraded_ += borrower.volume.degraded_bytes;
@@ -89,8 +90,10 @@ class Summary {
   size_t hosts() const { return hosts_; }
 
   void render(std::vector<Line>& lines) const {
-    lines.push_back({fmt::format("lent     {} of {} offered, {} parked", format_size(lent_),
-                                 format_size(offered_), format_size(parked_))});
+    lines.push_back({fmt::format(
+        "lent     {} of {} offered, {} parked{}", format_size(lent_), format_size(offered_),
+        format_size(parked_),
+        lent_locally_ == 0 ? "" : fmt::format(", {} in local loans", format_size(lent_locally_)))});
     lines.push_back({fmt::format("borrowed {}, paging out {}/s and in {}/s", format_size(stored_),
                                  format_size(out_rate_), format_size(in_rate_))});
     lines.push_back(
@@ -109,6 +112,7 @@ class Summary {
   uint64_t lent_ = 0;
   uint64_t offered_ = 0;
   uint64_t parked_ = 0;
+  uint64_t lent_locally_ = 0;
   uint64_t stored_ = 0;
   uint64_t degraded_ = 0;
   uint64_t lost_ = 0;
@@ -174,6 +178,7 @@ Table borrower_table() {
                 {"OUT/s"},
                 {"IN/s"},
                 {"REPAIR/s"},
+                {"LOAN"},
                 {"PID"}});
 }
 
@@ -194,7 +199,7 @@ Table::Row borrower_row(const Period& period, const BorrowerStatus& borrower) {
            brief(volume.disk_bytes), brief(volume.degraded_bytes),
            std::to_string(period.per_second(growth.waits.count())), wait_at(growth.waits, 0.99),
            rate(growth.pages_out), rate(growth.pages_in), rate(growth.pages_repaired),
-           std::to_string(borrower.pid)},
+           brief(borrower.loan.held), std::to_string(borrower.pid)},
           tone_of(borrower),
           volume.stored_bytes};
 }

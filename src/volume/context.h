@@ -59,6 +59,7 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
+  bool hurried = false;                      // See Volume::set_hurried().
   std::atomic<uint64_t> pages_demanded = 0;  // Since the mover last looked.
   bool closed = false;  // The callers' buffers and completions may no longer be touched.
 

@@ -33,6 +33,9 @@ constexpr Duration kLastDonorsGrace = 250ms;
 constexpr Duration kPatience = 1s;
 constexpr Duration kCrowdPatience = 3s;
 constexpr size_t kCrowd = 3;
+// The whole of a search for a hurried volume: at first, and once one has had to settle for less.
+constexpr Duration kHurriedSearch = 200ms;
+constexpr Duration kHurriedSearchAgain = 10ms;
 
 const char* describe(Grade grade) {
   switch (grade) {
@@ -165,6 +168,10 @@ bool Placer::may_decide(Instant now) {
 }
 
 bool Placer::may_settle() const {
+  const Duration most = history_.in_need ? kHurriedSearchAgain : kHurriedSearch;
+  if (context_.hurried && context_.now() >= survey_->started() + most) {
+    return true;
+  }
   return survey_->is_exhausted() && survey_->count_awaited(kPatience) == 0 &&
          survey_->count_awaited(kCrowdPatience) < kCrowd;
 }

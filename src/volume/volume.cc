@@ -100,6 +100,8 @@ class StripedVolume final : public Volume {
     context_.options.repair_rate = bytes_per_second;
   }
 
+  void set_hurried(bool hurried) override { context_.hurried = hurried; }
+
   VolumeStats stats() const override { return stats_confirmed_since(Instant::min()); }
 
   void confirm_stats(Duration patience, std::function<void(const VolumeStats&)> done) override {

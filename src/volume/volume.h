@@ -31,6 +31,8 @@ class Volume : public PageStore {
   virtual void set_secrets(ClusterSecrets secrets) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
+  // While page-outs have a deadline, they go to local disk rather than wait for silent donors.
+  virtual void set_hurried(bool hurried) = 0;
 
   // As far as the volume has heard. It may be seconds until it hears of a host that lost power.
   virtual VolumeStats stats() const = 0;

@@ -36,8 +36,9 @@ def exposure(record):
     struck = [run for run in record.runs if run.report.get("paged_out_bytes") and any(
         run.began < time < run.ended for time, _ in record.faults)]
     ahead = sum(run.report["along_pointers_bytes"] for run in struck)
+    called = sum(run.report.get("peak_local_loan_bytes", 0) > 0 for run in struck)
     return (f"paged through a fault: {dict(collections.Counter(run.program for run in struck))}, "
-            f"with {ahead / MIB:.0f} MiB read along pointers")
+            f"with {ahead / MIB:.0f} MiB read along pointers and {called} local loans called")
 
 
 def summary(record):

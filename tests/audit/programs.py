@@ -81,7 +81,12 @@ def bare_forks(_seed):
     return Job([PROGRAMS / "hazards", "threads_make_bare_forks_at_once", LIMIT_MIB])
 
 
-ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks)
+def on_loan(seed):
+    """Its host lends it memory, so every reclaim there calls a local loan."""
+    return puppet(seed)
+
+
+ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks, on_loan)
 # The others can't tell a child's rightful SIGBUS from a wrong one.
 FIT_FOR_LOSS = (puppet, walker, pointers)
 

@@ -15,6 +15,7 @@ from .record import Account, Outage, Reclaim, Recovery, Release
 
 RACKS = 8
 OFFER = "256M"
+LOCAL_LOANS = "128M"
 SCANT_OFFER = "32M"  # All of them together hold less than the borrowers need.
 DEVICE_SIZE = 48 * MIB
 PROTECTIONS = ("2", "2", "3", "4+2")
@@ -49,6 +50,8 @@ class Stage:
         self.secret_file = self.cluster.directory / "secret"
         *self.hosts, self.outsider = self.cluster.hosts
         self.outsider.configure(lend=0)
+        self.local_lender = self.hosts[-1]
+        self.local_lender.configure(lend_locally=LOCAL_LOANS)
         self.network = Network(self.cluster.hosts)
         self._idle_bytes = {}
         at_once(self.start, self.cluster.hosts)
@@ -199,6 +202,6 @@ class Stage:
 
     def _reclaim(self, host):
         began = time.monotonic()
-        done = host.command("reclaim", OFFER, check=False).returncode == 0
+        done = host.command("reclaim", "1T", check=False).returncode == 0
         seconds = time.monotonic() - began if done else math.inf
         return Reclaim(host.name, began, seconds, self._kept_bytes(host))

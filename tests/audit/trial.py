@@ -34,6 +34,7 @@ def cut_power_to_a_borrower(stage):
 def start_programs(stage, seed, wanted, beyond_model):
     chosen = [each for each in wanted if each in programs.FIT_FOR_LOSS or not beyond_model]
     for program, host in zip(chosen, stage.hosts[len(stage.devices):]):
+        host = stage.local_lender if program is programs.on_loan else host
         wrapper = stage.network.wrapper(host)
         stage.loops.append(programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record))
 

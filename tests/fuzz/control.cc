@@ -36,7 +36,8 @@ void converse(const std::string& bytes, uid_t user, size_t most_at_once) {
   sim::World world(0);
   sim::Machine machine(world, 0);
   Peer caller;
-  Roster roster(*loop, machine.environment(), "/dev/null");
+  LocalLoans loans(*loop, {.limit = kGiB});
+  Roster roster(*loop, machine.environment(), loans, "/dev/null");
   roster.set_terms({.secrets = {std::string(kSecret)}});
   const auto obey = [user](const Message& request, const ControlServer::Reply& reply) {
     CHECK(user == 0 || std::holds_alternative<StatusRequest>(request));

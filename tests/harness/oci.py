@@ -30,7 +30,7 @@ def seccomp_profile():
 
 def make_root(root):
     """A root file system with busybox and the self-checking programs."""
-    for name in ("bin", "dev", "proc", "tmp"):
+    for name in ("bin", "dev", "proc", "sys/fs/cgroup", "tmp"):
         (root / name).mkdir(parents=True)
     (root / "tmp").chmod(0o1777)
     shutil.copy(shutil.which("busybox"), root / "bin")
@@ -42,10 +42,11 @@ class OciContainer:
     """Starts at once, with pipes for stdin and stdout. As a context manager, it is deleted on exit.
 
     Its cgroup is `name` inside `parent`, a Cgroup. With `hook`, a Host, the runtime calls
-    `spillway hook` on that host's agent.
+    `spillway hook` on that host's agent. It can read `host_folders`, at the same paths.
     """
 
-    def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False):
+    def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False,
+                 host_folders=()):
         self._folder = Path(tempfile.mkdtemp(prefix="spillway-oci-", dir="/var/tmp"))
         self._folder.chmod(0o755)
         self._parent = parent
@@ -53,6 +54,8 @@ class OciContainer:
         self.cgroup = Cgroup(parent.path / self.name)
         make_root(self._folder / "rootfs")
         spec = self._specification(limit, command, annotations or {}, user_namespace)
+        spec["mounts"] += [{"destination": folder, "source": folder, "options": ["rbind", "ro"]}
+                           for folder in host_folders]
         if hook:
             words = [str(word) for word in (SPILLWAY, "hook", "--agent", hook.socket)]
             spec["hooks"] = {"createRuntime": [{"path": words[0], "args": words}]}
@@ -76,7 +79,9 @@ class OciContainer:
                         "noNewPrivileges": True},
             "mounts": [{"destination": "/proc", "type": "proc", "source": "proc"},
                        {"destination": "/dev", "type": "tmpfs", "source": "tmpfs"},
-                       {"destination": "/dev/shm", "type": "tmpfs", "source": "tmpfs"}],
+                       {"destination": "/dev/shm", "type": "tmpfs", "source": "tmpfs"},
+                       {"destination": "/sys/fs/cgroup", "type": "cgroup", "source": "cgroup",
+                        "options": ["ro"]}],
             "linux": linux}
 
     def _runc(self, *arguments):

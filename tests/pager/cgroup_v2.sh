@@ -159,6 +159,37 @@ forks_while_being_listed() {
   if grep "stays resident" /tmp/log; then fail "the pager lost track of the parent"; fi
 }
 
+has_limit() {
+  [ "$(cat "$container/memory.max")" = "$1" ]
+}
+
+total_is_shown_and_enforced() {
+  start_puppet spillway run --memory 32M --total 64M -- puppet
+  expect_paging_within $((32 << 20))
+  local seen
+  seen=/proc/$(ask pid)/root$cgroups
+  [ "$(cat "$seen/memory.max" "$seen/memory.high" | xargs)" = "$((64 << 20)) max" ] ||
+    fail "the puppet does not see its total"
+  echo grow 32 >&3
+  wait "$started" || [ $? = 137 ] || fail "run gave another status than 137"
+  grep "its total is" /tmp/log || fail "the puppet outlived its total"
+}
+
+loan_comes_and_goes() {
+  local host=/var/tmp/lending/host0
+  spillway cluster up --dir ${host%/*} --hosts 3 --racks 3 --lend 256M --slab 4M \
+    --set 'lend_locally = "64M"' >/dev/null
+  start_puppet spillway run --agent $host/agent.sock --memory 32M -- puppet
+  tell grow 20
+  eventually "it has a loan" has_limit $((96 << 20))
+  tell grow 28
+  spillway reclaim --agent $host/agent.sock 1G || fail "the loan is not back"
+  has_limit $((32 << 20)) || fail "the limit is still raised"
+  tell check
+  exec 3>&- 4<&-
+  wait "$started" || fail "run gave status $?"
+}
+
 # crash_with_pattern PATTERN OPTION...: has the puppet dump core while pages are out.
 crash_with_pattern() {
   echo "$1" >/proc/sys/kernel/core_pattern

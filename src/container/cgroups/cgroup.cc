@@ -168,7 +168,9 @@ std::optional<uint64_t> Cgroup::limit() const {
 }
 
 Status Cgroup::set_limit(uint64_t bytes) const {
-  const std::string text = std::to_string(bytes);
+  const std::string text = bytes < kUnlimited ? std::to_string(bytes)
+                           : version_ == 2    ? "max"
+                                              : "-1";
   while (::pwrite(limit_.get(), text.data(), text.size(), 0) < 0) {
     if (errno != EINTR) {  // Version 1 gives that even to a thread that was only stopped or frozen.
       return errno_failure("set the limit of {}", path_.string());

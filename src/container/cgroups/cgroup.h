@@ -23,6 +23,9 @@ struct MemoryBreakdown {
 // as a restarted container's. Const methods are thread-safe.
 class Cgroup {
  public:
+  // Stands for no limit, and is small enough to calculate with.
+  static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
+
   static Result<Cgroup> open(const Path& path);
   // Makes one inside the caller's own, with a hard limit and no swap.
   static Result<Cgroup> create(std::string_view name, uint64_t limit);

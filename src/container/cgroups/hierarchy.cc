@@ -16,39 +16,60 @@ bool has_word(std::string_view list, char separator, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
 }
 
-// Where the cgroup appears in this mount namespace.
-Result<Path> mounted_path(std::string_view cgroup, std::string_view controller) {
-  TRY_ASSIGN(const std::string mounts, read_file("/proc/self/mountinfo"));
+struct Membership {
+  std::string cgroup;
+  std::string_view controller;  // Empty in the hierarchy of version 2.
+};
+
+Result<Membership> membership_of(pid_t process, std::string_view controller) {
+  TRY_ASSIGN(const std::string memberships, read_file(proc_path(process, "cgroup")));
+  Membership unified;
+  for (std::string_view line : split(memberships, '\n')) {
+    line.remove_prefix(line.find(':') + 1);
+    const std::string_view controllers = line.substr(0, line.find(':'));
+    const std::string_view cgroup = line.substr(controllers.size() + 1);
+    if (controllers.empty()) {
+      unified.cgroup = cgroup;
+    } else if (has_word(controllers, ',', controller)) {
+      return Membership{std::string(cgroup), controller};
+    }
+  }
+  return unified;
+}
+
+Result<std::vector<CgroupMount>> mounts_showing(const Membership& member, const Path& mountinfo) {
+  TRY_ASSIGN(const std::string mounts, read_file(mountinfo));
+  std::vector<CgroupMount> found;
   for (const std::string_view line : split(mounts, '\n')) {
     const auto fields = split(line, ' ');
     const std::string_view type = *(std::ranges::find(fields, "-") + 1);
     const std::string_view root = fields[3];
-    if ((controller.empty() ? type == "cgroup2"
-                            : type == "cgroup" && has_word(fields.back(), ',', controller)) &&
-        cgroup.starts_with(root)) {
-      return Path(fields[4]) / Path(cgroup.substr(root.size())).relative_path();
+    if ((member.controller.empty()
+             ? type == "cgroup2"
+             : type == "cgroup" && has_word(fields.back(), ',', member.controller)) &&
+        member.cgroup.starts_with(root)) {
+      const Path point(fields[4]);
+      found.push_back({point, point / Path(member.cgroup.substr(root.size())).relative_path()});
     }
   }
-  return failure("no {} cgroup is mounted; mount cgroup2 on /sys/fs/cgroup, or beneath it",
-                 controller.empty() ? "version 2" : controller);
+  return found;
 }
 
 }  // namespace
 
 Result<Path> cgroup_of(pid_t process, std::string_view controller) {
-  TRY_ASSIGN(const std::string membership, read_file(proc_path(process, "cgroup")));
-  std::string_view unified;
-  for (std::string_view line : split(membership, '\n')) {
-    line.remove_prefix(line.find(':') + 1);
-    const std::string_view controllers = line.substr(0, line.find(':'));
-    const std::string_view cgroup = line.substr(controllers.size() + 1);
-    if (controllers.empty()) {
-      unified = cgroup;
-    } else if (has_word(controllers, ',', controller)) {
-      return mounted_path(cgroup, controller);
-    }
+  TRY_ASSIGN(const Membership member, membership_of(process, controller));
+  TRY_ASSIGN(const auto mounts, mounts_showing(member, "/proc/self/mountinfo"));
+  if (mounts.empty()) {
+    return failure("no {} cgroup is mounted; mount cgroup2 on /sys/fs/cgroup, or beneath it",
+                   member.controller.empty() ? "version 2" : controller);
   }
-  return mounted_path(unified, {});
+  return mounts.front().cgroup;
+}
+
+Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller) {
+  TRY_ASSIGN(const Membership member, membership_of(process, controller));
+  return mounts_showing(member, proc_path(process, "mountinfo"));
 }
 
 std::optional<Path> cgroup_opened_as(const Fd& folder, pid_t process) {

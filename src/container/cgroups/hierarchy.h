@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "os/file.h"
@@ -13,6 +14,13 @@ namespace spillway {
 // The directory of a process's cgroup in the hierarchy of this version 1 controller, or failing
 // that, in the hierarchy of version 2.
 Result<Path> cgroup_of(pid_t process, std::string_view controller = {});
+
+struct CgroupMount {
+  Path point;
+  Path cgroup;  // At or beneath the mount point.
+};
+// Everywhere that the same cgroup appears in the process's own mount namespace.
+Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller);
 
 // The directory of a cgroup of version 2 that the process has open, perhaps through another mount.
 std::optional<Path> cgroup_opened_as(const Fd& folder, pid_t process);

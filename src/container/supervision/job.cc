@@ -7,7 +7,10 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <functional>
+
 #include "base/clock.h"
+#include "container/cgroups/shown_limit.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
@@ -44,10 +47,15 @@ sigset_t signals_to_pass_on() {
 }
 
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
-                         const sigset_t& mask, call_ban::Rings rings) {
+                         const sigset_t& mask, call_ban::Rings rings,
+                         const std::function<Status()>& prepare) {
   const std::vector<char*> argv = to_argv(command);
   call_ban::impose_on_self(rings);  // While we have the privilege. Else attach() tries again.
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
+  if (const Status prepared = entered ? prepare() : Status(); !prepared) {
+    fmt::print(stderr, "spillway: cannot confine {}: {}\n", command[0], prepared.error().message);
+    ::_exit(126);
+  }
   if (eventfd_t count = 0; entered && ::eventfd_read(go.get(), &count) == 0) {
     ::sigprocmask(SIG_SETMASK, &mask, nullptr);
     ::execvp(argv[0], argv.data());
@@ -60,7 +68,7 @@ sigset_t signals_to_pass_on() {
 }  // namespace
 
 Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                       call_ban::Rings rings) {
+                       call_ban::Rings rings, uint64_t shown_limit) {
   TRY_ASSIGN(const Fd entrance, cgroup.open_entrance());
   const sigset_t passed_on = signals_to_pass_on();
   sigset_t original;
@@ -75,7 +83,9 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    become(command, entrance, go, original, rings);
+    become(command, entrance, go, original, rings, [&] {
+      return shown_limit == 0 ? Status() : show_limit_to_self(cgroup.version(), shown_limit);
+    });
   }
   TRY_ASSIGN(Fd handle, open_pidfd(process));
   return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go));

@@ -20,9 +20,10 @@ class Job {
   };
 
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
-  // that cannot be run exits with 126 or 127, as in a shell.
+  // that cannot be run exits with 126 or 127, as in a shell. Unless `shown_limit` is zero, the
+  // command reads that as its cgroup's limit.
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                           call_ban::Rings rings);
+                           call_ban::Rings rings, uint64_t shown_limit);
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.

@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -70,6 +71,9 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
   thaw_if_left_frozen(cgroup, pager);
   if (afterwards == Watchdog::Afterwards::kRestoreCgroup) {
     cgroup.unthrottle();
+    if (uint64_t limit = 0; ::pread(pager.limit.get(), &limit, sizeof limit, 0) > 0) {
+      (void)cgroup.set_limit(limit);
+    }
   } else if (!cgroup.remove()) {
     cgroup.kill_all();  // The command was only just entering.
     (void)cgroup.remove();
@@ -82,7 +86,8 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
 
 Result<Watchdog> Watchdog::start(const Cgroup& cgroup, Afterwards afterwards) {
   TRY_ASSIGN(Fd handle, open_pidfd(::getpid()));
-  Watched pager{::getpid(), std::move(handle), Fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
+  Watched pager{::getpid(), std::move(handle), Fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+                Fd(::memfd_create("limit", MFD_CLOEXEC))};
   const long process = ::syscall(SYS_clone, CLONE_FILES, nullptr, nullptr, nullptr, 0);
   if (process < 0) {
     return errno_failure("start the pager's watchdog");
@@ -91,6 +96,10 @@ Result<Watchdog> Watchdog::start(const Cgroup& cgroup, Afterwards afterwards) {
     guard(cgroup, pager, afterwards);
   }
   return Watchdog(cgroup, static_cast<pid_t>(process), std::move(pager));
+}
+
+void Watchdog::restore_limit_to(uint64_t bytes) const {
+  (void)!::pwrite(pager_.limit.get(), &bytes, sizeof bytes, 0);
 }
 
 Watchdog::~Watchdog() {

@@ -24,6 +24,7 @@ class Watchdog {
     pid_t process;
     Fd handle;
     Fd frozen;  // An eventfd, which is set while the container is frozen on this pager's account.
+    Fd limit;   // A memfd with what restore_limit_to() was last told.
   };
 
   // Call it before starting any thread.
@@ -34,6 +35,9 @@ class Watchdog {
         process_(std::exchange(other.process_, 0)),
         pager_(std::move(other.pager_)) {}
   ~Watchdog();
+
+  // With kRestoreCgroup, the limit that the cgroup gets back should the pager die. Thread-safe.
+  void restore_limit_to(uint64_t bytes) const;
 
  private:
   Watchdog(const Cgroup& cgroup, pid_t process, Watched pager)

@@ -32,6 +32,11 @@ class Counters {
   std::atomic<uint64_t> evicted_zeros = 0;
   std::atomic<uint64_t> lost = 0;
 
+  // In bytes. Only for a container with a total or a local loan.
+  std::atomic<uint64_t> peak_total = 0;
+  std::atomic<uint64_t> peak_loan_used = 0;
+  std::atomic<bool> killed_past_total = false;
+
   std::atomic<uint64_t> attaches = 0;
   std::atomic<uint64_t> throttle_stops = 0;
 

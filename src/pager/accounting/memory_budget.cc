@@ -54,8 +54,11 @@ MemoryBudget::Watermarks MemoryBudget::watermarks_for(int64_t limit, int64_t unp
 }
 
 MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const {
-  Reading reading{
-      .limit = limit_, .promised = unsettled_, .admitted = admitted_, .breakdown = breakdown};
+  Reading reading{.limit = limit_,
+                  .excess = excess_,
+                  .promised = unsettled_,
+                  .admitted = admitted_,
+                  .breakdown = breakdown};
   reading.usage = static_cast<int64_t>(cgroup_.usage());
   // The programs' own code is cache too, but they would stall on it if it went.
   const auto cache = static_cast<int64_t>(breakdown.page_cache);
@@ -64,13 +67,14 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
   const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
   reading.free = reading.limit - reading.usage + droppable;
   const auto shared = static_cast<int64_t>(breakdown.shared);
-  reading.watermarks = watermarks_for(reading.limit, shared, reserve_enlarged());
-  const int64_t more = allowance_ + overhead_;
+  const int64_t coming_limit = std::max<int64_t>(reading.limit - reading.excess, 0);
+  reading.watermarks = watermarks_for(coming_limit, shared, reserve_enlarged());
+  const int64_t more = allowance_ + overhead_ + reading.excess;
   for (const auto level : {&Watermarks::far, &Watermarks::attach, &Watermarks::registration,
                            &Watermarks::plenty, &Watermarks::reserve, &Watermarks::admit}) {
     reading.watermarks.*level += more;
   }
-  reading.usual_watermarks = watermarks_for(reading.limit, shared, false);
+  reading.usual_watermarks = watermarks_for(coming_limit, shared, false);
   return reading;
 }
 

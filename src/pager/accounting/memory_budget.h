@@ -16,7 +16,7 @@ namespace spillway::pager {
 // copy on write. It has to last until the LimitMonitor has reacted.
 class MemoryBudget {
  public:
-  static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
+  static constexpr uint64_t kUnlimited = Cgroup::kUnlimited;
 
   // In bytes free, from most to least.
   struct Watermarks {
@@ -33,6 +33,7 @@ class MemoryBudget {
 
   struct Reading {
     int64_t limit = 0;
+    int64_t excess = 0;  // See set_excess().
     int64_t usage = 0;
     int64_t free = 0;
     int64_t promised = 0;  // The part of `free` that is set aside for pages on their way in.
@@ -60,6 +61,9 @@ class MemoryBudget {
   int64_t allowance() const { return allowance_; }
   // So much of the pager's own memory counts inside the limit, and is kept free too.
   void set_overhead(int64_t bytes) { overhead_ = bytes; }
+  // The limit is to be lowered by this much. Until then faults wait, and pages are evicted, as if
+  // it had been.
+  void set_excess(int64_t bytes) { excess_ = bytes; }
   // For a while, lets the reserve take half of a small limit rather than a quarter.
   void enlarge_reserve();
 
@@ -71,6 +75,9 @@ class MemoryBudget {
   // memory, so that it does not queue behind a burst of those.
   enum class Priority : uint8_t { kFault, kBulk };
   bool has(uint64_t pages, Priority priority = Priority::kFault) const;
+  // With more than this free, the pager leaves the processes alone.
+  uint64_t attach_distance() const { return watermarks_for(limit_, 0, false).far; }
+
   // False if there was no room within `patience`. Call settle() once the pages are in, or are not
   // going to be.
   bool take(uint64_t pages, Priority priority, Duration patience);
@@ -104,6 +111,7 @@ class MemoryBudget {
   std::atomic<int64_t> limit_;
   std::atomic<int64_t> allowance_ = 0;
   std::atomic<int64_t> overhead_ = 0;
+  std::atomic<int64_t> excess_ = 0;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
   std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
   std::atomic<int64_t> admitted_ = 0;

@@ -17,6 +17,9 @@ constexpr Duration kRoundFarFromLimit = 100ms;
 // systemd resets memory.high whenever it reloads, or changes another setting of the cgroup.
 constexpr Duration kMemoryHighCheckInterval = 250ms;
 
+// The kernel drops page cache as the limit falls, and this thread must not wait long for that.
+constexpr int64_t kLimitLoweringStep = 32 * kMiB;
+
 constexpr Duration kDeadlockAfter = 20ms;
 constexpr Duration kPatienceWithCall = 10s;
 constexpr int64_t kLimitRaiseStep = 2 * kMiB;
@@ -42,15 +45,17 @@ std::string cause_and_remedy(const MemoryBudget::Reading& reading,
 
 }  // namespace
 
-LimitMonitor::LimitMonitor(const AttachPath& path, const BackingStore& backing,
+LimitMonitor::LimitMonitor(const AttachPath& path, ContainerSize& size, const BackingStore& backing,
                            const EvictionFeedback& feedback, std::function<void()> engage)
     : cgroup_(path.cgroup),
+      size_(size),
       budget_(path.budget),
       backing_(backing),
       poller_(path.cgroup),
       scanner_(path, std::move(engage), [this] { poller_.interrupt(); }),
       throttle_(path.cgroup, path.budget, path.tracer, path.counters, scanner_),
       overhead_(path.budget, feedback),
+      limit_(static_cast<int64_t>(path.budget.limit())),
       thread_(start_thread("limit-monitor", [this] { work(); })) {
   run_first(thread_.native_handle());
 }
@@ -59,8 +64,9 @@ LimitMonitor::~LimitMonitor() {
   closed_ = true;
   poller_.interrupt();
   thread_.join();
-  if (limit_raised_by_ > 0) {
-    (void)cgroup_.set_limit(budget_.limit());
+  follow_limit(monotonic_now());
+  if (limit_ + limit_raised_by_ != static_cast<int64_t>(size_.configured())) {
+    (void)cgroup_.set_limit(size_.configured());
   }
 }
 
@@ -68,6 +74,8 @@ void LimitMonitor::work() {
   bool engaged = false;
   while (!closed_) {
     follow_limit(monotonic_now());
+    approach_allowed_size();
+    ++rounds_;
     const MemoryBudget::Reading reading = budget_.measure_without_waiting();
     const Instant now = monotonic_now();
     throttle_.consider(reading, now);
@@ -82,9 +90,13 @@ void LimitMonitor::work() {
     break_deadlock(reading, now);
     give_up_if_hopeless(reading, now);
     const bool racing = engaged && throttle_.scan_overdue(reading);
-    const Duration near = std::clamp(scanner_.inactive_for() / kRoundsPerInactivity,
-                                     kRoundNearLimit, kRoundWhenInactive);
-    poller_.wait(reading, racing ? kRoundWhenGrowing : engaged ? near : kRoundFarFromLimit);
+    const Duration near = reading.excess > 0
+                              ? kRoundNearLimit
+                              : std::clamp(scanner_.inactive_for() / kRoundsPerInactivity,
+                                           kRoundNearLimit, kRoundWhenInactive);
+    poller_.wait(reading, racing                          ? kRoundWhenGrowing
+                          : engaged || reading.excess > 0 ? near
+                                                          : kRoundFarFromLimit);
   }
 }
 
@@ -99,10 +111,45 @@ ProcessScanner::Call LimitMonitor::scan_needed_for(const MemoryBudget::Reading& 
 // A limit that somebody else has set also replaces what break_deadlock() has added.
 void LimitMonitor::follow_limit(Instant now) {
   const auto limit = static_cast<int64_t>(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
-  if (limit != static_cast<int64_t>(budget_.limit()) + limit_raised_by_) {
-    budget_.set_limit(limit);
+  if (limit != limit_ + limit_raised_by_) {
+    size_.set_configured(limit);
+    limit_ = limit;
     limit_raised_by_ = 0;
     had_room_at_ = now;
+  }
+  budget_.set_limit(limit_);
+}
+
+// A limit below what is in use would have the kernel kill (v2) or refuse (v1). So the evictor makes
+// the room first, and the limit follows.
+void LimitMonitor::approach_allowed_size() {
+  const auto allowed = static_cast<int64_t>(size_.allowed());
+  if (allowed > limit_) {
+    change_limit(allowed);
+  } else if (allowed < limit_) {
+    budget_.set_excess(limit_ - allowed);
+    const MemoryBudget::Reading reading = budget_.measure_without_waiting();
+    const bool fits = reading.free - reading.excess >= reading.usual_watermarks.alarm;
+    const int64_t safe = fits ? allowed : limit_ - reading.free + reading.usual_watermarks.far;
+    const int64_t next = std::max({allowed, safe, reading.usage - 2 * kLimitLoweringStep});
+    if (next == allowed || next < limit_ - kLimitLoweringStep) {
+      change_limit(static_cast<int64_t>(round_down(next, kPageSize)));
+    }
+  }
+  budget_.set_excess(std::max<int64_t>(limit_ - allowed, 0));
+}
+
+void LimitMonitor::change_limit(int64_t limit) {
+  if (cgroup_.version() == 2 && limit < limit_) {
+    (void)cgroup_.throttle(limit);  // Unlike memory.max, this drops page cache and never kills.
+    memory_high_ = limit;
+    if (static_cast<int64_t>(cgroup_.usage()) > limit) {
+      return;
+    }
+  }
+  if (cgroup_.set_limit(limit + limit_raised_by_)) {
+    limit_ = limit;
+    budget_.set_limit(limit);
   }
 }
 
@@ -139,7 +186,7 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
     wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
     had_room_at_ = now;
   }
-  if (wanted != limit_raised_by_ && cgroup_.set_limit(budget_.limit() + wanted)) {
+  if (wanted != limit_raised_by_ && cgroup_.set_limit(limit_ + wanted)) {
     spdlog::debug("the limit is now raised by {}", format_size(wanted));
     limit_raised_by_ = wanted;
   }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "pager/accounting/container_size.h"
 #include "pager/limit/overhead.h"
 #include "pager/limit/throttle.h"
 #include "pager/limit/usage_poller.h"
@@ -15,19 +16,28 @@ namespace spillway::pager {
 class LimitMonitor {
  public:
   // `engage` is called once, when the container first nears its limit.
-  LimitMonitor(const AttachPath& path, const BackingStore& backing,
+  LimitMonitor(const AttachPath& path, ContainerSize& size, const BackingStore& backing,
                const EvictionFeedback& feedback, std::function<void()> engage);
+  // Gives the cgroup its configured limit back.
   ~LimitMonitor();
+
+  // Call it when the allowed size has changed. Thread-safe.
+  void wake() const { poller_.interrupt(); }
+  // How often it has looked at the cgroup's limit. Thread-safe.
+  uint64_t rounds() const { return rounds_; }
 
  private:
   void work();
   ProcessScanner::Call scan_needed_for(const MemoryBudget::Reading& reading) const;
   void follow_limit(Instant now);
+  void approach_allowed_size();
+  void change_limit(int64_t limit);
   void keep_memory_high(const MemoryBudget::Reading& reading, Instant now);
   void break_deadlock(const MemoryBudget::Reading& reading, Instant now);
   void give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now);
 
   const Cgroup& cgroup_;
+  ContainerSize& size_;
   MemoryBudget& budget_;
   const BackingStore& backing_;
   UsagePoller poller_;
@@ -35,6 +45,7 @@ class LimitMonitor {
   Throttle throttle_;
   Overhead overhead_;
 
+  int64_t limit_;  // The cgroup's, but for limit_raised_by_.
   int64_t memory_high_ = 0;
   Instant memory_high_checked_at_{};
   int64_t limit_raised_by_ = 0;
@@ -44,6 +55,7 @@ class LimitMonitor {
   uint64_t pageable_at_round_ = 0;
   bool warned_of_shared_memory_ = false;
 
+  std::atomic<uint64_t> rounds_ = 0;
   std::atomic<bool> closed_ = false;
   std::thread thread_;
 };

@@ -79,10 +79,10 @@ void UsagePoller::wait(const MemoryBudget::Reading& reading, Duration at_most) {
   }
   const Instant now = monotonic_now();
   if (const int64_t shrunk = std::exchange(last_usage_, reading.usage) - reading.usage;
-      shrunk < 0 || shrunk > kStragglingBytes) {
+      shrunk < 0 || shrunk > kStragglingBytes || reading.excess > 0) {
     changed_at_ = now;
   }
-  if (cgroup_.version() == 1 && now - started_at_ > kArmAfter) {
+  if (cgroup_.version() == 1 && now - started_at_ > kArmAfter && reading.excess == 0) {
     arm(reading);
   }
   const Duration quiet_for = now - changed_at_;

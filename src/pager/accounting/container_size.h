@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+
+#include "base/local_loan.h"
+#include "base/size.h"
+#include "container/cgroups/cgroup.h"
+
+namespace spillway::pager {
+
+// At most one of the first three is set. With none, the container has no total.
+struct SizeOptions {
+  uint64_t total = 0;
+  uint32_t total_multiple = 0;    // Of the configured limit.
+  uint64_t resident = 0;          // The configured limit is then the total.
+  LocalLender* lender = nullptr;  // Null if the host makes no local loans.
+  // Told each configured limit, if the pager may put another in its place. It must not block.
+  std::function<void(uint64_t)> on_configured;
+};
+
+// How much a container may keep resident, and how much it may use in all. Both follow from its
+// configured limit: the last that somebody other than the pager gave its cgroup. Thread-safe.
+class ContainerSize {
+ public:
+  static constexpr uint32_t kLargestMultiple = 100;
+
+  ContainerSize(SizeOptions options, uint64_t configured) : options_(std::move(options)) {
+    set_configured(configured);
+  }
+
+  void set_configured(uint64_t bytes) {
+    configured_ = bytes;
+    if (options_.on_configured && (options_.resident != 0 || options_.lender != nullptr)) {
+      options_.on_configured(bytes);
+    }
+  }
+  void set_granted(uint64_t bytes) { granted_ = bytes; }
+  // While the pager is letting go, the container may keep its configured limit resident.
+  void set_letting_go(bool letting_go) { letting_go_ = letting_go; }
+
+  uint64_t configured() const { return configured_; }
+  LocalLender* lender() const { return options_.lender; }
+  bool has_total() const {
+    return options_.total != 0 || options_.total_multiple != 0 || options_.resident != 0;
+  }
+
+  uint64_t total() const {
+    const uint64_t limit = configured_;
+    return has_total() ? std::max({limit, options_.total, limit * options_.total_multiple})
+                       : Cgroup::kUnlimited;
+  }
+  // Without a loan.
+  uint64_t resident() const {
+    return options_.resident == 0 || letting_go_ ? configured()
+                                                 : std::min(options_.resident, configured());
+  }
+  // What the cgroup's limit should be now.
+  uint64_t allowed() const {
+    return round_down(std::min({resident() + granted_, total(), Cgroup::kUnlimited}), kPageSize);
+  }
+
+ private:
+  const SizeOptions options_;
+  std::atomic<uint64_t> configured_ = 0;
+  std::atomic<uint64_t> granted_ = 0;
+  std::atomic<bool> letting_go_ = false;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,181 @@
+#include "pager/limit/size_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kShortestCountInterval = 5ms;
+constexpr Duration kLongestCountInterval = 200ms;
+constexpr Duration kCountIntervalWithLoan = 50ms;
+constexpr int kIntervalPerCountCost = 20;
+constexpr uint64_t kResidentGrowthPerMillisecond = 16 * kMiB;
+constexpr uint64_t kPagedGrowthPerMillisecond = 4 * kMiB;
+
+// A loan is asked for this far ahead of the program, besides the distance from the limit at which
+// the pager would attach. A small container asks no further ahead than its own size.
+constexpr uint64_t kLoanAhead = 512 * kMiB;
+constexpr uint64_t kLeastLoanStep = 16 * kMiB;
+constexpr Duration kKeepUnneededLoanFor = 5s;
+
+// A page that a parent and its forked children share counts once, as it would if it were resident.
+uint64_t evicted_pages(const SpaceRegistry& registry) {
+  constexpr size_t kRegionsAtOnce = 32;  // So that a change of layout need not wait for all.
+  const std::vector<SpaceRegistry::Pointer> spaces = registry.all();
+  std::vector<bool> counted;
+  uint64_t pages = 0;
+  const auto count = [&](const Region& region) {
+    if (spaces.size() == 1) {
+      pages += region.out().size();
+      return;
+    }
+    region.out().for_each([&](size_t page) {
+      const auto slot = static_cast<size_t>(region.slot(page));
+      counted.resize(std::max(counted.size(), slot + 1));
+      pages += counted[slot] ? 0 : 1;
+      counted[slot] = true;
+    });
+  };
+  for (const SpaceRegistry::Pointer& space : spaces) {
+    for (uintptr_t next = 0; !space->process().gone();) {
+      const std::shared_lock layout(space->layout_lock());
+      const auto regions = space->map().regions_from(next, kRegionsAtOnce);
+      for (const auto& [base, region] : regions) {
+        const std::lock_guard lock(*region);
+        count(*region);
+        next = base + kRegionBytes;
+      }
+      if (regions.size() < kRegionsAtOnce) {
+        break;
+      }
+    }
+  }
+  return pages;
+}
+
+uint64_t uncached_bytes(const Cgroup& cgroup) {
+  return minus_or_zero(cgroup.usage(), cgroup.breakdown().page_cache);
+}
+
+Duration thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+Duration time_to_grow(uint64_t bytes, uint64_t per_millisecond) {
+  const uint64_t longest = kLongestCountInterval / 1ms;
+  return std::chrono::milliseconds(std::min(bytes / per_millisecond, longest));
+}
+
+}  // namespace
+
+SizeMonitor::SizeMonitor(const AttachPath& path, ContainerSize& size,
+                         const LimitMonitor& limit_monitor)
+    : path_(path), size_(size), limit_monitor_(limit_monitor) {
+  if (size_.lender() != nullptr) {
+    size_.lender()->listen([this](uint64_t granted) { take_grant(granted); });
+  }
+  thread_ = start_thread("size-monitor", [this] { work(); });
+}
+
+SizeMonitor::~SizeMonitor() {
+  if (size_.lender() != nullptr) {
+    size_.lender()->listen({});
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  woken_.notify_one();
+  thread_.join();
+}
+
+void SizeMonitor::take_grant(uint64_t granted) {
+  size_.set_granted(granted);
+  limit_monitor_.wake();
+  const std::lock_guard lock(mutex_);
+  has_new_grant_ = true;
+  woken_.notify_one();
+}
+
+uint64_t SizeMonitor::bytes_in_use() const {
+  // Pages that move during the count must not be counted in both places.
+  const uint64_t before = uncached_bytes(path_.cgroup);
+  const uint64_t evicted = evicted_pages(path_.spaces) * kPageSize;
+  return evicted == 0 ? before : evicted + std::min(before, uncached_bytes(path_.cgroup));
+}
+
+void SizeMonitor::work() {
+  uint64_t last_in_use = 0;
+  Instant grew_at = monotonic_now();
+  for (std::unique_lock lock(mutex_); !closed_;) {
+    const bool must_answer = std::exchange(has_new_grant_, false);
+    lock.unlock();
+    const Instant start = monotonic_now();
+    const Duration cpu_before = thread_cpu_time();
+    const uint64_t in_use = bytes_in_use();
+    const Duration cost = thread_cpu_time() - cpu_before;
+    grew_at = in_use > std::exchange(last_in_use, in_use) ? start : grew_at;
+    const Duration when_idle = std::min((start - grew_at) / 64, kCountIntervalWithLoan);
+    Duration interval = std::max(enforce_total(in_use), when_idle);
+    if (size_.lender() != nullptr) {
+      const LocalLoan before = loan_;
+      interval = std::min(interval, review_loan(in_use, when_idle, start));
+      if (must_answer || loan_ != before) {
+        size_.lender()->report_loan(loan_);
+      }
+    }
+    interval = std::max({interval, kShortestCountInterval, cost * kIntervalPerCountCost});
+    lock.lock();
+    woken_.wait_for(lock, interval, [this] { return closed_ || has_new_grant_; });
+  }
+}
+
+// One count can be too high, if a process exits or discards memory in the middle of it.
+Duration SizeMonitor::enforce_total(uint64_t in_use) {
+  path_.counters.peak_total = std::max(path_.counters.peak_total.load(), in_use);
+  const uint64_t total = size_.total();
+  if (std::exchange(was_past_total_, in_use > total) && in_use > total) {
+    spdlog::error(
+        "killing the container: it uses {} here and elsewhere together, and its total is {}",
+        format_size(in_use), format_size(total));
+    path_.counters.killed_past_total = true;
+    path_.cgroup.kill_all();
+    was_past_total_ = false;
+  }
+  return time_to_grow(minus_or_zero(total, in_use), kPagedGrowthPerMillisecond);
+}
+
+Duration SizeMonitor::review_loan(uint64_t in_use, Duration when_idle, Instant now) {
+  const uint64_t resident = size_.resident();
+  const uint64_t ahead = std::min(kLoanAhead, resident);
+  const uint64_t step = round_up(ahead / 2, kLeastLoanStep);
+  const uint64_t margin = ahead + path_.budget.attach_distance();
+  const uint64_t asks_from = std::max(resident / 2, minus_or_zero(resident, margin));
+  const uint64_t most = minus_or_zero(size_.total(), resident);
+  const uint64_t needed =
+      in_use > asks_from ? std::min(round_up(in_use + margin - resident, step), most) : 0;
+  if (needed >= loan_.wanted || now - loan_needed_at_ > kKeepUnneededLoanFor) {
+    loan_.wanted = needed;
+    loan_needed_at_ = now;
+  }
+  const uint64_t allowed = size_.allowed();
+  const uint64_t limit = path_.budget.limit();
+  loan_.held = minus_or_zero(std::max(allowed, limit), resident);
+  loan_.used =
+      std::min(round_down(minus_or_zero(uncached_bytes(path_.cgroup), resident), kMiB), loan_.held);
+  path_.counters.peak_loan_used = std::max(path_.counters.peak_loan_used.load(), loan_.used);
+  if (limit > allowed) {
+    return kShortestCountInterval;  // The agent is waiting to hear that the loan is back.
+  }
+  const Duration to_attach =
+      time_to_grow(minus_or_zero(allowed, in_use + margin - ahead), kResidentGrowthPerMillisecond);
+  const bool could_get_more = loan_.held >= loan_.wanted && loan_.wanted < most;
+  return std::min(could_get_more ? std::max(to_attach, when_idle) : kLongestCountInterval,
+                  loan_.wanted > 0 ? kCountIntervalWithLoan : kLongestCountInterval);
+}
+
+}  // namespace spillway::pager

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "pager/limit/limit_monitor.h"
+
+namespace spillway::pager {
+
+// The thread that adds up what a container uses, here and elsewhere. It kills one that is past its
+// total, and asks the host for a local loan before the container has to page.
+class SizeMonitor {
+ public:
+  SizeMonitor(const AttachPath& path, ContainerSize& size, const LimitMonitor& limit_monitor);
+  ~SizeMonitor();
+
+  // Resident, but for page cache, and evicted. Thread-safe.
+  uint64_t bytes_in_use() const;
+
+ private:
+  void work();
+  // Each returns how long the next count can wait.
+  Duration enforce_total(uint64_t in_use);
+  Duration review_loan(uint64_t in_use, Duration when_idle, Instant now);
+  void take_grant(uint64_t granted);
+
+  const AttachPath path_;
+  ContainerSize& size_;
+  const LimitMonitor& limit_monitor_;
+
+  bool was_past_total_ = false;
+  LocalLoan loan_;
+  Instant loan_needed_at_{};
+
+  std::mutex mutex_;
+  std::condition_variable woken_;
+  bool has_new_grant_ = false;
+  bool closed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

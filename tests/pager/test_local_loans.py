@@ -1,0 +1,147 @@
+"""A host lends idle memory to its own containers, and has it back within 2 s."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness import GIB, MIB, SPILLWAY, wait_until
+from harness.cgroup import Cgroup
+from harness.puppet import PUPPET, Puppet
+
+LIMIT = 128 * MIB
+DEADLINE = 2
+
+
+@pytest.fixture
+def host(cluster):
+    cluster[0].configure(lend_locally="1G")
+    cluster[0].restart()
+    return cluster[0]
+
+
+def limit_of(puppet):
+    return int(puppet.cgroup.limit_file.read_text())
+
+
+def grow_on_loan(puppet, mebibytes):
+    puppet.do("grow 80")
+    wait_until(lambda: limit_of(puppet) > LIMIT, "it has a loan")
+    puppet.do(f"grow {mebibytes - 80}", "check")
+    return puppet
+
+
+@pytest.fixture
+def borrow(host, contain):
+    def start(mebibytes, *options):
+        container = contain(LIMIT, PUPPET, options=options)
+        return container, grow_on_loan(Puppet(container.pager), mebibytes)
+
+    return start
+
+
+def seconds_to_reclaim(host):
+    began = time.monotonic()
+    host.reclaim()
+    return time.monotonic() - began
+
+
+def test_a_loan_spares_the_faults_and_shows(host, borrow):
+    container, puppet = borrow(256, "--total", "384M")
+    assert (puppet.bytes_out(), limit_of(puppet)) == (0, 384 * MIB)
+    wait_until(lambda: host.status()["local_used_bytes"] >= 128 * MIB, "the status shows it")
+    assert container.borrowed("loan_bytes") == 256 * MIB
+    assert f"spillway_host_local_lent_bytes {256 * MIB}\n" in host.metrics()
+    report = container.finish().report
+    assert report["faults"] == 0 and report["peak_local_loan_bytes"] >= 128 * MIB
+    wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan has ended")
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("trouble", ["none", "full pool", "dying donor", "silent donors"])
+def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
+    _, puppet = borrow(256)
+    for donor in cluster[1:] if trouble == "full pool" else []:
+        donor.lend(0)
+    for donor in cluster[1:] if trouble == "silent donors" else []:
+        donor.pause()
+    puppet.send("write check " * 3)
+    if trouble == "dying donor":
+        subprocess.Popen(["sh", "-c", f"sleep 0.05; kill -9 {cluster[1].pid}"])
+    assert seconds_to_reclaim(host) < DEADLINE
+    assert limit_of(puppet) == LIMIT
+    assert [puppet.ask("") for _ in range(6)] == ["ok"] * 6
+    assert host.status()["local_lent_bytes"] == 0
+    host.lend("1G")
+    wait_until(lambda: limit_of(puppet) > 256 * MIB, "it has a loan again")
+
+
+def test_containers_share_equally(host, borrow):
+    host.configure(lend_locally="192M")
+    host.restart()
+    _, first = borrow(256)
+    assert limit_of(first) == LIMIT + 192 * MIB
+    _, second = borrow(256)
+    wait_until(lambda: limit_of(first) == limit_of(second) == LIMIT + 96 * MIB, "each has half")
+    first.do("check")
+
+
+def test_a_stopped_pager_keeps_its_loan_until_it_runs(host, borrow):
+    host.configure(lend_locally="512M")
+    host.restart()
+    container, puppet = borrow(256, "--total", "384M")
+    _, other = borrow(256, "--total", "384M")
+    container.pager.send_signal(signal.SIGSTOP)
+    with subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "16M"]) as reclaim:
+        wait_until(lambda: limit_of(other) == LIMIT, "the other has made up for it")
+        assert host.status()["local_overdue_bytes"] > 0 and reclaim.poll() is None
+        container.pager.send_signal(signal.SIGCONT)
+    assert reclaim.returncode == 0 and limit_of(puppet) < 256 * MIB
+    puppet.do("check")
+
+
+def test_a_loan_goes_back_while_the_agent_is_away(host, borrow):
+    _, puppet = borrow(256)
+    host.kill()
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the loan is back")
+    host.restart()
+    wait_until(lambda: limit_of(puppet) > 256 * MIB, "it has a loan again")
+    puppet.do("check")
+
+
+def test_a_host_that_runs_short_calls_its_loans(cleanup, host, contain):
+    machine = cleanup.enter_context(Cgroup.create(GIB))
+    host.configure(watch_cgroup=str(machine.path), headroom="256M")
+    host.restart(machine.wrap([]))
+    container = contain(LIMIT, PUPPET, wrapper=machine.wrap([]))
+    puppet = grow_on_loan(Puppet(container.pager), 320)
+    assert puppet.bytes_out() == 0
+    grow = "held = b'x' * (520 << 20); print(flush=True); input()"
+    with subprocess.Popen(machine.wrap([sys.executable, "-c", grow]), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        wait_until(lambda: limit_of(puppet) < 192 * MIB, "the loan is called")
+        job.communicate(b"\n")
+    assert (job.returncode, machine.oom_kills()) == (0, 0)
+    puppet.do("check")
+    container.finish()
+
+
+def test_an_attached_cgroup_never_keeps_a_loan(cleanup, host):
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
+    pipes = cleanup.enter_context(subprocess.Popen(
+        cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    puppet = Puppet(pipes)
+    pager = cleanup.enter_context(subprocess.Popen(
+        [SPILLWAY, "attach", "--agent", host.socket, "--cgroup", cgroup.path], text=True,
+        stderr=subprocess.PIPE))
+    cleanup.callback(pager.kill)
+    grow_on_loan(puppet, 256)
+    pager.terminate()
+    assert any("raise the limit first" in line for line in pager.stderr)
+    puppet.do("check")
+    os.kill(pager.pid, signal.SIGKILL)
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the watchdog has put the limit back")
