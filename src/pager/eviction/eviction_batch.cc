@@ -236,7 +236,9 @@ void EvictionBatch::publish() {
   };
   path_.backing.begin_write(to_write_, buffer_);
   advance(zeros_ | unchanged_, Slots::State::kAlias);
-  advance(moved_ - zeros_ - unchanged_ - changed_, Slots::State::kStored);
+  (moved_ - zeros_ - unchanged_ - changed_).for_each([&](size_t page) {
+    slots_.set_lost(new_slots_[page]);
+  });
   space_.evictions().note_read();
 }
 

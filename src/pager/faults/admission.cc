@@ -26,6 +26,12 @@ Admission find_room_before_attach(const PageInPath& path, const Transfer& transf
 }  // namespace
 
 Admission find_room(const PageInPath& path, const Transfer& transfer, Duration patience) {
+  // Pages that are known to be lost will take no room, and SIGBUS should not wait for any.
+  if (std::ranges::all_of(std::span(transfer.slots).first(transfer.pages.size()),
+                          [&](Slot slot) { return path.backing.slots().is_lost(slot); })) {
+    path.budget.take_regardless(transfer.pages.size());
+    return Admission::kGranted;
+  }
   std::atomic<Instant>& refused_since = transfer.space->refused_since;
   const bool refused_before = refused_since.load() != Instant::max();
   const bool using_reserve = refused_before && transfer.demand &&

@@ -91,6 +91,16 @@ void Slots::set_original(Slot alias, Slot original) {
   entry(alias).detail[0] = static_cast<uint32_t>(original);
 }
 
+// It is stored, as far as the volume is concerned, with a fingerprint that no page will have.
+void Slots::set_lost(Slot slot) {
+  set_fingerprint(slot, {});
+  advance(std::array{slot}, State::kStored);
+}
+
+bool Slots::is_lost(Slot slot) const {
+  return slot != kNoSlot && state_of(slot) == State::kStored && has_fingerprint(slot, {});
+}
+
 void Slots::advance(std::span<const Slot> slots, State state) {
   for (const Slot slot : slots) {
     const auto steps = static_cast<uint32_t>(state) - static_cast<uint32_t>(state_of(slot));

@@ -48,12 +48,15 @@ class Slots {
   // For an unread slot. An alias takes its own reference to `original`, which must not be one.
   void set_fingerprint(Slot slot, const Fingerprint& fingerprint);
   void set_original(Slot alias, Slot original);
+  // Makes an unread slot one that has no contents.
+  void set_lost(Slot slot);
   // Wakes whoever waits for them.
   void advance(std::span<const Slot> slots, State state);
 
   State state_of(Slot slot) const { return state_in(entry(slot).word); }
   // The slot itself, unless it is an alias. It must have been read.
   Slot original_of(Slot slot) const;
+  bool is_lost(Slot slot) const;
   bool has_fingerprint(Slot slot, const Fingerprint& fingerprint) const;
 
   // Until none is in that state. False if abandon() came first.

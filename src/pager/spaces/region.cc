@@ -59,7 +59,7 @@ void Region::lose(const PageSet& pages) {
   pages.for_each([&](size_t page) {
     std::array<Slot, 1> slot;
     slots_.allocate(slot);
-    slots_.advance(slot, Slots::State::kStored);
+    slots_.set_lost(slot[0]);
     slots_.release(std::array{exchange_slot(page, slot[0])});
   });
   out_ |= pages;
