@@ -12,8 +12,8 @@ constexpr Duration kRankingLifetime = 30ms;
 constexpr int kLifetimePerRanking = 30;
 // A sample of a hot region costs two or three faults, so sampling adds a tenth at the most.
 constexpr size_t kFaultsPerSample = 32;
-// A mistaken eviction costs as much as dozens.
-constexpr size_t kSamplesPerVictim = 2;
+// Evicting a whole region by mistake costs as much as dozens of samples, so it justifies two.
+constexpr size_t kEvictedPagesPerFault = kRegionPages / (2 * kFaultsPerSample);
 constexpr size_t kMostSamplesAtOnce = 64;
 
 // A few regions at a time, so that a change of layout need not wait for all of them.
@@ -41,7 +41,6 @@ std::optional<Victim> Victims::next(bool faults_wait_for_room) {
   if (best_last_.empty() || (now > stale_at_ && !best_last_.back().relative)) {
     rank(faults_wait_for_room, now);
   }
-  random_faults_ += kSamplesPerVictim * kFaultsPerSample;
   return take_from(best_last_);
 }
 
@@ -63,8 +62,9 @@ std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
   return std::nullopt;
 }
 
-void Victims::finish(const Victim& victim, bool some_were_shared) {
+void Victims::finish(const Victim& victim, size_t evicted, bool some_were_shared) {
   const std::lock_guard lock(mutex_);
+  random_faults_ += evicted / kEvictedPagesPerFault;
   being_reclaimed_.erase({victim.space.get(), victim.base});
   if (!some_were_shared || victim.relative) {
     return;

@@ -28,7 +28,7 @@ class Victims {
   std::optional<Victim> next_to_sample();
   // If some of the pages were shared, the same region of every other process comes next: a shared
   // page is freed only when all have let go of it.
-  void finish(const Victim& victim, bool some_were_shared);
+  void finish(const Victim& victim, size_t evicted, bool some_were_shared);
 
   // As of the last ranking: see Experience::return_rate().
   float return_rate() const { return return_rate_; }
