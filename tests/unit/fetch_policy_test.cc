@@ -26,8 +26,8 @@ class PagedMemory final : public PageView {
     if (!resident_[region_of(address)].has(index_in_region(address))) {
       ++faults;
       now += 100us;
-      const Fetch fetch =
-          policies.at(thread).choose({address, true, false, now}, {0, round_trip, 512}, *this);
+      const Fetch fetch = policies.at(thread).choose({address, true, false, now},
+                                                     {0, round_trip, 512, 100'000}, *this);
       EXPECT_TRUE(fetch.parts.at(0).pages.has(index_in_region(address)));
       EXPECT_LE(fetch.parts.at(0).pages.size(), 64);
       for (const auto& [base, pages] : fetch.parts) {

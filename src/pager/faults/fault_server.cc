@@ -26,7 +26,8 @@ FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedba
   return {.return_rate = budget.plentiful() ? 0 : feedback.return_rate.load(),
           .round_trip = round_trip,
           .largest_window =
-              std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages, kLargestWindow)};
+              std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages, kLargestWindow),
+          .pages_out = feedback.bytes_out / kPageSize};
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 constexpr float kLeastFaultCost = 10;
 constexpr Duration kTimePerPage = 40us;
 constexpr float kFirstTouchCost = 32;
+// Random faults hit the frontier of any run sooner or later. This keeps that chance to a tenth.
+constexpr size_t kPagesOutPerPatience = 40;
+constexpr size_t kLeastPatience = 128;
 // With more pages than this, a fault has fetched a block rather than a record.
 constexpr size_t kMostPagesOfRecord = 8;
 
@@ -65,7 +68,7 @@ Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& 
   const auto by_round_trip = static_cast<float>(outlook.round_trip / kTimePerPage);
   const Sequential::Costs costs{
       fault.paged_out ? std::max(kLeastFaultCost, by_round_trip) : kFirstTouchCost,
-      outlook.largest_window};
+      std::max(kLeastPatience, outlook.pages_out / kPagesOutPerPatience), outlook.largest_window};
 
   PageSet missing = view.missing(base);
   bool on_probe = false;

@@ -20,6 +20,7 @@ class FetchPolicy {
     float return_rate;      // See FaultAround::Stakes.
     Duration round_trip;    // To fetch one page.
     size_t largest_window;  // In pages.
+    size_t pages_out;
   };
 
   // What the threads of a process learn together.

@@ -71,22 +71,22 @@ bool is_just_beyond(uintptr_t page, uintptr_t place, int direction) {
   return static_cast<uintptr_t>(static_cast<intptr_t>(page - place) * direction) < kWidestStep;
 }
 
-bool continues(const Run& run, uintptr_t page) {
-  return run.direction != 0 &&
-         (page == run.marker || is_just_beyond(page, run.frontier, run.direction));
-}
-
 }  // namespace
 
-Run* Sequential::find(uintptr_t page, PageView& view) {
-  for (Run& run : runs_) {
-    if (continues(run, page) || (page == run.position && run.last_fault == faults_)) {
-      return &run;
-    }
+Run* Sequential::find(uintptr_t page, size_t patience, PageView& view) {
+  const auto continues = [&, faults = offers_.faults.load()](const Run& run) {
+    return run.direction != 0 && faults - run.last_fault <= patience &&
+           (page == run.marker || is_just_beyond(page, run.frontier, run.direction));
+  };
+  if (page == runs_[latest_].position) {
+    return &runs_[latest_];
+  }
+  if (const auto own = std::ranges::find_if(runs_, continues); own != runs_.end()) {
+    return &*own;
   }
   Run offered;
   view.update_heat(region_of(page), [&](Heat& heat) {
-    offered = continues(heat.expected_run, page) ? std::exchange(heat.expected_run, {}) : Run();
+    offered = continues(heat.expected_run) ? std::exchange(heat.expected_run, {}) : Run();
   });
   if (offered.direction != 0) {
     offers_.taken[offered.offer % offers_.taken.size()] = offered.offer;
@@ -114,9 +114,10 @@ void Sequential::offer(Run& run, PageView& view) {
 // The run that has gone longest without a fault is taken to have ended.
 Run& Sequential::make_way(bool long_run) {
   const auto pool = std::span(runs_).subspan(long_run ? kPoolSize : 0, kPoolSize);
-  Run& oldest = *std::ranges::max_element(pool, {}, [&](const Run& run) {
-    return run.direction == 0 ? UINT32_MAX : faults_ - run.last_fault;
-  });
+  Run& oldest =
+      *std::ranges::max_element(pool, {}, [faults = offers_.faults.load()](const Run& run) {
+        return run.direction == 0 ? UINT32_MAX : faults - run.last_fault;
+      });
   if (oldest.offer == 0 || offers_.taken[oldest.offer % offers_.taken.size()] != oldest.offer) {
     conclude(oldest, false);
   }
@@ -132,7 +133,7 @@ void Sequential::conclude(const Run& run, bool outlasted) {
 }
 
 bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
-  Run* run = find(page, view);
+  Run* run = find(page, costs.patience, view);
   if (run == nullptr) {
     return false;
   }
@@ -145,7 +146,7 @@ bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view
   }
   passed_ = {std::min(run->position, page), std::max(run->position, page)};
   run->position = page;
-  run->last_fault = ++faults_;
+  run->last_fault = ++offers_.faults;
   fetch.continues_run = true;
   fetch.backwards = run->direction < 0;
   if (run->proven >= RunLengths::kLongest) {
@@ -158,7 +159,7 @@ bool Sequential::continue_run(uintptr_t page, const Costs& costs, PageView& view
 }
 
 void Sequential::start_run(uintptr_t page, const Costs& costs, PageView& view, Fetch& fetch) {
-  Run& run = make_way(false) = {.position = page, .last_fault = ++faults_, .direction = 1};
+  Run& run = make_way(false) = {.position = page, .last_fault = ++offers_.faults, .direction = 1};
   extend(run, costs, view, fetch);
   offer(run, view);
 }

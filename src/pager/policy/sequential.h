@@ -18,12 +18,14 @@ class Sequential {
  public:
   struct Costs {
     float fault;            // As a number of pages fetched.
+    size_t patience;        // After so many faults of the process, a run is over.
     size_t largest_window;  // In pages.
   };
 
   // Threads often share a scan. So a run is also left in the region where it is expected next, for
   // any thread to take over. This tells the first owner which have been taken.
   struct Offers {
+    std::atomic<uint32_t> faults = 0;
     std::atomic<uint32_t> last = 0;
     std::array<std::atomic<uint32_t>, 1024> taken{};
   };
@@ -45,7 +47,7 @@ class Sequential {
  private:
   static constexpr size_t kPoolSize = 64;
 
-  Run* find(uintptr_t page, PageView& view);
+  Run* find(uintptr_t page, size_t patience, PageView& view);
   void offer(Run& run, PageView& view);
   Run& make_way(bool long_run);
   void extend(Run& run, const Costs& costs, PageView& view, Fetch& fetch);
@@ -57,7 +59,6 @@ class Sequential {
   // Short runs first, then long ones, so that random faults push out no scan.
   std::array<Run, 2 * kPoolSize> runs_{};
   size_t latest_ = 0;  // The run of the last fault.
-  uint32_t faults_ = 0;
   RunLengths lengths_;
   float scans_going_on_ = 1;  // The share of recent windows that were followed by another.
   float pages_per_fault_ = 1;
