@@ -40,6 +40,13 @@ def test_hazard(contain, hazard):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, options=options))
 
 
+@pytest.mark.repeats
+def test_the_limit_holds_while_short_lived_mappings_go_unregistered(contain):
+    limit_mib = 2048  # The smallest at which they do.
+    expect_pass(contain(limit_mib * MIB, PROGRAMS / "hazards", "flood_after_short_lived_mappings",
+                        limit_mib))
+
+
 @pytest.mark.parametrize("hazard", STATIC_HAZARDS)
 def test_hazard_in_a_static_program(contain, hazard):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards_static", hazard, LIMIT_MIB))

@@ -58,6 +58,7 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
                   .excess = excess_,
                   .promised = unsettled_,
                   .admitted = admitted_,
+                  .slack = slack_,
                   .breakdown = breakdown};
   reading.usage = static_cast<int64_t>(cgroup_.usage());
   // The programs' own code is cache too, but they would stall on it if it went.
@@ -101,11 +102,12 @@ MemoryBudget::Reading MemoryBudget::measure() {
 
 void MemoryBudget::announce(const Reading& reading) {
   free_ = reading.unpromised();
-  plentiful_above_ = reading.watermarks.plenty + reading.watermarks.reserve / 2;
-  short_below_ = reading.watermarks.reserve;
+  plentiful_above_ = reading.watermarks.plenty + reading.watermarks.reserve / 2 + reading.slack;
+  short_below_ = reading.watermarks.reserve + reading.slack;
   admit_above_ = starved_ ? reading.watermarks.exhausted / 2 : reading.watermarks.admit;
   kept_for_faults_ = starved_ ? 0 : (reading.watermarks.reserve - reading.watermarks.admit) / 4;
-  behind_below_ = (reading.watermarks.reserve + reading.watermarks.admit) / 2;
+  behind_below_ =
+      (reading.watermarks.reserve + reading.watermarks.admit) / 2 + reading.slack * 3 / 4;
   call_for_eviction();
   if (free_ > admit_above_) {
     relief_.notify_all();

@@ -38,6 +38,7 @@ class MemoryBudget {
     int64_t free = 0;
     int64_t promised = 0;  // The part of `free` that is set aside for pages on their way in.
     int64_t admitted = 0;  // The sum of all that has ever been taken.
+    int64_t slack = 0;     // What the evictor should free beyond its watermarks, if it can.
     MemoryBreakdown breakdown;
     Watermarks watermarks{};
     Watermarks usual_watermarks{};  // The watermarks without enlarge_reserve(), the allowance or
@@ -59,6 +60,8 @@ class MemoryBudget {
   // Mappings that are left unregistered on purpose can grow by this much, so the reserve does too.
   void set_allowance(int64_t bytes) { allowance_ = bytes; }
   int64_t allowance() const { return allowance_; }
+  // See MappingSlack. No fault waits for it.
+  void set_slack(int64_t bytes) { slack_ = bytes; }
   // So much of the pager's own memory counts inside the limit, and is kept free too.
   void set_overhead(int64_t bytes) { overhead_ = bytes; }
   // The limit is to be lowered by this much. Until then faults wait, and pages are evicted, as if
@@ -110,6 +113,7 @@ class MemoryBudget {
   const Cgroup& cgroup_;
   std::atomic<int64_t> limit_;
   std::atomic<int64_t> allowance_ = 0;
+  std::atomic<int64_t> slack_ = 0;
   std::atomic<int64_t> overhead_ = 0;
   std::atomic<int64_t> excess_ = 0;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.

@@ -45,8 +45,8 @@ void Evictor::work(const Lane& lane) {
     const Instant woke_at = monotonic_now();
     while (!closed_) {
       const MemoryBudget::Reading reading = budget.measure();
-      const bool enough =
-          reading.unpromised() >= (first ? reading.watermarks.plenty : reading.watermarks.reserve);
+      const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
+      const bool enough = reading.unpromised() >= needed + reading.slack;
       if (enough && first && reclaim(victims_.next_to_sample(), lane)) {
         continue;
       }
@@ -58,7 +58,7 @@ void Evictor::work(const Lane& lane) {
       }
       const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
       if (first) {
-        budget.set_starved(fruitless > kStarvedAfter);
+        budget.set_starved(fruitless > kStarvedAfter && reading.unpromised() < needed);
       }
       if (budget.starved() || pause_wanted_) {
         std::this_thread::sleep_for(first ? 5ms : 50ms);

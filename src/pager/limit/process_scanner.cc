@@ -97,6 +97,7 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   last_helper_due_ = last_helper_due;
   note_refusals();
   review_churn(reading);
+  path_.budget.set_slack(slack_.review(reading, monotonic_now()));
   waits_for_a_call_ = waits_for_a_call;
   path_.budget.expect_victims_until(
       std::max(last_helper_due, new_memory_at_ + kTimeToEvictNewMemory));
@@ -196,9 +197,7 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   const Instant now = monotonic_now();
   if (!attached) {
     consider_attaching(process, member, *stat, reading);
-  } else if (pressing_ || (reading.free < reading.watermarks.registration &&
-                           (stat->virtual_bytes != member.registered_size ||
-                            now - member.registered_at > kRegistrationLifetime))) {
+  } else if (pressing_ || registration_is_due(member, *stat, reading, now)) {
     const int64_t negligible =
         reading.free < reading.watermarks.admit ? 0 : reading.watermarks.reserve / 8;
     member.registered_size =
@@ -210,8 +209,20 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
     }
   }
   if (attached) {
+    slack_.note_resize(std::exchange(member.last_size, stat->virtual_bytes), stat->virtual_bytes);
     dismiss_if_alone(process, *stat, *injected->helper);
   }
+}
+
+bool ProcessScanner::registration_is_due(const Member& member, const TaskStat& stat,
+                                         const MemoryBudget::Reading& reading, Instant now) {
+  const Duration age = now - member.registered_at;
+  if (reading.free < reading.watermarks.registration) {
+    return stat.virtual_bytes != member.registered_size || age > kRegistrationLifetime;
+  }
+  // Mappings that have lasted must be registered after all, or they could never be evicted.
+  return reading.free < reading.watermarks.registration + reading.slack &&
+         age > MappingSlack::kLongestUnregistered;
 }
 
 void ProcessScanner::consider_attaching(pid_t process, Member& member, const TaskStat& stat,

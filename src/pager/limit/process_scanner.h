@@ -10,6 +10,7 @@
 #include "pager/accounting/memory_budget.h"
 #include "pager/dumps/core_ban.h"
 #include "pager/limit/churn_exemptions.h"
+#include "pager/limit/mapping_slack.h"
 
 namespace spillway::pager {
 
@@ -78,6 +79,7 @@ class ProcessScanner {
     uint64_t registered_size = 0;  // Its virtual size when all its mappings were last registered.
     Instant registered_at{};
     uint64_t seen_size = 0;
+    uint64_t last_size = 0;  // At the last scan, whether or not that registered anything.
     ChurnExemptions churn;
   };
 
@@ -87,6 +89,8 @@ class ProcessScanner {
   void note_refusals();
   void review_churn(const MemoryBudget::Reading& reading);
   void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
+  static bool registration_is_due(const Member& member, const TaskStat& stat,
+                                  const MemoryBudget::Reading& reading, Instant now);
   void consider_attaching(pid_t process, Member& member, const TaskStat& stat,
                           const MemoryBudget::Reading& reading);
   void finish_attaching(pid_t process, Member& member);
@@ -109,6 +113,7 @@ class ProcessScanner {
 
   // Only the scanner's own thread touches these.
   std::map<pid_t, Member> members_;
+  MappingSlack slack_;
   bool pressing_ = false;
   Instant new_memory_at_{};  // When it last gave the evictor something new to look at.
 

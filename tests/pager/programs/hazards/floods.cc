@@ -72,6 +72,32 @@ HAZARD(flood_by_read) {
   });
 }
 
+// Under a large limit the pager lets such mappings go unregistered, until one is filled in earnest.
+HAZARD(flood_after_short_lived_mappings) {
+  constexpr int kBursts = 3;
+  constexpr int kTemporaries = 48;
+  const int file = SYS(memfd_create("sparse", 0));
+  SYS(ftruncate(file, static_cast<off_t>(limit_pages() * kPage)));
+  Pages ballast = Pages::map(limit_pages() * 17 / 16);
+  ballast.write_all();
+  expect_were_out(ballast.pages_out(), limit_pages() / 32);
+  for (int burst = 0; burst < kBursts; ++burst) {
+    for (int i = 0; i < kTemporaries; ++i) {
+      const Pages temporary = store_into(Pages::map(limit_pages() / 96));
+      temporary.check_all();
+      SYS(munmap(temporary.at(0), temporary.bytes()));
+    }
+    // These stay mapped, so that the next burst too begins at the limit.
+    in_threads(kFlooders, [&](size_t) {
+      const Pages pages = Pages::map(limit_pages() / 64);
+      const size_t got = SYS(pread(file, pages.at(0), pages.bytes(), 0));
+      EXPECT(got == pages.bytes(), "read() into fresh memory stopped after {} bytes", got);
+      pages.check_all();
+    });
+  }
+  ballast.check_all();
+}
+
 // In these, a process that has no helper yet passes the limit within one system call.
 HAZARD(one_large_populate) {
   Pages pages = Pages::map(oversize_pages(), kPrivate | MAP_POPULATE);
