@@ -39,9 +39,9 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 | [pointer-walks](pointer-walks.md) | Reading the next faults out of the program's own arrays. |
 | [small-changes](small-changes.md) | Sixty changes too small to time one by one, tried all at once. |
 | [fault-path](fault-path.md) | On whose core a fault is served. |
-| [first-touches](first-touches.md) | Memory that is freed and touched again. |
+| [first-touches](first-touches.md) | Memory that is freed and touched again, and mappings that live for a moment. |
 | [store-lock](store-lock.md) | Taking faults and sealing off the volume's lock. |
-| [huge-pages](huge-pages.md) | Whole regions as huge pages: built, measured and removed. |
+| [huge-pages](huge-pages.md) | Whole regions as huge pages, and then first touches alone: built, measured and removed. |
 
 ## Volumes and donors
 

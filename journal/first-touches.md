@@ -49,3 +49,42 @@ is the kernel's to fill anyway. [Filling the rest with huge pages](huge-pages.md
 and 1.30 and 1.25, so nothing was changed. Go's scavenger is no problem: `go` zero-fills 0.1 GiB.
 
 A large mapping that churns in one corner, or a small one with a page out, still pays in full.
+
+## Mappings that live for a moment
+
+Under `dask` the pager zero-filled 11 GiB, nearly all of it arrays that were unmapped again at once. At
+the limit each new mapping is registered within milliseconds. The scans for that took a fifth of the
+pager's CPU time, and the throttle stopped a process about a thousand times in a run.
+
+`make bench OPTIONS=dask`, single runs on 16 cores that others kept busy, so wall times say nothing. Rows
+between two "as it was" were run in turn.
+
+| | GiB zero-filled | throttle stops | GiB in | pager's CPU, s | job's |
+|---|---|---|---|---|---|
+| As it was | 11.7 | 1,105 | 6.3 | 29.5 | 116 |
+| [Huge pages for first touches](huge-pages.md#huge-pages-for-first-touches-alone) | 10.6 | 1,223 | 5.8 | 30.9 | 119 |
+| Register only every 250 ms, or at the alarm watermark | 3.7 | 634 | 5.2 | 19.1 | 113 |
+| As it was | 11.0 | 891 | 5.8 | 27.2 | 105 |
+| Only while 1/64 of the limit is free beyond the reserve | 2.1 | 130 | 6.7 | 18.8 | 115 |
+| The same with 1/32 | 1.7 | 70 | 6.9 | 17.7 | 111 |
+| 1/64, and huge pages | 1.5 | 160 | 5.6 | 15.5 | 104 |
+| As it was, on still busier cores | 16.5 | 605 | 6.6 | 40.8 | 130 |
+| Only above the registration watermark, with 1/32 as slack (chosen) | 2.7 | 182 | 6.4 | 17.8 | 108 |
+| The same, and huge pages | 2.4 | 297 | 6.5 | 18.0 | 108 |
+| Huge pages alone | 10.6 | 1,290 | 5.9 | 29.5 | 112 |
+
+The job takes 104 s of CPU time with enough memory. The first ways of waiting register a flood later than
+before, so they could make an OOM kill more likely. The chosen one cannot: no watermark moves, and no
+mapping is registered later than it would have been with as much memory free. The evictor merely aims
+above the level at which registration begins. No fault waits for that slack, and failing to get it is not
+starvation.
+
+Slack is memory that the program does not get. Kept whenever a process's size had lately changed, even
+1/64 had `xgboost` page in 2.0 and 2.3 GiB in place of 1.8 and 1.4. So it is kept only for a second after as much
+has been unmapped within half a second. With that rule `xgboost` paged in 1.4 GiB against 1.6 without
+slack, and `polars` 5.1 against 5.4. Neither gains: `polars` still zero-fills 6.8 GiB of 7.5. Below a
+limit of 2 GiB the watermarks are too large a part of it, and there is no slack.
+
+`hazards flood_after_short_lived_mappings 2048` has eight threads `read()` into new mappings just after
+such temporaries. At a load average of 50 to 70 on 32 cores, with cgroup v1, none of 12 bursts came back
+short with slack, and none of 12 without.

@@ -78,3 +78,60 @@ and 20.1, with five times the faults. We did not find out why.
 
 It may be worth another look on bare metal, where a huge page should be worth more to the program, or
 once a fetch is much cheaper than it is over TCP.
+
+## Huge pages for first touches alone
+
+A second, smaller attempt left page-ins small. It halves the CPU time of a fill in a microbenchmark, but
+no real program was clearly faster, so its 400 lines went again too. They are in the commit "Try giving
+first touches the huge pages that the kernel would have".
+
+On a write to an empty region, the fault's thread had the kernel make a huge page in an area of the
+helper's, by writing one byte there, and the helper moved it into place under the rules of a copy. Its
+hazards passed on Linux 7.3, and on 6.12 in an earlier form.
+
+- **Whether the kernel would have given one** shows in the lack of a page table. `PAGEMAP_SCAN` does not
+  tell that on Linux 7.3 for a mapping that can be write-protected. `UFFDIO_MOVE` from there onto a mapped
+  page does: it fails with `ENOENT` if there is none, and with `EEXIST` if there is.
+- **The kernel's rate is out of reach this way.** By its source, it clears a huge page before it reports
+  the fault, and throws that away. Each region then needs two calls to the one helper, which the evictors
+  want too.
+
+`make bench-bulk`'s fill with huge pages, in two rounds on 16 busy cores. The kernel gave 50 and 43 GiB/s.
+
+| | GiB/s | pager's CPU, µs a page |
+|---|---|---|
+| Small pages | 7.0, 6.6 | 2.6, 2.9 |
+| The helper makes the page with `MADV_POPULATE_WRITE`, and four regions ahead get one | 6.5 | 1.7 |
+| The fault's thread makes it, and four ahead | 10.0 | 1.1 |
+| None ahead | 15.0, 5.7 | 0.7, 1.2 |
+| The same, waiting 10 ms for room or the helper in place of 2 | 8.1 | 0.9 |
+
+Real programs at 20% over, in turn. "Always" gives every anonymous mapping `MADV_HUGEPAGE`, through a
+preloaded `mmap` and `glibc.malloc.hugetlb=1`. The load average was 25 to 110 on 32 cores, and the
+largest figures go with the heaviest load. The earliest runs also filled regions ahead.
+
+| seconds of CPU time | share that came huge | pager's, without | with | job's, without | with |
+|---|---|---|---|---|---|
+| dask | 40% | 29.5, 40.8 | 30.9, 29.5 | 116, 130 | 119, 112 |
+| pandas | 98% | 1.9, 1.9, 2.2 | 2.0, 2.3, 1.9 | 13.5, 12.2, 12.4 | 12.5, 13.3, 12.3 |
+| backprop | 70% | 4.5 | 4.8 | 31.9 | 31.1 |
+| sort, always | all | 2.7, 2.3 | 1.9, 2.0 | 11.4, 11.5 | 11.8, 11.7 |
+| duckdb, always | 45 to 70% | 43, 28, 21, 30 | 28, 27, 20, 23 | 131, 137, 132, 183 | 132, 147, 127, 147 |
+| polars, always | 70% | 15, 19, 48 | 15, 18, 23 | 81, 114, 131 | 84, 110, 110 |
+
+`polars` and `xgboost` as they come got next to no huge pages. With huge pages always on there may be a
+gain for the pager, which only quiet cores could show. For `dask`, [leaving its temporaries to the
+kernel](first-touches.md#mappings-that-live-for-a-moment) did far more.
+
+## What evicting a huge page costs
+
+Microseconds for 2 MiB on Linux 7.3, on a Xeon with three other threads of the process running:
+
+| | the move | freeing it |
+|---|---|---|
+| Small pages | 40 to 49 | 85 |
+| A huge page into a staging area, which splits it | 218 | 107 |
+| The same to where there is no page table | 19 | 31 |
+
+So moving it whole would save 0.28 ms. Of `dask`'s 4,200 batches, 1,100 took a whole huge page: 0.3 s of
+the pager's 18. That was not built.

@@ -54,7 +54,6 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
       {"evicted_unchanged_bytes", counters.evicted_unchanged * kPageSize},
       {"evicted_zero_bytes", counters.evicted_zeros * kPageSize},
       {"zero_filled_bytes", counters.zero_filled * kPageSize},
-      {"zero_filled_huge_bytes", counters.zero_filled_huge * kPageSize},
       {"peak_remote_bytes", pager.peak_remote_bytes()},
       {"lost_pages", counters.lost.load()},
       {"adoptions", counters.attaches.load()},

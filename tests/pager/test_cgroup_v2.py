@@ -48,18 +48,6 @@ def test_hazards(hazards):
 
 
 @slow
-def test_first_touches_get_huge_pages():
-    """Under a smaller limit, `run` would turn huge pages off."""
-    assert run_in_vm("""
-        for name in first_touches_get_huge_pages_only_if_wanted \\
-                    cold_pages_overtake_a_huge_first_touch; do
-          spillway run --memory 256M --report /tmp/report -- hazards $name 256 || exit
-          grep '"zero_filled_huge_bytes": [1-9]' /tmp/report || exit
-        done
-        """) == 0
-
-
-@slow
 @pytest.mark.lengthy
 def test_pages_survive_the_kernel_compacting_memory():
     """Here because compacting is for the whole machine, which no test may do to its own."""

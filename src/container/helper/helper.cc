@@ -39,10 +39,6 @@ Range Helper::staging(size_t lane) const {
   return {start, start + kHugePageSize};
 }
 
-uintptr_t Helper::mapped_page() const {
-  return own_range_.start + helper_code::kListOffset;
-}
-
 Status Helper::run(const List& list) {
   const std::lock_guard lock(mutex_);
   // Handing our own core over and back is ten times faster than waking another twice.
@@ -105,16 +101,6 @@ Status Helper::move(std::span<const Move> moves) {
     }
     TRY(run(list));
   }
-  return {};
-}
-
-Status Helper::move_exactly(const Move& move) {
-  List list(*this);
-  const MoveArguments arguments{move.to, move.from.start, move.from.bytes(),
-                                MoveArguments::kQuietly};
-  TRY(run_one(list, {SYS_ioctl,
-                     {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(arguments),
-                      call_ban::kPassword}}));
   return {};
 }
 

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <vector>
 
-#include "base/clock.h"
 #include "container/helper/call_ban.h"
 #include "container/helper/fd_keep_alive.h"
 #include "container/range.h"
@@ -21,7 +20,6 @@ namespace spillway {
 class Helper {
  public:
   static constexpr size_t kStagingLanes = 6;
-  static constexpr size_t kHugePageAreas = 8;
 
   struct Move {
     Range from;
@@ -41,10 +39,6 @@ class Helper {
   Range own_range() const { return own_range_; }
   // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
   Range staging(size_t lane) const;
-  // Another, for a HugePageSupply. It begins inaccessible, and without a page table.
-  Range huge_page_area(size_t number) const { return staging(kStagingLanes + number); }
-  // A writable page of that, which is always mapped.
-  uintptr_t mapped_page() const;
 
   // For setting up. Call them in this order.
   Result<Range> map_inherited_pages(uintptr_t hint, uint64_t pages);
@@ -66,18 +60,12 @@ class Helper {
   // Undoes what mlockall() did to it.
   Status unlock_staging();
 
-  // Unlike move(), this fails with the kernel's error, and a hole is one.
-  Status move_exactly(const Move& move);
   Status protect(Range range, int protection);
   Status unmap(Range range);
 
   // Reserves the helper, so that this thread's calls wait for nobody else's.
   void lock() { mutex_.lock(); }
   void unlock() { mutex_.unlock(); }
-  // By the wall clock, since ThreadSanitizer does not know the call that waits by the other.
-  bool try_lock_for(Duration patience) {
-    return mutex_.try_lock_until(std::chrono::system_clock::now() + patience);
-  }
 
   bool alive() const;
   // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
@@ -108,7 +96,7 @@ class Helper {
   Fd done_;
   int userfaultfd_ = -1;  // In the helper's table.
 
-  std::recursive_timed_mutex mutex_;
+  std::recursive_mutex mutex_;
   int cpu_ = -1;
 };
 

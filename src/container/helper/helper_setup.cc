@@ -28,8 +28,7 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kOwnRangeBytes =
-    (2 + Helper::kStagingLanes + Helper::kHugePageAreas) * kHugePageSize;
+constexpr uint64_t kOwnRangeBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
 constexpr uint64_t kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr uint64_t kNoFile = ~uint64_t{0};
 // Without CLONE_FS: a program that shares that cannot enter a mount namespace.
@@ -135,10 +134,8 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
     helper->own_range_ = {start, start + kOwnRangeBytes};
     TRY(borrowed.write_code(start, helper_code::bytes()));
     const uintptr_t list = start + helper_code::kListOffset;
-    const uintptr_t areas = helper->huge_page_area(0).start;
-    TRY(borrowed.call({SYS_mprotect, {list, areas - list, PROT_READ | PROT_WRITE}}));
-    // Or mlockall() would fill them.
-    TRY(borrowed.call({SYS_mprotect, {areas, helper->own_range_.end - areas, PROT_NONE}}));
+    TRY(borrowed.call(
+        {SYS_mprotect, {list, helper->own_range_.end - list, PROT_READ | PROT_WRITE}}));
     if (borrowed.call({SYS_prctl, {PR_GET_TID_ADDRESS, list}})) {
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));

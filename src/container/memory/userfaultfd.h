@@ -15,7 +15,6 @@ namespace spillway {
 // The argument of UFFDIO_MOVE, which only a thread of the process itself may call. Debian 12's
 // headers predate it.
 struct MoveArguments {
-  static constexpr uint64_t kQuietly = 1;
   static constexpr uint64_t kQuietlyAndAllowHoles = 3;
 
   uint64_t to = 0;

@@ -27,7 +27,6 @@ class Counters {
   std::atomic<uint64_t> paged_in = 0;
   std::atomic<uint64_t> along_pointers = 0;
   std::atomic<uint64_t> zero_filled = 0;
-  std::atomic<uint64_t> zero_filled_huge = 0;  // Of those.
   std::atomic<uint64_t> paged_out = 0;
   std::atomic<uint64_t> evicted_unchanged = 0;
   std::atomic<uint64_t> evicted_zeros = 0;

@@ -79,7 +79,6 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
   const auto injected = victim->space->process().injected();
   const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, *victim, *injected, lane).run();
   fetch_held_mutexes(page_in_, page_out_.exit_pages, victim->space, *injected->helper);
-  injected->huge_pages.free_leftovers();
   victims_.finish(*victim, outcome.evicted, outcome.some_were_shared);
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();

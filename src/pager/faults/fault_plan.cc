@@ -54,14 +54,11 @@ class Planner final : public PageView {
   PageSet missing(uintptr_t base) override {
     const PageSet mapped = plan_.paged_out ? PageSet() : PageSet::within(base, mapping());
     Region* region = find(base);
-    PageSet pages = mapped;
-    if (region != nullptr) {
-      const std::lock_guard lock(*region);
-      pages = missing_in(base, *region);
+    if (region == nullptr) {
+      return mapped;
     }
-    // One small page of zeros would cost an empty region its huge page.
-    const bool spare_it = space_->huge_page_use.likely() && !plan_.paged_out && base != base_;
-    return spare_it && pages.size() == kRegionPages ? PageSet() : pages;
+    const std::lock_guard lock(*region);
+    return missing_in(base, *region);
   }
 
   void update_heat(uintptr_t base, const std::function<void(Heat&)>& update) override {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "os/threads.h"
-#include "pager/faults/huge_page_fill.h"
 #include "pager/faults/pointer_plan.h"
 
 namespace spillway::pager {
@@ -129,9 +128,6 @@ class FaultServer::Server {
 
   // Returns whether the fault was a random one.
   bool serve(const Fault& fault, const FaultSample* sample = nullptr) {
-    if (!demand_only_ && fill_with_huge_page(path_, *space_, fault)) {
-      return false;
-    }
     std::optional<FaultPlan> plan = make_plan(fault);
     if (!plan) {
       return false;

@@ -112,7 +112,7 @@ Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Help
   TRY(helper->keep(space->process().uffd().fd()));
   TRY(helper->confine());
   space->process().set_injected(
-      std::make_shared<InjectedContext>(std::move(helper), std::move(view)));
+      std::make_shared<InjectedContext>(InjectedContext{std::move(helper), std::move(view)}));
   return space;
 }
 
@@ -145,10 +145,7 @@ bool register_stretch(PagedSpace& space, const MemoryView& view, const Stretch& 
   }
   const Instant now = monotonic_now();
   for (const Range range : stretch.unregistered) {
-    view.scan(range, [&](Range run, Residence residence) {
-      if (residence == Residence::kHugePages) {
-        space.huge_page_use.note(true);
-      }
+    view.scan(range, [&](Range run, Residence) {
       for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
         space.map().find_or_add(base, now).note_mapped(PageSet::within(base, run));
       }

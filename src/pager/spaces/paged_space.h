@@ -1,6 +1,5 @@
 #pragma once
 
-#include "pager/spaces/huge_page_use.h"
 #include "pager/spaces/thread_policies.h"
 #include "pager/spaces/uffd_reader.h"
 
@@ -27,7 +26,6 @@ class PagedSpace {
   const UffdReader& reader() const { return reader_; }
 
   ThreadPolicies policies;
-  HugePageUse huge_page_use;
   std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.
   // Since when its faults have found no room under the limit, if it has no helper yet.
   std::atomic<Instant> refused_since = Instant::max();

@@ -4,7 +4,6 @@
 
 #include "container/helper/fd_keep_alive.h"
 #include "container/helper/helper.h"
-#include "container/helper/huge_page_supply.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 
@@ -29,12 +28,8 @@ struct UffdHandles {
 
 // What the pager gains by attaching to a process, and needs in order to evict from it.
 struct InjectedContext {
-  InjectedContext(std::unique_ptr<Helper> new_helper, MemoryView new_view)
-      : helper(std::move(new_helper)), view(std::move(new_view)), huge_pages(*helper, view) {}
-
   std::unique_ptr<Helper> helper;
   MemoryView view;
-  mutable HugePageSupply huge_pages;
 
   // The memory can outlive the helper: while core is dumped, or in a child made by vfork.
   bool read(std::span<const Range> ranges, std::byte* into) const {
