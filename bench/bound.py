@@ -1,4 +1,5 @@
-"""How few page-ins would do? Replays each program's trace under Belady's optimum and under LRU.
+"""How few page-ins would do? Replays each program's trace under Belady's optimum, LRU and the
+pager's own policy.
 
 journal/bound.md explains the columns. Needs root, and up to 2 GiB of disk for a program.
 """
@@ -13,7 +14,7 @@ from harness import MIB, PAGE, ROOT
 from harness.program import BENCH_TOOL
 
 from . import traces
-from .catalog import WORKLOADS
+from .catalog import PROGRAMS
 from .contenders import Trial, run_spillway
 from .device import raw_tcp, run_for_json
 from .reference import run_reference
@@ -61,18 +62,28 @@ def thousands(*counts):
     return " / ".join(f"{count / 1000:,.0f}" for count in counts)
 
 
+def policy_row(replayed, run):
+    read_ahead = max(replayed["page_ins"] - replayed["faults"], 1)
+    evicted = run["paged_out_bytes"] + run["evicted_unchanged_bytes"] + run["evicted_zero_bytes"]
+    return [thousands(replayed["faults"], run["faults"]),
+            thousands(replayed["page_ins"], run["paged_in_bytes"] / PAGE),
+            thousands(replayed["evicted"], evicted / PAGE),
+            *(f"{replayed[name] / read_ahead:.0%}" for name in ("wasted", "unseen"))]
+
+
 def compare(trial, uses, trace, raw):
-    """Runs the pager as it ships, and gives a row of the table."""
+    """Runs the pager as it ships, and gives a row of each table."""
     run = run_traced(trial, trace)
     bound = replay(uses, trial.limit)["bound"]
-    replayed = replay(uses, trial.limit - RESERVE, f"--misses={trace}-")
     seconds = trial.reference.seconds
+    replayed = replay(uses, trial.limit - RESERVE, f"--misses={trace}-",
+                      f"--milliseconds={round(seconds * 1000)}")
     return [thousands(bound["page_ins"]),
             *(thousands(replayed[name]["page_ins"], replayed[name]["alone"]) for name in POLICIES),
             thousands(run["paged_in_bytes"] / PAGE, run["faults"]),
             *(f"{ideal_slowdown(replayed[name], replayed['busy_threads'], seconds, raw):.2f}"
               for name in ("optimal", "lru")),
-            f"{run['seconds'] / seconds:.2f}"]
+            f"{run['seconds'] / seconds:.2f}"], policy_row(replayed["policy"], run)
 
 
 def study(workload, options, raw, folder):
@@ -87,7 +98,7 @@ def study(workload, options, raw, folder):
         trial = dataclasses.replace(tight, limit=reference.limit(overrun),
                                     delay_us=options.delay_us)
         trace = folder / f"{workload.name}-{overrun}x"
-        yield [workload.name, overrun, *compare(trial, uses, trace, raw)]
+        yield [[workload.name, overrun, *row] for row in compare(trial, uses, trace, raw)]
         traces.draw([uses, Path(f"{trace}-optimal"), trace], options.plots / f"{trace.name}.png")
 
 
@@ -95,17 +106,22 @@ def main():
     options = parse_options()
     options.plots.mkdir(parents=True, exist_ok=True)
     raw = raw_tcp(options.delay_us)
-    rows = []
-    for workload in WORKLOADS.values():
+    rows, policy_rows = [], []
+    for workload in PROGRAMS.values():
         if {workload.name, workload.kind} & set(options.programs):
             with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
-                for row in study(workload, options, raw, Path(folder)):
-                    print(*row, sep=" | ", file=sys.stderr)
+                for row, of_policy in study(workload, options, raw, Path(folder)):
+                    print(*row, *of_policy[2:], sep=" | ", file=sys.stderr)
                     rows.append(row)
+                    policy_rows.append(of_policy)
     print(f"\nRaw TCP: {raw['p50_us']:.1f} µs, {raw['stream_bytes_per_second'] / MIB:.0f} MiB/s. "
           "Thousands of pages in / of those alone, or of the pager's faults; then slowdowns.")
     print_table(["program", "over", "bound", *POLICIES, "pager", "ideal optimal", "ideal lru",
                  "measured"], rows)
+    print("\nThe pager's policy, in thousands: replayed / in the real run. Then shares of what the "
+          "replay read ahead.")
+    print_table(["program", "over", "faults", "pages in", "evicted", "wasted", "use unseen"],
+                policy_rows)
 
 
 if __name__ == "__main__":

@@ -59,9 +59,15 @@ function(use_precompiled_header target)
   target_link_libraries(${target} PRIVATE spillway_precompiled)
 endfunction()
 
-# spillway_library(NAME DEPENDENCY...): every .cc file under this folder becomes spillway_NAME.
+# spillway_library(NAME DEPENDENCY...): every .cc file under this folder becomes spillway_NAME,
+# but for those of the subfolders that have been added as libraries of their own.
 function(spillway_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  get_directory_property(subfolders SUBDIRECTORIES)
+  foreach(subfolder ${subfolders})
+    file(GLOB_RECURSE taken ${subfolder}/*.cc)
+    list(REMOVE_ITEM sources ${taken})
+  endforeach()
   add_library(spillway_${name} STATIC ${sources})
   target_include_directories(spillway_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(spillway_${name} PUBLIC ${ARGN})

@@ -16,7 +16,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 |---|---|
 | [speed](speed.md) | Real programs against the first version, and against each aim. |
 | [engine-benchmark](engine-benchmark.md) | Measuring with real engines of 4 to 7 GiB, and where commit aa5b859 stood. |
-| [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum. |
+| [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum, and how much of its read-ahead is wasted. |
 | [device](device.md) | What one page costs, beside raw TCP and nbdkit. |
 | [storms](storms.md) | Reclaims, herds and a lost rack, with real processes. |
 | [fleet](fleet.md) | The same on 2,400 simulated hosts. |

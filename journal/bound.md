@@ -99,6 +99,65 @@ Five programs that the policy had never been tuned on, with the same policy. Slo
 - **`node`** puts each 256 KiB chunk of its heap at a random address, so 900 MiB take 3,400 regions. A
   sweep frees 46 pages instead of 500, and no scan runs on for more than 64.
 
+## The pager's own policy
+
+A real run cannot tell whether a page that it read ahead was used, but a demand-only trace can. So the
+replay also runs `src/pager/policy` itself, with a model of the page map and the evictor
+(`bench/tools/pager_model.cc`). A page is **wasted** if it was read ahead, and then evicted or freed
+with no use in between. Its use is **unseen** if the traced run had it in memory when it was read ahead.
+The true waste is thus between the first share and the sum of the two.
+
+    bench/engines/install
+    make bench-bound OPTIONS="duckdb polars xgboost --percent 15"
+    make bench-bound OPTIONS="memcached --percent 10"
+
+Thousands, replayed / in a real run at the same limit, for the policy of commit 1bf2df7. The shares are of
+the pages read ahead. The peaks were 0.6 to 1.2 GiB. Single runs, on 16 cores that were several times
+oversubscribed, so no times are given. The policy replays DuckDB's 5 million records in under a second.
+
+| | over | faults | pages in | evicted | wasted | unseen | LRU's pages in |
+|---|---|---|---|---|---|---|---|
+| duckdb | 1.2 | 10.3 / 14.1 | 276 / 369 | 318 / 432 | 24% | 3% | 2 |
+| | 2 | 65.2 / 65.0 | 1,564 / 1,764 | 1,770 / 1,991 | 25% | 6% | 840 |
+| polars | 1.2 | 2.8 / 3.4 | 234 / 222 | 273 / 270 | 24% | 3% | 56 |
+| | 2 | 12.8 / 15.8 | 1,049 / 980 | 1,201 / 1,149 | 31% | 5% | 765 |
+| xgboost | 1.2 | 0.9 / 1.1 | 70 / 65 | 105 / 101 | 36% | 3% | 31 |
+| | 2 | 5.0 / 4.7 | 413 / 358 | 516 / 505 | 28% | 5% | 271 |
+| memcached | 1.2 | 62.3 / 58.9 | 191 / 138 | 232 / 172 | 42% | 7% | 47 |
+| | 2 | 282 / 309 | 829 / 878 | 927 / 971 | 61% | 6% | 341 |
+
+- **The replay is within 20% of the real run** in six rows of eight. Its pages in are a quarter too few
+  for `duckdb` at 20% over, and 39% too many for `memcached`. It is sensitive, too: with slightly other
+  clocks, `xgboost`'s 413 became 336, as the mean of three. Average several replays before believing a
+  small gain.
+- **A quarter to a third of read-ahead is wasted** on the three analytic engines, and about half on
+  `memcached`. On `polars` and `xgboost` most of that comes from the windows of scans, and on `duckdb`
+  from fetching around a fault.
+- **At 20% over, the choice of victims costs more than that.** Without its waste, `duckdb` would still
+  page in 200,000 pages, where random eviction takes 114,000 and LRU 2,000. Those two are flattered,
+  though: they never evict what the traced run had in memory.
+- **Scans look too far over resident memory.** A window reaches up to 128 MiB ahead for missing pages
+  (`kReachPerPage`). With 2 MiB, `polars` at 20% over replayed 144,000 pages in for 238,000, and wasted 6%
+  for 26%, with no more faults. Two real runs of each agreed: 184,000 and 156,000, for 217,000 and
+  260,000. `sort` at 40% of its size paged in 29% less. `columns` paged in 13% less, but faulted a quarter
+  more. At twice the limit the real gain was 11% on `polars`, and next to none on the others. What the
+  shorter reach does to run times has not been measured.
+
+What the model does not see:
+
+- **Uses of pages that the traced run had in memory,** which are the hottest fifth. Evicting one costs
+  nothing until the traced run, too, has lost it and wanted it back.
+- **Writes.** Every page that has been paged in counts as clean.
+- **Time.** The trace's clock is scaled to the unconstrained run's length, plus 60 µs for a fault and 2 µs
+  for a page, shared among the busy threads. Threads keep the order that they had while traced. Pages
+  come and go at once, so nobody waits for room or for a page on its way, which a real run counts as a
+  fault. Nor does reading ahead early earn anything.
+- **Registers, and offsets within a page.** No pointers are followed, and strides are seen in whole pages.
+  So it is no guide to `sort` at twice the limit, whose merge follows pointers: at a fifth of its size,
+  that replayed 1,231,000 faults, and the real run took 50,000.
+- **Mappings and forks.** A first touch fills one page. No page is shared, unwritable or locked, and one
+  that holds only zeros is evicted like any other.
+
 ## Where not to trust this
 
 - A collector adapts to being slow. While traced, G1 shrank its young generation from hundreds of MiB

@@ -104,15 +104,20 @@ class Reader {
 
 }  // namespace
 
-Result<History> History::read(const Path& trace) {
+Status for_each_record(const Path& trace, const std::function<void(const TraceRecord&)>& visit) {
   std::ifstream file(trace, std::ios::binary);
   if (!file) {
     return errno_failure("open {}", trace.string());
   }
-  Reader reader;
   for (TraceRecord record{}; file.read(reinterpret_cast<char*>(&record), sizeof(record));) {
-    reader.take(record);
+    visit(record);
   }
+  return {};
+}
+
+Result<History> History::read(const Path& trace) {
+  Reader reader;
+  TRY(for_each_record(trace, [&](const TraceRecord& record) { reader.take(record); }));
   return std::move(reader).finish();
 }
 

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "pager/pages/trace.h"
 
 namespace spillway::bench {
+
+Status for_each_record(const Path& trace,
+                       const std::function<void(const pager::TraceRecord&)>& visit);
 
 // What a demand-only trace says of how a program used its pages. A page keeps its number through
 // mremap, and gets a new one whenever its contents start again from zeros.

@@ -1,10 +1,11 @@
-// Replays a trace under other eviction policies. journal/bound.md says what the counts prove.
+// Replays a trace under the pager's policy and others. journal/bound.md says what the counts prove.
 
 #include <future>
 #include <queue>
 #include <random>
 
 #include "history.h"
+#include "pager_model.h"
 #include "tools.h"
 
 namespace spillway::bench {
@@ -27,6 +28,7 @@ constexpr std::array kPolicies{
 struct ReplayOptions {
   Path trace;
   uint64_t memory = 0;
+  uint32_t milliseconds = 0;
   Path misses;
 };
 
@@ -145,6 +147,11 @@ Result<int> replay(const ReplayOptions& options) {
     }));
   }
   std::string json = fmt::format(R"("busy_threads": {})", history.busy_threads);
+  TRY_ASSIGN(const PolicyCounts ours, run_policy(options.trace, history, options.memory / kPageSize,
+                                                 options.milliseconds * 1ms));
+  json += fmt::format(
+      R"(, "policy": {{"page_ins": {}, "faults": {}, "wasted": {}, "unseen": {}, "evicted": {}}})",
+      ours.page_ins, ours.faults, ours.wasted, ours.unseen, ours.evicted);
   for (size_t i = 0; i < replays.size(); ++i) {
     const char* name = kPolicies[i].second;
     const std::vector<TraceRecord> misses = replays[i].get();
@@ -164,13 +171,15 @@ Result<int> replay(const ReplayOptions& options) {
 void add_replay_command(Command program) {
   const auto options = std::make_shared<ReplayOptions>();
   Command command = program.subcommand(
-      "replay", "Count a trace's page-ins under Belady's optimum, LRU and chance");
+      "replay", "Count a trace's page-ins under the pager's policy, the optimum, LRU and chance");
   command.path("trace", options->trace, "From `spillway run --demand-only --trace`",
                Presence::kRequired);
   command.size("--memory", options->memory, "Room for pages: more than the trace's run had",
                Presence::kRequired);
+  command.number("--milliseconds", options->milliseconds,
+                 "How long the program takes with enough memory; by default, as long as the trace");
   command.path("--misses", options->misses,
-               "Write each policy's page-ins to this prefix and its name");
+               "Write the page-ins of each but the pager's to this prefix and its name");
   command.on_run([options] { return replay(*options); });
 }
 

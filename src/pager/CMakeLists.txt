@@ -1,2 +1,4 @@
 find_package(nlohmann_json REQUIRED)
-spillway_library(pager spillway_container spillway_volume nlohmann_json::nlohmann_json)
+add_subdirectory(policy)
+spillway_library(pager spillway_policy spillway_container spillway_volume
+                 nlohmann_json::nlohmann_json)

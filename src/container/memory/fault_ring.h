@@ -2,22 +2,15 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <memory>
 #include <optional>
 
 #include "base/result.h"
+#include "container/memory/fault_sample.h"
 
 struct perf_event_mmap_page;
 
 namespace spillway {
-
-struct FaultSample {
-  uintptr_t stack() const { return registers[7]; }
-
-  uintptr_t address = 0;
-  std::array<uint64_t, 16> registers{};  // The general ones, in the kernel's order.
-};
 
 // The addresses at which one thread takes page faults, as the kernel's performance counters write
 // them to shared memory. Asking costs no system call and, unlike reading a userfaultfd, changes
