@@ -14,7 +14,8 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 
 | | |
 |---|---|
-| [speed](speed.md) | Real programs against the first version, and against each aim. |
+| [engines](engines.md) | Engines at the size of a real job, against each target. |
+| [speed](speed.md) | Before that: small programs against the first version, and against each aim. |
 | [engine-benchmark](engine-benchmark.md) | Measuring with real engines of 4 to 7 GiB, and where commit aa5b859 stood. |
 | [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum, and how much of its read-ahead is wasted. |
 | [device](device.md) | What one page costs, beside raw TCP and nbdkit. |
@@ -35,7 +36,10 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 
 | | |
 |---|---|
-| [replacement](replacement.md) | What to evict and what to fetch, without accessed bits. |
+| [data-path](data-path.md) | Serving faults and batches in parallel, and keeping clean pages clean. |
+| [read-ahead](read-ahead.md) | Measuring how much of what is fetched is used. |
+| [victims](victims.md) | Learning which signs of coldness a program lives up to. |
+| [replacement](replacement.md) | The policy before those two, tuned on programs of 1 GiB. |
 | [pointer-walks](pointer-walks.md) | Reading the next faults out of the program's own arrays. |
 | [small-changes](small-changes.md) | Sixty changes too small to time one by one, tried all at once. |
 | [fault-path](fault-path.md) | On whose core a fault is served. |

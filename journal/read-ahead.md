@@ -1,0 +1,60 @@
+# Fetching only what will be used
+
+DuckDB at 20% over paged in 11 GiB for an overrun of 1.1. Streams grew to 512 pages after four faults and reached over 128 MiB of resident
+memory, while a columnar scan uses some blocks of 64 pages and not their neighbours. Regions were fetched whole whenever memory was free.
+Each page fetched in vain is one that could have stayed out for good, so the waste came round again with every burst of allocation.
+
+Nothing shows whether a fetched page is used. Both mechanisms below get at that by leaving a page out and seeing whether it faults.
+
+Figures are GiB paged in / thousands of faults, at 20% over, on 8-core EPYC virtual machines. Their wall times wandered by half, so we tuned on counts. Those
+of the JVMs vary by a third between runs. `make bench OPTIONS="duckdb lucene h2 matmul --against COMMIT"` repeats a row.
+
+| | `duckdb` | `lucene` | `h2` | `matmul` |
+|---|---|---|---|---|
+| 1. aa5b859: streams, spans, blocks and whole regions | 9.4 / 80, 8.1 / 69 | 5.8 / 59, 6.5 / 64 | 9.8 / 306, 12.6 / 353 | 13.4 / 21 |
+| 2. Learned run lengths for streams and spans (3d6e3a9) | 4.8 / 58, 4.9 / 58 | 3.5 / 35, 3.7 / 37 | 11.9 / 328, 12.9 / 344 | |
+| 3. Probes for blocks and regions, valued as if each page would cost a fault | 10.2 / 26 | 6.2 / 30 | 18.8 / 221 | 14.9 / 36 |
+| 4. Valued against the next smaller size | 4.5 / 41 | 5.0 / 42 | 16.9 / 313 | |
+| 5. By faults for each missing page, over 150 ms | 4.6 / 43 | 4.3 / 33 | 11.4 / 209 | 16.0 / 79 |
+| 6. Threads take over each other's runs (028c21e) | 5.3 / 42 | 6.3 / 42, 3.9 / 27 | 10.9 / 166 | 15.4 / 28 |
+| 7. Probes only beyond the run's own fetch; runs expire (**chosen**) | 4.2 / 36, 4.7 / 42 | 3.7 / 31 | | 16.2 / 33 |
+| Row 6 without probes or whole regions | 5.7 / 53 | | 12.1 / 321 | |
+
+Rows 3 to 7 also have [the new choice of victims](victims.md).
+
+## Run lengths
+
+A fault on the first page after a fetch says that the run went through all of it. So each thread keeps the chance that a run outlasts 1, 2, 4 ... 512 pages,
+and at each fault picks the length with the least expected cost, a fault counting as ten pages. One choice in eight is shorter, or a thread that has stopped scanning would
+never find out. This one learner replaced both streams and spans.
+
+With a fault counted as 5 pages DuckDB was no better, and as 24 it paged in 5.7 GiB with 47,000 faults. The ten becomes one for each 40 µs of a slower round trip. At
+one for each 12 µs, a merely busy host could raise it, and we suspect that of the 5.9 GiB that `memcached` paged in on one, against 3.6 on another.
+
+## Probes
+
+We had assumed that engines read their blocks in order. DuckDB reads a block's first page, then its last, and then works inwards from both ends; a JVM's threads fill
+neighbouring buffers in turn. Runs saw 20 pages for each fault in that. So a page near a fault is now and then barred from read-ahead for 100 ms, and the share of those that
+fault decides whether to fetch 16 pages, 64 or the region.
+
+3. **Our first valuation was wrong.** Half of a region being used sounds like a lot, but fetching it whole saves only the seven faults that blocks of 64 would cost. It must be
+   86% used to pay.
+5. Counting a region's faults without regard to how many of its pages were missing could not tell a hot region from a lukewarm one in `hotset`.
+6. **Keeping runs for each thread** took away a lock, and made `matmul`, whose four threads share one scan, fault four times as often. A run is now also left in the
+   region where it is expected next.
+7. Probes among the pages that the run would have fetched anyway took the credit for them, and kept the run's learner from ever trying less. And with runs on offer to everybody,
+   random faults hit their frontiers by chance, for ever: `strings` paged in 19 GiB instead of 11. A run now ends after as many faults as give chance a tenth.
+
+Use that is too slow for a probe is covered by the rule of renting or buying: a region is fetched whole once its faults have cost as much. `bgsave` needs that, and still takes
+twice the faults that it did (25,000 against 12,000).
+
+## What stayed, and what went
+
+| | |
+|---|---|
+| Strides | Kept: [`fft` does not finish without them](replacement.md). |
+| Pointer walks | Kept: [35 to 40% on two programs](pointer-walks.md). |
+| Streams, spans, and the margins and guard for blocks and whole regions | Replaced. They are in aa5b859. |
+| A wider tolerance at the frontier of a long run | Tried for `matmul`, on a wrong guess at its trouble. No gain there, and `jvm` paged in less without it. |
+
+So there are still four predictors. `matmul`, `graph`, `pipeline` and `node` page in 15 to 30% more than before; the engines and `ledger`, `fft` and `records` less.
