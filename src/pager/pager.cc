@@ -9,6 +9,8 @@ namespace spillway::pager {
 namespace {
 
 constexpr Duration kLetGoPatience = 2s;
+// A donor whose disk is busy holds up page-outs for seconds.
+constexpr Duration kPageOutPatience = 20s;
 // An evicting thread needs 4 MiB of buffers, which a small container would have to make room for.
 constexpr uint64_t kSmallLimit = 2 * kGiB;
 constexpr size_t kEvictorsIfSmall = 3;
@@ -153,7 +155,7 @@ Status Pager::page_in_everything() {
 
 Status Pager::let_go() {
   engage();
-  const auto paused = evictor_->pause(kLetGoPatience);
+  const auto paused = evictor_->pause(kPageOutPatience);
   if (!paused) {
     return failure("its pages are waiting for room on a donor or on disk");
   }

@@ -70,6 +70,9 @@ void Evictor::work(const Lane& lane) {
 
 // False if there was none.
 bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
+  if (pause_wanted_) {  // The lock prefers those who share it, so they could keep it for ever.
+    return false;
+  }
   const std::shared_lock lock(reclaiming_);
   if (!victim || closed_) {
     return false;

@@ -19,6 +19,7 @@ constexpr size_t kLargestWindow = 512;
 constexpr Duration kWaitForRoom = 2ms;
 // A pinned handler that learns of faults from a perf ring must still read those of other threads.
 constexpr Duration kReadEvery = 150us;
+constexpr Duration kQuickestRoundTrip = 15us;  // A quicker fetch came from an evictor's buffer.
 constexpr int kMostTurnsInVain = 8;
 
 FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
@@ -157,11 +158,13 @@ class FaultServer::Server {
     return plan->random;
   }
 
-  // It falls quickly and rises slowly: a queue of our own making is no reason to fetch more.
+  // It falls quickly and rises slowly: a busy host is no reason to fetch more, as a slow network
+  // is.
   void note_round_trip(Duration took) {
-    const Duration before = round_trip_;
-    round_trip_ =
-        took < before ? (before + took) / 2 : before + std::min(took - before, before + 1ms) / 64;
+    if (const Duration before = round_trip_; took > kQuickestRoundTrip) {
+      round_trip_ = took < before ? (before + took) / 2
+                                  : before + std::min(took - before, before + 1ms) / 256;
+    }
     if (pinned_ == nullptr) {
       pinned_handlers_.note_random_fetch(took);
     }
