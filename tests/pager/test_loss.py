@@ -141,7 +141,7 @@ def test_an_unchanged_page_is_sent_again_if_its_copies_were_lost_while_it_was_in
 
     def every_loss_is_known():
         volume = cluster[0].status()["borrowers"][0]
-        return volume["unreachable_bytes"] >= volume["remote_bytes"] >= 32 * MIB
+        return volume["lost_bytes"] >= volume["remote_bytes"] >= 32 * MIB
 
     wait_until(every_loss_is_known, "the volume knows that no copy is left")
     puppet.do("grow 192", "check")
