@@ -53,27 +53,35 @@ slower than the third, and here was not. But it stops each program with ptrace, 
 helper thread and registered mappings for good. The third's price is that loans are larger than what
 is used of them.
 
-With the third, `duckdb`, `lucene`, `polars`, `dask`, `xgboost` and `h2` at 20% over used loans of
-0.6 to 1.1 GiB. None had a fault or was throttled, only `polars` was attached to, and the pager took
-0.06 to 0.33 s of CPU. Their times ranged from 0.45 to 2.0 of the unconstrained run's, which is the
-machine's noise.
+With the third, all seven engines at 20% over used loans of 0.6 to 1.1 GiB. None had a fault or was
+throttled, only `polars` was attached to, and the pager took 0.06 to 0.33 s of CPU. Their times
+ranged from 0.45 to 2.0 of the unconstrained run's, which is the machine's noise.
 
 ## Getting it back
 
 Writing the old limit at once is no way: v1 refuses a limit below the usage, and v2 kills. So the
 pager makes faults wait, evicts as if the limit had fallen, and lowers it behind the evictor.
 
-`make bench-loans` calls 2 GiB of loans while the containers rewrite all their memory. Every byte
-was right afterwards. Seconds until `reclaim` returned:
+`make bench-loans` calls loans while the containers rewrite all their memory. Every byte was right
+afterwards. Seconds until `reclaim` returned, in every run that was made:
 
-| containers | no trouble | a donor dies | the pool is full |
-|---|---|---|---|
-| 1 | 1.88 | 2.29 | 3.50 |
-| 25 | 3.20 | 6.25 | 2.40 |
+| on loan | containers | no trouble | a donor dies | the pool is full |
+|---|---|---|---|---|
+| 2 GiB | 1 | 1.88, 6.03, 7.09 | 2.29, 4.21, 3.67 | 3.50, 9.18, 3.45 |
+| 2 GiB | 25 | 3.20, 9.10, 7.65 | 6.25, 5.40, 4.80 | 2.40, 3.92, 2.85 |
+| 1152 MiB | 1 | 1.41 | 1.41 | 1.82 |
+| 1152 MiB | 25 | 3.90 | 3.07 | 1.94 |
+| 768 MiB | 1 | 2.15 | 1.36 | 1.23 |
+| 768 MiB | 25 | 2.94 | 2.47 | 1.69 |
 
-So on crowded cores 2 GiB did not come back in 2 s. Paging out went at 0.3 to 1.1 GiB/s. The default
-`loan_return_rate` allows 1.5 GiB, which is about what those engines need, and each late loan halves
-that.
+The first run of 2 GiB had limits of 4 GiB and 256 MiB, and the rest 2.5 GiB and 128 MiB.
+
+**So the 2 s were mostly missed.** With ten cores idle, 2 GiB still took 2.7 to 3.6 s, at about the
+640 MB/s that `dd` got from the disk just afterwards. That disk took both donors' copies, and the
+other work's writes too. It has not been measured with a disk for each host. The default
+`loan_return_rate` allows 1.5 GiB, which is about what those engines need, and more than this
+machine could return in time; each late loan halves it. The agent should take the rate from what its
+disk and its pagers have achieved, and does not yet.
 
 **Silent donors.** The audit cut a host off and called its loan of 128 MiB, which took 4.5 s: the
 volume waits 3 s for a crowd of silent donors before it settles for its own disk. While a loan is
