@@ -58,6 +58,10 @@ bool Pace::is_overdue(Instant now) const {
 }
 
 uint64_t Pace::rate(Instant now, uint64_t limit) const {
+  // Or the rate would fall with the backlog, and the last of it would take seconds.
+  if (is_overdue(now)) {
+    return std::max<uint64_t>(limit, 1);
+  }
   const uint64_t needed = backlog_ * (1s / 1ms) / (std::max(due_ - now, kLastStretch) / 1ms);
   const uint64_t slowest = limit / (is_yielding(now) ? kYieldingDivisor : kIdleDivisor);
   return std::max<uint64_t>(std::clamp(needed, slowest, limit), 1);
