@@ -106,6 +106,27 @@ Before that change the herd with 2 copies took 52.5 s, and 4+2 was whole 27.2 s 
 over 30 s, as it does with 3 copies.** [Mending the decoding](write-behind.md#decoding-from-busy-disks) took it only from 33.1 s to
 31.6. The reclaims are so short because a simulated unmapping takes 1 ms.
 
+## Repair sent its writes twice
+
+A repair's write went to another stripe too after 30 ms, like a page-out. When a tenth of the donors reclaim, the uplinks of the
+busiest racks fill, every write there is late, and the second copies filled them further, until donors looked silent. The last
+volumes to finish were all in one rack. Nobody waits for such a write, so it now gets a second; a rescue still gets 30 ms.
+
+Seconds until nine tenths were repaired, and all. The smaller fleet is `spillway_sim fleet --hosts=400 --racks=20 --containers=500
+-- herd reclaim-tenth`, which takes four minutes.
+
+| | 3 copies, 400 hosts | 4+2, 400 hosts | 4+2, full size |
+|---|---|---|---|
+| before, with [no assumed disk speed](slow-disks.md#no-assumed-speed) | 23.5 / 34.5 | 20.2 / 26.7 | 22.1 / 39.6 |
+| at most 250 ms of the rate in flight (not kept) | 19.5 / 32.0 | 15.7 / 25.7 | |
+| **a second before a write goes elsewhere** | 12.0 / 20.5 | | 16.7 / 30.2 |
+| and a second before a read does (not kept) | 11.0 / 19.5 | 12.7 / 19.7 | 14.2 / 30.2 |
+| **a second for writes, and the full rate once overdue** | 12.0 / 19.5 | 15.7 / 21.2 | |
+
+The first guess was that too much was in flight, and it was wrong. At full size the end did not move with the patience of reads, so
+it is presumably set by the host with the most containers, which share one `repair_rate`. Each also slowed down as its backlog shrank,
+even when overdue, and no longer does. The last row, and three copies, have yet to be run at full size.
+
 ## Beyond the promise
 
 From where the pages lay after the herd, with each failure drawn 2,000 times: the chance that any
