@@ -21,7 +21,7 @@ from .episodes import BEYOND_MODEL, WITHIN_MODEL
 from .trial import run_trial
 
 EPISODES = {episode.__name__: episode for episode in WITHIN_MODEL + BEYOND_MODEL}
-PROGRAMS = {program.__name__: program for program in programs.ALL}
+PROGRAMS = {program.__name__: program for program in programs.ALL + programs.OPTIONAL}
 EXAMPLES_PER_PROMISE = 3
 TRIAL_SECONDS = 900
 
@@ -36,9 +36,9 @@ def exposure(record):
     struck = [run for run in record.runs if run.report.get("paged_out_bytes") and any(
         run.began < time < run.ended for time, _ in record.faults)]
     ahead = sum(run.report["along_pointers_bytes"] for run in struck)
-    called = sum(run.report.get("peak_local_loan_bytes", 0) > 0 for run in struck)
+    lent = sum(run.report.get("peak_local_loan_bytes", 0) > 0 for run in struck)
     return (f"paged through a fault: {dict(collections.Counter(run.program for run in struck))}, "
-            f"with {ahead / MIB:.0f} MiB read along pointers and {called} local loans called")
+            f"with {ahead / MIB:.0f} MiB read along pointers and {lent} programs on a local loan")
 
 
 def summary(record):
@@ -101,8 +101,9 @@ def main():
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
-    parser.add_argument("--programs", nargs="*", choices=PROGRAMS, default=PROGRAMS,
-                        help="to run beside the NBD clients, instead of all")
+    parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
+                        default=[program.__name__ for program in programs.ALL],
+                        help="to run beside the NBD clients, instead of all but on_loan")
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
 

@@ -86,7 +86,9 @@ def on_loan(seed):
     return puppet(seed)
 
 
-ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks, on_loan)
+ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks)
+# One more borrower changes which hosts a seed strikes, so these run only when they are named.
+OPTIONAL = (on_loan,)
 # The others can't tell a child's rightful SIGBUS from a wrong one.
 FIT_FOR_LOSS = (puppet, walker, pointers)
 

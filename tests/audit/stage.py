@@ -16,6 +16,7 @@ from .record import Account, Outage, Reclaim, Recovery, Release
 RACKS = 8
 OFFER = "256M"
 LOCAL_LOANS = "128M"
+ALL_THAT_IS_LENT = "1T"  # To other hosts and in local loans.
 SCANT_OFFER = "32M"  # All of them together hold less than the borrowers need.
 DEVICE_SIZE = 48 * MIB
 PROTECTIONS = ("2", "2", "3", "4+2")
@@ -43,15 +44,16 @@ def seconds_until(condition):
 class Stage:
     """Two hosts a rack. One more lends nothing, so that its death harms no other volume."""
 
-    def __init__(self, cleanup, record, slab):
+    def __init__(self, cleanup, record, slab, local_loans):
         self.record = record
         self.cluster = cleanup.enter_context(
             Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab))
         self.secret_file = self.cluster.directory / "secret"
         *self.hosts, self.outsider = self.cluster.hosts
         self.outsider.configure(lend=0)
-        self.local_lender = self.hosts[-1]
-        self.local_lender.configure(lend_locally=LOCAL_LOANS)
+        self.local_lender = self.hosts[-1] if local_loans else None
+        if local_loans:
+            self.local_lender.configure(lend_locally=LOCAL_LOANS)
         self.network = Network(self.cluster.hosts)
         self._idle_bytes = {}
         at_once(self.start, self.cluster.hosts)
@@ -201,7 +203,8 @@ class Stage:
         return process.resident_bytes(host.pid) - self._idle_bytes[host]
 
     def _reclaim(self, host):
+        size = ALL_THAT_IS_LENT if host is self.local_lender else OFFER
         began = time.monotonic()
-        done = host.command("reclaim", "1T", check=False).returncode == 0
+        done = host.command("reclaim", size, check=False).returncode == 0
         seconds = time.monotonic() - began if done else math.inf
         return Reclaim(host.name, began, seconds, self._kept_bytes(host))

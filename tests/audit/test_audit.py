@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import subprocess
 import sys
 
@@ -37,6 +38,13 @@ def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
     assert audit(*programs, "--episodes", "kill_rack", "flap", "reclaim_from_the_silent",
                  "kill_the_only_rack_in_reach", "reclaim_after_power_cut").returncode == 0
     assert audit(*programs, "--episodes", "kill_many").returncode == 0
+
+
+@pytest.mark.alone
+def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
+    result = audit("--programs", "on_loan", "--episodes", "all_reclaim")
+    assert result.returncode == 0
+    assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
 
 
 @pytest.mark.planted

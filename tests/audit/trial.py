@@ -77,7 +77,8 @@ def run_trial(seed, episodes, wanted_programs):
     """Returns the Record. The caller must be alone in a network namespace."""
     record = Record(time.monotonic())
     with contextlib.ExitStack() as cleanup:
-        stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)])
+        stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)],
+                      local_loans=programs.on_loan in wanted_programs)
         clients = [Client(device, f"{seed} {device.host}") for device in stage.devices]
         beyond_model = any(episode in BEYOND_MODEL for episode in episodes)
         start_programs(stage, seed, wanted_programs, beyond_model)
