@@ -58,6 +58,21 @@ def test_a_process_that_waits_at_the_limit_is_freed_though_its_page_cache_looks_
     assert (outcome.status, outcome.output.split()) == (0, ["ok", "ok"])
 
 
+def test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile(cluster, spilling):
+    _, puppet = spilling
+    for donor in cluster[1:]:
+        donor.pause()
+    puppet.do("grow 2")
+    time.sleep(0.1)
+    puppet.cgroup.limit_file.write_text(str(4 * LIMIT))
+    time.sleep(0.5)
+    out = puppet.bytes_out()
+    for donor in cluster[1:]:
+        donor.resume()
+    time.sleep(0.5)
+    assert puppet.bytes_out() <= out
+
+
 def test_an_idle_pager_uses_no_cpu(spilling):
     container, _ = spilling
     time.sleep(1)

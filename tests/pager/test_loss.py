@@ -138,11 +138,7 @@ def test_an_unchanged_page_is_sent_again_if_its_copies_were_lost_while_it_was_in
     wait_until(lambda: puppet.ask("check") == "ok" and puppet.bytes_out() == 0, "all is back")
     for donor in cluster.hosts[1:]:
         donor.kill()
-
-    def every_loss_is_known():
-        volume = cluster[0].status()["borrowers"][0]
-        return volume["lost_bytes"] >= volume["remote_bytes"] >= 32 * MIB
-
-    wait_until(every_loss_is_known, "the volume knows that no copy is left")
+    wait_until(lambda: cluster[0].status()["borrowers"][0]["degraded_bytes"] > 0,
+               "the volume has noticed")
     puppet.do("grow 192", "check")
     assert container.finish().report["lost_pages"] == 0

@@ -47,7 +47,8 @@ void Evictor::work(const Lane& lane) {
       const MemoryBudget::Reading reading = budget.measure();
       const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
       const bool enough = reading.unpromised() >= needed + reading.slack;
-      if (enough && first && reclaim(victims_.next_to_sample(), lane)) {
+      // A page-out can take seconds, and by then there may be so much room that nothing need leave.
+      if (enough && first && !budget.plentiful() && reclaim(victims_.next_to_sample(), lane)) {
         continue;
       }
       if (enough) {
