@@ -380,3 +380,26 @@ An eighth reviewer ran seeds 41101-8 once more, in the same way, on d227567, whi
 **Five of eight kept every promise:** `strings` took 182, 199 and 250 s, the longest yet. That makes 7 of 24 trials, and it is still **open.**
 Of 13.6 million pages none was wrong, and none was lost within the model. No reclaim took over 1.64 s, no recovery over 15 s, and no release
 over 16 s. The promises above still match the documents, and that commit's tests are as strict as before. Its new test covers the name of `run`'s cgroup, but not the nursery's.
+
+## The tests that changed since aa5b859
+
+A reviewer who had written none of it read `git diff aa5b859 4948124 -- tests sim`. In the existing fault tests, all else is renamed or
+added, and `tests/machines`, `tests/device` and the planted bugs are untouched. The policy's unit tests were rewritten with the policy.
+
+| changed test | as strict? |
+|---|---|
+| The audit gained a ninth program, a host with local loans, and larger reclaims. | **No:** seeds no longer drew what they had. By default it again does just what it did. Loans need `--programs on_loan`, which has a short test. |
+| `test_an_unchanged_page_is_sent_again...` failed once with SIGBUS, and its wait became "all losses are known" (a273617, ad8ebd5). | **No, and the wait was not at fault:** see below. It is back as it was. |
+| `test_trace.py` lowers the least that a loop's bound may be by the uses that the trace did not see. | The old one was wrong: the new policy keeps part of a loop resident, which a trace cannot see. One run had 3.3 MiB of that, and a bound of 12.7 for the least 12.8. But the allowance has no cap, so a new test holds a trace with every use to the old limits. |
+| `size_test` no longer expects `1.5G` to be refused. | Yes. Fractions are now meant to be taken; it checks their values, and refuses six more malformed sizes. |
+| The simulator's donors no longer start with a known disk rate. | Yes. They start as an agent now does, and no draw has moved. |
+
+**The SIGBUS.** An evictor that had waited for a slow page-out went on to take its samples, though the limit had tripled meanwhile.
+So about 800 KiB left *after* the test had seen all pages back, and those were rightly lost when it killed every donor. With the donors'
+disks throttled to 8 MiB/s and a second's pause before the kills, each wait failed in 3 runs of 4. The evictor now takes no samples while
+memory is plentiful, and all 8 runs passed. A new test in `test_limit.py` fails without that. The first failure's log fits this cause but
+does not prove it. Unthrottled, and before the fix, the first form of the test failed in 2 of about 190 runs, whose output was lost.
+
+[The fault model](../docs/fault-model.md) matches the code on measured disks, on what zero degraded bytes means, and on stalls. Each of
+those fixes has a test, as do the hangs and the smaller faults mended with them. Three are indirect: the 500 threads are provoked with a
+signal; no test signals `run` in its first milliseconds, only kills it later; and only `RLIMIT_NPROC` is followed to the last message.
