@@ -104,7 +104,8 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False):
 
 def run_with_local_loan(trial):
     """The job's own host has memory to spare, and lends it."""
-    return run_spillway(replace(trial, settings=trial.settings | {"lend_locally": "8G"}))
+    loans = {"lend_locally": "8G", "loan_return_rate": "1G"}
+    return run_spillway(replace(trial, settings=trial.settings | loans))
 
 
 def _run_in_limit(trial, environment=None):

@@ -79,8 +79,8 @@ The first run of 2 GiB had limits of 4 GiB and 256 MiB, and the rest 2.5 GiB and
 **So the 2 s were mostly missed.** With ten cores idle, 2 GiB still took 2.7 to 3.6 s, at about the
 640 MB/s that `dd` got from the disk just afterwards. That disk took both donors' copies, and the
 other work's writes too. It has not been measured with a disk for each host. The default
-`loan_return_rate` allows 1.5 GiB, which is about what those engines need, and more than this
-machine could return in time; each late loan halves it. The agent should take the rate from what its
+`loan_return_rate` was 1G. That allows 1.5 GiB, which is about what those engines need, and more than this
+machine could return in time, so it is now 512M; each late loan halves it again. The agent should take the rate from what its
 disk and its pagers have achieved, and does not yet.
 
 **Silent donors.** The audit cut a host off and called its loan of 128 MiB, which took 4.5 s: the

@@ -18,7 +18,7 @@ class LocalLoans {
  public:
   struct Settings {
     uint64_t limit = 0;
-    uint64_t return_rate = kGiB;  // Bytes a second that this host's pagers can page out.
+    uint64_t return_rate = 512 * kMiB;  // Bytes a second that this host's pagers can page out.
   };
 
   enum class Id : uint64_t {};
