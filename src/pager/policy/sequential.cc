@@ -13,7 +13,7 @@ constexpr size_t kOfferedFrom = 8;
 constexpr size_t kWithScanFault = 16;
 // A run of this length looks over resident memory for more, so far for each of its pages.
 constexpr size_t kCrossesGapsFrom = 64;
-constexpr size_t kReachPerPage = 64;
+constexpr size_t kReachPerPage = 8;
 constexpr float kWindowsRemembered = 16;
 constexpr float kScansWorthFullWindows = 0.8;
 
