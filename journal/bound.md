@@ -136,12 +136,12 @@ oversubscribed, so no times are given. The policy replays DuckDB's 5 million rec
 - **At 20% over, the choice of victims costs more than that.** Without its waste, `duckdb` would still
   page in 200,000 pages, where random eviction takes 114,000 and LRU 2,000. Those two are flattered,
   though: they never evict what the traced run had in memory.
-- **Scans look too far over resident memory.** A window reaches up to 128 MiB ahead for missing pages
-  (`kReachPerPage`). With 2 MiB, `polars` at 20% over replayed 144,000 pages in for 238,000, and wasted 6%
+- **Scans looked too far over resident memory.** A window reached up to 128 MiB ahead for missing pages
+  (`kReachPerPage`, then 64). With 2 MiB, `polars` at 20% over replayed 144,000 pages in for 238,000, and wasted 6%
   for 26%, with no more faults. Two real runs of each agreed: 184,000 and 156,000, for 217,000 and
   260,000. `sort` at 40% of its size paged in 29% less. `columns` paged in 13% less, but faulted a quarter
-  more. At twice the limit the real gain was 11% on `polars`, and next to none on the others. What the
-  shorter reach does to run times has not been measured.
+  more. At twice the limit the real gain was 11% on `polars`, and next to none on the others. The reach is
+  [now 16 MiB](read-ahead.md#how-far-a-scan-looks).
 
 What the model does not see:
 

@@ -403,3 +403,17 @@ does not prove it. Unthrottled, and before the fix, the first form of the test f
 [The fault model](../docs/fault-model.md) matches the code on measured disks, on what zero degraded bytes means, and on stalls. Each of
 those fixes has a test, as do the hangs and the smaller faults mended with them. Three are indirect: the 500 threads are provoked with a
 signal; no test signals `run` in its first milliseconds, only kills it later; and only `RLIMIT_NPROC` is followed to the last message.
+
+## After the pager was rebuilt
+
+`make audit OPTIONS="--seed 42101 --trials 8 --parallel 4"` on 32 cores and one disk, with aa5b859 straight after it as a control. The authors ran
+these, so they are no independent check.
+
+| commit | seeds | kept every promise | programs over 180 s |
+|---|---|---|---|
+| ae02326 | 42101-8 | **4 of 8** | 42101: `model` 203 s, `puppet` 216. 42103: `puppet` 210, `strings` 215. 42105: `strings` 220. 42107: `puppet` 205, `strings` 213 |
+| aa5b859 | 42101-4 | **2 of 4** | 42101: `model` 202 s, `puppet` 205, `strings` 203. 42103: `strings` 204 |
+
+**So it still fails, on time alone,** and where both ran, on the same seeds. Of 7.9 million pages none was wrong, and none was lost within the model. No reclaim took
+over 1.62 s, no recovery over 20 s, and no release over 19 s. `strings` pages in 6.6 GiB instead of 10.4, but pages out 3.4 instead of 3.8, and its time is no better.
+`puppet` was late on 42103 only with the new code (130 s with the old); one run of each cannot tell whether that is chance.

@@ -48,6 +48,28 @@ fault decides whether to fetch 16 pages, 64 or the region.
 Use that is too slow for a probe is covered by the rule of renting or buying: a region is fetched whole once its faults have cost as much. `bgsave` needs that, and still takes
 twice the faults that it did (25,000 against 12,000).
 
+## How far a scan looks
+
+[Replays](bound.md) blamed most of `polars`'s waste on windows that cross resident memory to find missing pages. Seconds / GiB in / thousands of faults, as means of
+one to three runs in turn:
+
+| a full window looks over | 128 MiB | 16 MiB (**chosen**) | 2 MiB |
+|---|---|---|---|
+| `duckdb` | 39.0 / 4.8 / 42 | 33.3 / 4.8 / 43 | 34.5 / 4.7 / 44 |
+| `lucene` | 64.8 / 6.3 / 50 | 57.8 / 3.9 / 32 | 56.3 / 2.9 / 26 |
+| `polars` | 26.6 / 4.1 / 10 | 26.6 / 3.8 / 10 | 26.2 / 3.3 / 9 |
+| `dask` | 44.5 / 6.3 / 18 | 47.5 / 5.4 / 15 | 44.4 / 4.6 / 15 |
+| `xgboost` | 32.6 / 1.6 / 3 | 33.8 / 1.7 / 3 | 32.7 / 1.4 / 3 |
+| `h2` (single runs) | 108.8 / 7.0 / 147 | 120.1 / 8.0 / 183 | 94.3 / 6.4 / 102 |
+| `faiss` | 56.1 / 14.7 / 43 | 54.1 / 13.5 / 43 | 57.0 / 17.8 / 53 |
+| `matmul` | 10.1 / 15.9 / 33 | 10.3 / 16.0 / 34 | 11.2 / 15.9 / 49 |
+| `graph` | 31.0 / 3.7 / 9 | 32.9 / 3.6 / 10 | 35.5 / 3.7 / 12 |
+| `go` | 15.1 / 2.9 / 111 | 12.7 / 2.8 / 98 | 14.2 / 3.2 / 129 |
+
+The shortest moves least on most engines, but costs programs that stream through memory half as many faults again, or pages. The middle one saves bytes without that.
+No gain in time is proved. `faiss` had been kept aside until this table, and [its figures](engines.md) are from before it. A reach that is learned, like the
+length, might get both.
+
 ## What stayed, and what went
 
 | | |
