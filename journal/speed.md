@@ -4,6 +4,41 @@ The baseline is commit **038b54a**, the first that ran real programs from start 
 from there is in [replacement.md](replacement.md), [fault-path.md](fault-path.md),
 [first-touches.md](first-touches.md) and [small-changes.md](small-changes.md).
 
+This is the pager before it was [rebuilt for engines](engines.md).
+
+## Against kernel swap
+
+![Slowdown of twelve programs at 20% over, under Spillway and under kernel swap](slowdown.png)
+
+| | Spillway, three runs | its first version | swap to disk | to zram | to zswap | to nbdkit | to `spillway device` |
+|---|---|---|---|---|---|---|---|
+| sort | 1.03 1.02 1.27 | 1.27 | 1.32 | 1.33 | 1.35 | 2.5 | 2.6 |
+| pandas | 0.82 0.83 0.81 | 1.10 | 1.44 | 1.17 | 1.27 | 1.8 | 2.2 |
+| sqlite | 1.31 1.29 1.29 | 1.84 | 1.55 | 1.25 | 1.41 | 2.0 | 1.5 |
+| matmul | 2.27 1.92 1.68 | 4.61 | cut off † | ††† | ††† | cut off | cut off |
+| redis | 1.07 1.18 1.33 | 1.31 | 1.11 | 1.07 | 1.07 | 1.4 | 1.5 |
+| **those five: geomean, worst** | **1.20, 1.92** | 1.73, 4.61 | | | | | |
+| jvm | 2.88 3.41 2.94 | 5.07 | 2.90 † | 1.56 †† | ††† | 4.0 | cut off |
+| go | 1.61 1.50 1.56 | 2.52 | 1.99 | 1.53 † | 1.58 † | 2.0 | 2.0 |
+| graph | 1.68 1.73 1.35 | 1.59 | 6.78 †† | 4.69 †† | 5.85 †† | cut off | cut off |
+| hashjoin | 2.36 2.90 2.52 | 5.40 | 4.29 | 1.78 | 1.92 | cut off | cut off |
+| columns | 1.43 1.37 1.41 | 2.01 | 2.32 | ††† | 2.25 † | 1.3 | 1.3 |
+| hotset | 2.88 3.25 3.20 | 6.95 | 4.79 | 1.98 † | 2.22 † | cut off | cut off |
+| pipeline | 1.46 1.37 1.57 | 2.20 | 4.97 | 2.59 † | 2.83 | cut off | cut off |
+| **those seven: geomean, worst** | **2.00, 3.20** | 3.19, 6.95 | | | | | |
+
+The other columns are medians of three runs; the last two are single runs, through nbdfuse and a loop
+device. Each † is a run that the kernel OOM-killed, and then the plot shows no bar. A rival was cut off at
+eight times the unconstrained time. Each of the three runs had an 8-core virtual machine (Linux 7.3,
+cgroup v1), shared with its donors, with two copies and 10 µs added to each round trip. The machines were
+noisy. Their disks are probably cached by their hosts, which flatters disk swap and our donors too. `pandas`
+is below 1 only because its unconstrained time ranged from 9 to 20 s. Held against the unconstrained run just before each, rather
+than the median of the machine's, the two means are 1.32 and 1.89. Every output was checked. This is commit 062481f; to repeat it:
+
+```sh
+make bench OPTIONS="gentle hard --repeats 3 --rivals disk,zram,zswap,nbdkit,device"
+```
+
 ## Against the baseline
 
 Seconds at 20% over, the two versions taken in turn on a 32-core EPYC that ran nothing else. "Now" is
@@ -34,11 +69,11 @@ Earlier versions, on other seeds, had 21.1, 20.2, 21.1 (commit 7763669), 20.2, 2
 32cc2bb on seed 5113: 22.1, 21.6, 23.2 against 23.0, 20.3, 23.0. No loss shows, and no gain either: **on these twelve,
 the later work has been for safety and for slow disks, not for speed.** `jvm` now takes an eighth more faults, and
 `sort`'s median fault waits 135 µs instead of 57, since it brings a batch along; neither moved the wall time.
-A fault costs more on this machine than on the README's: `hashjoin` is at 3.7 here, and `hotset` at 4 to 7.
+A fault costs more on this machine than on those above: `hashjoin` is at 3.7 here, and `hotset` at 4 to 7.
 
 ## Against the aims
 
-The README's runs (commit 062481f, seed 7459), each divided by the median of its own machine's unconstrained
+The runs against swap (commit 062481f, seed 7459), each divided by the median of its own machine's unconstrained
 runs. The last two rows are single runs.
 
 **That flatters `pandas`.** We had touched 16 GiB on each machine to warm it, and ours were the first runs afterwards. Its
