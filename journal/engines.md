@@ -23,8 +23,8 @@ The two builds in turn, three times, on a 32-core EPYC virtual machine (Linux 6.
 During the new build's third run the machine was short of its host's cores, which probably explains both its 2.17 and its 1.18. Since 77a4a9b, `dask`'s
 [temporaries are left to the kernel](first-touches.md#mappings-that-live-for-a-moment), and [scans look less far](read-ahead.md#how-far-a-scan-looks).
 
-**`memcached` got slower,** with as many faults: its median wait rose from 65 to 113 µs. We suspect that it now pays for [less polling](polling.md), but have not
-timed that change alone on a quiet machine.
+**`memcached` got slower,** with as many faults: its median wait rose from 65 to 113 µs. We blamed [less polling](polling.md#programs-with-many-threads). That
+explains the wait, but only about 2% of the time, so the rest is **not explained.**
 
 ## Confined to the job's cores
 

@@ -67,8 +67,9 @@ The engines of `make bench` at 20% over, with one pager and eight donors, taken 
 | `memcached` | 70.1, 48.1 | 21.1, 20.9 | 2.2 to 2.6 | 7.4 to 12.6 |
 
 Wall times varied twofold with the machine's other load, and showed no loss: 73 and 46 s against 72 and 40 for `memcached`.
-If no fault were caught at all, its 10,000 a second would cost it about 4%. But on a quiet machine
-[`memcached` has since come out 10% slower](engines.md#against-aa5b859) than on aa5b859, and this change is the first suspect.
+If no fault were caught at all, its 10,000 a second would cost it about 4%. On a quiet machine, with 945d8b4 and in turn, it took
+48.1, 49.0 and 47.1 s, and 46.9, 47.2 and 47.9 with the flag never set. Without the flag its median wait fell from 90 to 61 µs, and its donors'
+CPU time rose from 43% of the job's to 75%. So the flag stays.
 
 So `duckdb`'s donors take 11 to 12% of its CPU time, against an aim of 10%. Half of that is the kernel clearing new slabs, and
 nearly all of this is the hypervisor's doing: `MADV_POPULATE_WRITE` takes 0.1 s a GiB on memory that was just freed, and 2.2 s
