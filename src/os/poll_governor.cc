@@ -9,7 +9,7 @@ namespace {
 // How much polling it is worth to save one wake-up, which would hold a program up for some 35 µs.
 constexpr Duration kWorthOfCatch = 600us;
 // The same, if it would hold up only one of the program's several threads.
-constexpr Duration kWorthOfCatchForOneThread = 100us;
+constexpr Duration kWorthOfCatchIfThreaded = 100us;
 constexpr int kDemandsRemembered = 32;
 constexpr Duration kPollForReply = 60us;
 
@@ -28,8 +28,7 @@ constexpr Duration kLongestRest = 1s;
 }  // namespace
 
 void PollGovernor::note_demand(Instant now, Waiter waiter) {
-  const Duration worth =
-      waiter == Waiter::kWholeProgram ? kWorthOfCatch : kWorthOfCatchForOneThread;
+  const Duration worth = waiter == Waiter::kWholeProgram ? kWorthOfCatch : kWorthOfCatchIfThreaded;
   const Duration gap = now - std::exchange(last_demand_, now);
   for (Candidate& candidate : candidates_) {
     const Duration profit = gap < candidate.length ? worth - gap : -candidate.length;

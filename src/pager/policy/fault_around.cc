@@ -80,7 +80,7 @@ PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& miss
 
 void FaultAround::place_probe(Activity& activity, size_t page, size_t degree,
                               const PageSet& missing, Instant now) {
-  const uint32_t random = ++faults_ * 0x9E3779B1;
+  const uint32_t random = ++faults_ * 0x9E3779B1;  // Fibonacci hashing, so that replays repeat.
   const size_t distance = (random >> 8) % kDistances;
   Probes& probes = probes_[degree][distance];
   const auto one_in = static_cast<uint32_t>(1 + kFaultsPerHit * probes.share_hit());

@@ -9,9 +9,12 @@ namespace {
 constexpr intptr_t kPage = kPageSize;
 constexpr intptr_t kWidestStep = 4 * kPage;  // A run may skip three pages.
 constexpr size_t kLongRun = kMaxFaultPages;
+// From this many pages on, another thread may take a run over.
 constexpr size_t kOfferedFrom = 8;
+// The pages that are fetched with the fault itself when a scan has overtaken its read-ahead.
 constexpr size_t kWithScanFault = 16;
-// A run of this length looks over resident memory for more, so far for each of its pages.
+// A run of at least kCrossesGapsFrom pages skips resident pages to find more that are missing. It
+// looks kReachPerPage times its own length ahead.
 constexpr size_t kCrossesGapsFrom = 64;
 constexpr size_t kReachPerPage = 8;
 constexpr float kWindowsRemembered = 16;
