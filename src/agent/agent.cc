@@ -107,6 +107,11 @@ Status Agent::reload() {
     spdlog::error("keeping the old configuration: {}", config.error().message);
     return config.error();
   }
+  needs_restart_ = changes_needing_restart(config_, *config);
+  if (!needs_restart_.empty()) {
+    spdlog::warn("these settings have changed, and need a restart: {}",
+                 fmt::join(needs_restart_, ", "));
+  }
   config_.terms.secrets = std::move(config->terms.secrets);
   membership_->reconfigure(std::move(config->membership));
   publish_terms();
@@ -176,6 +181,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .peers = roster_->terms().candidates.size(),
           .peers_stale = membership_->is_stale(),
           .draining = offer_->is_draining(),
+          .needs_restart = needs_restart_,
           .donor = donor_->stats(),
           .local_loans = local_loans_.stats(),
           .tenants = donor_->tenants(),

@@ -42,6 +42,7 @@ class Agent {
 
   EventLoop& loop_;
   AgentConfig config_;
+  std::vector<std::string> needs_restart_;
   LocalLoans local_loans_;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;

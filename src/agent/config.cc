@@ -177,7 +177,7 @@ void read_link_model(SettingsReader& in, LinkOptions& links) {
 }  // namespace
 
 Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
-  AgentConfig config{.file = file};
+  AgentConfig config{.file = file, .text = std::string(text)};
   TRY(SettingsReader::read(file, text, [&](SettingsReader& in) {
     read_identity(in, config);
     in.path("secret_file", config.secret_file);
@@ -207,6 +207,15 @@ Result<AgentConfig> load_config(const Path& file) {
   }
   config.terms.secrets = config.donor.secrets = *secrets;
   return config;
+}
+
+std::vector<std::string> changes_needing_restart(const AgentConfig& running,
+                                                 const AgentConfig& wanted) {
+  std::vector<std::string> keys = SettingsReader::differences(running.text, wanted.text);
+  for (const char* reloaded : {"secret_file", "peers", "dns", "dns_interval_seconds"}) {
+    std::erase(keys, reloaded);
+  }
+  return keys;
 }
 
 }  // namespace spillway

@@ -12,6 +12,7 @@ namespace spillway {
 // An agent's configuration file, checked. docs/configuration.md describes each setting.
 struct AgentConfig {
   Path file;
+  std::string text;  // What the file held.
   Path socket = kDefaultAgentSocket;
   Path pid_file;  // Empty for none.
   Path secret_file;
@@ -34,5 +35,9 @@ struct AgentConfig {
 Result<AgentConfig> load_config(const Path& file);
 // The same for a file that has been read already, and without the secrets.
 Result<AgentConfig> parse_config(const Path& file, std::string_view text);
+
+// The settings that are written otherwise in `wanted`, and that a reload does not apply.
+std::vector<std::string> changes_needing_restart(const AgentConfig& running,
+                                                 const AgentConfig& wanted);
 
 }  // namespace spillway

@@ -2,6 +2,9 @@
 
 #include <toml++/toml.h>
 
+#include <array>
+#include <map>
+
 #include "base/size.h"
 
 namespace spillway {
@@ -18,6 +21,25 @@ Status SettingsReader::read(const Path& file, std::string_view text, const Body&
   } catch (const toml::parse_error& error) {
     return failure("{}:{}: {}", file.string(), error.source().begin.line, error.description());
   }
+}
+
+std::vector<std::string> SettingsReader::differences(std::string_view text,
+                                                     std::string_view other_text) {
+  // Tables can be compared, but values of unknown kinds cannot, so each key gets a table.
+  std::map<std::string, std::array<toml::table, 2>> entries;
+  for (size_t side = 0; const std::string_view file : {text, other_text}) {
+    for (const toml::table root = toml::parse(file); const auto& [key, value] : root) {
+      entries[std::string(key.str())].at(side).insert(key, value);
+    }
+    ++side;
+  }
+  std::vector<std::string> keys;
+  for (const auto& [key, sides] : entries) {
+    if (sides[0] != sides[1]) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
 }
 
 Status SettingsReader::run(const Body& body) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "os/file.h"
@@ -18,6 +19,9 @@ class SettingsReader {
 
   // `text` is the contents of `file`.
   static Status read(const Path& file, std::string_view text, const Body& body);
+  // The keys that only one of the two files has, or that have different values, in alphabetical
+  // order. Both must have been read without error.
+  static std::vector<std::string> differences(std::string_view text, std::string_view other_text);
 
   void require(std::initializer_list<const char*> keys);
   bool has(const char* key) const;

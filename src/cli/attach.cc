@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "borrower/borrower.h"
+#include "cli/borrower_options.h"
 #include "cli/commands.h"
 #include "cli/unsafe_flags.h"
 #include "container/supervision/watchdog.h"
@@ -145,26 +146,16 @@ void add_attach_command(Command program) {
   Command command = program.subcommand(
       "attach", "Page a running container at its cgroup's limit, until SIGTERM brings it home");
   command.path("--cgroup", options->cgroup, "The container's memory cgroup", Presence::kRequired);
-  const auto take_text = [options](std::string_view text) -> Status {
-    options->borrower.name = text;
-    return {};
-  };
-  command.option("--name", "TEXT", take_text, "For the log and the status (default: the cgroup's)");
   command.size("--memory", options->size.resident,
                "The most to keep resident; the cgroup's limit then becomes the total");
   command.size("--total", options->size.total,
                "Kill the container if it uses more than this, here and elsewhere together");
   command.number("--total-multiple", options->size.total_multiple,
                  "The same, as a multiple of the cgroup's limit");
-  command.size("--borrow-limit", options->borrower.borrow_limit,
-               "The most to lease from donors, copies included; the rest goes to local disk");
-  command.size("--disk-limit", options->borrower.disk_limit,
-               "The most local disk to use; with that full too, the container waits");
+  add_borrower_options(command, options->borrower, "the cgroup's");
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
   add_unsafe_flags(command, options->unsafe);
-  command.protection(options->borrower.protection);
-  command.agent_socket(options->borrower.agent_socket);
   command.on_run([options] {
     Result<int> status = attach(*options);
     if (!status) {

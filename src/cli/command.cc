@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
+constexpr std::string_view kRestHelp = "After the options: --";
 
 // Standard output belongs to the user's program, so the log goes to stderr.
 void start_logging() {
@@ -27,11 +28,22 @@ void start_logging() {
 }
 
 // CLI11 checks for what is missing before what is unknown, but a misspelling is the better clue.
+std::string best_clue(const CLI::App& app, const CLI::Error& error) {
+  const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
+  if (unknown.empty()) {
+    return error.what();
+  }
+  for (const CLI::App* command : app.get_subcommands()) {
+    if (command->get_footer().starts_with(kRestHelp) && !unknown.front().starts_with('-')) {
+      return fmt::format("put -- before the command, as in: spillway {} [OPTIONS] -- {} ...",
+                         command->get_name(), unknown.front());
+    }
+  }
+  return fmt::format("'{}' was not expected", unknown.front());
+}
+
 std::string describe_misuse(const CLI::App* app, const CLI::Error& error) {
-  const std::vector<std::string> unknown = app->remaining(/*recurse=*/true);
-  return fmt::format("spillway: {}\nRun with --help for the usage.\n",
-                     unknown.empty() ? std::string(error.what())
-                                     : fmt::format("'{}' was not expected", unknown.front()));
+  return fmt::format("spillway: {}\nRun with --help for the usage.\n", best_clue(*app, error));
 }
 
 }  // namespace
@@ -124,7 +136,7 @@ void Command::option(const std::string& name, const std::string& kind, Parser pa
 
 void Command::rest(const std::string& name, std::vector<std::string>& target,
                    const std::string& help) {
-  app_->footer(fmt::format("After the options: -- {}...\n  {}", name, help));
+  app_->footer(fmt::format("{} {}...\n  {}", kRestHelp, name, help));
   app_->parse_complete_callback([name, &target, rest = &line_->rest] {
     if (rest->empty()) {
       throw CLI::RequiredError(fmt::format("-- {}", name));

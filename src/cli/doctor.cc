@@ -1,6 +1,7 @@
 #include "agent/config.h"
 #include "cli/commands.h"
 #include "control/client.h"
+#include "doctor/container.h"
 #include "doctor/host.h"
 #include "doctor/peers.h"
 
@@ -16,6 +17,7 @@ constexpr const char* kPackagedConfig = "/etc/spillway/agent.toml";
 struct DoctorOptions {
   Path agent;
   Path config;
+  Path cgroup;
 };
 
 // Prints findings as they come, since the later ones can take seconds.
@@ -80,6 +82,9 @@ Result<int> examine(const DoctorOptions& options) {
   report.add("cgroups", doctor::check_cgroups());
   report.add("cores", doctor::check_core_dumps());
   examine_agent(options, report);
+  if (!options.cgroup.empty()) {
+    report.add("container", doctor::check_container(options.cgroup));
+  }
   return report.exit_status();
 }
 
@@ -90,6 +95,8 @@ void add_doctor_command(Command program) {
   Command command = program.subcommand(
       "doctor", "Check the kernel, privileges, cgroups, disk and peers, and give remedies");
   command.path("--config", options->config, "Check this configuration file too");
+  command.path("--cgroup", options->cgroup,
+               "Also say whether the running container in this memory cgroup can be paged");
   command.agent_socket(options->agent);
   command.on_run([options] { return examine(*options); });
 }

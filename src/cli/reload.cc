@@ -32,6 +32,10 @@ Result<int> reload(const Path& agent) {
   fmt::print("{} and its {} know {} peers and the secrets {}.\n", status.site.host,
              count_of(status.borrowers.size(), "borrower"), status.peers,
              fmt::join(status.secrets, ", "));
+  if (!status.needs_restart.empty()) {
+    fmt::print("These settings have changed, and need a restart of the agent: {}.\n",
+               fmt::join(status.needs_restart, ", "));
+  }
   return 0;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include "borrower/borrower.h"
+#include "cli/borrower_options.h"
 #include "cli/commands.h"
 #include "cli/unsafe_flags.h"
 #include "container/procfs.h"
@@ -51,9 +52,13 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
               loop, borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower),
               options.unsafe, std::move(debug));
   const Job::Outcome outcome = job.wait();
+  const Duration wall = monotonic_now() - start;
+  if (::isatty(STDERR_FILENO) != 0) {
+    const std::string summary = format_summary(pager.counters(), wall);
+    std::fputs(summary.c_str(), stderr);  // The terminal may have gone, and that is no error.
+  }
   if (!options.report.empty()) {
-    TRY(write_file(options.report,
-                   format_report(pager, options.memory, outcome, monotonic_now() - start)));
+    TRY(write_file(options.report, format_report(pager, options.memory, outcome, wall)));
   }
   return pager.counters().killed_past_total ? W_EXITCODE(128 + SIGKILL, 0) : outcome.wait_status;
 }
@@ -83,7 +88,9 @@ Result<int> run(RunOptions options) {
   options.total = round_down(options.total, kPageSize);  // As the kernel does with a limit.
   TRY(Pager::check_host());
   TRY_ASSIGN(const auto loop, EventLoop::create());
-  options.borrower.name = Path(options.command.front()).filename();
+  if (options.borrower.name.empty()) {
+    options.borrower.name = Path(options.command.front()).filename();
+  }
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
   if (!options.report.empty()) {
     TRY(write_file(options.report, ""));  // Better to fail now than after the job.
@@ -111,13 +118,12 @@ void add_run_command(Command program) {
   command.size("--total", options->total,
                "The limit that the command sees, and the most that it may use here and elsewhere "
                "together; past it, it is killed (default: none)");
-  command.protection(options->borrower.protection);
+  add_borrower_options(command, options->borrower, "the command's");
   command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
   command.path("--trace", options->trace, "Write every fault, page-in and eviction here");
   command.flag("--demand-only", options->demand_only,
                "Never read ahead. Slow: for use with --trace");
   add_unsafe_flags(command, options->unsafe);
-  command.agent_socket(options->borrower.agent_socket);
   command.rest("command", options->command, "The command and its arguments, after --");
   command.on_run([options] { return run(*options); });
 }

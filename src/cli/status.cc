@@ -31,6 +31,9 @@ void print_for_people(const HostStatus& status) {
              status.peers, status.peers_stale ? " (as last heard: see the log)" : "");
   fmt::print("version  {}, protocol {}\n", status.version, status.protocol);
   fmt::print("secrets  {}\n", fmt::join(status.secrets, ", "));
+  if (!status.needs_restart.empty()) {
+    fmt::print("restart  needed for {}\n", fmt::join(status.needs_restart, ", "));
+  }
   fmt::print("listen   {}\n", status.listen);
   if (!status.metrics.empty()) {
     fmt::print("metrics  http://{}/metrics\n", status.metrics);

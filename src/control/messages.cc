@@ -109,6 +109,7 @@ void describe(HostStatus& status, auto&& field) {
   field("peers", status.peers);
   field("peers_stale", status.peers_stale);
   field("draining", status.draining);
+  field("needs_restart", status.needs_restart);
   for (const auto& figure : kDonorFigures) {
     field(figure.name, status.donor.*figure.value);
   }

@@ -76,6 +76,7 @@ struct HostStatus {
   uint64_t peers = 0;
   bool peers_stale = false;  // Serf or DNS does not answer.
   bool draining = false;
+  std::vector<std::string> needs_restart;  // Changed settings that the last reload could not apply.
   DonorStats donor;
   LocalLoanStats local_loans;
   std::vector<TenantStats> tenants;

@@ -64,4 +64,14 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
   return report.dump(2) + "\n";
 }
 
+std::string format_summary(const Counters& counters, Duration wall) {
+  if (counters.paged_out == 0) {
+    return "";
+  }
+  return fmt::format(
+      "spillway: paged out {} and in {}; in {:.1f} s, threads waited {:.2f} s in all for pages\n",
+      format_size(counters.paged_out * kPageSize), format_size(counters.paged_in * kPageSize),
+      to_seconds(wall), to_seconds(counters.waits().total()));
+}
+
 }  // namespace spillway::pager

@@ -10,4 +10,7 @@ namespace spillway::pager {
 // What `spillway run --report` writes: one JSON object, described in docs/pager.md.
 std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome, Duration wall);
 
+// One line for a person, with its newline. Empty if nothing was paged out.
+std::string format_summary(const Counters& counters, Duration wall);
+
 }  // namespace spillway::pager

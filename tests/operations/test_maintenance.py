@@ -267,3 +267,14 @@ def test_reload_reports_a_bad_file_and_a_borrower_that_missed_it(start_cluster, 
     refused = cluster[0].command("reload", check=False)
     assert refused.returncode == 1 and "at least 16" in refused.stderr
     assert cluster[0].status()["secrets"] == secrets
+
+
+def test_reload_names_the_changes_that_need_a_restart(start_cluster):
+    (host,) = start_cluster(hosts=1, repair_rate="2G").hosts
+    original = host.config.read_text()
+    host.configure(lend="1G", repair_rate=None, total_multiple=3, peers=[])
+    for _ in range(2):
+        assert "restart of the agent: lend, repair_rate, total_multiple." in host.command("reload").stdout
+    assert "lend, repair_rate, total_multiple" in host.command("status").stdout
+    host.config.write_text("# Only a comment is new.\n" + original)
+    assert "restart" not in host.command("reload").stdout

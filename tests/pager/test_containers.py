@@ -89,7 +89,7 @@ def test_trust_in_io_uring_reaches_the_pager(host, start, wish):
 
 def test_what_exceeds_the_borrow_limit_goes_to_disk(cluster, host, start):
     container = start(hook=host, annotations={
-        **ENABLED, "spillway.borrow-limit": "24M", "spillway.protection": "3"})
+        **ENABLED, "spillway.borrow-limit": "24Mi", "spillway.protection": "3"})
     spill(container)
     assert 0 < cluster.lent_bytes() <= 24 * MIB
     assert container.borrower(host)["disk_bytes"] >= 24 * MIB

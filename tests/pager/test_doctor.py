@@ -7,8 +7,9 @@ import threading
 
 import pytest
 
-from harness import SPILLWAY
-from harness.puppet import PROGRAMS
+from harness import MIB, SPILLWAY
+from harness.cgroup import Cgroup
+from harness.puppet import PROGRAMS, PUPPET, Puppet, kernel_has_guards
 
 
 def examine(host, *options, wrapper=(), program=SPILLWAY):
@@ -113,3 +114,53 @@ def test_too_few_racks_or_hosts(start_cluster):
     assert says(examine(cluster[0]), "warn", "peers", "needs 2 racks")
     cluster[1].lend("0")
     assert says(examine(cluster[0]), "warn", "peers", "needs 2 hosts")
+
+
+@pytest.fixture
+def start_puppet(cleanup):
+    """Starts one in a cgroup that has no pager."""
+    cgroup = cleanup.enter_context(Cgroup.create(64 * MIB))
+
+    def start(*commands):
+        pipes = cleanup.enter_context(subprocess.Popen(
+            cgroup.wrap([PUPPET]), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        cleanup.callback(pipes.kill)
+        puppet = Puppet(pipes)
+        puppet.do(*commands)
+        return puppet
+
+    return start
+
+
+def test_a_container_that_is_being_paged(cluster, spilling):
+    report = examine(cluster[0], "--cgroup", spilling[1].cgroup.path)
+    assert says(report, "ok", "container", "64.0 MiB", "has a pager")
+    assert says(report, "ok", "container", "1 of its 1", "1 is now") and "FAIL" not in report
+
+
+@pytest.mark.parametrize("way, reason", [
+    pytest.param("ring", "--trust-io-uring", marks=pytest.mark.skipif(
+        not kernel_has_guards(), reason="this kernel has no guard regions")),
+    ("twin", "shares its memory"), ("userfaultfd", "a userfaultfd of its own"),
+    ("pagemap", "reads page tables"), ("new-pids", "unshare --fork"), ("no-threads", "RLIMIT_NPROC")])
+def test_a_container_that_cannot_be_paged(cluster, start_puppet, way, reason):
+    puppet = start_puppet("grow 8")
+    assert "FAIL" not in examine(cluster[0], "--cgroup", puppet.cgroup.path)
+    puppet.do(way)
+    report = examine(cluster[0], "--cgroup", puppet.cgroup.path)
+    assert says(report, "FAIL", "container", f"process {puppet.pid}") and reason in report
+
+
+def test_a_small_obstacle_in_a_container_is_only_a_warning(cluster, start_puppet):
+    start_puppet("grow 20", "pin")
+    small = start_puppet("pagemap")
+    report = examine(cluster[0], "--cgroup", small.cgroup.path)
+    assert says(report, "warn", "container", f"process {small.pid}") and "FAIL" not in report
+    assert says(report, "warn", "container", "locked")
+    assert says(report, "ok", "container", "no pager")
+
+
+def test_a_cgroup_without_a_limit_or_none_at_all(cluster):
+    with Cgroup.create() as cgroup:
+        assert says(examine(cluster[0], "--cgroup", cgroup.path), "FAIL", "container", "no memory limit")
+    assert says(examine(cluster[0], "--cgroup", "/no/such"), "FAIL", "container", "/no/such")

@@ -81,6 +81,47 @@ def test_the_report_adds_up(spilling):
     assert min(report[f"{name}_seconds"] for name in ("wall", "pager_cpu", "job_cpu")) > 0
 
 
+def test_the_name_and_the_limits_reach_the_volume(cluster, contain):
+    container = contain("64Mi", PUPPET, options=[
+        "--name", "nightly", "--borrow-limit", "16Mi", "--disk-limit", "0.0078125G"])
+    Puppet(container.pager).send("grow 128")
+    wait_until(lambda: container.borrowed("waiting_for_room"), "it waits for room")
+    assert [borrower["name"] for borrower in cluster[0].status()["borrowers"]] == ["nightly"]
+    assert 0 < cluster.lent_bytes() <= 16 * MIB
+    assert 0 < container.borrowed("disk_bytes") <= 8 * MIB
+
+
+@pytest.mark.parametrize("words, advice", [
+    (["--memory", "1G", "sort", "-S", "2G", "file"], "spillway run [OPTIONS] -- sort ..."),
+    (["--memory", "1G", "status"], "spillway run [OPTIONS] -- status ..."),
+    (["--memory", "1G", "git", "log", "--", "file"], "spillway run [OPTIONS] -- git ..."),
+    (["sort"], "spillway run [OPTIONS] -- sort ..."),
+    (["--memory", "1G"], "-- command is required"),
+    (["--memroy", "1G", "--", "sort"], "'--memroy' was not expected")])
+def test_misuse_is_explained(words, advice):
+    result = subprocess.run([SPILLWAY, "run", *words], capture_output=True, text=True)
+    assert result.returncode == 2 and advice in result.stderr, result.stderr
+
+
+def test_only_a_run_that_paged_ends_with_a_summary_and_only_on_a_terminal(cluster):
+    def command(mib):
+        return run_command(cluster[0].socket, "sh", "-c", f"echo grow {mib} check | {PUPPET}")
+
+    def shown(mib):
+        terminal, far_end = pty.openpty()
+        with open(terminal) as screen, open(far_end, "w") as stderr:
+            subprocess.run(command(mib), stdout=subprocess.DEVNULL, stderr=stderr, check=True)
+            print("end", file=stderr, flush=True)
+            return list(iter(screen.readline, "end\n"))
+
+    (line,) = shown(128)
+    figures = re.fullmatch(r"spillway: paged out (.*) MiB and in (.*) MiB; in (.*) s, "
+                           r"threads waited (.*) s in all for pages\n", line)
+    assert figures and min(map(float, figures.groups()[:2])) >= 64, line
+    assert shown(1) == []
+    assert subprocess.run(command(128), capture_output=True, check=True).stderr == b""
+
+
 def test_pagers_may_have_the_same_pid_in_different_namespaces(contain):
     as_first_process = ["unshare", "--pid", "--kill-child", "--mount-proc"]
     containers = []

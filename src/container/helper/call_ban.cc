@@ -4,7 +4,6 @@
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
-#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,7 +11,7 @@
 #include <cerrno>
 #include <cstddef>
 
-#include "container/memory/memory_view.h"
+#include "container/helper/obstacles.h"
 #include "container/procfs.h"
 #include "container/tracing/tracee.h"
 
@@ -73,38 +72,6 @@ void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
       BPF_STMT(BPF_RET | BPF_K, error == 0 ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | error));
 }
 
-// On a kernel without MADV_GUARD_INSTALL, a ring can do no harm.
-Rings on_this_kernel(Rings wanted) {
-  const bool has_guards =
-      ::syscall(SYS_madvise, kSignatureAddress, 0, kInstallGuard) == 0 || errno != EINVAL;
-  return has_guards ? wanted : Rings::kTrusted;
-}
-
-Error ring_in_the_way(std::string_view how) {
-  return failure(
-      "it {} an io_uring, through which it could discard pages unseen; if it never sends "
-      "MADV_GUARD_INSTALL that way, use --trust-io-uring, or where the agent starts the pager, the "
-      "annotation spillway.trust-io-uring or the setting trust_io_uring (see docs/limits.md)",
-      how);
-}
-
-// A ring can be used without a descriptor. An FdKeepAlive is a ring too, but cannot even be read.
-bool has_ring_mapping(const MemoryView& view) {
-  auto mapping = view.mapping_from(0);
-  while (mapping && !(mapping->ring && mapping->protection != PROT_NONE)) {
-    mapping = view.mapping_from(mapping->range.end);
-  }
-  return mapping.has_value();
-}
-
-Status check_visible_rings(pid_t thread) {
-  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
-  if (has_descriptor(thread, kRingName) || has_ring_mapping(view)) {
-    return ring_in_the_way("has");
-  }
-  return {};
-}
-
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction, Tracee::Filter::kKept));
@@ -122,7 +89,7 @@ Status check_never_used_ring(pid_t stopped_thread) {
   constexpr uint32_t kAnyWorker = 0x4000;  // It runs only the kernel's code.
   if (const uint32_t flags = thread_stat(stopped_thread).value_or(TaskStat{}).flags;
       (flags & (kIoWorker | kAnyWorker)) != 0) {
-    return (flags & kIoWorker) != 0 ? ring_in_the_way("has") : Status();
+    return (flags & kIoWorker) != 0 ? obstacles::ring_in_the_way("has") : Status();
   }
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction));
@@ -134,23 +101,18 @@ Status check_never_used_ring(pid_t stopped_thread) {
               : failure("not asked");
   TRY(thread.give_back());
   if (tried || tried.error().code != EINVAL) {
-    return ring_in_the_way(may_ask ? "has used" : "cannot be asked whether it has");
-  }
-  return {};
-}
-
-// A filter spreads only to the threads of one process.
-Status check_unshared(pid_t thread) {
-  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
-  for (const pid_t other : all_processes()) {
-    if (other != own && share_memory(thread, other)) {
-      return failure("it shares its memory with process {}", other);
-    }
+    return obstacles::ring_in_the_way(may_ask ? "has used" : "cannot be asked whether it has");
   }
   return {};
 }
 
 }  // namespace
+
+Rings on_this_kernel(Rings wanted) {
+  const bool has_guards =
+      ::syscall(SYS_madvise, kSignatureAddress, 0, kInstallGuard) == 0 || errno != EINVAL;
+  return has_guards ? wanted : Rings::kTrusted;
+}
 
 std::vector<sock_filter> filter(Rings rings) {
   rings = on_this_kernel(rings);
@@ -183,23 +145,17 @@ Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {
   TRY(stop.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
     any_thread = thread;
     TRY_ASSIGN(lacking, lacks_filter(thread, rings));
-    return lacking && rings == Rings::kDenied ? check_visible_rings(thread) : Status();
+    return lacking && rings == Rings::kDenied ? obstacles::check_no_visible_ring(thread) : Status();
   }));
   if (lacking) {
     // Once all have stopped, none is in the middle of a call that the filter would have refused.
     TRY(stop.with_each_thread(kStopPatience, [&](pid_t thread) {
       return rings == Rings::kDenied ? check_never_used_ring(thread) : Status();
     }));
-    TRY(check_unshared(any_thread));
-    if (has_descriptor(any_thread, "anon_inode:[userfaultfd]")) {
-      return own_userfaultfd_in_the_way();
-    }
+    TRY(obstacles::check_memory_unshared(any_thread));
+    TRY(obstacles::check_no_userfaultfd(any_thread));
   }
   return lacking;
-}
-
-Error own_userfaultfd_in_the_way() {
-  return failure("it has a userfaultfd of its own (see docs/limits.md)");
 }
 
 bool impose_on_self(Rings rings) {

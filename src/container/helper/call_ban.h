@@ -22,14 +22,14 @@ constexpr uint32_t kPassword = 0x5911'3a7d;
 // Trusted, if the operator vouches that no guard will go through one.
 enum class Rings : uint8_t { kDenied, kTrusted };
 
+// On a kernel without MADV_GUARD_INSTALL a ring can do no harm, and so is always trusted.
+Rings on_this_kernel(Rings wanted);
+
 std::vector<sock_filter> filter(Rings rings);
 
 // Whether the stopped process has yet to be given the filter. Fails, with any remedy, if the filter
 // would come too late to keep those calls out of its memory.
 Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings);
-
-// Why a process that has a userfaultfd of its own cannot be paged.
-Error own_userfaultfd_in_the_way();
 
 // For this thread, and whatever it starts or becomes. Needs CAP_SYS_ADMIN.
 bool impose_on_self(Rings rings);

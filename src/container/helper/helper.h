@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -20,6 +21,7 @@ namespace spillway {
 class Helper {
  public:
   static constexpr size_t kStagingLanes = 6;
+  static constexpr std::array<char, 16> kThreadName{"spillway-helper"};
 
   struct Move {
     Range from;

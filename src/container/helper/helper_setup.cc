@@ -20,6 +20,7 @@
 #include "container/helper/call_ban.h"
 #include "container/helper/helper.h"
 #include "container/helper/helper_list.h"
+#include "container/helper/obstacles.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
@@ -45,16 +46,10 @@ uintptr_t random_remote_address() {
 }
 
 Error explain_refused_thread(pid_t thread, Error error) {
-  std::error_code none;  // A new namespace has no link until it has a process.
-  const auto space = [&](const char* name) { return read_symlink(proc_path(thread, name), none); };
-  if (error.code == EINVAL && space("ns/pid") != space("ns/pid_for_children")) {
-    error.message =
-        "it has changed the PID namespace of its children, with unshare or setns, so the kernel "
-        "lets it have no helper thread; have it do its work in a child, as `unshare --fork` does";
+  if (const Status same = obstacles::check_pid_namespace(thread); error.code == EINVAL && !same) {
+    error.message = same.error().message;
   } else if (error.code == EAGAIN) {
-    error.message =
-        "it may not have one more thread, and paging needs one; raise its RLIMIT_NPROC (ulimit -u) "
-        "or its cgroup's pids.max";
+    error.message = obstacles::no_room_for_a_thread().message;
   }
   return error;
 }
@@ -188,7 +183,7 @@ Status Helper::start(Tracee& thread) {
   TRY(thread.launch(own_range_.start));
 
   List first(*this);
-  first.add({SYS_prctl, {PR_SET_NAME, first.attach("spillway-helper")}});
+  first.add({SYS_prctl, {PR_SET_NAME, first.attach(kThreadName)}});
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_DONTFORK}});
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_NOHUGEPAGE}});
   first.add({SYS_munlock, {own_range_.start, own_range_.bytes()}});
@@ -278,7 +273,7 @@ Status Helper::impose_call_ban(call_ban::Rings rings) {
   const auto imposed =
       run_one(list, {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, kOnAllThreads, list.attach(program)}});
   if (!imposed && imposed.error().code == ESRCH && alive()) {
-    return failure("its threads have different seccomp filters, so it cannot be given one more");
+    return obstacles::differing_filters();
   }
   TRY(imposed);
   return {};

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "container/dumps/core_warning.h"
+#include "container/helper/obstacles.h"
 #include "container/procfs.h"
 
 namespace spillway::pager {
@@ -55,7 +56,7 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
   }
   TRY_ASSIGN(const MemoryView view, MemoryView::open(helper.id()));
   if (has_registered_mapping(faults, view)) {
-    return call_ban::own_userfaultfd_in_the_way();
+    return obstacles::own_userfaultfd();
   }
   TRY_ASSIGN(std::shared_ptr<FdKeepAlive> keep_alive, spaces.keep_alive());
   TRY(helper.map_keep_alive(*keep_alive));
@@ -181,10 +182,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     if (!has_handles && extent == AttachExtent::kIfForkedFromPaged) {
       return Error{ECANCELED, "it has called exec meanwhile"};
     }
-    if (!has_handles && has_descriptor(thread, "/pagemap")) {
-      return failure("it reads page tables, where a cold page would pass for one never written");
-    }
-    return {};
+    return has_handles ? Status() : obstacles::check_page_tables_unread(thread);
   }));
   const auto needs_ban = call_ban::examine(stop, rings);
   const auto inject = [&](pid_t thread) -> Status {

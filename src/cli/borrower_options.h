@@ -1,0 +1,25 @@
+#pragma once
+
+#include "borrower/borrower.h"
+#include "cli/command.h"
+
+namespace spillway {
+
+// The options that `run` and `attach` have in common. `default_name` is for the help.
+inline void add_borrower_options(Command& command, BorrowerOptions& borrower,
+                                 std::string_view default_name) {
+  const auto take_name = [&borrower](std::string_view text) -> Status {
+    borrower.name = text;
+    return {};
+  };
+  command.option("--name", "TEXT", take_name,
+                 fmt::format("For the log and the status (default: {})", default_name));
+  command.size("--borrow-limit", borrower.borrow_limit,
+               "The most to lease from donors, copies included; the rest goes to local disk");
+  command.size("--disk-limit", borrower.disk_limit,
+               "The most local disk to use; with that full too, the container waits");
+  command.protection(borrower.protection);
+  command.agent_socket(borrower.agent_socket);
+}
+
+}  // namespace spillway
