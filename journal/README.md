@@ -28,6 +28,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 |---|---|
 | [getting-into-a-process](getting-into-a-process.md) | Taking pages from a program while it maps, unmaps and forks. |
 | [what-the-kernel-does-not-tell](what-the-kernel-does-not-tell.md) | Guard regions and core dumps. |
+| [restricted-rings](restricted-rings.md) | Paging programs that use io_uring. |
 | [asking-before-reading](asking-before-reading.md) | Knowing what a call did, and when, before its thread can go on. |
 | [holding-the-limit](holding-the-limit.md) | Growth that the pager cannot gate. |
 | [cgroup-v2](cgroup-v2.md) | Why `memory.high` is not a brake. |

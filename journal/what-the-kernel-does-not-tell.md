@@ -28,7 +28,7 @@ page of stale bytes does not.
 |---|---|
 | Markers and no read-ahead, only in processes that have a ring | A guard can still come and go between a page's move and its mark. Learning of a new ring needs the one seccomp listener that a process can have. |
 | A filter on the ring or the task | Linux 7.0 and later only, and our build of 7.3 knows neither call. |
-| Deny `io_uring_setup`, and do not page a process that has a ring | (chosen, with an option to lift it) |
+| Deny `io_uring_setup`, and do not page a process that has a ring | (chosen, with an option to lift it; `run` and the hook now [restrict rings](restricted-rings.md) instead) |
 | A `perf` event on the submission's tracepoint | It sees the operation but not the advice, needs an event for each thread, and signals the parent of a young child. |
 | A BPF program on that tracepoint, which sends `SIGKILL` | Built, and taken out again. |
 

@@ -36,6 +36,9 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
   words.push_back(fmt::format("--disk-limit={}", request.disk_limit));
   words.push_back(request.resident != 0 ? fmt::format("--memory={}", request.resident)
                                         : fmt::format("--total-multiple={}", total_multiple));
+  if (request.process != 0) {
+    words.push_back(fmt::format("--first-process={}", request.process));
+  }
   if (!request.name.empty()) {
     words.push_back("--name=" + request.name);
   }

@@ -18,6 +18,7 @@ using pager::Pager;
 struct AttachOptions {
   Path cgroup;
   bool announce = false;
+  uint32_t first_process = 0;
   pager::SizeOptions size;
   pager::UnsafeOptions unsafe;
   BorrowerOptions borrower;
@@ -106,6 +107,25 @@ Status check_sizes(const pager::SizeOptions& size, uint64_t limit) {
   return {};
 }
 
+// Gives a container that has not begun the filter that `run` gives its command, and returns any
+// listener. If that fails, each process gets the filter when the pager attaches to it.
+Fd ban_calls_early(const Cgroup& cgroup, pid_t process, call_ban::Rings rings) {
+  if (process == 0) {
+    return {};
+  }
+  Tracer tracer;
+  Result<Fd> listener =
+      std::ranges::count(cgroup.processes(), process) == 0
+          ? failure("it is not in the container")
+          : call_ban::impose_on(tracer.stop(process, "while it is given a seccomp filter"), rings);
+  if (!listener) {
+    spdlog::warn("process {} starts without the filter, and is not paged if it uses io_uring: {}",
+                 process, listener.error().message);
+    return {};
+  }
+  return *std::move(listener);
+}
+
 Result<int> attach(AttachOptions& options) {
   TRY(Pager::check_host());
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
@@ -127,9 +147,12 @@ Result<int> attach(AttachOptions& options) {
   TRY(cgroup.throttle(*limit - *limit / 64));
   options.size.lender = borrower->local_lender();
   options.size.on_configured = std::bind_front(&Watchdog::restore_limit_to, &watchdog);
+  Fd listener =
+      ban_calls_early(cgroup, static_cast<pid_t>(options.first_process), options.unsafe.rings());
   {
     Pager pager(cgroup, *limit, options.size, *loop, borrower->store(),
-                std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe);
+                std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe,
+                std::move(listener));
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);
@@ -153,6 +176,9 @@ void add_attach_command(Command program) {
   command.number("--total-multiple", options->size.total_multiple,
                  "The same, as a multiple of the cgroup's limit");
   add_borrower_options(command, options->borrower, "the cgroup's");
+  command.number(
+      "--first-process", options->first_process,
+      "The container's process, if it has yet to start its program: lets it use io_uring");
   command.flag("--announce", options->announce,
                "Print \"attached\" once the container is watched, or else the reason");
   add_unsafe_flags(command, options->unsafe);

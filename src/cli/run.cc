@@ -46,11 +46,10 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
     TRY_ASSIGN(debug.trace, open_file(options.trace, O_WRONLY | O_CREAT | O_TRUNC, 0600));
   }
   const Instant start = monotonic_now();
-  TRY_ASSIGN(const Job job,
-             Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
+  TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
   Pager pager(cgroup, options.memory, {.total = options.total, .lender = borrower.local_lender()},
               loop, borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower),
-              options.unsafe, std::move(debug));
+              options.unsafe, job.take_listener(), std::move(debug));
   const Job::Outcome outcome = job.wait();
   const Duration wall = monotonic_now() - start;
   if (::isatty(STDERR_FILENO) != 0) {

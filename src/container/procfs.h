@@ -16,6 +16,9 @@ namespace spillway {
 Path proc_path(pid_t thread, std::string_view file);
 
 struct TaskStat {
+  static constexpr uint32_t kIoWorker = 0x10;
+  static constexpr uint32_t kUserWorker = 0x4000;
+
   char state = '?';
   pid_t parent = 0;
   uint32_t flags = 0;  // The kernel's PF_ bits.
@@ -32,6 +35,9 @@ struct TaskStat {
   int wait_status = 0;  // Once it has exited.
 
   bool exited() const { return state == 'Z' || state == 'X'; }
+  // A thread that the kernel has added to the process, and that runs only the kernel's code.
+  bool is_worker() const { return (flags & (kIoWorker | kUserWorker)) != 0; }
+  bool is_io_worker() const { return (flags & kIoWorker) != 0; }
 };
 
 // Counts faults over all threads.

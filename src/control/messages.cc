@@ -35,6 +35,7 @@ void describe(ReclaimRequest& request, auto&& field) {
 
 void describe(AttachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
+  field("process", request.process);
   field("resident", request.resident);
   field("name", request.name);
   field("protection", request.protection);

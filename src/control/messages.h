@@ -38,7 +38,7 @@ struct ReclaimRequest {  // Answered by ReclaimReport.
 // Has the agent start a pager for a container. Answered by Attached, once that is watching.
 struct AttachRequest {
   Path cgroup;
-  pid_t process = 0;       // The container's first. Only the hook needs it, so it is not sent.
+  pid_t process = 0;       // The container's first, if it has yet to start its program.
   uint64_t resident = 0;   // If set, the cgroup's limit is the container's total.
   std::string name;        // Empty for the cgroup's.
   std::string protection;  // Empty for the agent's.

@@ -101,25 +101,38 @@ Status check_process(pid_t thread) {
   if (is_at_pids_max(thread) || is_at_thread_limit(thread)) {
     return obstacles::no_room_for_a_thread();
   }
-  if (call_ban::on_this_kernel(call_ban::Rings::kDenied) == call_ban::Rings::kDenied) {
-    TRY(obstacles::check_no_visible_ring(thread));
-  }
   return {};
 }
 
+Status check_rings(pid_t thread) {
+  const bool matter =
+      call_ban::on_this_kernel(call_ban::Rings::kDenied) == call_ban::Rings::kDenied;
+  return matter ? obstacles::check_no_visible_ring(thread) : Status();
+}
+
 // A process that cannot be paged fails the container if such processes hold most of its memory.
-Findings check_processes(const std::vector<pid_t>& processes) {
+Findings check_processes(const std::vector<pid_t>& processes, bool has_pager) {
   Findings refusals;
   uint64_t all_bytes = 0;
   uint64_t refused_bytes = 0;
   size_t attached = 0;
+  size_t doubtful = 0;
   for (const pid_t process : processes) {
     const pid_t thread = live_thread_of(process).value_or(process);
     const uint64_t bytes = status_number(thread, "RssAnon") * kKiB;
     all_bytes += bytes;
     if (has_helper(process)) {
       ++attached;
-    } else if (const Status able = check_process(thread); !able && live_thread_of(process)) {
+      continue;
+    }
+    const Status rings = check_rings(thread);
+    // /proc does not tell a ring that the pager has restricted from any other.
+    const Status able = rings || has_pager ? check_process(thread) : rings;
+    if (!live_thread_of(process)) {
+      continue;
+    }
+    doubtful += able && !rings ? 1 : 0;
+    if (!able) {
       refused_bytes += bytes;
       refusals.push_back(warning(fmt::format("{} (process {}, {}) cannot be paged",
                                              name_of(process), process, format_size(bytes)),
@@ -133,6 +146,12 @@ Findings check_processes(const std::vector<pid_t>& processes) {
     refusals.push_back(good(fmt::format("{} of its {} processes can be paged, and {} now",
                                         processes.size() - refusals.size(), processes.size(),
                                         attached == 1 ? "1 is" : fmt::format("{} are", attached))));
+  }
+  if (doubtful != 0) {
+    refusals.push_back(warning(fmt::format("io_uring is in use by {} of those", doubtful),
+                               "that is no obstacle under `run`, or under the hook except after "
+                               "`exec` into the container; "
+                               "otherwise the pager needs --trust-io-uring (see docs/limits.md)"));
   }
   return refusals;
 }
@@ -170,14 +189,15 @@ Findings check_container(const Path& path) {
     return {failed("it has no memory limit, and a container is paged only at its limit",
                    "set one, as with `docker update --memory`")};
   }
-  Findings findings = {good(fmt::format("it uses {} of its limit of {}, and has {}",
-                                        format_size(cgroup->usage()), format_size(*limit),
-                                        Cgroup::is_claimed(path) ? "a pager" : "no pager yet"))};
+  const bool has_pager = Cgroup::is_claimed(path);
+  Findings findings = {
+      good(fmt::format("it uses {} of its limit of {}, and has {}", format_size(cgroup->usage()),
+                       format_size(*limit), has_pager ? "a pager" : "no pager yet"))};
   const std::vector<pid_t> processes = cgroup->processes();
   if (processes.empty()) {
     findings.push_back(warning("it has no process to examine", "ask again once it is running"));
   }
-  std::ranges::move(check_processes(processes), std::back_inserter(findings));
+  std::ranges::move(check_processes(processes, has_pager), std::back_inserter(findings));
   std::ranges::move(check_resident_memory(*cgroup, processes, *limit),
                     std::back_inserter(findings));
   return findings;

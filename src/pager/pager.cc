@@ -32,7 +32,7 @@ Status Pager::check_host() {
 }
 
 Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop,
-             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
+             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
              DebugOptions debug)
     : cgroup_(cgroup),
       unsafe_(unsafe),
@@ -46,7 +46,14 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& 
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   raise_descriptor_limit();
   keep_heap_small();
-  const AttachPath path{cgroup_, tracer_, spaces_, budget_, core_ban_, counters_, unsafe_.rings()};
+  if (listener) {
+    ring_restrictor_.emplace(std::move(listener), tracer_);
+  }
+  const AttachPath path{
+      cgroup_,         tracer_,
+      spaces_,         budget_,
+      core_ban_,       counters_,
+      unsafe_.rings(), ring_restrictor_ ? &ring_restrictor_->listener() : nullptr};
   limit_monitor_.emplace(path, size_, backing_, feedback_, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);
@@ -56,6 +63,7 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& 
 Pager::~Pager() {
   size_monitor_.reset();
   limit_monitor_.reset();
+  ring_restrictor_.reset();  // It may be waiting for a page.
   stall_monitor_.stop();
   core_dumps_.reset();
   budget_.close();

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "container/helper/ring_restrictor.h"
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
 #include "pager/faults/fault_server.h"
@@ -19,9 +20,11 @@ class Pager {
   // Whether this host and these privileges will do. The error gives the remedy.
   static Status check_host();
 
-  // From now on the pager's own threads turn the loop and call the store.
+  // From now on the pager's own threads turn the loop and call the store. `listener` is
+  // what call_ban gave when it set the container's filter, if anything.
   Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop, PageStore& store,
-        StallMonitor::Listener on_stalls, UnsafeOptions unsafe, DebugOptions debug = {});
+        StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
+        DebugOptions debug = {});
   ~Pager();
 
   // Pages everything in and leaves the processes as they were found. If they do not fit, it says so
@@ -57,6 +60,7 @@ class Pager {
   ExitPages exit_pages_;
 
   // The parts that have threads.
+  std::optional<RingRestrictor> ring_restrictor_;
   StallMonitor stall_monitor_;
   std::once_flag engaged_;
   std::optional<FaultServer> fault_server_;

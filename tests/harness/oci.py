@@ -46,7 +46,7 @@ class OciContainer:
     """
 
     def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False,
-                 host_folders=()):
+                 host_folders=(), unconfined=False):
         self._folder = Path(tempfile.mkdtemp(prefix="spillway-oci-", dir="/var/tmp"))
         self._folder.chmod(0o755)
         self._parent = parent
@@ -56,6 +56,9 @@ class OciContainer:
         spec = self._specification(limit, command, annotations or {}, user_namespace)
         spec["mounts"] += [{"destination": folder, "source": folder, "options": ["rbind", "ro"]}
                            for folder in host_folders]
+        if unconfined:  # As Kubernetes starts a container by default.
+            del spec["linux"]["seccomp"]
+            spec["process"]["noNewPrivileges"] = False
         if hook:
             words = [str(word) for word in (SPILLWAY, "hook", "--agent", hook.socket)]
             spec["hooks"] = {"createRuntime": [{"path": words[0], "args": words}]}

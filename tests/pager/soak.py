@@ -83,8 +83,7 @@ def pick_harms(command):
 def run_once(cluster, limit_mib, command):
     """Returns how many harms it met, and what went wrong, if anything did."""
     done = collections.Counter()
-    options = ["--trust-io-uring"] if "pinned_pages_stay" in command else []
-    with Container(cluster[0], limit_mib * MIB, command, options=options) as container:
+    with Container(cluster[0], limit_mib * MIB, command) as container:
         deadline = time.monotonic() + HUNG_AFTER_SECONDS
         for harm in pick_harms(command):
             time.sleep(random.uniform(0, 0.15))

@@ -80,6 +80,20 @@ def test_hazard_in_a_container(host, start, hazard):
     assert container.finish() == 0
 
 
+@pytest.mark.parametrize("user_namespace", [False, True])
+def test_a_container_that_uses_io_uring_is_paged(host, start, user_namespace):
+    container = start(["hazards", "guard_through_a_ring", LIMIT // MIB], hook=host,
+                      annotations=ENABLED, user_namespace=user_namespace, unconfined=True)
+    assert container.finish() == 0
+
+
+def test_the_hook_spares_a_container_no_new_privs(host, start):
+    container = start(hook=host, annotations=ENABLED, unconfined=True)
+    spill(container).do("guard", "check")
+    with open(f"/proc/{container.cgroup.pids()[0]}/status") as status:
+        assert "NoNewPrivs:\t0" in status.read()
+
+
 @pytest.mark.parametrize("wish", ["true", "false"])
 def test_trust_in_io_uring_reaches_the_pager(host, start, wish):
     container = start(hook=host, annotations={**ENABLED, "spillway.trust-io-uring": wish})

@@ -164,3 +164,9 @@ def test_a_cgroup_without_a_limit_or_none_at_all(cluster):
     with Cgroup.create() as cgroup:
         assert says(examine(cluster[0], "--cgroup", cgroup.path), "FAIL", "container", "no memory limit")
     assert says(examine(cluster[0], "--cgroup", "/no/such"), "FAIL", "container", "/no/such")
+
+
+def test_a_ring_under_run_does_not_fail_a_container(cluster, contain):
+    puppet = Puppet(contain(1024 * MIB, PUPPET).pager)
+    puppet.do("ring")
+    assert "FAIL" not in examine(cluster[0], "--cgroup", puppet.cgroup.path)

@@ -13,7 +13,7 @@ from harness.container import Container
 from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading, without_cgroups
 
 LIMIT_MIB = 48
-MMAP, MREMAP, PERF_EVENT_OPEN = 9, 25, 298
+MMAP, MREMAP, PERF_EVENT_OPEN, IO_URING_SETUP = 9, 25, 298, 425
 BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
@@ -36,8 +36,7 @@ def expect_pass(container):
 
 @pytest.mark.parametrize("hazard", hazard_names())
 def test_hazard(contain, hazard):
-    options = ["--trust-io-uring"] if hazard == "pinned_pages_stay" else []
-    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, options=options))
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB))
 
 
 @pytest.mark.repeats
@@ -170,11 +169,18 @@ def test_vetted_pages_match_the_model(contain):
 
 
 def test_cold_pages_can_be_discarded_through_io_uring(contain):
-    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "ring_advice", "discard", 2 * LIMIT_MIB,
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "ring_advice", 2 * LIMIT_MIB,
                         options=["--trust-io-uring"]))
 
 
 @pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
-def test_a_guard_cannot_go_through_io_uring(contain):
-    outcome = contain(LIMIT_MIB * MIB, PROGRAMS / "ring_advice", "guard", 2 * LIMIT_MIB).finish()
-    assert "io_uring_setup" in outcome.log and os.strerror(errno.ENOSYS) in outcome.log
+def test_a_ring_that_cannot_be_restricted_is_not_made(contain):
+    """A debugger has the thread, or the command has inherited a ring that has no restrictions."""
+    hazard = (PROGRAMS / "hazards", "guard_through_a_ring", LIMIT_MIB)
+    with_ring = ("/usr/bin/python3", "-c", "import ctypes, os, sys; "
+                 f"ring = ctypes.CDLL(None).syscall({IO_URING_SETUP}, 1, bytes(120)); "
+                 "os.set_inheritable(ring, True); os.execv(sys.argv[1], sys.argv[1:])")
+    for container in (contain(1024 * MIB, "gdb", "-batch", "-ex", "run", "--args", *hazard),
+                      contain(LIMIT_MIB * MIB, *hazard, wrapper=with_ring)):
+        log = container.finish().log
+        assert "io_uring_setup" in log and os.strerror(errno.ENOSYS) in log

@@ -4,6 +4,7 @@
 #include <linux/io_uring.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
+#include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <cstddef>
 
 #include "container/helper/obstacles.h"
+#include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/tracing/tracee.h"
 
@@ -23,7 +25,7 @@ constexpr uint32_t kInstallGuard = 102;
 // The filter is known by how it refuses a guard at this address.
 constexpr uint32_t kSignatureAddress = 0x5911'1000;
 constexpr int signature(Rings rings) {
-  return rings == Rings::kDenied ? EALREADY : EINPROGRESS;
+  return rings == Rings::kTrusted ? EINPROGRESS : EALREADY;
 }
 
 // A process can make its calls through any of these ABIs.
@@ -48,13 +50,18 @@ struct Argument {
   uint32_t mask = ~0U;
 };
 constexpr Argument kIsPassword{3, kPassword};
+constexpr Argument kIsNoDescriptor{0, kCallToListener.arguments[0]};
 constexpr Argument kIsUserfaultfdRequest{1, UFFDIO << _IOC_TYPESHIFT, 0xffc0};
 constexpr Argument kIsRemap{2, SHM_REMAP, SHM_REMAP};
 constexpr Argument kIpcIsShmat{0, 21, 0xffff};
 
-// Adds a rule that applies unless an earlier one does. An error of zero allows the call.
+constexpr uint32_t refusal(int error) {
+  return SECCOMP_RET_ERRNO | error;
+}
+
+// Adds a rule that applies unless an earlier one does.
 void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
-              std::initializer_list<Argument> arguments, uint32_t error) {
+              std::initializer_list<Argument> arguments, uint32_t verdict) {
   constexpr size_t kLinesPerTest = 3;
   size_t tests_left = 2 + arguments.size();
   const auto require = [&](size_t offset, uint32_t value, uint32_t mask) {
@@ -68,8 +75,7 @@ void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
   for (const auto [index, value, mask] : arguments) {
     require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value, mask);
   }
-  code.push_back(
-      BPF_STMT(BPF_RET | BPF_K, error == 0 ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | error));
+  code.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
 }
 
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
@@ -85,11 +91,8 @@ Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
 // for any time. But the kernel keeps a record for each thread that has used one, and answers this
 // call with EINVAL only if there is none.
 Status check_never_used_ring(pid_t stopped_thread) {
-  constexpr uint32_t kIoWorker = 0x10;
-  constexpr uint32_t kAnyWorker = 0x4000;  // It runs only the kernel's code.
-  if (const uint32_t flags = thread_stat(stopped_thread).value_or(TaskStat{}).flags;
-      (flags & (kIoWorker | kAnyWorker)) != 0) {
-    return (flags & kIoWorker) != 0 ? obstacles::ring_in_the_way("has") : Status();
+  if (const TaskStat stat = thread_stat(stopped_thread).value_or(TaskStat{}); stat.is_worker()) {
+    return stat.is_io_worker() ? obstacles::ring_in_the_way("has") : Status();
   }
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction));
@@ -106,6 +109,39 @@ Status check_never_used_ring(pid_t stopped_thread) {
   return {};
 }
 
+// `install` makes the seccomp call with a filter and flags. Returns the listener's number, if any.
+Result<std::optional<int>> impose_early(Rings rings, bool may_restrict, const auto& install) {
+  if (on_this_kernel(rings) == Rings::kDenied && may_restrict) {
+    const Result<uint64_t> listener =
+        install(filter(Rings::kRestricted),
+                SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER);
+    if (listener) {
+      return std::optional(static_cast<int>(*listener));
+    }
+  }
+  TRY(install(filter(rings), SECCOMP_FILTER_FLAG_SPEC_ALLOW));
+  return std::optional<int>();
+}
+
+Result<uint64_t> install_in(Tracee& thread, const std::vector<sock_filter>& code, uint64_t flags) {
+  constexpr uint64_t kOnAllThreads = SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+  const auto bytes = std::as_bytes(std::span(code));
+  const uint64_t size = sizeof(sock_fprog) + bytes.size();
+  TRY_ASSIGN(
+      const uintptr_t scratch,
+      thread.call({SYS_mmap, {0, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS}}));
+  const uintptr_t code_address = scratch + sizeof(sock_fprog);
+  const sock_fprog program{static_cast<uint16_t>(code.size()),
+                           reinterpret_cast<sock_filter*>(code_address)};
+  Result<uint64_t> result = [&]() -> Result<uint64_t> {
+    TRY(write_memory(thread.id(), scratch, std::as_bytes(std::span(&program, 1))));
+    TRY(write_memory(thread.id(), code_address, bytes));
+    return thread.call({SYS_seccomp, {SECCOMP_SET_MODE_FILTER, flags | kOnAllThreads, scratch}});
+  }();
+  (void)thread.call({SYS_munmap, {scratch, size}});
+  return result;
+}
+
 }  // namespace
 
 Rings on_this_kernel(Rings wanted) {
@@ -118,20 +154,27 @@ std::vector<sock_filter> filter(Rings rings) {
   rings = on_this_kernel(rings);
   std::vector<sock_filter> code;
   add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
-           signature(rings));
-  add_rule(code, kNative, SYS_ioctl, {kIsPassword}, 0);
-  add_rule(code, kNative, SYS_userfaultfd, {kIsPassword}, 0);
-  add_rule(code, kI386, kI386Ipc, {kIpcIsShmat, kIsRemap}, EINVAL);
+           refusal(signature(rings)));
+  if (rings == Rings::kRestricted) {
+    add_rule(code, kNative, SYS_ioctl, {kIsNoDescriptor, kIsPassword}, SECCOMP_RET_USER_NOTIF);
+    add_rule(code, kNative, SYS_io_uring_setup, {kIsPassword}, SECCOMP_RET_ALLOW);
+    add_rule(code, kNative, SYS_io_uring_setup, {}, SECCOMP_RET_USER_NOTIF);
+  }
+  add_rule(code, kNative, SYS_ioctl, {kIsPassword}, SECCOMP_RET_ALLOW);
+  add_rule(code, kNative, SYS_userfaultfd, {kIsPassword}, SECCOMP_RET_ALLOW);
+  add_rule(code, kI386, kI386Ipc, {kIpcIsShmat, kIsRemap}, refusal(EINVAL));
   for (const Abi& abi : {kNative, kX32, kI386}) {
-    add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, EINVAL);
-    add_rule(code, abi, SYS_process_madvise, {{3, kInstallGuard}}, EINVAL);
-    add_rule(code, abi, abi.shmat, {kIsRemap}, EINVAL);
-    add_rule(code, abi, abi.userfaultfd, {}, EPERM);
-    add_rule(code, abi, abi.ioctl, {kIsUserfaultfdRequest}, EPERM);
+    add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, refusal(EINVAL));
+    add_rule(code, abi, SYS_process_madvise, {{3, kInstallGuard}}, refusal(EINVAL));
+    add_rule(code, abi, abi.shmat, {kIsRemap}, refusal(EINVAL));
+    add_rule(code, abi, abi.userfaultfd, {}, refusal(EPERM));
+    add_rule(code, abi, abi.ioctl, {kIsUserfaultfdRequest}, refusal(EPERM));
+    if (rings != Rings::kTrusted) {
+      add_rule(code, abi, SYS_io_uring_setup, {}, refusal(ENOSYS));
+    }
     if (rings == Rings::kDenied) {
-      for (const uint32_t call : {SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register}) {
-        add_rule(code, abi, call, {}, ENOSYS);
-      }
+      add_rule(code, abi, SYS_io_uring_enter, {}, refusal(ENOSYS));
+      add_rule(code, abi, SYS_io_uring_register, {}, refusal(ENOSYS));
     }
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
@@ -158,11 +201,36 @@ Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {
   return lacking;
 }
 
-bool impose_on_self(Rings rings) {
-  std::vector<sock_filter> code = filter(rings);
-  const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
-  return ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW,
-                   &program) == 0;
+Result<Fd> impose_on_self(Rings rings) {
+  const auto install = [](std::vector<sock_filter> code, uint64_t flags) -> Result<uint64_t> {
+    const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
+    const long result = ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program);
+    return result < 0 ? errno_failure("set a seccomp filter") : Result<uint64_t>(result);
+  };
+  // A ring that has been inherited has no restrictions.
+  const bool has_ring = has_descriptor(::gettid(), kRingName);
+  TRY_ASSIGN(const std::optional<int> listener, impose_early(rings, !has_ring, install));
+  return listener ? Fd(*listener) : Fd();
+}
+
+Result<Fd> impose_on(const Tracer::PtraceStop& stop, Rings rings) {
+  TRY_ASSIGN(const bool lacking, examine(stop, rings));
+  Fd listener;
+  const auto impose = [&](Tracee& thread) -> Status {
+    TRY_ASSIGN(const std::optional<int> theirs,
+               impose_early(rings, true, std::bind_front(install_in, std::ref(thread))));
+    if (theirs) {
+      Result<Fd> ours = borrow_descriptor(thread.id(), *theirs);
+      TRY(thread.call({SYS_close, {static_cast<uint64_t>(*theirs)}}));
+      TRY_ASSIGN(listener, std::move(ours));
+    }
+    return {};
+  };
+  if (lacking) {
+    TRY(stop.with_stopped_thread(kStopPatience,
+                                 [&](pid_t thread) { return Tracee::borrow(thread, impose); }));
+  }
+  return listener;
 }
 
 }  // namespace spillway::call_ban

@@ -1,26 +1,35 @@
 #pragma once
 
 #include <linux/filter.h>
+#include <sys/syscall.h>
 #include <sys/types.h>
 
 #include <vector>
 
 #include "base/result.h"
+#include "container/tracing/tracee.h"
 #include "container/tracing/tracer.h"
+#include "os/fd.h"
 
 // A seccomp filter that refuses the calls that would change a process's pages behind its pager:
 //
 // - MADV_GUARD_INSTALL (Linux 6.13) and shmat(SHM_REMAP) discard pages without an event. No filter
-//   sees that advice when it goes through an io_uring, so where there are guards, it may have none.
+//   sees that advice when it goes through an io_uring, so where there are guards, a
+//   process may have only rings that a RingRestrictor has made, or else none.
 // - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
 //   take evicted pages for holes, and the pager could take its mappings for its own.
 namespace spillway::call_ban {
 
-// As a fourth argument, which the kernel ignores, this lets the helper use a userfaultfd.
+// As a fourth argument, which the kernel ignores, this lets the pager's own calls through.
 constexpr uint32_t kPassword = 0x5911'3a7d;
+// A call that does nothing, but that a filter with a listener refers to it.
+constexpr SystemCall kCallToListener{SYS_ioctl, {~uint32_t{0}, 0, 0, kPassword}};
 
-// Trusted, if the operator vouches that no guard will go through one.
-enum class Rings : uint8_t { kDenied, kTrusted };
+enum class Rings : uint8_t {
+  kDenied,
+  kRestricted,  // io_uring_setup is referred to the filter's listener.
+  kTrusted,     // The operator vouches that no guard will go through one.
+};
 
 // On a kernel without MADV_GUARD_INSTALL a ring can do no harm, and so is always trusted.
 Rings on_this_kernel(Rings wanted);
@@ -31,7 +40,13 @@ std::vector<sock_filter> filter(Rings rings);
 // would come too late to keep those calls out of its memory.
 Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings);
 
-// For this thread, and whatever it starts or becomes. Needs CAP_SYS_ADMIN.
-bool impose_on_self(Rings rings);
+// These two are for a process that has yet to start the container's program, and so has no ring.
+// Where rings would be denied, they are restricted instead if the process can have a listener, and
+// the result is then that listener. They need the process to have CAP_SYS_ADMIN or no_new_privs.
+
+// For this thread, and whatever it starts or becomes.
+Result<Fd> impose_on_self(Rings rings);
+// For all the threads of a stopped process.
+Result<Fd> impose_on(const Tracer::PtraceStop& stop, Rings rings);
 
 }  // namespace spillway::call_ban

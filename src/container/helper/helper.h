@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "container/helper/call_ban.h"
+#include "container/helper/call_listener.h"
 #include "container/helper/fd_keep_alive.h"
 #include "container/range.h"
 #include "container/tracing/tracee.h"
@@ -50,7 +51,8 @@ class Helper {
   // See call_ban.h. Without CAP_SYS_ADMIN, the price is that the process gets no_new_privs.
   enum class Ban : uint8_t { kImposed, kImposedWithNoNewPrivileges };
   Result<Ban> ban_calls(call_ban::Rings rings);
-  Status map_keep_alive(const FdKeepAlive& keep_alive);
+  // `listener` is the container's, or null if it has none.
+  Status map_keep_alive(const FdKeepAlive& keep_alive, CallListener* listener);
   Status keep(const Fd& userfaultfd);
   // Gives up user, groups, capabilities, and every system call but those behind the methods below.
   Status confine();
@@ -82,7 +84,7 @@ class Helper {
 
   Status start(Tracee& thread);
   Result<int> send_descriptor(const Fd& descriptor);
-  Result<uint64_t> plant_descriptor(const Fd& descriptor);
+  Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);
   Status drop_identity();
   Status run(const List& list);

@@ -6,7 +6,6 @@
 #include <linux/close_range.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
@@ -14,8 +13,6 @@
 #include <sys/random.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
-
-#include <thread>
 
 #include "container/helper/call_ban.h"
 #include "container/helper/helper.h"
@@ -63,26 +60,6 @@ Result<Fd> borrow_genuine(pid_t helper, uint64_t descriptor, std::string_view ki
     return failure("it has put another file in the place of its {}", kind);
   }
   return ours;
-}
-
-// Makes the descriptor the result of the call that the listener hears of. A stop withdraws that
-// call, and it then comes again.
-void answer_with(const std::stop_token& over, const Fd& listener, int descriptor) {
-  constexpr int kOverCheckMilliseconds = 1;
-  while (!over.stop_requested()) {
-    pollfd wait{listener.get(), POLLIN};
-    seccomp_notif call{};
-    if (::poll(&wait, 1, kOverCheckMilliseconds) > 0 && wait.revents == POLLIN &&
-        ::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) == 0) {
-      seccomp_notif_addfd answer{.id = call.id,
-                                 .flags = SECCOMP_ADDFD_FLAG_SEND,
-                                 .srcfd = static_cast<uint32_t>(descriptor)};
-      if (::ioctl(listener.get(), SECCOMP_IOCTL_NOTIF_ADDFD, &answer) >= 0 ||
-          (errno != ENOENT && errno != ESRCH)) {
-        return;  // Closing the listener fails a call that is still waiting.
-      }
-    }
-  }
 }
 
 auto seccomp_filter(pid_t own_id) {
@@ -281,7 +258,8 @@ Status Helper::impose_call_ban(call_ban::Rings rings) {
 
 // An io_uring cannot be sent over a socket, and the program's seccomp filter may forbid making one.
 // But the answer to a call that the helper's own filter refers to us can carry any descriptor.
-Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor) {
+// If the process has a listener already, that may be the container's, which does as well.
+Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor, CallListener* shared) {
   const std::array<sock_filter, 6> filter = {
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 0, 3),
@@ -296,17 +274,25 @@ Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor) {
       list, {SYS_seccomp,
              {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, list.attach(program)}});
   if (!theirs && theirs.error().code == EBUSY) {
-    return failure("its seccomp filter already has a listener, and there can be only one");
+    const auto call = [this] { return run_one(call_ban::kCallToListener); };
+    const Error not_ours{EBADF};
+    Result<uint64_t> planted =
+        shared != nullptr ? shared->hand_over(descriptor, id_, call) : not_ours;
+    if (!planted && planted.error().code == EBADF) {
+      return failure("its seccomp filter already has a listener, and there can be only one");
+    }
+    return planted;
   }
   TRY(theirs);
   TRY_ASSIGN(Fd listener, borrow_genuine(id_, *theirs, "seccomp notify"));
   TRY(run_one({SYS_close, {*theirs}}));
-  const std::jthread answerer(answer_with, std::move(listener), descriptor.get());
-  return run_one({SYS_close, {kNoFile}});
+  return CallListener(std::move(listener)).hand_over(descriptor, id_, [this] {
+    return run_one({SYS_close, {kNoFile}});
+  });
 }
 
-Status Helper::map_keep_alive(const FdKeepAlive& keep_alive) {
-  TRY_ASSIGN(const uint64_t ring, plant_descriptor(keep_alive.ring()));
+Status Helper::map_keep_alive(const FdKeepAlive& keep_alive, CallListener* listener) {
+  TRY_ASSIGN(const uint64_t ring, plant_descriptor(keep_alive.ring(), listener));
   const auto mapped = run_one({SYS_mmap, {0, kPageSize, PROT_NONE, MAP_SHARED, ring}});
   TRY(run_one({SYS_close, {ring}}));
   TRY(mapped);

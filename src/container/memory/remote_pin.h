@@ -12,8 +12,8 @@ namespace spillway {
 // read, stalled on a destination that is missing.
 class RemotePin {
  public:
-  // At most 2 MiB, which must not be registered with a userfaultfd. Holes are filled with the zero
-  // page.
+  // At most 2 MiB. Holes are filled with the zero page, or by the pager if the range is registered
+  // with its userfaultfd, and then this waits for the pager.
   static Result<RemotePin> take(pid_t thread, Range range);
 
  private:

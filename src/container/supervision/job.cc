@@ -1,5 +1,6 @@
 #include "container/supervision/job.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
@@ -46,11 +47,31 @@ sigset_t signals_to_pass_on() {
   return signals;
 }
 
+// For the child. It sets the filter while it has the privilege, or else attach() tries again, and
+// writes the number of any listener to its parent. That descriptor stays open until the exec.
+Fd ban_calls(call_ban::Rings rings, Fd to_parent) {
+  Result<Fd> listener = call_ban::impose_on_self(rings);
+  if (!listener || !*listener) {
+    return {};
+  }
+  const int number = listener->get();
+  (void)!::write(to_parent.get(), &number, sizeof number);
+  return *std::move(listener);
+}
+
+// Without its listener, the filter denies io_uring.
+Fd listener_of(pid_t child, const Fd& from_child) {
+  int number = 0;
+  if (::read(from_child.get(), &number, sizeof number) != sizeof number) {
+    return {};
+  }
+  Result<Fd> listener = borrow_descriptor(child, number);
+  return listener ? *std::move(listener) : Fd();
+}
+
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
-                         const sigset_t& mask, call_ban::Rings rings,
-                         const std::function<Status()>& prepare) {
+                         const sigset_t& mask, const std::function<Status()>& prepare) {
   const std::vector<char*> argv = to_argv(command);
-  call_ban::impose_on_self(rings);  // While we have the privilege. Else attach() tries again.
   const bool entered = ::write(entrance.get(), "0", 1) == 1;
   if (const Status prepared = entered ? prepare() : Status(); !prepared) {
     fmt::print(stderr, "spillway: cannot confine {}: {}\n", command[0], prepared.error().message);
@@ -75,6 +96,12 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   ::sigprocmask(SIG_BLOCK, &passed_on, &original);
   Fd signals(::signalfd(-1, &passed_on, SFD_CLOEXEC | SFD_NONBLOCK));
   Fd go(::eventfd(0, EFD_CLOEXEC));
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) < 0) {
+    return errno_failure("start {}", command[0]);
+  }
+  const Fd from_child(ends[0]);
+  Fd to_parent(ends[1]);
   // If our caller ignores SIGCHLD, the kernel would throw the command's status away.
   const auto on_child = std::signal(SIGCHLD, SIG_DFL);
   const pid_t process = ::fork();
@@ -83,12 +110,15 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    become(command, entrance, go, original, rings, [&] {
+    const Fd listener = ban_calls(rings, std::move(to_parent));
+    become(command, entrance, go, original, [&] {
       return shown_limit == 0 ? Status() : show_limit_to_self(cgroup.version(), shown_limit);
     });
   }
+  to_parent.reset();
   TRY_ASSIGN(Fd handle, open_pidfd(process));
-  return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go));
+  return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go),
+             listener_of(process, from_child));
 }
 
 // Zero if there is none to pass on. What the terminal sends, the command has had already.

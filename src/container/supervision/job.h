@@ -25,17 +25,21 @@ class Job {
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
                            call_ban::Rings rings, uint64_t shown_limit);
 
+  // The listener of the command's seccomp filter, if it has one. Call it once, before wait().
+  Fd take_listener() { return std::move(listener_); }
+
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.
   Outcome wait() const;
 
  private:
-  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go)
+  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd listener)
       : cgroup_(cgroup),
         process_(process),
         handle_(std::move(handle)),
         signals_(std::move(signals)),
-        go_(std::move(go)) {}
+        go_(std::move(go)),
+        listener_(std::move(listener)) {}
 
   int next_signal() const;
   void wait_for_orphans() const;
@@ -45,6 +49,7 @@ class Job {
   Fd handle_;
   Fd signals_;
   Fd go_;
+  Fd listener_;
 };
 
 }  // namespace spillway

@@ -217,7 +217,7 @@ std::optional<pid_t> TracedThreads::stopped_thread(bool any_will_do) const {
     }
   }
   for (const auto& [id, thread] : threads_) {
-    if (thread.state == State::kStopped) {
+    if (thread.state == State::kStopped && !thread_stat(id).value_or(TaskStat{}).is_worker()) {
       return id;
     }
   }

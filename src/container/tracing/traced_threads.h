@@ -40,6 +40,8 @@ class TracedThreads {
   // Ends the transfers that release() is seeing through, so that it need not wait for them.
   void cut_remainders_short();
   bool empty() const { return threads_.empty(); }
+  bool has(pid_t id) const { return threads_.contains(id); }
+  bool is_stopped(pid_t id) const { return has(id) && threads_.at(id).state == State::kStopped; }
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
@@ -49,6 +51,7 @@ class TracedThreads {
   // All the threads, if all have stopped.
   std::optional<std::vector<pid_t>> all_stopped() const;
   // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.
+  // Never one of the kernel's workers, which cannot be made to run a system call.
   std::optional<pid_t> stopped_thread(bool any_will_do) const;
 
  private:

@@ -54,6 +54,14 @@ Result<Tracee> Tracee::take(pid_t thread, uintptr_t instruction, Filter filter) 
   return tracee;
 }
 
+Status Tracee::borrow(pid_t thread, const std::function<Status(Tracee&)>& job) {
+  TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(thread));
+  TRY_ASSIGN(Tracee tracee, take(thread, instruction));
+  Status done = job(tracee);
+  TRY(tracee.give_back());
+  return done;
+}
+
 // A thread stopped inside an rseq critical section must resume at its abort handler. The kernel
 // would see to that, but forgets the section once the thread has run elsewhere.
 void Tracee::leave_restartable_sequence() {
@@ -145,6 +153,11 @@ Status Tracee::write_code(uintptr_t address, std::span<const std::byte> code) co
     }
   }
   return {};
+}
+
+void Tracee::set_call_result(int64_t result) {
+  registers_.rax = result;
+  registers_.orig_rax = -1;
 }
 
 Status Tracee::give_back() {

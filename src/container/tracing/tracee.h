@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "base/result.h"
@@ -28,6 +29,9 @@ class Tracee {
   static Result<Tracee> take(pid_t thread, uintptr_t instruction,
                              Filter filter = Filter::kSuspended);
 
+  // Takes the thread, runs `job`, and gives the thread back whether or not that has failed.
+  static Status borrow(pid_t thread, const std::function<Status(Tracee&)>& job);
+
   pid_t id() const { return thread_; }
   // Whether the filter really is suspended.
   bool unfiltered() const { return unfiltered_; }
@@ -40,6 +44,8 @@ class Tracee {
   // Writes even where the process itself may not.
   Status write_code(uintptr_t address, std::span<const std::byte> code) const;
 
+  // The call in which the thread was stopped will return this, instead of being restarted.
+  void set_call_result(int64_t result);
   // Leaves the thread stopped as it was found.
   Status give_back();
   // Lets a new thread go from `start`, with every signal blocked.

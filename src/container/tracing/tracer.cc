@@ -234,6 +234,20 @@ Status Tracer::PtraceStop::with_stopped_thread(Duration patience,
   });
 }
 
+Status Tracer::PtraceStop::with_thread(pid_t thread, Duration patience,
+                                       const std::function<Status(pid_t)>& job) const {
+  TracedThreads& threads = session_->threads;
+  return session_->call_until(patience, [&]() -> std::optional<Status> {
+    if (!threads.has(thread)) {
+      (void)threads.interrupt_all(session_->spared);  // It may be newer than the stop.
+    }
+    if (!threads.has(thread)) {
+      return Error{ESRCH, fmt::format("thread {} cannot be traced", thread)};
+    }
+    return threads.is_stopped(thread) ? std::optional(job(thread)) : std::nullopt;
+  });
+}
+
 Status Tracer::PtraceStop::with_each_thread(Duration patience,
                                             const std::function<Status(pid_t)>& job) const {
   TracedThreads& threads = session_->threads;

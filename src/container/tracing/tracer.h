@@ -38,6 +38,9 @@ class Tracer {
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
     // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
+    // The same for one particular thread. ESRCH if it has exited or cannot be traced.
+    Status with_thread(pid_t thread, Duration patience,
+                       const std::function<Status(pid_t)>& job) const;
     // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.

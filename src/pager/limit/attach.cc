@@ -45,7 +45,7 @@ bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
 }
 
 // EBUSY if the process has inherited the pager's userfaultfds.
-Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
+Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallListener* listener) {
   TRY_ASSIGN(Fd first, helper.new_userfaultfd());
   TRY_ASSIGN(Fd second, helper.new_userfaultfd());
   TRY_ASSIGN(Userfaultfd faults, Userfaultfd::enable(std::move(first), Userfaultfd::Events::kAll));
@@ -59,7 +59,7 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
     return obstacles::own_userfaultfd();
   }
   TRY_ASSIGN(std::shared_ptr<FdKeepAlive> keep_alive, spaces.keep_alive());
-  TRY(helper.map_keep_alive(*keep_alive));
+  TRY(helper.map_keep_alive(*keep_alive, listener));
   TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
   TRY(helper.map_empty_file(pages.start, kCoreWarning));
   const uintptr_t name_page = pages.start + kPageSize;
@@ -74,12 +74,13 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces) {
 
 // A forked child can run before its space is listed, or before there is memory for its name. It
 // must not get a second space: pages that one evicted, the other would fill with zeros.
-Result<SpaceRegistry::Pointer> find_or_make_space(Helper& helper, SpaceRegistry& spaces) {
+Result<SpaceRegistry::Pointer> find_or_make_space(Helper& helper, SpaceRegistry& spaces,
+                                                  CallListener* listener) {
   for (const Instant deadline = monotonic_now() + kNamePatience; true;) {
     if (SpaceRegistry::Pointer known = spaces.identify(helper.id())) {
       return known;
     }
-    auto handles = make_handles(helper, spaces);
+    auto handles = make_handles(helper, spaces, listener);
     if (handles) {
       return spaces.add_new(*std::move(handles));
     }
@@ -102,10 +103,10 @@ Status ban_calls(pid_t process, Helper& helper, call_ban::Rings rings) {
 }
 
 Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Helper>& helper,
-                                             SpaceRegistry& spaces) {
+                                             SpaceRegistry& spaces, CallListener* listener) {
   TRY_ASSIGN(MemoryView view, MemoryView::open(helper->id()));
   // Only now is it certain which memory this is: until it stopped, the process could exec.
-  TRY_ASSIGN(SpaceRegistry::Pointer space, find_or_make_space(*helper, spaces));
+  TRY_ASSIGN(SpaceRegistry::Pointer space, find_or_make_space(*helper, spaces, listener));
   if (const auto earlier = space->process().injected(); earlier && earlier->helper->alive()) {
     return failure("it shares its memory with process {}", space->process().pid());
   }
@@ -172,7 +173,7 @@ uint64_t unregistered_bytes_of(const PagedSpace& space, const InjectedContext& i
 
 Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
                                       SpaceRegistry& spaces, call_ban::Rings rings,
-                                      AttachExtent extent) {
+                                      CallListener* listener, AttachExtent extent) {
   stop.wait_until_begun();
   std::unique_ptr<Helper> helper;
   bool filtered = false;
@@ -193,7 +194,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
   const Status injected =
       needs_ban ? stop.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
   const Status banned = injected && *needs_ban ? ban_calls(process, *helper, rings) : injected;
-  auto space = banned ? attach_helper(process, helper, spaces) : banned.error();
+  auto space = banned ? attach_helper(process, helper, spaces, listener) : banned.error();
   if (space && extent == AttachExtent::kHelperAndMappings) {
     register_new_mappings(**space, 0, ChurnExemptions());
   }

@@ -14,10 +14,10 @@ enum class AttachExtent : uint8_t {
 
 // Gives a stopped process a helper, and userfaultfds too unless it has inherited them. That takes a
 // millisecond or two. An error's code is ESRCH if it has exited, ECANCELED if it needs no helper
-// after all, and ENOMEM or ETIMEDOUT if another try may succeed.
+// after all, and ENOMEM or ETIMEDOUT if another try may succeed. `listener` may be null.
 Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
                                       SpaceRegistry& spaces, call_ban::Rings rings,
-                                      AttachExtent extent);
+                                      CallListener* listener, AttachExtent extent);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map. It
 // leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in small

@@ -255,7 +255,7 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
     member.attaching = std::async(
         std::launch::async,
         [this, process, extent](Tracer::PtraceStop stop) {
-          auto space = attach(process, stop, path_.spaces, path_.rings, extent);
+          auto space = attach(process, stop, path_.spaces, path_.rings, path_.listener, extent);
           if (space) {
             path_.core_ban.admit(process);
           }

@@ -22,7 +22,8 @@ struct AttachPath {
   MemoryBudget& budget;
   CoreBan& core_ban;
   Counters& counters;
-  call_ban::Rings rings;
+  call_ban::Rings rings;   // For a process that does not have the filter yet.
+  CallListener* listener;  // Of the filter that the container started with, or null.
 };
 
 // The thread that scans the container's processes: it attaches to new ones, and registers their new

@@ -5,7 +5,7 @@ endif()
 
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/programs)
 
-add_library(program_kit STATIC kit/expect.cc kit/pages.cc kit/system.cc)
+add_library(program_kit STATIC kit/expect.cc kit/pages.cc kit/ring.cc kit/system.cc)
 target_include_directories(program_kit PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(program_kit PUBLIC fmt::fmt-header-only Threads::Threads)
 compile_by_folder(program_kit)

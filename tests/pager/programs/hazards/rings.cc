@@ -1,0 +1,102 @@
+// Programs that use io_uring.
+
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <utility>
+
+#include "hazard.h"
+#include "kit/ring.h"
+
+namespace programs {
+namespace {
+
+constexpr std::array<uint32_t, 4> kKindsOfRing = {
+    0, IORING_SETUP_SQPOLL, IORING_SETUP_R_DISABLED,
+    IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN};
+
+// The ring must work, and either refuse a guard or leave zeros behind it.
+void try_guard(const Ring& ring, Pages& pages) {
+  EXPECT(ring.perform({.opcode = IORING_OP_NOP}) == 0, "the ring does not work");
+  const int result = ring.advise(pages, kInstallGuard);
+  EXPECT(result == 0 || result == -EACCES || result == -EINVAL, "the guard gave {}", result);
+  if (result == 0) {
+    EXPECT(ring.advise(pages, kRemoveGuard) == 0, "the guard cannot be removed");
+    pages.now_zeros();
+  }
+}
+
+HAZARD(guard_through_a_ring) {
+  const Ring early;
+  Pages pages = spilled();
+  const auto try_every_kind = [&] {
+    for (const uint32_t flags : kKindsOfRing) {
+      try_guard(Ring(flags), pages);
+    }
+    try_guard(early, pages);
+    pages.check_all();
+  };
+  join_child(in_child(try_every_kind));
+  try_every_kind();
+}
+
+HAZARD(rings_are_made_amid_signals_and_paging) {
+  constexpr size_t kThreads = 4;
+  constexpr size_t kRingsEach = 20;
+  Pages pages = spilled();
+  struct sigaction ignore {};
+  ignore.sa_handler = [](int) {};
+  ignore.sa_flags = SA_RESTART;
+  SYS(sigaction(SIGALRM, &ignore, nullptr));
+  const itimerval often{{.tv_usec = 1000}, {.tv_usec = 1000}};
+  SYS(setitimer(ITIMER_REAL, &often, nullptr));
+  const int lowest_free = SYS(dup(0));
+  SYS(close(lowest_free));
+  in_threads(kThreads, [&](size_t thread) {
+    Pages own = Pages::map(1);
+    for (size_t i = 0; i < kRingsEach; ++i) {
+      own.write_all();
+      try_guard(Ring(kKindsOfRing[i % kKindsOfRing.size()]), own);
+      own.check_all();
+      pages.check((thread * kRingsEach + i) * pages.count() / (kThreads * kRingsEach));
+    }
+  });
+  for (int descriptor = lowest_free; descriptor <= lowest_free + int{kThreads}; ++descriptor) {
+    EXPECT(close(descriptor) < 0, "descriptor {} was left open", descriptor);
+  }
+  EXPECT(syscall(SYS_io_uring_setup, 1, nullptr) < 0 && errno == EFAULT, "no EFAULT");
+  io_uring_params parameters{};
+  EXPECT(syscall(SYS_io_uring_setup, 0, &parameters) < 0 && errno == EINVAL, "no EINVAL");
+  EXPECT(parameters.flags == 0, "a failed call left the flags {:#x}", parameters.flags);
+}
+
+// The transfers are done by the kernel's polling thread and its workers, not the program's thread.
+HAZARD(ring_writes_and_reads_cold_pages) {
+  constexpr size_t kStep = 16;  // As many pages as a pipe holds.
+  const Ring ring(IORING_SETUP_SQPOLL);
+  const Pipe pipe;
+  const auto transfer = [&](uint8_t opcode, int descriptor, const Pages& pages, size_t first) {
+    io_uring_sqe request{.opcode = opcode, .fd = descriptor};
+    request.flags = first / kStep % 2 == 0 ? IOSQE_ASYNC : 0;
+    request.addr = reinterpret_cast<uintptr_t>(pages.at(first));
+    request.len = kStep * kPage;
+    const int result = ring.perform(request);
+    EXPECT(std::cmp_equal(result, request.len), "operation {} gave {}", opcode, result);
+  };
+  const Pages source = spilled();
+  Pages copy = spilled();
+  for (size_t first = 0; first + kStep <= source.count(); first += kStep) {
+    transfer(IORING_OP_WRITE, pipe.writing_end(), source, first);
+    transfer(IORING_OP_READ, pipe.reading_end(), copy, first);
+    for (size_t page = first; page < first + kStep; ++page) {
+      copy.now_holds(page, source.tag(page));
+    }
+  }
+  copy.check_all();
+}
+
+}  // namespace
+}  // namespace programs

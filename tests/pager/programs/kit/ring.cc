@@ -1,0 +1,51 @@
+#include "kit/ring.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "kit/expect.h"
+
+namespace programs {
+
+Ring::Ring(uint32_t flags) : layout_{.flags = flags} {
+  constexpr int kShared = MAP_SHARED | MAP_POPULATE;
+  fd_ = static_cast<int>(SYS(syscall(SYS_io_uring_setup, 1, &layout_)));
+  EXPECT(layout_.flags == flags, "the flags {:#x} came back as {:#x}", flags, layout_.flags);
+  queues_ = static_cast<char*>(SYS(mmap(nullptr, kPage, kReadWrite, kShared, fd_, 0)));
+  request_ = static_cast<io_uring_sqe*>(
+      SYS(mmap(nullptr, kPage, kReadWrite, kShared, fd_, IORING_OFF_SQES)));
+  if ((flags & IORING_SETUP_R_DISABLED) != 0) {
+    SYS(syscall(SYS_io_uring_register, fd_, IORING_REGISTER_ENABLE_RINGS, nullptr, 0));
+  }
+}
+
+Ring::~Ring() {
+  SYS(munmap(queues_, kPage));
+  SYS(munmap(request_, kPage));
+  SYS(close(fd_));
+}
+
+int Ring::perform(const io_uring_sqe& request) const {
+  *request_ = request;
+  ++counter(layout_.sq_off.tail);
+  SYS(syscall(SYS_io_uring_enter, fd_, 1, 0, IORING_ENTER_SQ_WAKEUP, nullptr, 0));
+  while (counter(layout_.cq_off.head) == counter(layout_.cq_off.tail)) {
+    syscall(SYS_io_uring_enter, fd_, 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
+  }
+  const auto* answers = reinterpret_cast<const io_uring_cqe*>(queues_ + layout_.cq_off.cqes);
+  return answers[counter(layout_.cq_off.head)++ % layout_.cq_entries].res;
+}
+
+int Ring::advise(const Pages& pages, int advice) const {
+  io_uring_sqe request{.opcode = IORING_OP_MADVISE};
+  request.addr = reinterpret_cast<uintptr_t>(pages.at(0));
+  request.len = pages.bytes();
+  request.fadvise_advice = advice;
+  return perform(request);
+}
+
+std::atomic_ref<uint32_t> Ring::counter(uint32_t offset) const {
+  return std::atomic_ref(*reinterpret_cast<uint32_t*>(queues_ + offset));
+}
+
+}  // namespace programs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <linux/io_uring.h>
+
+#include <atomic>
+#include <cstdint>
+
+#include "kit/pages.h"
+
+namespace programs {
+
+// An io_uring that carries one request at a time. Failing to make it fails the program.
+class Ring {
+ public:
+  // `flags` are those of io_uring_setup. A ring that is made disabled is then enabled.
+  explicit Ring(uint32_t flags = 0);
+  ~Ring();
+  Ring(const Ring&) = delete;
+  Ring& operator=(const Ring&) = delete;
+
+  // These wait for the result, which is negative for an error.
+  int perform(const io_uring_sqe& request) const;
+  int advise(const Pages& pages, int advice) const;
+
+ private:
+  std::atomic_ref<uint32_t> counter(uint32_t offset) const;
+
+  io_uring_params layout_{};
+  int fd_;
+  char* queues_;
+  io_uring_sqe* request_;
+};
+
+}  // namespace programs
