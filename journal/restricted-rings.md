@@ -48,6 +48,9 @@ rings, paged out 186 MiB and gave the right digest.
   cannot make a system call. By reading, that needed the first thread to be slow to stop. It now passes them over.
 - The injected call must not fault: the tracer would wait for a page, and whoever brings it may be waiting for the
   tracer. So its parameters are pinned, and `IORING_SETUP_NO_MMAP` is refused.
+- At first the injected calls ran with the program's seccomp filter suspended, as the helper's do. By reading, a program that
+  Docker denies io_uring could then have got a ring, by looking interrupted in `io_uring_setup` just as we stopped it.
+  They now run under its filter.
 - Our first hazard for reads and writes used a file, and got a short write in 3 runs of 36. We suspected our ptrace
   stops. With an `fdatasync` after every 2 MiB there was none in 72, so it was the dirty page cache of cgroup v1.
   The hazard now uses a pipe.

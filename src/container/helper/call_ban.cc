@@ -227,8 +227,9 @@ Result<Fd> impose_on(const Tracer::PtraceStop& stop, Rings rings) {
     return {};
   };
   if (lacking) {
-    TRY(stop.with_stopped_thread(kStopPatience,
-                                 [&](pid_t thread) { return Tracee::borrow(thread, impose); }));
+    TRY(stop.with_stopped_thread(kStopPatience, [&](pid_t thread) {
+      return Tracee::borrow(thread, Tracee::Filter::kSuspended, impose);
+    }));
   }
   return listener;
 }

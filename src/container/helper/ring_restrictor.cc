@@ -113,9 +113,11 @@ class RingSetup {
     return write_memory(thread_, flags_address(), std::as_bytes(std::span(&flags, 1)));
   }
 
+  // A program can pose as being in this call. If its own filter denies io_uring, that must hold.
   Status with_tracee(const std::function<Status(Tracee&)>& job) const {
-    return stop_.with_thread(thread_, kCallerStopPatience,
-                             [&](pid_t) { return Tracee::borrow(thread_, job); });
+    return stop_.with_thread(thread_, kCallerStopPatience, [&](pid_t) {
+      return Tracee::borrow(thread_, Tracee::Filter::kKept, job);
+    });
   }
 
   Result<uint64_t> make_disabled_ring(Restrictions allowed, bool then_enable) const {

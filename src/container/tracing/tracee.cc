@@ -54,9 +54,9 @@ Result<Tracee> Tracee::take(pid_t thread, uintptr_t instruction, Filter filter) 
   return tracee;
 }
 
-Status Tracee::borrow(pid_t thread, const std::function<Status(Tracee&)>& job) {
+Status Tracee::borrow(pid_t thread, Filter filter, const std::function<Status(Tracee&)>& job) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(thread));
-  TRY_ASSIGN(Tracee tracee, take(thread, instruction));
+  TRY_ASSIGN(Tracee tracee, take(thread, instruction, filter));
   Status done = job(tracee);
   TRY(tracee.give_back());
   return done;

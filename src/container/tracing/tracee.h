@@ -30,7 +30,7 @@ class Tracee {
                              Filter filter = Filter::kSuspended);
 
   // Takes the thread, runs `job`, and gives the thread back whether or not that has failed.
-  static Status borrow(pid_t thread, const std::function<Status(Tracee&)>& job);
+  static Status borrow(pid_t thread, Filter filter, const std::function<Status(Tracee&)>& job);
 
   pid_t id() const { return thread_; }
   // Whether the filter really is suspended.
