@@ -30,6 +30,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 | [what-the-kernel-does-not-tell](what-the-kernel-does-not-tell.md) | Guard regions and core dumps. |
 | [restricted-rings](restricted-rings.md) | Paging programs that use io_uring. |
 | [asking-before-reading](asking-before-reading.md) | Knowing what a call did, and when, before its thread can go on. |
+| [cpu-cap](cpu-cap.md) | Capping the pager's processor time. |
 | [holding-the-limit](holding-the-limit.md) | Growth that the pager cannot gate. |
 | [cgroup-v2](cgroup-v2.md) | Why `memory.high` is not a brake. |
 

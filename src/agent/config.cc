@@ -188,6 +188,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_borrowing(in, config.terms);
     in.path("attach_under", config.attach_under);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
+    read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);
     in.flag("trust_io_uring", config.trust_io_uring);
     in.flag("partial_cores", config.partial_cores);
     read_serf(in, config);

@@ -27,6 +27,7 @@ struct AgentConfig {
   Path watched_cgroup;          // Empty to watch the whole host.
   Path attach_under;            // Empty to look for no containers.
   uint32_t total_multiple = 8;  // Zero for no total.
+  Cpus pager_cpus;
   bool trust_io_uring = false;
   bool partial_cores = false;
 };

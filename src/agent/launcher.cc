@@ -39,6 +39,9 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
   if (request.process != 0) {
     words.push_back(fmt::format("--first-process={}", request.process));
   }
+  if (request.pager_cpus.is_limited()) {
+    words.push_back("--pager-cpus=" + request.pager_cpus.to_string());
+  }
   if (!request.name.empty()) {
     words.push_back("--name=" + request.name);
   }
@@ -54,7 +57,10 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
 }  // namespace
 
 Launcher::Launcher(EventLoop& loop, const AgentConfig& config)
-    : loop_(loop), command_(common_command(config)), total_multiple_(config.total_multiple) {}
+    : loop_(loop),
+      command_(common_command(config)),
+      total_multiple_(config.total_multiple),
+      pager_cpus_(config.pager_cpus) {}
 
 Result<Launcher::CgroupId> Launcher::identify(const Path& cgroup) {
   struct stat status {};
@@ -99,6 +105,7 @@ void Launcher::launch_if_new(const Path& cgroup) {
 }
 
 void Launcher::start(CgroupId id, Order order) {
+  order.request.pager_cpus = std::min(order.request.pager_cpus, pager_cpus_);
   Child& child = children_[id] = {.order = std::move(order)};
   if (const Status spawned = spawn(id, child); !spawned) {
     if (child.pid != 0) {  // It has no terms yet, so it has not touched the container.

@@ -53,6 +53,7 @@ class Launcher {
   EventLoop& loop_;
   const std::vector<std::string> command_;  // What is the same for every container.
   const uint32_t total_multiple_;
+  const Cpus pager_cpus_;
   std::map<CgroupId, Child> children_;
   std::map<CgroupId, Instant> retry_at_;
 };

@@ -20,6 +20,7 @@ struct AttachOptions {
   bool announce = false;
   uint32_t first_process = 0;
   pager::SizeOptions size;
+  Cpus pager_cpus;
   pager::UnsafeOptions unsafe;
   BorrowerOptions borrower;
 };
@@ -150,7 +151,7 @@ Result<int> attach(AttachOptions& options) {
   Fd listener =
       ban_calls_early(cgroup, static_cast<pid_t>(options.first_process), options.unsafe.rings());
   {
-    Pager pager(cgroup, *limit, options.size, *loop, borrower->store(),
+    Pager pager(cgroup, *limit, options.size, options.pager_cpus, *loop, borrower->store(),
                 std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe,
                 std::move(listener));
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
@@ -175,6 +176,7 @@ void add_attach_command(Command program) {
                "Kill the container if it uses more than this, here and elsewhere together");
   command.number("--total-multiple", options->size.total_multiple,
                  "The same, as a multiple of the cgroup's limit");
+  command.pager_cpus(options->pager_cpus);
   add_borrower_options(command, options->borrower, "the cgroup's");
   command.number(
       "--first-process", options->first_process,

@@ -161,4 +161,14 @@ void Command::protection(std::optional<Protection>& target) {
   option("--protection", "P", parse, "2 or 3 copies, or k+m such as 4+2 (default: the agent's)");
 }
 
+void Command::pager_cpus(Cpus& target) {
+  const auto parse = [&target](std::string_view text) -> Status {
+    TRY_ASSIGN(target, Cpus::parse(text));
+    return {};
+  };
+  option(
+      "--pager-cpus", "N", parse,
+      "The most CPUs for the pager to use, such as 0.5; past that, faults wait (default: no cap)");
+}
+
 }  // namespace spillway

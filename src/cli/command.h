@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cpus.h"
 #include "base/result.h"
 #include "os/file.h"
 #include "volume/protection.h"
@@ -52,6 +53,8 @@ class Command {
   void agent_socket(Path& target);
   // --protection P.
   void protection(std::optional<Protection>& target);
+  // --pager-cpus N.
+  void pager_cpus(Cpus& target);
 
  private:
   struct Line {

@@ -24,6 +24,7 @@ constexpr uint64_t kSmallestLimitForHugePages = 256 * kMiB;
 struct RunOptions {
   uint64_t memory = 0;
   uint64_t total = 0;
+  Cpus pager_cpus;
   Path report;
   Path trace;
   bool demand_only = false;
@@ -48,12 +49,13 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   const Instant start = monotonic_now();
   TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
   Pager pager(cgroup, options.memory, {.total = options.total, .lender = borrower.local_lender()},
-              loop, borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower),
-              options.unsafe, job.take_listener(), std::move(debug));
+              options.pager_cpus, loop, borrower.store(),
+              std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,
+              job.take_listener(), std::move(debug));
   const Job::Outcome outcome = job.wait();
   const Duration wall = monotonic_now() - start;
   if (::isatty(STDERR_FILENO) != 0) {
-    const std::string summary = format_summary(pager.counters(), wall);
+    const std::string summary = format_summary(pager, wall);
     std::fputs(summary.c_str(), stderr);  // The terminal may have gone, and that is no error.
   }
   if (!options.report.empty()) {
@@ -117,6 +119,7 @@ void add_run_command(Command program) {
   command.size("--total", options->total,
                "The limit that the command sees, and the most that it may use here and elsewhere "
                "together; past it, it is killed (default: none)");
+  command.pager_cpus(options->pager_cpus);
   add_borrower_options(command, options->borrower, "the command's");
   command.path("--report", options->report, "Write faults, waits, bytes and costs here, as JSON");
   command.path("--trace", options->trace, "Write every fault, page-in and eviction here");

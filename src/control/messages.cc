@@ -41,6 +41,7 @@ void describe(AttachRequest& request, auto&& field) {
   field("protection", request.protection);
   field("borrow_limit", request.borrow_limit);
   field("disk_limit", request.disk_limit);
+  field("pager_cpus", request.pager_cpus);
   field("trust_io_uring", request.trust_io_uring);
 }
 

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/cpus.h"
 #include "base/local_loan.h"
 #include "donor/donor.h"
 #include "os/system_environment.h"
@@ -44,6 +45,7 @@ struct AttachRequest {
   std::string protection;  // Empty for the agent's.
   uint64_t borrow_limit = INT64_MAX;
   uint64_t disk_limit = INT64_MAX;
+  Cpus pager_cpus;  // The agent's cap applies too.
   bool trust_io_uring = false;
 };
 

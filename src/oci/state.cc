@@ -49,12 +49,15 @@ Status take(std::string_view key, const std::string& value, Wishes& wishes) {
     TRY_ASSIGN(wishes.request.borrow_limit, parse_size(value));
   } else if (key == "disk-limit") {
     TRY_ASSIGN(wishes.request.disk_limit, parse_size(value));
+  } else if (key == "pager-cpus") {
+    TRY_ASSIGN(wishes.request.pager_cpus, Cpus::parse(value));
   } else if (key == "protection") {
     TRY(Protection::parse(value));
     wishes.request.protection = value;
   } else {
     return failure(
-        "expected enable, memory, borrow-limit, disk-limit, protection or trust-io-uring");
+        "expected enable, memory, borrow-limit, disk-limit, pager-cpus, protection or "
+        "trust-io-uring");
   }
   return {};
 }

@@ -21,11 +21,20 @@ inline size_t usable_cpus() {
   return ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
+inline Duration read_cpu_clock(clockid_t clock) {
+  timespec used{};
+  ::clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 // The processor time that the calling thread has used.
 inline Duration thread_cpu_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+  return read_cpu_clock(CLOCK_THREAD_CPUTIME_ID);
+}
+
+// The same for all the threads of the calling process.
+inline Duration process_cpu_time() {
+  return read_cpu_clock(CLOCK_PROCESS_CPUTIME_ID);
 }
 
 // Keeps a thread, or with zero the calling one, on one processor.

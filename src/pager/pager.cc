@@ -31,7 +31,7 @@ Status Pager::check_host() {
   return MemoryView::check_support();
 }
 
-Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop,
+Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
              PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
              DebugOptions debug)
     : cgroup_(cgroup),
@@ -39,6 +39,7 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& 
       demand_only_(debug.demand_only),
       trace_(std::move(debug.trace)),
       size_(std::move(size), limit),
+      cpu_cap_(cpus),
       budget_(cgroup, limit),
       backing_(loop, store),
       spaces_(cgroup, tracer_, backing_.slots(), trace_),
@@ -75,7 +76,7 @@ Pager::~Pager() {
 void Pager::engage() {
   std::call_once(engaged_, [this] {
     stall_monitor_.start();
-    fault_server_.emplace(spaces_, page_in_path(), feedback_, demand_only_);
+    fault_server_.emplace(spaces_, page_in_path(), feedback_, cpu_cap_, demand_only_);
     core_dumps_.emplace(cgroup_, spaces_, backing_, core_ban_, counters_, unsafe_.partial_cores);
     const PageOutPath page_out{budget_, backing_, exit_pages_, counters_, trace_};
     evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,

@@ -22,8 +22,8 @@ class Pager {
 
   // From now on the pager's own threads turn the loop and call the store. `listener` is
   // what call_ban gave when it set the container's filter, if anything.
-  Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, EventLoop& loop, PageStore& store,
-        StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
+  Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
+        PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
         DebugOptions debug = {});
   ~Pager();
 
@@ -33,6 +33,7 @@ class Pager {
 
   const Counters& counters() const { return counters_; }
   const ContainerSize& size() const { return size_; }
+  const CpuCap& cpu_cap() const { return cpu_cap_; }
   uint64_t peak_remote_bytes() { return backing_.slots().most_in_use() * kPageSize; }
 
  private:
@@ -52,6 +53,7 @@ class Pager {
   LastFaults last_faults_;
   EvictionFeedback feedback_;
   ContainerSize size_;
+  CpuCap cpu_cap_;
   MemoryBudget budget_;
   BackingStore backing_;
   Tracer tracer_;

@@ -59,19 +59,21 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
       {"adoptions", counters.attaches.load()},
       {"brakings", counters.throttle_stops.load()},
       {"pager_cpu_seconds", cpu_seconds(own)},
+      {"cpu_cap_wait_seconds", to_seconds(pager.cpu_cap().waited())},
       {"pager_peak_rss_bytes", peak_resident_bytes()},
       {"job_cpu_seconds", cpu_seconds(outcome.usage)}};
   return report.dump(2) + "\n";
 }
 
-std::string format_summary(const Counters& counters, Duration wall) {
+std::string format_summary(const Pager& pager, Duration wall) {
+  const Counters& counters = pager.counters();
   if (counters.paged_out == 0) {
     return "";
   }
   return fmt::format(
       "spillway: paged out {} and in {}; in {:.1f} s, threads waited {:.2f} s in all for pages\n",
       format_size(counters.paged_out * kPageSize), format_size(counters.paged_in * kPageSize),
-      to_seconds(wall), to_seconds(counters.waits().total()));
+      to_seconds(wall), to_seconds(counters.waits().total() + pager.cpu_cap().waited()));
 }
 
 }  // namespace spillway::pager

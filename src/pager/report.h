@@ -11,6 +11,6 @@ namespace spillway::pager {
 std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome, Duration wall);
 
 // One line for a person, with its newline. Empty if nothing was paged out.
-std::string format_summary(const Counters& counters, Duration wall);
+std::string format_summary(const Pager& pager, Duration wall);
 
 }  // namespace spillway::pager

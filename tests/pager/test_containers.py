@@ -101,6 +101,15 @@ def test_trust_in_io_uring_reaches_the_pager(host, start, wish):
         assert ("--trust-io-uring" in arguments.read()) == (wish == "true")
 
 
+def test_an_annotation_can_only_lower_the_agents_cap_on_cpus(host, start):
+    host.configure(pager_cpus="1.5")
+    host.restart()
+    for wish, cap in (None, "1.5"), ("250m", "0.25"), ("2", "1.5"):
+        container = start(hook=host, annotations=ENABLED | ({"spillway.pager-cpus": wish} if wish else {}))
+        with open(f"/proc/{container.borrower(host)['pid']}/cmdline") as arguments:
+            assert f"--pager-cpus={cap}\0" in arguments.read()
+
+
 def test_what_exceeds_the_borrow_limit_goes_to_disk(cluster, host, start):
     container = start(hook=host, annotations={
         **ENABLED, "spillway.borrow-limit": "24Mi", "spillway.protection": "3"})

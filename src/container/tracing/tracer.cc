@@ -164,6 +164,12 @@ std::vector<Tracer::StoppedProcess> Tracer::stopped_processes() {
   return all;
 }
 
+bool Tracer::is_stopping(pid_t process) {
+  const std::lock_guard lock(mutex_);
+  const auto found = sessions_.find(process);
+  return found != sessions_.end() && found->second->stops > 0;
+}
+
 void Tracer::forget(pid_t process) {
   const std::lock_guard lock(mutex_);
   spared_.erase(process);

@@ -73,6 +73,8 @@ class Tracer {
   PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
   // The processes that are stopped. It waits for none of them.
   std::vector<StoppedProcess> stopped_processes();
+  // Whether a PtraceStop on it exists.
+  bool is_stopping(pid_t process);
   // The process has ended.
   void forget(pid_t process);
 

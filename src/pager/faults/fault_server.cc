@@ -40,6 +40,7 @@ class FaultServer::Server {
       : spaces_(owner.spaces_),
         path_(owner.path_),
         feedback_(owner.feedback_),
+        cpu_cap_(owner.cpu_cap_),
         demand_only_(owner.demand_only_),
         read_ahead_(owner.read_ahead_),
         pinned_handlers_(owner.pinned_handlers_),
@@ -57,7 +58,8 @@ class FaultServer::Server {
       }
       if (const auto fault = fault_queue.take_after_wakeup()) {
         spaces_.wake_servers_for(space_);
-        if (serve(*fault)) {
+        cpu_cap_.wait([&] { return holds_up_the_pager(*fault); });
+        if (serve(*fault) && !cpu_cap_.binding()) {
           serve_pinned(fault->thread);
         }
         wake();
@@ -67,6 +69,13 @@ class FaultServer::Server {
   }
 
  private:
+  // A ptrace stop, the attaching of a new child, or an eviction may be waiting for this fault.
+  bool holds_up_the_pager(const Fault& fault) const {
+    const auto injected = space_->process().injected();
+    return !injected || fault.thread == injected->helper->inner_id() ||
+           space_->process().is_being_stopped();
+  }
+
   // Serves this thread's faults as its PinnedHandler for as long as that pays, which is usually not
   // at all.
   void serve_pinned(pid_t thread) {
@@ -75,7 +84,7 @@ class FaultServer::Server {
       return;
     }
     for (int in_vain = 0;
-         in_vain < kMostTurnsInVain &&
+         in_vain < kMostTurnsInVain && !cpu_cap_.exceeded() &&
          pinned_->wait_for_fault(pinned_handlers_.wait_mode(), [this] { wake(); });) {
       in_vain = (pinned_->hint() ? serve_hinted(thread) : serve_next(thread)) ? 0 : in_vain + 1;
     }
@@ -232,6 +241,7 @@ class FaultServer::Server {
   SpaceRegistry& spaces_;
   const PageInPath path_;
   const EvictionFeedback& feedback_;
+  CpuCap& cpu_cap_;
   const bool demand_only_;
   ReadAhead& read_ahead_;
   PinnedHandlers& pinned_handlers_;
@@ -245,10 +255,11 @@ class FaultServer::Server {
 };
 
 FaultServer::FaultServer(SpaceRegistry& spaces, const PageInPath& path,
-                         const EvictionFeedback& feedback, bool demand_only)
+                         const EvictionFeedback& feedback, CpuCap& cpu_cap, bool demand_only)
     : spaces_(spaces),
       path_(path),
       feedback_(feedback),
+      cpu_cap_(cpu_cap),
       demand_only_(demand_only),
       read_ahead_(path, std::clamp<size_t>(usable_cpus() / 2, 1, kMostReadAheadThreads)),
       pinned_handlers_(spaces, kMostPinnedHandlers) {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "pager/accounting/cpu_cap.h"
 #include "pager/accounting/eviction_feedback.h"
 #include "pager/faults/fault_plan.h"
 #include "pager/faults/page_installer.h"
@@ -15,7 +16,7 @@ class FaultServer {
  public:
   // With `demand_only`, a fault brings in its own page and no other.
   FaultServer(SpaceRegistry& spaces, const PageInPath& path, const EvictionFeedback& feedback,
-              bool demand_only);
+              CpuCap& cpu_cap, bool demand_only);
   ~FaultServer();
 
  private:
@@ -24,6 +25,7 @@ class FaultServer {
   SpaceRegistry& spaces_;
   const PageInPath path_;
   const EvictionFeedback& feedback_;
+  CpuCap& cpu_cap_;
   const bool demand_only_;
   ReadAhead read_ahead_;
   PinnedHandlers pinned_handlers_;

@@ -53,6 +53,7 @@ class ProcessHandle {
   std::optional<pid_t> any_thread();
   std::shared_ptr<const MemoryView> view();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
+  bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 
   // Whether no process uses this memory any more.
   bool gone() const;
