@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 
 namespace spillway {
 namespace {
@@ -14,18 +15,20 @@ constexpr uint64_t kArenaSize = 1 * kGiB;
 
 class HugePageMemory::Slab final : public MemorySlab {
  public:
-  Slab(HugePageMemory& memory, MutableBytes space) : memory_(memory), space_(space) {
-    memory_.populate(space_, alive_);
+  Slab(HugePageMemory& memory, Worker& worker, MutableBytes space)
+      : memory_(memory), worker_(worker), space_(space) {
+    memory_.populate(worker_, space_, alive_);
   }
   ~Slab() override {
     alive_.reset();
-    memory_.give_back(space_);
+    memory_.give_back(worker_, space_);
   }
 
   MutableBytes bytes() override { return space_; }
 
  private:
   HugePageMemory& memory_;
+  Worker& worker_;
   MutableBytes space_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
 };
@@ -36,14 +39,19 @@ void HugePageMemory::Unmap::operator()(std::byte* start) const {
 
 Result<std::unique_ptr<MemorySlab>> HugePageMemory::allocate(uint64_t size) {
   TRY_ASSIGN(const MutableBytes space, take_space(size));
-  return std::make_unique<Slab>(*this, space);
+  return std::make_unique<Slab>(*this, workers_[slabs_ever_made_++ % workers_.size()], space);
 }
 
 void HugePageMemory::after_returns(std::function<void()> done) {
-  worker_.add_task([this, done = std::move(done)]() mutable {
-    ::malloc_trim(0);  // Handing pages on takes buffers, which are the system's memory too.
-    loop_.post(std::move(done));
-  });
+  const auto busy_workers = std::make_shared<std::atomic<size_t>>(workers_.size());
+  for (Worker& worker : workers_) {
+    worker.add_task([this, busy_workers, done]() mutable {
+      if (--*busy_workers == 0) {
+        ::malloc_trim(0);  // Handing pages on takes buffers, which are the system's memory too.
+        loop_.post(std::move(done));
+      }
+    });
+  }
 }
 
 Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {
@@ -74,20 +82,20 @@ Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {
 }
 
 // One huge page at a time, so that a return never waits long, and all new slabs advance together.
-void HugePageMemory::populate(MutableBytes rest, std::weak_ptr<void> while_alive) {
-  worker_.add_chore([this, rest, while_alive = std::move(while_alive)] {
+void HugePageMemory::populate(Worker& worker, MutableBytes rest, std::weak_ptr<void> while_alive) {
+  worker.add_chore([this, &worker, rest, while_alive = std::move(while_alive)] {
     if (while_alive.expired()) {
       return;
     }
     const size_t step = std::min<size_t>(rest.size(), kHugePageSize);
     if (::madvise(rest.data(), step, MADV_POPULATE_WRITE) == 0 && step < rest.size()) {
-      populate(rest.subspan(step), while_alive);
+      populate(worker, rest.subspan(step), while_alive);
     }
   });
 }
 
-void HugePageMemory::give_back(MutableBytes space) {
-  worker_.add_task([this, space] {
+void HugePageMemory::give_back(Worker& worker, MutableBytes space) {
+  worker.add_task([this, space] {
     // This is also what clears the slab for its next tenant.
     CHECK(::madvise(space.data(), space.size(), MADV_DONTNEED) == 0);
     const std::lock_guard lock(mutex_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -12,7 +13,9 @@
 namespace spillway {
 
 // Slabs on transparent huge pages, which the kernel takes back ten times faster than small ones.
-// A worker touches each new slab and returns each old one, so the event loop waits for neither.
+// Workers touch each new slab and return each old one, so the event loop waits for neither. There
+// are several, because in a virtual machine one thread may get less than 0.5 GiB of new memory a
+// second. A slab keeps to one worker, so it is never touched after it has been returned.
 //
 // Address space is kept for reuse rather than unmapped: changing the map would take a lock that
 // the loop's page faults need, and a save that was abandoned may still be reading it.
@@ -24,6 +27,8 @@ class HugePageMemory final : public Memory {
   void after_returns(std::function<void()> done) override;
 
  private:
+  static constexpr const char* kWorkerName = "slab-memory";
+
   class Slab;
   struct Unmap {
     size_t size;
@@ -31,14 +36,16 @@ class HugePageMemory final : public Memory {
   };
 
   Result<MutableBytes> take_space(uint64_t size);
-  void populate(MutableBytes rest, std::weak_ptr<void> while_alive);
-  void give_back(MutableBytes space);
+  void populate(Worker& worker, MutableBytes rest, std::weak_ptr<void> while_alive);
+  void give_back(Worker& worker, MutableBytes space);
 
   EventLoop& loop_;
   std::vector<std::unique_ptr<std::byte, Unmap>> arenas_;
   std::mutex mutex_;
   std::map<uint64_t, std::vector<std::byte*>> free_;  // By size. Guarded by mutex_.
-  Worker worker_{"slab-memory"};
+  size_t slabs_ever_made_ = 0;
+  std::array<Worker, 4> workers_{Worker(kWorkerName), Worker(kWorkerName), Worker(kWorkerName),
+                                 Worker(kWorkerName)};
 };
 
 }  // namespace spillway

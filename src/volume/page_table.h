@@ -37,18 +37,23 @@ class PageTable {
 
   void set(PageNumber page, const PageEntry& entry) {
     Leaf& leaf = leaves_[leaf_of(page)];
-    leaf.used += is_used(std::exchange(leaf.entries[index_of(page)], entry)) ? 0 : 1;
+    if (!is_used(std::exchange(leaf.entries[index_of(page)], entry))) {
+      ++leaf.used;
+      ++size_;
+    }
   }
 
   // The page must hold something.
   void erase(PageNumber page) {
     const auto leaf = leaves_.find(leaf_of(page));
     leaf->second.entries[index_of(page)] = {};
+    --size_;
     if (--leaf->second.used == 0) {
       leaves_.erase(leaf);
     }
   }
 
+  uint64_t size() const { return size_; }
   uint64_t memory_bytes() const { return leaves_.size() * sizeof(Leaf); }
 
  private:
@@ -64,6 +69,7 @@ class PageTable {
   static bool is_used(const PageEntry& entry) { return entry.seal.write_number != 0; }
 
   std::unordered_map<uint32_t, Leaf> leaves_;
+  uint64_t size_ = 0;
 };
 
 }  // namespace spillway

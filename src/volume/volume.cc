@@ -9,6 +9,10 @@ namespace spillway {
 namespace {
 
 constexpr Duration kHousekeeping = 500ms;
+// A donor needs tens of milliseconds to make a new slab ready. So a volume that has lately grown by
+// more than kSmallestBurst leases several stripes ahead, as long as donors have room to spare.
+constexpr uint64_t kSmallestBurst = 32 * kMiB;
+constexpr uint64_t kMostStripesAhead = 8;
 constexpr Duration kConfirmationStep = 1ms;
 
 // The parts, each of which uses only those above it.
@@ -195,8 +199,9 @@ class StripedVolume final : public Volume {
     const bool tidy = now >= next_housekeeping_;
     if (tidy) {
       submitted_before_ = {submitted_before_[1], parts.page_outs.pages_submitted()};
+      stored_before_ = {stored_before_[1], parts.layout.pages().size()};
       parts.layout.review();
-      parts.layout.free_idle(reserve(parts));
+      parts.layout.free_idle(ample_reserve(parts));
       parts.links.close_unused();
       next_housekeeping_ = now + kHousekeeping;
     }
@@ -205,7 +210,7 @@ class StripedVolume final : public Volume {
     parts.mover.step(changed || tidy);
     if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < reserve(parts)) {
       parts.placer.want(kAnyGrade);
-    } else if (parts.layout.dense_room() < reserve(parts)) {
+    } else if (parts.layout.dense_room() < ample_reserve(parts)) {
       parts.placer.want_as_before();
     } else if (parts.layout.quick_room() < reserve(parts)) {
       parts.placer.want_quick();
@@ -226,12 +231,22 @@ class StripedVolume final : public Volume {
                               (parts.layout.stripe_capacity() + 1) / 2);
   }
 
+  // The same, with more during a burst of growth.
+  uint64_t ample_reserve(const Parts& parts) const {
+    const uint64_t burst =
+        minus_or_zero(parts.layout.pages().size(), stored_before_[0] + kSmallestBurst / kPageSize);
+    return std::max(reserve(parts),
+                    std::min(burst / 2, kMostStripesAhead * parts.layout.stripe_capacity()));
+  }
+
   mutable Context context_;  // locate() notes that there is demand.
   ReaderKeys keys_;
   WaitCounter waits_;
   std::optional<Parts> parts_;  // None once closed.
   Instant next_housekeeping_{};
-  std::array<uint64_t, 2> submitted_before_{};  // The last two housekeepings.
+  // Counts of pages, as of the last two housekeepings.
+  std::array<uint64_t, 2> submitted_before_{};
+  std::array<uint64_t, 2> stored_before_{};
   std::optional<Confirmation> confirmation_;
 
   Duration close_patience_{};

@@ -59,8 +59,7 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
   if (!needs_check) {
     ioctl.done();
   }
-  while (!look_at_staging() && !space_.process().gone()) {
-  }
+  find_moved_pages();
   if (moved_.empty()) {
     return !space_.process().layout_is_changing();
   }
@@ -82,8 +81,7 @@ void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
     return;
   }
   move(runs, grain);
-  while (!look_at_staging() && !space_.process().gone()) {
-  }
+  find_moved_pages();
   space_.evictions().begin(runs, [this] { record(*space_.map().find(base_)); });
   if (!moved_.empty() && may_be_held_by_plain_references(space_.process().pid())) {
     check_references([this] { space_.reader().settle_layout(); });
@@ -130,6 +128,11 @@ bool EvictionBatch::look_at_staging() {
   moved_ = {};
   return injected_.view.scan(
       staging_, [&](Range run, Residence) { moved_ |= PageSet::within(staging_.start, run); });
+}
+
+void EvictionBatch::find_moved_pages() {
+  while (!look_at_staging() && !space_.process().gone()) {
+  }
 }
 
 // This also waits for any write through /proc/PID/mem that was using a page as it moved.

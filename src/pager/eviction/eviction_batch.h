@@ -47,6 +47,7 @@ class EvictionBatch {
   std::vector<Range> safe_to_move(const Region& region, const PageSet& pages) const;
   void move(std::span<const Range> runs, Grain grain);
   bool look_at_staging();
+  void find_moved_pages();
   void end_move();
   void check_references(const std::function<void()>& settle_layout);
   void record(Region& region);
