@@ -122,14 +122,14 @@ class PagerModel {
   }
 
   void fault(ModelSpace& space, const TraceRecord& record) {
-    const FetchPolicy::Outlook outlook{
-        .return_rate = resident_ + kPlentyOfRoom < capacity_ ? 0 : experience_.return_rate(),
+    const FetchPolicy::Conditions conditions{
+        .return_rate = resident_ + kPlentyOfRoom < capacity_ ? 0 : stats_.return_rate(),
         .round_trip = kModelRoundTrip,
         .largest_window =
             std::clamp<size_t>(capacity_ / 128, pager::kMaxFaultPages, pager::kRegionPages),
         .pages_out = pages_out_};
     const Fetch fetch =
-        space.policies.choose(record.thread, {record.address, true, false, now_}, outlook, space);
+        space.policies.choose(record.thread, {record.address, true, false, now_}, conditions, space);
     ++counts_.faults;
     random_faults_ += fetch.random ? 1 : 0;
     now_ += kModelRoundTrip / threads_;
@@ -210,7 +210,7 @@ class PagerModel {
   }
 
   void rank() {
-    Ranking ranking(experience_, spaces_.size(), false, now_);
+    Ranking ranking(stats_, spaces_.size(), false, now_);
     for (auto& [number, space] : spaces_) {
       for (auto& [base, region] : space.regions) {
         ranking.consider({number, base}, region.heat,
@@ -248,7 +248,7 @@ class PagerModel {
   uint32_t traced_at_ = 0;
   std::map<uint32_t, ModelSpace> spaces_;
   uint64_t resident_ = 0;
-  pager::Experience experience_;
+  pager::EvictionStats stats_;
   std::vector<Ranking::Candidate> victims_;
   std::vector<Ranking::Candidate> to_sample_;
   Instant ranked_at_{};

@@ -30,8 +30,8 @@ TEST(Rewrites, GivesUpSlotsThatAreKeptInVainButNoticesWhenTheWritingEnds) {
   }
 }
 
-float merit_of(Heat& heat, Instant now, const Experience& experience = {}) {
-  return heat.appraise(experience, 0, now);
+float score_of(Heat& heat, Instant now, const EvictionStats& stats = {}) {
+  return heat.score_as_victim(stats, 0, now);
 }
 
 TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
@@ -41,7 +41,7 @@ TEST(Heat, PrefersWhatALoopHasJustLeftToWhatItIsAboutToReach) {
     ahead.note_passed(kStart + lap + 100ms);
     behind.note_passed(kStart + lap + 900ms);
   }
-  EXPECT_GT(merit_of(behind, kStart + 3s), 4 * merit_of(ahead, kStart + 3s));
+  EXPECT_GT(score_of(behind, kStart + 3s), 4 * score_of(ahead, kStart + 3s));
 }
 
 // Evicts a whole region, and has it come back after so long and with so many faults.
@@ -61,13 +61,13 @@ TEST(Heat, PrefersWhatStayedOutLongAndCameBackWithFewFaults) {
   Heat best = after_absence(3s, 4);
   Heat brief = after_absence(10ms, 4);
   Heat costly = after_absence(3s, 400);
-  EXPECT_GT(merit_of(best, now), 10 * merit_of(brief, now));
-  EXPECT_GT(merit_of(best, now), 5 * merit_of(costly, now));
-  EXPECT_LT(merit_of(best, kStart + 10s + 1ms), merit_of(best, now) / 10) << "it is still in use";
+  EXPECT_GT(score_of(best, now), 10 * score_of(brief, now));
+  EXPECT_GT(score_of(best, now), 5 * score_of(costly, now));
+  EXPECT_LT(score_of(best, kStart + 10s + 1ms), score_of(best, now) / 10) << "it is still in use";
 }
 
-// Faults back some of a sample, as fast as given. Returns the region's merit a second later.
-float merit_after_sampling(size_t faults, Duration between_faults) {
+// Faults back some of a sample, as fast as given. Returns the region's score a second later.
+float score_after_sampling(size_t faults, Duration between_faults) {
   Heat heat(kBase, kStart);
   PageSet out = heat.sample(~PageSet(), {}, kStart);
   EXPECT_EQ(out.size(), Sample::kPages);
@@ -77,24 +77,24 @@ float merit_after_sampling(size_t faults, Duration between_faults) {
     out.remove(page);
     heat.note_arrived(1, out, kStart + between_faults * fault);
   }
-  return merit_of(heat, kStart + 1s);
+  return score_of(heat, kStart + 1s);
 }
 
 TEST(Heat, LearnsFromASampleWhatAgeCannotTell) {
   Heat unsampled(kBase, kStart);
-  EXPECT_GE(merit_after_sampling(0, 0s), 7.9 * merit_of(unsampled, kStart + 1s));
-  EXPECT_LE(merit_after_sampling(Sample::kPages, 1ms), merit_of(unsampled, kStart + 1s));
-  EXPECT_LT(merit_after_sampling(4, 200ms), merit_after_sampling(0, 0s) / 4);
+  EXPECT_GE(score_after_sampling(0, 0s), 7.9 * score_of(unsampled, kStart + 1s));
+  EXPECT_LE(score_after_sampling(Sample::kPages, 1ms), score_of(unsampled, kStart + 1s));
+  EXPECT_LT(score_after_sampling(4, 200ms), score_after_sampling(0, 0s) / 4);
 }
 
 // The best of an old region that was never evicted and is dirty, and a clean one that stayed out
 // for two seconds, once regions of the first kind have been found to stay out for so long.
 uintptr_t first_victim(float old_ones_stay_out) {
-  Experience experience;
-  experience.add(Evidence::kNeverEvicted, {1e5F * old_ones_stay_out, 1e5F, 2e3F});
+  EvictionStats stats;
+  stats.add(Evidence::kNeverEvicted, {1e5F * old_ones_stay_out, 1e5F, 2e3F});
   Heat old(kBase, kStart - 1min);
   Heat known = after_absence(2s, 10);
-  Ranking ranking(experience, 1, false, kStart + 10s + 200ms);
+  Ranking ranking(stats, 1, false, kStart + 10s + 200ms);
   ranking.consider({0, 1}, old, {.resident = kRegionPages});
   ranking.consider({0, 2}, known, {.resident = kRegionPages, .clean = kRegionPages});
   return ranking.victims().back().base;

@@ -42,9 +42,9 @@ RegionReclaim::Outcome RegionReclaim::run() {
   shared_ &= resident_;
   const bool stopped =
       thorough_ && !((unwritable_ | discard_pending_) & resident_).empty() && stop_threads();
-  const PageSet awkward =
+  const PageSet costly =
       (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
-  kept_ |= awkward;
+  kept_ |= costly;
 
   const PageSet chosen = choose();
   // The kernel moves pages only between mappings that are both writable, and alike.
@@ -93,7 +93,7 @@ bool RegionReclaim::look() {
   }
   discard_pending_ = region->discard_pending() & mapped_;
   if (resident_.empty()) {
-    region->heat.awkward_pages = 0;
+    region->heat.costly_pages = 0;
     // The policy must hear of this attempt, or a region of zero pages could stay the best victim
     // for ever.
     region->heat.evict({}, region->out(), monotonic_now());
@@ -139,7 +139,7 @@ bool RegionReclaim::stop_threads() {
     space_.map().for_each(kUserAddresses, [](uintptr_t, Region& region) {
       if (!region.discard_pending().empty()) {
         region.end_pending_discards();
-        region.heat.awkward_pages = 0;
+        region.heat.costly_pages = 0;
       }
     });
   }
@@ -191,10 +191,10 @@ void RegionReclaim::remember(const PageSet& left_behind) {
   const std::shared_lock layout(space_.layout_lock());
   if (Region* region = space_.map().find(base_)) {
     const std::lock_guard lock(*region);
-    if (thorough_ || region->heat.awkward_pages == 0) {
-      region->heat.awkward_since = monotonic_now();
+    if (thorough_ || region->heat.costly_pages == 0) {
+      region->heat.costly_since = monotonic_now();
     }
-    region->heat.awkward_pages = left_behind.size();
+    region->heat.costly_pages = left_behind.size();
   }
 }
 

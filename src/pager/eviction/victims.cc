@@ -77,17 +77,17 @@ void Victims::finish(const Victim& victim, size_t evicted, bool some_were_shared
 }
 
 void Victims::rank(bool faults_wait_for_room, Instant now) {
-  // What was shared with a process that has gone may not be awkward any more.
+  // What was shared with a process that has gone may not be costly any more.
   const bool one_has_gone = std::exchange(spaces_dropped_, spaces_.dropped()) != spaces_.dropped();
   const std::vector<SpaceRegistry::Pointer> spaces = spaces_.all();
-  Ranking ranking(experience_, spaces.size(), faults_wait_for_room, now);
+  Ranking ranking(stats_, spaces.size(), faults_wait_for_room, now);
   for (uint32_t i = 0; i < spaces.size(); ++i) {
     if (!spaces[i]->process().injected()) {
       continue;
     }
     random_faults_ += spaces[i]->random_faults.exchange(0);
     survey(*spaces[i], [&](uintptr_t base, Region& region) {
-      region.heat.awkward_pages = one_has_gone ? 0 : region.heat.awkward_pages;
+      region.heat.costly_pages = one_has_gone ? 0 : region.heat.costly_pages;
       const bool busy = being_reclaimed_.contains({spaces[i].get(), base});
       const size_t resident = busy ? 0 : (region.resident() | region.discard_pending()).size();
       ranking.consider({i, base}, region.heat,
@@ -105,7 +105,7 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
   random_faults_ = std::min(random_faults_, kMostSamplesAtOnce * kFaultsPerSample);
   to_sample_ = as_victims(ranking.to_sample(random_faults_ / kFaultsPerSample));
   bytes_out_ = ranking.pages_out() * kPageSize;
-  return_rate_ = experience_.return_rate();
+  return_rate_ = stats_.return_rate();
   // However many regions there are, ranking them takes a small share of the time.
   stale_at_ = now + std::max(kRankingLifetime, kLifetimePerRanking * (monotonic_now() - now));
 }

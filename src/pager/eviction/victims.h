@@ -30,7 +30,7 @@ class Victims {
   // page is freed only when all have let go of it.
   void finish(const Victim& victim, size_t evicted, bool some_were_shared);
 
-  // As of the last ranking: see Experience::return_rate().
+  // As of the last ranking: see EvictionStats::return_rate().
   float return_rate() const { return return_rate_; }
   uint64_t bytes_out() const { return bytes_out_; }
 
@@ -49,7 +49,7 @@ class Victims {
   std::vector<Victim> to_sample_;
   size_t random_faults_ = 0;  // Or their equivalent, not yet spent on a sample.
   std::set<Key> being_reclaimed_;
-  Experience experience_;
+  EvictionStats stats_;
   Instant stale_at_{};
   uint64_t spaces_dropped_ = 0;
 };

@@ -12,7 +12,7 @@ class Planner final : public PageView {
   Planner(const std::shared_ptr<PagedSpace>& space, const Userfaultfd::Fault& fault, Slots& slots)
       : space_(space), fault_(fault), slots_(slots) {}
 
-  std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Outlook>& outlook) && {
+  std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Conditions>& conditions) && {
     std::unique_lock lock(region_);
     plan_.paged_out = region_.out().has(index_);
     const bool on_its_way = region_.arriving().has(index_);
@@ -23,7 +23,7 @@ class Planner final : public PageView {
     if (plan_.paged_out) {
       region_.heat.note_fault(index_, now_);
     }
-    if (!outlook) {
+    if (!conditions) {
       region_.heat.note_singled_out(
           PageSet::only(index_));  // So that the busiest pages are spared.
     }
@@ -32,8 +32,8 @@ class Planner final : public PageView {
     lock.unlock();
 
     const FetchPolicy::Fault seen{fault_.page + fault_.offset, plan_.paged_out, on_its_way, now_};
-    const Fetch fetch = outlook && !outdated
-                            ? space_->policies.choose(fault_.thread, seen, *outlook, *this)
+    const Fetch fetch = conditions && !outdated
+                            ? space_->policies.choose(fault_.thread, seen, *conditions, *this)
                             : Fetch();
     std::span parts(fetch.parts);
     const bool with_fault = !on_its_way && !parts.empty();
@@ -147,10 +147,10 @@ class Planner final : public PageView {
 
 std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
-                                        const std::optional<FetchPolicy::Outlook>& outlook,
+                                        const std::optional<FetchPolicy::Conditions>& conditions,
                                         Slots& slots) {
   const std::shared_lock layout(space->layout_lock());
-  return Planner(space, fault, slots).plan(outlook);
+  return Planner(space, fault, slots).plan(conditions);
 }
 
 }  // namespace spillway::pager

@@ -12,11 +12,11 @@ struct FaultPlan {
   bool random = false;             // See Fetch::random.
 };
 
-// Asks the policy, and claims the pages that it names; without an outlook, the faulting page alone.
+// Asks the policy, and claims the pages that it names; without conditions, the faulting page alone.
 // Gives nothing for a fault that is being served already. Takes the locks that it needs.
 std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
-                                        const std::optional<FetchPolicy::Outlook>& outlook,
+                                        const std::optional<FetchPolicy::Conditions>& conditions,
                                         Slots& slots);
 
 }  // namespace spillway::pager

@@ -22,7 +22,7 @@ constexpr Duration kReadEvery = 150us;
 constexpr Duration kQuickestRoundTrip = 15us;  // A quicker fetch came from an evictor's buffer.
 constexpr int kMostTurnsInVain = 8;
 
-FetchPolicy::Outlook outlook_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
+FetchPolicy::Conditions conditions_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
                                 Duration round_trip) {
   return {.return_rate = budget.plentiful() ? 0 : feedback.return_rate.load(),
           .round_trip = round_trip,
@@ -205,10 +205,10 @@ class FaultServer::Server {
   }
 
   std::optional<FaultPlan> make_plan(const Fault& fault) {
-    const auto outlook = demand_only_
+    const auto conditions = demand_only_
                              ? std::nullopt
-                             : std::optional(outlook_of(path_.budget, feedback_, round_trip_));
-    auto plan = plan_for_fault(space_, fault, outlook, path_.backing.slots());
+                             : std::optional(conditions_of(path_.budget, feedback_, round_trip_));
+    auto plan = plan_for_fault(space_, fault, conditions, path_.backing.slots());
     if (plan) {
       path_.counters.first_touch_faults += plan->paged_out ? 0 : 1;
       path_.trace.note(plan->paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,

@@ -11,13 +11,17 @@ constexpr Duration kSoon = 100ms;
 // A probe costs a fault only if it is hit, so the fewer that are, the more are placed.
 constexpr float kFaultsPerHit = 12;
 constexpr float kProbesRemembered = 32;
+// A region is fetched whole only if it is this many times as busy as the pages that make way for it.
 constexpr float kMarginForRegion = 4;
+// A thread that gets one page for each fault has most to lose, so its faults count threefold.
+constexpr float kExtraWeightOfLoneFaults = 2;
+constexpr size_t kEighthsBeforeFault = 3;  // Programs go forwards more often than backwards.
 
 constexpr std::array<size_t, 3> kSizes{16, kMaxFaultPages, kRegionPages};  // By distance.
 
 PageSet around(size_t page, size_t distance) {
   const size_t size = kSizes[distance];
-  const size_t first = std::min(minus_or_zero(page, size * 3 / 8), kRegionPages - size);
+  const size_t first = std::min(minus_or_zero(page, size * kEighthsBeforeFault / 8), kRegionPages - size);
   return PageSet::within(0, Range::of_pages(first * kPageSize, size));
 }
 
@@ -39,38 +43,37 @@ bool FaultAround::ends_probe(Activity& activity, size_t page, Instant now) {
     return false;
   }
   activity.probe_until_ = {};
-  probes_[activity.probe_degree_][activity.probe_distance_].hits += 1;
+  probes_[activity.probe_level_][activity.probe_distance_].hits += 1;
   return true;
 }
 
 PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& missing,
-                            const Stakes& stakes, Instant now) {
+                            const Costs& costs, Instant now) {
   const float soon = to_seconds<float>(kSoon);
   const float quiet =
       std::max(to_seconds<float>(now - std::exchange(activity.last_fault_, now)), 0.0F);
   activity.recent_faults_ = activity.recent_faults_ * std::exp(-quiet / soon) + 1;
   const auto rest = static_cast<float>(std::max<size_t>(missing.size(), 1));
   const float padded_rest = std::max<float>(rest, kMaxFaultPages);
-  const size_t degree = std::min<size_t>(
-      std::lround(std::log2(activity.recent_faults_ * kRegionPages / padded_rest)), kDegrees - 1);
-  place_probe(activity, page, degree, missing, now);
+  const size_t level = std::min<size_t>(
+      std::lround(std::log2(activity.recent_faults_ * kRegionPages / padded_rest)), kActivityLevels - 1);
+  place_probe(activity, page, level, missing, now);
 
   // Use that is too slow for a probe to see still adds up. Once the faults have cost as much as the
   // rest of the region would, that is fetched, if it is much busier than what would make way.
-  // A thread that gets one page for each fault has most to lose, so its faults count threefold.
-  const float cost = stakes.fault_cost * (1 + 2 * stakes.faults_per_page);
+  const float cost = costs.fault_cost * (1 + kExtraWeightOfLoneFaults * costs.faults_per_page);
   if (static_cast<float>(++activity.faults_) * cost > padded_rest &&
-      (activity.recent_faults_ - 1) / soon / rest > stakes.return_rate * kMarginForRegion) {
+      (activity.recent_faults_ - 1) / soon / rest > costs.return_rate * kMarginForRegion) {
     activity.faults_ = 0;
     return missing - activity.probe(now);
   }
 
-  const float displaced_used = 1 - std::exp(-stakes.return_rate * soon);
+  const float displaced_used = 1 - std::exp(-costs.return_rate * soon);
   for (size_t distance = kDistances; distance-- > 0;) {
-    const float used = probes_[degree][distance].share_hit();
+    const float used = probes_[level][distance].share_hit();
     // Left to the next smaller size, the pages that are used would cost a fault for each such lot.
     const float gain =
-        stakes.fault_cost / static_cast<float>(distance > 0 ? kSizes[distance - 1] : 1);
+        costs.fault_cost / static_cast<float>(distance > 0 ? kSizes[distance - 1] : 1);
     if ((used - displaced_used) * gain > 1 - used) {
       return (missing & around(page, distance)) - activity.probe(now);
     }
@@ -78,11 +81,12 @@ PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& miss
   return {};
 }
 
-void FaultAround::place_probe(Activity& activity, size_t page, size_t degree,
+void FaultAround::place_probe(Activity& activity, size_t page, size_t level,
                               const PageSet& missing, Instant now) {
-  const uint32_t random = ++faults_ * 0x9E3779B1;  // Fibonacci hashing, so that replays repeat.
+  // Fibonacci hashing, so that replays repeat. Each of the three choices takes other bits of it.
+  const uint32_t random = ++faults_ * 0x9E3779B1;
   const size_t distance = (random >> 8) % kDistances;
-  Probes& probes = probes_[degree][distance];
+  Probes& probes = probes_[level][distance];
   const auto one_in = static_cast<uint32_t>(1 + kFaultsPerHit * probes.share_hit());
   if (now < activity.probe_until_ || (random >> 20) % one_in != 0) {
     return;
@@ -91,7 +95,7 @@ void FaultAround::place_probe(Activity& activity, size_t page, size_t degree,
   if (const PageSet ring = (around(page, distance) - nearer) & missing; !ring.empty()) {
     activity.probe_ = (ring - ring.first((random >> 12) % ring.size())).next(0);
     activity.probe_until_ = now + kSoon;
-    activity.probe_degree_ = degree;
+    activity.probe_level_ = level;
     activity.probe_distance_ = distance;
     probes.placed = probes.placed * (1 - 1 / kProbesRemembered) + 1;
     probes.hits = probes.hits * (1 - 1 / kProbesRemembered);

@@ -53,7 +53,7 @@ void add_more(uintptr_t base, const PageSet& pages, Fetch& fetch) {
 
 }  // namespace
 
-Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& view) {
+Fetch FetchPolicy::choose(const Fault& fault, const Conditions& conditions, PageView& view) {
   Fetch fetch;
   if ((fault.paged_out &&
        strided_.continue_stride(fault.address, fault.on_its_way, fault.now, view, fetch)) ||
@@ -65,10 +65,10 @@ Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& 
   Sequential& sequential = fault.paged_out ? page_ins_ : first_touches_;
   FaultAround& fault_around = fault.paged_out ? shared_.page_ins : shared_.first_touches;
   const auto activity = fault.paged_out ? &Heat::page_ins : &Heat::first_touches;
-  const auto by_round_trip = static_cast<float>(outlook.round_trip / kTimePerPage);
+  const auto by_round_trip = static_cast<float>(conditions.round_trip / kTimePerPage);
   const Sequential::Costs costs{
       fault.paged_out ? std::max(kLeastFaultCost, by_round_trip) : kFirstTouchCost,
-      std::max(kLeastPatience, outlook.pages_out / kPagesOutPerPatience), outlook.largest_window};
+      std::max(kLeastPatience, conditions.pages_out / kPagesOutPerPatience), conditions.largest_window};
 
   PageSet missing = view.missing(base);
   bool on_probe = false;
@@ -89,7 +89,7 @@ Fetch FetchPolicy::choose(const Fault& fault, const Outlook& outlook, PageView& 
     missing -= pages_in(fetch, base);
     view.update_heat(base, [&](Heat& heat) {
       more = fault_around.choose(heat.*activity, index_in_region(page), missing,
-                                 {costs.fault, sequential.faults_per_page(), outlook.return_rate},
+                                 {costs.fault, sequential.faults_per_page(), conditions.return_rate},
                                  fault.now);
     });
     if (!more.empty()) {

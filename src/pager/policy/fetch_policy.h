@@ -16,8 +16,8 @@ class FetchPolicy {
   };
 
   // What bringing in more than the faulting page would cost just now.
-  struct Outlook {
-    float return_rate;      // See FaultAround::Stakes.
+  struct Conditions {
+    float return_rate;      // See FaultAround::Costs.
     Duration round_trip;    // To fetch one page.
     size_t largest_window;  // In pages.
     size_t pages_out;
@@ -32,7 +32,7 @@ class FetchPolicy {
 
   explicit FetchPolicy(Shared& shared) : shared_(shared) {}
 
-  Fetch choose(const Fault& fault, const Outlook& outlook, PageView& view);
+  Fetch choose(const Fault& fault, const Conditions& conditions, PageView& view);
 
   PageSet being_walked(uintptr_t base, Instant now) const {
     return strided_.being_walked(base, now);

@@ -9,7 +9,7 @@ namespace {
 constexpr float kCleanPageCost = 6;
 constexpr float kFaultCost = 60;
 
-// So many pages back count for as much as the experience of other regions.
+// So many pages back count for as much as the record of other regions.
 constexpr float kPagesForOwnRecord = 16;
 
 // A program often turns back over what it has just used, so that becomes a victim gradually.
@@ -23,7 +23,7 @@ float jitter_of(uintptr_t base) {
   return std::exp2(-2 * even);
 }
 
-Experience::Outcome operator-(Experience::Outcome all, const Experience::Outcome& part) {
+EvictionStats::Outcome operator-(EvictionStats::Outcome all, const EvictionStats::Outcome& part) {
   return all += {-part.page_seconds, -part.pages_back, -part.faults};
 }
 
@@ -80,20 +80,20 @@ void Heat::note_fault(size_t page, Instant now) {
   }
 }
 
-float Heat::appraise(const Experience& experience, float page_out_cost, Instant now) {
+float Heat::score_as_victim(const EvictionStats& stats, float page_out_cost, Instant now) {
   const auto back = static_cast<float>(last_.pages_back);
   const auto own_faults = static_cast<float>(std::min(last_.faults, last_.pages_back));
   float best = 0;
   // However long the evidence promises, it counts for no more than such evidence has lately kept.
   const auto consider = [&](Evidence evidence, float promised, float least_faults_per_page = 0) {
-    const float seconds = promised / (1 + promised * experience.return_rate(evidence));
+    const float seconds = promised / (1 + promised * stats.return_rate(evidence));
     const float faults =
-        std::max((own_faults + experience.faults_per_page(evidence) * kPagesForOwnRecord) /
+        std::max((own_faults + stats.faults_per_page(evidence) * kPagesForOwnRecord) /
                      (back + kPagesForOwnRecord),
                  least_faults_per_page);
-    const float merit = seconds / (kCleanPageCost + page_out_cost + faults * kFaultCost);
-    if (merit > best) {
-      best = merit;
+    const float score = seconds / (kCleanPageCost + page_out_cost + faults * kFaultCost);
+    if (score > best) {
+      best = score;
       best_evidence_ = evidence;
     }
   };
@@ -101,7 +101,7 @@ float Heat::appraise(const Experience& experience, float page_out_cost, Instant 
   if (now < due_) {
     const float period = std::min(to_seconds<float>(due_ - now), idle * kCoolingRate);
     consider(Evidence::kScanPeriod, period * jitter_,
-             experience.faults_per_page(Evidence::kScanPeriod));
+             stats.faults_per_page(Evidence::kScanPeriod));
     return best;
   }
   consider(last_.began == Instant() ? Evidence::kNeverEvicted : Evidence::kIdle, idle * jitter_);
@@ -116,25 +116,25 @@ float Heat::appraise(const Experience& experience, float page_out_cost, Instant 
   return best;
 }
 
-Experience::Outcome Heat::outcome(Instant now) const {
+EvictionStats::Outcome Heat::outcome(Instant now) const {
   return {.page_seconds = static_cast<float>(exposure(now) - last_.exposure_before),
           .pages_back = static_cast<float>(last_.pages_back),
           .faults = static_cast<float>(std::min(last_.faults, last_.pages_back))};
 }
 
-uint64_t Heat::report(Experience& experience, Instant now) {
+uint64_t Heat::report(EvictionStats& stats, Instant now) {
   if (evicted_ > 0) {
-    last_.clock = experience.clock();
+    last_.clock = stats.clock();
   }
-  const Experience::Outcome so_far = outcome(now);
-  if (last_.began != Instant() && experience.is_recent(last_.clock)) {
-    experience.add(last_.evidence, so_far - reported_);
+  const EvictionStats::Outcome so_far = outcome(now);
+  if (last_.began != Instant() && stats.is_recent(last_.clock)) {
+    stats.add(last_.evidence, so_far - reported_);
   }
   reported_ = so_far;
   return std::exchange(evicted_, 0);
 }
 
-Duration Heat::ignorance(Instant now) const {
+Duration Heat::time_unobserved(Instant now) const {
   return now < due_ || is_being_sampled() ? 0s : now - std::max(sampled_at_, last_.began);
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "pager/policy/experience.h"
+#include "pager/policy/eviction_stats.h"
 #include "pager/policy/fault_around.h"
 #include "pager/policy/rewrites.h"
 #include "pager/policy/run.h"
@@ -32,13 +32,13 @@ class Heat {
 
   // The seconds for which a page would stay out if it were evicted now, for each microsecond of
   // work that this would cause. `page_out_cost` is what sending them adds for each page.
-  float appraise(const Experience& experience, float page_out_cost, Instant now);
+  float score_as_victim(const EvictionStats& stats, float page_out_cost, Instant now);
   // Adds what has come of the last evictions since the last call. Returns how many pages those
   // took.
-  uint64_t report(Experience& experience, Instant now);
+  uint64_t report(EvictionStats& stats, Instant now);
 
   // For how long nothing has been learned of the resident pages.
-  Duration ignorance(Instant now) const;
+  Duration time_unobserved(Instant now) const;
   bool is_being_sampled() const { return !sample_.is_spent(); }
   // Which few of them to evict, to learn something.
   PageSet sample(const PageSet& resident, const PageSet& out, Instant now);
@@ -49,9 +49,9 @@ class Heat {
   Run expected_run;
   FaultAround::Activity page_ins;
   FaultAround::Activity first_touches;
-  // Pages that the last eviction passed over as dear to evict, and since when such pages have been.
-  uint16_t awkward_pages = 0;
-  Instant awkward_since{};
+  // Pages that the last eviction passed over as costly to evict, and since when such pages have been.
+  uint16_t costly_pages = 0;
+  Instant costly_since{};
 
  private:
   struct PageHistory {
@@ -64,7 +64,7 @@ class Heat {
     Instant began{};  // Zero if there has been none.
     Instant last_return{};
     double exposure_before = 0;
-    uint64_t clock = 0;  // The Experience's.
+    uint64_t clock = 0;  // The EvictionStats'.
     uint16_t pages_back = 0;
     uint16_t faults = 0;
     Evidence evidence = Evidence::kNeverEvicted;
@@ -73,7 +73,7 @@ class Heat {
 
   double exposure(Instant now) const;
   void set_out(size_t pages, Instant now);
-  Experience::Outcome outcome(Instant now) const;
+  EvictionStats::Outcome outcome(Instant now) const;
 
   float jitter_;
   Instant alive_at_;  // The last sign of life.
@@ -91,9 +91,9 @@ class Heat {
   Instant sampled_at_{};
 
   Absence last_;
-  Experience::Outcome reported_;                      // Of `last_`.
+  EvictionStats::Outcome reported_;                      // Of `last_`.
   uint32_t evicted_ = 0;                              // Since the last report.
-  Evidence best_evidence_ = Evidence::kNeverEvicted;  // At the last appraisal.
+  Evidence best_evidence_ = Evidence::kNeverEvicted;  // At the last scoring.
 
   std::vector<PageHistory> pages_;  // Empty until the first random fault.
 };

@@ -10,7 +10,7 @@ namespace spillway::pager {
 enum class Extent : uint8_t {
   kSample,  // A few pages, to find out how cold the region is.
   kEasy,
-  // The awkward pages too: those shared with another process, and those that can be evicted only
+  // The costly pages too: those shared with another process, and those that can be evicted only
   // while the process is stopped.
   kThorough,
 };
@@ -22,7 +22,7 @@ class Ranking {
     uint32_t process;  // The caller's own number for it.
     uintptr_t base;
     Extent extent = Extent::kEasy;
-    float merit = 0;
+    float score = 0;
   };
 
   // What the page map says of a region, in pages.
@@ -32,10 +32,10 @@ class Ranking {
     size_t out;
   };
 
-  // It updates `experience`, which lasts from one pass to the next.
-  Ranking(Experience& experience, size_t processes, bool faults_wait_for_room, Instant now)
-      : experience_(experience),
-        before_(experience),
+  // It updates `stats`, which lasts from one pass to the next.
+  Ranking(EvictionStats& stats, size_t processes, bool faults_wait_for_room, Instant now)
+      : stats_(stats),
+        before_(stats),
         processes_(processes),
         hurried_(faults_wait_for_room),
         now_(now) {}
@@ -48,8 +48,8 @@ class Ranking {
   uint64_t pages_out() const { return pages_out_; }
 
  private:
-  Experience& experience_;
-  const Experience before_;
+  EvictionStats& stats_;
+  const EvictionStats before_;
   const size_t processes_;
   const bool hurried_;
   const Instant now_;

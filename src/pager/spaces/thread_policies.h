@@ -13,14 +13,14 @@ namespace spillway::pager {
 // thread starts with what an earlier one has learned. Thread-safe.
 class ThreadPolicies {
  public:
-  Fetch choose(pid_t thread, const FetchPolicy::Fault& fault, const FetchPolicy::Outlook& outlook,
+  Fetch choose(pid_t thread, const FetchPolicy::Fault& fault, const FetchPolicy::Conditions& conditions,
                PageView& view) {
     Entry& entry = entries_[static_cast<size_t>(thread) % entries_.size()];
     const std::lock_guard lock(entry.mutex);
     if (!entry.policy) {
       entry.policy = std::make_unique<FetchPolicy>(shared_);
     }
-    return entry.policy->choose(fault, outlook, view);
+    return entry.policy->choose(fault, conditions, view);
   }
 
   PageSet being_walked(uintptr_t base, Instant now) {

@@ -1,4 +1,4 @@
-#include "pager/policy/experience.h"
+#include "pager/policy/eviction_stats.h"
 
 #include <algorithm>
 #include <cmath>
@@ -13,25 +13,25 @@ constexpr uint64_t kShortestHorizon = 32 * kRegionPages;
 constexpr float kShareForVerdict = 0.02;
 constexpr float kAssumedFaultsPerPage = 0.1;
 
-void fade(Experience::Outcome& outcome, float factor) {
+void fade(EvictionStats::Outcome& outcome, float factor) {
   outcome = {outcome.page_seconds * factor, outcome.pages_back * factor, outcome.faults * factor};
 }
 
 }  // namespace
 
-Experience::Outcome& Experience::Outcome::operator+=(const Outcome& other) {
+EvictionStats::Outcome& EvictionStats::Outcome::operator+=(const Outcome& other) {
   page_seconds += other.page_seconds;
   pages_back += other.pages_back;
   faults += other.faults;
   return *this;
 }
 
-void Experience::add(Evidence evidence, const Outcome& outcome) {
+void EvictionStats::add(Evidence evidence, const Outcome& outcome) {
   by_evidence_[static_cast<size_t>(evidence)] += outcome;
   all_ += outcome;
 }
 
-void Experience::advance(uint64_t evicted, uint64_t out) {
+void EvictionStats::advance(uint64_t evicted, uint64_t out) {
   clock_ += evicted;
   // It shrinks no faster than the clock runs, or a phase with few pages out would wipe out all.
   horizon_ = std::max({out, kShortestHorizon, minus_or_zero(horizon_, evicted)});
@@ -42,12 +42,12 @@ void Experience::advance(uint64_t evicted, uint64_t out) {
   fade(all_, factor);
 }
 
-float Experience::return_rate(Evidence evidence) const {
+float EvictionStats::return_rate(Evidence evidence) const {
   return of(evidence).pages_back /
          (of(evidence).page_seconds + kShareForVerdict * all_.page_seconds + 1);
 }
 
-float Experience::faults_per_page(Evidence evidence) const {
+float EvictionStats::faults_per_page(Evidence evidence) const {
   const float overall = (all_.faults + kAssumedFaultsPerPage) / (all_.pages_back + 1);
   return (of(evidence).faults + overall * kRegionPages) / (of(evidence).pages_back + kRegionPages);
 }

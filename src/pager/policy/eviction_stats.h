@@ -17,7 +17,7 @@ enum class Evidence : uint8_t {
 // How the container's recent evictions have turned out, by the evidence on which they were chosen.
 // Which evidence deserves trust differs from one program to the next, and this is how that is
 // learned. "Recent" is counted in pages evicted, so it suits a job of seconds and one of hours.
-class Experience {
+class EvictionStats {
  public:
   struct Outcome {
     float page_seconds = 0;
