@@ -122,14 +122,16 @@ class PagerModel {
   }
 
   void fault(ModelSpace& space, const TraceRecord& record) {
+    const bool plentiful = resident_ + kPlentyOfRoom < capacity_;
     const FetchPolicy::Conditions conditions{
-        .return_rate = resident_ + kPlentyOfRoom < capacity_ ? 0 : stats_.return_rate(),
+        .return_rate = plentiful ? 0 : stats_.return_rate(),
         .round_trip = kModelRoundTrip,
         .largest_window =
             std::clamp<size_t>(capacity_ / 128, pager::kMaxFaultPages, pager::kRegionPages),
-        .pages_out = pages_out_};
-    const Fetch fetch =
-        space.policies.choose(record.thread, {record.address, true, false, now_}, conditions, space);
+        .pages_out = pages_out_,
+        .faults_per_evicted_page = plentiful ? 0 : stats_.faults_per_evicted_page()};
+    const Fetch fetch = space.policies.choose(record.thread, {record.address, true, false, now_},
+                                              conditions, space);
     ++counts_.faults;
     random_faults_ += fetch.random ? 1 : 0;
     now_ += kModelRoundTrip / threads_;

@@ -26,8 +26,9 @@ class PagedMemory final : public PageView {
     if (!resident_[region_of(address)].has(index_in_region(address))) {
       ++faults;
       now += 100us;
-      const Fetch fetch = policies.at(thread).choose({address, true, false, now},
-                                                     {0, round_trip, 512, 100'000}, *this);
+      const Fetch fetch =
+          policies.at(thread).choose({address, true, false, now},
+                                     {0, round_trip, 512, 100'000, faults_per_evicted_page}, *this);
       EXPECT_TRUE(fetch.parts.at(0).pages.has(index_in_region(address)));
       EXPECT_LE(fetch.parts.at(0).pages.size(), 64);
       for (const auto& [base, pages] : fetch.parts) {
@@ -53,6 +54,7 @@ class PagedMemory final : public PageView {
   std::vector<FetchPolicy> policies{4, FetchPolicy(shared)};
   Instant now = Instant() + 1h;
   Duration round_trip = 50us;
+  float faults_per_evicted_page = 0;
   size_t touches = 0;
   size_t faults = 0;
   size_t fetched = 0;
@@ -145,6 +147,19 @@ TEST(FetchPolicy, FetchesMoreWhenARoundTripIsSlow) {
     return memory.faults - 500 * 8;
   };
   EXPECT_LT(faults_at(3ms), faults_at(50us) / 2);
+}
+
+TEST(FetchPolicy, WastesLessWhenMakingRoomCausesFaults) {
+  const auto wasted_at = [](float faults_per_evicted_page) {
+    PagedMemory memory;
+    memory.faults_per_evicted_page = faults_per_evicted_page;
+    std::mt19937 random(2);
+    for (int i = 0; i < 8000; ++i) {
+      memory.touch_records(1, random() % 5 == 0 ? 2 : 1);
+    }
+    return memory.fetched - memory.touches;
+  };
+  EXPECT_LT(wasted_at(0.5), wasted_at(0) / 4);
 }
 
 TEST(FetchPolicy, FollowsAColumnThoughRowsAreNotWholePages) {

@@ -9,6 +9,7 @@ namespace spillway::pager {
 struct EvictionFeedback {
   // The share of lately evicted pages that come back in a second.
   std::atomic<float> return_rate = 0;
+  std::atomic<float> faults_per_evicted_page = 0;
   std::atomic<uint64_t> bytes_out = 0;
 };
 

@@ -14,7 +14,7 @@ constexpr Duration kStarvedAfter = 200ms;
 
 Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageInPath& page_in,
                  EvictionFeedback& feedback, size_t threads)
-    : page_out_(page_out), page_in_(page_in), feedback_(feedback), victims_(spaces) {
+    : page_out_(page_out), page_in_(page_in), victims_(spaces, feedback) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
   }
@@ -87,8 +87,6 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();
   }
-  feedback_.return_rate = victims_.return_rate();
-  feedback_.bytes_out = victims_.bytes_out();
   return true;
 }
 

@@ -31,7 +31,6 @@ class Evictor {
 
   const PageOutPath page_out_;
   const PageInPath page_in_;
-  EvictionFeedback& feedback_;
   Victims victims_;
   std::mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
   std::shared_timed_mutex reclaiming_;

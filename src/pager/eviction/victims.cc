@@ -104,8 +104,9 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
   best_last_ = as_victims(ranking.victims());
   random_faults_ = std::min(random_faults_, kMostSamplesAtOnce * kFaultsPerSample);
   to_sample_ = as_victims(ranking.to_sample(random_faults_ / kFaultsPerSample));
-  bytes_out_ = ranking.pages_out() * kPageSize;
-  return_rate_ = stats_.return_rate();
+  feedback_.bytes_out = ranking.pages_out() * kPageSize;
+  feedback_.return_rate = stats_.return_rate();
+  feedback_.faults_per_evicted_page = stats_.faults_per_evicted_page();
   // However many regions there are, ranking them takes a small share of the time.
   stale_at_ = now + std::max(kRankingLifetime, kLifetimePerRanking * (monotonic_now() - now));
 }

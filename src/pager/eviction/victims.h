@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "pager/accounting/eviction_feedback.h"
 #include "pager/policy/ranking.h"
 #include "pager/spaces/space_registry.h"
 
@@ -20,7 +21,9 @@ struct Victim {
 // Thread-safe.
 class Victims {
  public:
-  explicit Victims(SpaceRegistry& spaces) : spaces_(spaces) {}
+  // Each ranking updates `feedback`.
+  Victims(SpaceRegistry& spaces, EvictionFeedback& feedback)
+      : spaces_(spaces), feedback_(feedback) {}
 
   // The region is not given out again until finish().
   std::optional<Victim> next(bool faults_wait_for_room);
@@ -30,10 +33,6 @@ class Victims {
   // page is freed only when all have let go of it.
   void finish(const Victim& victim, size_t evicted, bool some_were_shared);
 
-  // As of the last ranking: see EvictionStats::return_rate().
-  float return_rate() const { return return_rate_; }
-  uint64_t bytes_out() const { return bytes_out_; }
-
  private:
   using Key = std::pair<const PagedSpace*, uintptr_t>;
 
@@ -41,8 +40,7 @@ class Victims {
   std::optional<Victim> take_from(std::vector<Victim>& best_last);
 
   SpaceRegistry& spaces_;
-  std::atomic<float> return_rate_ = 0;
-  std::atomic<uint64_t> bytes_out_ = 0;
+  EvictionFeedback& feedback_;
 
   std::mutex mutex_;
   std::vector<Victim> best_last_;

@@ -23,12 +23,14 @@ constexpr Duration kQuickestRoundTrip = 15us;  // A quicker fetch came from an e
 constexpr int kMostTurnsInVain = 8;
 
 FetchPolicy::Conditions conditions_of(const MemoryBudget& budget, const EvictionFeedback& feedback,
-                                Duration round_trip) {
-  return {.return_rate = budget.plentiful() ? 0 : feedback.return_rate.load(),
-          .round_trip = round_trip,
-          .largest_window =
-              std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages, kLargestWindow),
-          .pages_out = feedback.bytes_out / kPageSize};
+                                      Duration round_trip) {
+  return {
+      .return_rate = budget.plentiful() ? 0 : feedback.return_rate.load(),
+      .round_trip = round_trip,
+      .largest_window =
+          std::clamp<size_t>(budget.limit() / kPageSize / 128, kMaxBatchPages, kLargestWindow),
+      .pages_out = feedback.bytes_out / kPageSize,
+      .faults_per_evicted_page = budget.plentiful() ? 0 : feedback.faults_per_evicted_page.load()};
 }
 
 }  // namespace
@@ -205,9 +207,9 @@ class FaultServer::Server {
   }
 
   std::optional<FaultPlan> make_plan(const Fault& fault) {
-    const auto conditions = demand_only_
-                             ? std::nullopt
-                             : std::optional(conditions_of(path_.budget, feedback_, round_trip_));
+    const auto conditions =
+        demand_only_ ? std::nullopt
+                     : std::optional(conditions_of(path_.budget, feedback_, round_trip_));
     auto plan = plan_for_fault(space_, fault, conditions, path_.backing.slots());
     if (plan) {
       path_.counters.first_touch_faults += plan->paged_out ? 0 : 1;

@@ -40,11 +40,16 @@ void EvictionStats::advance(uint64_t evicted, uint64_t out) {
     fade(outcome, factor);
   }
   fade(all_, factor);
+  evicted_ = (evicted_ + static_cast<float>(evicted)) * factor;
 }
 
 float EvictionStats::return_rate(Evidence evidence) const {
   return of(evidence).pages_back /
          (of(evidence).page_seconds + kShareForVerdict * all_.page_seconds + 1);
+}
+
+float EvictionStats::faults_per_evicted_page() const {
+  return all_.faults / (evicted_ + kRegionPages);
 }
 
 float EvictionStats::faults_per_page(Evidence evidence) const {

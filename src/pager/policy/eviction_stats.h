@@ -40,12 +40,15 @@ class EvictionStats {
 
   // The same over all evictions.
   float return_rate() const { return all_.pages_back / (all_.page_seconds + 1); }
+  // How many faults each evicted page has led to, over all evictions.
+  float faults_per_evicted_page() const;
 
  private:
   const Outcome& of(Evidence evidence) const { return by_evidence_[static_cast<size_t>(evidence)]; }
 
   std::array<Outcome, 5> by_evidence_{};
   Outcome all_;
+  float evicted_ = 0;
   uint64_t clock_ = 0;
   uint64_t horizon_ = 1;
 };

@@ -11,7 +11,8 @@ constexpr Duration kSoon = 100ms;
 // A probe costs a fault only if it is hit, so the fewer that are, the more are placed.
 constexpr float kFaultsPerHit = 12;
 constexpr float kProbesRemembered = 32;
-// A region is fetched whole only if it is this many times as busy as the pages that make way for it.
+// A region is fetched whole only if it is this many times as busy as the pages that make way for
+// it.
 constexpr float kMarginForRegion = 4;
 // A thread that gets one page for each fault has most to lose, so its faults count threefold.
 constexpr float kExtraWeightOfLoneFaults = 2;
@@ -21,7 +22,8 @@ constexpr std::array<size_t, 3> kSizes{16, kMaxFaultPages, kRegionPages};  // By
 
 PageSet around(size_t page, size_t distance) {
   const size_t size = kSizes[distance];
-  const size_t first = std::min(minus_or_zero(page, size * kEighthsBeforeFault / 8), kRegionPages - size);
+  const size_t first =
+      std::min(minus_or_zero(page, size * kEighthsBeforeFault / 8), kRegionPages - size);
   return PageSet::within(0, Range::of_pages(first * kPageSize, size));
 }
 
@@ -55,8 +57,9 @@ PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& miss
   activity.recent_faults_ = activity.recent_faults_ * std::exp(-quiet / soon) + 1;
   const auto rest = static_cast<float>(std::max<size_t>(missing.size(), 1));
   const float padded_rest = std::max<float>(rest, kMaxFaultPages);
-  const size_t level = std::min<size_t>(
-      std::lround(std::log2(activity.recent_faults_ * kRegionPages / padded_rest)), kActivityLevels - 1);
+  const size_t level =
+      std::min<size_t>(std::lround(std::log2(activity.recent_faults_ * kRegionPages / padded_rest)),
+                       kActivityLevels - 1);
   place_probe(activity, page, level, missing, now);
 
   // Use that is too slow for a probe to see still adds up. Once the faults have cost as much as the
@@ -81,8 +84,8 @@ PageSet FaultAround::choose(Activity& activity, size_t page, const PageSet& miss
   return {};
 }
 
-void FaultAround::place_probe(Activity& activity, size_t page, size_t level,
-                              const PageSet& missing, Instant now) {
+void FaultAround::place_probe(Activity& activity, size_t page, size_t level, const PageSet& missing,
+                              Instant now) {
   // Fibonacci hashing, so that replays repeat. Each of the three choices takes other bits of it.
   const uint32_t random = ++faults_ * 0x9E3779B1;
   const size_t distance = (random >> 8) % kDistances;

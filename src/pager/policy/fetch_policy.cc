@@ -8,12 +8,20 @@ namespace {
 // A fault's cost is this many pages at the least, and more where the network is slow.
 constexpr float kLeastFaultCost = 10;
 constexpr Duration kTimePerPage = 40us;
-constexpr float kFirstTouchCost = 32;
+constexpr float kFirstTouchCost = 128;
 // Random faults hit the frontier of any run sooner or later. This keeps that chance to a tenth.
 constexpr size_t kPagesOutPerPatience = 40;
 constexpr size_t kLeastPatience = 128;
 // With more pages than this, a fault has fetched a block rather than a record.
 constexpr size_t kMostPagesOfRecord = 8;
+
+// How many pages may be fetched to save one fault. Each of them costs its own transfer, and also
+// the faults that follow from evicting another page to make room for it.
+float fault_cost_in_pages(const FetchPolicy::Conditions& conditions) {
+  const float transfers_per_fault =
+      std::max(kLeastFaultCost, static_cast<float>(conditions.round_trip / kTimePerPage));
+  return 1 / (1 / transfers_per_fault + conditions.faults_per_evicted_page);
+}
 
 // What the policy may read ahead: all that is missing, but for a probe.
 class WithoutProbe final : public PageView {
@@ -65,10 +73,10 @@ Fetch FetchPolicy::choose(const Fault& fault, const Conditions& conditions, Page
   Sequential& sequential = fault.paged_out ? page_ins_ : first_touches_;
   FaultAround& fault_around = fault.paged_out ? shared_.page_ins : shared_.first_touches;
   const auto activity = fault.paged_out ? &Heat::page_ins : &Heat::first_touches;
-  const auto by_round_trip = static_cast<float>(conditions.round_trip / kTimePerPage);
   const Sequential::Costs costs{
-      fault.paged_out ? std::max(kLeastFaultCost, by_round_trip) : kFirstTouchCost,
-      std::max(kLeastPatience, conditions.pages_out / kPagesOutPerPatience), conditions.largest_window};
+      fault.paged_out ? fault_cost_in_pages(conditions) : kFirstTouchCost,
+      std::max(kLeastPatience, conditions.pages_out / kPagesOutPerPatience),
+      conditions.largest_window};
 
   PageSet missing = view.missing(base);
   bool on_probe = false;
@@ -88,9 +96,9 @@ Fetch FetchPolicy::choose(const Fault& fault, const Conditions& conditions, Page
     PageSet more;
     missing -= pages_in(fetch, base);
     view.update_heat(base, [&](Heat& heat) {
-      more = fault_around.choose(heat.*activity, index_in_region(page), missing,
-                                 {costs.fault, sequential.faults_per_page(), conditions.return_rate},
-                                 fault.now);
+      more = fault_around.choose(
+          heat.*activity, index_in_region(page), missing,
+          {costs.fault, sequential.faults_per_page(), conditions.return_rate}, fault.now);
     });
     if (!more.empty()) {
       sequential.pass_over(more, unprobed);

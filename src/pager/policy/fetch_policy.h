@@ -21,6 +21,7 @@ class FetchPolicy {
     Duration round_trip;    // To fetch one page.
     size_t largest_window;  // In pages.
     size_t pages_out;
+    float faults_per_evicted_page = 0;  // Zero if nothing need leave to make room.
   };
 
   // What the threads of a process learn together.

@@ -100,8 +100,7 @@ float Heat::score_as_victim(const EvictionStats& stats, float page_out_cost, Ins
   const float idle = std::max(to_seconds<float>(now - alive_at_), 0.0F);
   if (now < due_) {
     const float period = std::min(to_seconds<float>(due_ - now), idle * kCoolingRate);
-    consider(Evidence::kScanPeriod, period * jitter_,
-             stats.faults_per_page(Evidence::kScanPeriod));
+    consider(Evidence::kScanPeriod, period * jitter_, stats.faults_per_page(Evidence::kScanPeriod));
     return best;
   }
   consider(last_.began == Instant() ? Evidence::kNeverEvicted : Evidence::kIdle, idle * jitter_);

@@ -49,7 +49,8 @@ class Heat {
   Run expected_run;
   FaultAround::Activity page_ins;
   FaultAround::Activity first_touches;
-  // Pages that the last eviction passed over as costly to evict, and since when such pages have been.
+  // Pages that the last eviction passed over as costly to evict, and since when such pages have
+  // been.
   uint16_t costly_pages = 0;
   Instant costly_since{};
 
@@ -91,7 +92,7 @@ class Heat {
   Instant sampled_at_{};
 
   Absence last_;
-  EvictionStats::Outcome reported_;                      // Of `last_`.
+  EvictionStats::Outcome reported_;                   // Of `last_`.
   uint32_t evicted_ = 0;                              // Since the last report.
   Evidence best_evidence_ = Evidence::kNeverEvicted;  // At the last scoring.
 

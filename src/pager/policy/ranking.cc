@@ -51,7 +51,7 @@ void Ranking::consider(Candidate region, Heat& heat, const Counts& counts) {
   const float quick = for_pages(score, easy);
   // Evictions of the easy pages say nothing of how cold the others are.
   const float costly = easy > 0 ? to_seconds<float>(now_ - heat.costly_since) / kPageCostIfCostly
-                                 : score / kCostlyOverEasy;
+                                : score / kCostlyOverEasy;
   // A shared page has to leave every process, and each that wants it back gets a copy of its own.
   const auto sharers = static_cast<float>(std::min(processes_, kMostSharers));
   const float thorough = for_pages(costly / (sharers * sharers), heat.costly_pages);

@@ -13,8 +13,8 @@ namespace spillway::pager {
 // thread starts with what an earlier one has learned. Thread-safe.
 class ThreadPolicies {
  public:
-  Fetch choose(pid_t thread, const FetchPolicy::Fault& fault, const FetchPolicy::Conditions& conditions,
-               PageView& view) {
+  Fetch choose(pid_t thread, const FetchPolicy::Fault& fault,
+               const FetchPolicy::Conditions& conditions, PageView& view) {
     Entry& entry = entries_[static_cast<size_t>(thread) % entries_.size()];
     const std::lock_guard lock(entry.mutex);
     if (!entry.policy) {
