@@ -9,7 +9,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 
 /** Indexes log records into 8 shards on the heap, then searches them and fetches the hits. */
 public class Lucene {
-  static final int SHARDS = 8, DOCS = 220_000, QUERIES = 8_000;
+  static final int SHARDS = 8, DOCS = 250_000, QUERIES = 8_000;
 
   static String word(SplittableRandom random) {  // Zipf, over a million words
     return "w" + Integer.toString((int) Math.pow(1e6, random.nextDouble()), 36);
