@@ -73,46 +73,28 @@ void BackingStore::write(std::span<const Slot> slots, const std::byte* data) {
   if (slots.empty()) {
     return;
   }
-  std::unique_ptr<Writer> writer = take_writer();
-  const auto send = [&](std::span<const Slot> batch, const std::byte* contents) {
-    writer->sealer->prepare(batch, contents);
-    submit(*writer->sealer, batch);
-  };
-  std::vector<Slot> packs;
-  if (congested() && writer->packer.is_worthwhile(data, slots.size())) {
-    packs = writer->packer.pack(slots, data, send);
-  } else {
-    for (size_t done = 0; done < slots.size(); done += kMaxBatchPages) {
-      send(slots.subspan(done, std::min(kMaxBatchPages, slots.size() - done)),
-           data + done * kPageSize);
-    }
+  std::unique_ptr<PageWriter> writer = take_writer();
+  for (size_t done = 0; done < slots.size(); done += kMaxBatchPages) {
+    const auto batch = slots.subspan(done, std::min(kMaxBatchPages, slots.size() - done));
+    writer->prepare(batch, data + done * kPageSize);
+    submit(*writer, batch);
   }
   {
     const std::lock_guard lock(writers_mutex_);
     idle_writers_.push_back(std::move(writer));
   }
   ++waiting_writes_;
-  if (slots_.wait_while(packs.empty() ? slots : packs, Slots::State::kBuffered) && !packs.empty()) {
-    slots_.advance(slots, Slots::State::kStored);
-  }
+  slots_.wait_while(slots, Slots::State::kBuffered);
   --waiting_writes_;
   writeback_.remove(slots);
 }
 
-bool BackingStore::can_read(std::span<const Slot> slots) const {
-  std::vector<Slot> pages;
-  for (const Slot slot : slots) {
-    std::ranges::remove_copy(slots_.volume_pages_of(slot), std::back_inserter(pages), kNoSlot);
-  }
-  return pages.empty() || store_.can_read(pages);
-}
-
-std::unique_ptr<BackingStore::Writer> BackingStore::take_writer() {
+std::unique_ptr<PageWriter> BackingStore::take_writer() {
   const std::lock_guard lock(writers_mutex_);
   if (idle_writers_.empty()) {
-    return std::make_unique<Writer>(store_.new_writer(), PagePacker(slots_));
+    return store_.new_writer();
   }
-  std::unique_ptr<Writer> writer = std::move(idle_writers_.back());
+  std::unique_ptr<PageWriter> writer = std::move(idle_writers_.back());
   idle_writers_.pop_back();
   return writer;
 }
@@ -187,53 +169,6 @@ PageMask BackingStore::Reader::read(std::span<const Slot> slots, std::byte* data
 
 PageMask BackingStore::Reader::read_stored(std::span<const Slot> slots, std::byte* data,
                                            Urgency urgency, const Meanwhile& meanwhile) {
-  const auto is_packed = [&](Slot slot) {
-    return backing_.slots_.packing_of(slot).pack != kNoSlot;
-  };
-  return std::ranges::any_of(slots, is_packed) ? read_packed(slots, data, urgency, meanwhile)
-                                               : read_volume_pages(slots, data, urgency, meanwhile);
-}
-
-// Reads the packs of as many slots as `packs_` has room for, and then does the same for the rest.
-PageMask BackingStore::Reader::read_packed(std::span<const Slot> slots, std::byte* data,
-                                           Urgency urgency, const Meanwhile& meanwhile) {
-  std::array<Slot, kPacksReadAtOnce> pages;
-  std::array<Bytes, kMaxBatchPages> places;
-  std::array<PageMask, kMaxBatchPages> needs;
-  size_t page_count = 0;
-  size_t count = 0;
-  for (; count < slots.size() && page_count + 2 <= pages.size(); ++count) {
-    const auto [first, second] = backing_.slots_.volume_pages_of(slots[count]);
-    if (page_count == 0 || pages[page_count - 1] != first) {
-      pages[page_count++] = first;
-    }
-    const auto [pack, offset, size] = backing_.slots_.packing_of(slots[count]);
-    places[count] = packs_.bytes().subspan((page_count - 1) * kPageSize + offset,
-                                           pack != kNoSlot ? size : kPageSize);
-    needs[count] = bit(page_count - 1);
-    if (second != kNoSlot) {
-      needs[count] |= bit(page_count);
-      pages[page_count++] = second;
-    }
-  }
-  const PageMask missed =
-      read_volume_pages(std::span(pages).first(page_count), packs_.data(), urgency, meanwhile);
-  PageMask lost = 0;
-  for (size_t i = 0; i < count; ++i) {
-    if ((needs[i] & missed) != 0) {
-      lost |= bit(i);
-    } else {
-      unpack_page(places[i], data + i * kPageSize);
-    }
-  }
-  if (count < slots.size()) {
-    lost |= read_stored(slots.subspan(count), data + count * kPageSize, urgency, {}) << count;
-  }
-  return lost;
-}
-
-PageMask BackingStore::Reader::read_volume_pages(std::span<const Slot> slots, std::byte* data,
-                                                 Urgency urgency, const Meanwhile& meanwhile) {
   std::array<Ticket, kMaxBatchPages> tickets;
   if (backing_.store_.locate(slots, urgency, tickets.data()) &&
       shortcut_->fetch(std::span(tickets).first(slots.size()), data, urgency, kShortcutPatience,

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "os/event_loop.h"
-#include "pager/pages/page_packer.h"
 #include "pager/pages/slots.h"
 #include "pager/pages/writeback_buffers.h"
 
@@ -26,14 +25,9 @@ class BackingStore {
    private:
     PageMask read_stored(std::span<const Slot> slots, std::byte* data, Urgency urgency,
                          const Meanwhile& meanwhile);
-    PageMask read_packed(std::span<const Slot> slots, std::byte* data, Urgency urgency,
-                         const Meanwhile& meanwhile);
-    PageMask read_volume_pages(std::span<const Slot> pages, std::byte* data, Urgency urgency,
-                               const Meanwhile& meanwhile);
 
     BackingStore& backing_;
     std::unique_ptr<PageReader> shortcut_;
-    Buffer packs_{kPacksReadAtOnce * kPageSize};
   };
 
   BackingStore(EventLoop& loop, PageStore& store);
@@ -50,7 +44,9 @@ class BackingStore {
   bool congested() const { return waiting_writes_ > 0; }
 
   // For stored slots: whether the volume could give all of them back at once.
-  bool can_read(std::span<const Slot> slots) const;
+  bool can_read(std::span<const Slot> slots) const {
+    return slots.empty() || store_.can_read(slots);
+  }
 
   void note_wait(Duration wait) { store_.note_wait(wait); }
 
@@ -58,13 +54,6 @@ class BackingStore {
   void abandon();
 
  private:
-  static constexpr size_t kPacksReadAtOnce = 48;
-
-  struct Writer {
-    std::unique_ptr<PageWriter> sealer;
-    PagePacker packer;
-  };
-
   struct Write final : Completion {
     void complete(PageMask) override;
 
@@ -73,7 +62,7 @@ class BackingStore {
   };
 
   void turn_loop();
-  std::unique_ptr<Writer> take_writer();
+  std::unique_ptr<PageWriter> take_writer();
   void submit(PageWriter& writer, std::span<const Slot> slots);
   PageMask read_through_volume(std::span<const Slot> slots, std::byte* data, Urgency urgency);
 
@@ -82,7 +71,7 @@ class BackingStore {
   WritebackBuffers writeback_;
 
   SpinMutex writers_mutex_;
-  std::vector<std::unique_ptr<Writer>> idle_writers_;
+  std::vector<std::unique_ptr<PageWriter>> idle_writers_;
 
   // It is held while the loop sends, which can take long, so neither a fault's usual path nor
   // sealing takes it.

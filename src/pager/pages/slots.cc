@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/size.h"
 
 namespace spillway::pager {
 
@@ -41,7 +40,6 @@ void Slots::allocate(std::span<Slot> slots) {
   for (Slot& slot : slots) {
     slot = free_ == kNoSlot ? add_slot() : pop(free_);
     entry(slot).word.store(1, std::memory_order_relaxed);
-    entry(slot).packing = {};
   }
   in_use_ += slots.size();
   most_in_use_ = std::max<uint64_t>(most_in_use_, in_use_);
@@ -56,68 +54,32 @@ void Slots::share(std::span<const Slot> slots) {
 }
 
 void Slots::release(std::span<const Slot> slots) {
+  constexpr size_t kGarbageBatch = 256;
   std::unique_lock lock(mutex_, std::defer_lock);
-  for (const Slot slot : slots) {
-    drop_reference(slot, lock);
+  bool batch_is_new = false;
+  for (Slot slot : slots) {
+    while (slot != kNoSlot) {
+      const uint32_t before = entry(slot).word--;
+      CHECK((before & kReferences) > 0);
+      if ((before & kReferences) > 1) {
+        break;
+      }
+      if (!lock) {
+        lock.lock();
+      }
+      --in_use_;
+      if (state_in(before) == State::kAlias) {  // The volume has never heard of it.
+        push(free_, std::exchange(slot, original_of(slot)));
+      } else {
+        push(garbage_, std::exchange(slot, kNoSlot));
+        batch_is_new |= ++garbage_size_ == kGarbageBatch;
+      }
+    }
   }
-  if (lock && garbage_size_ >= kGarbageBatch && !std::exchange(garbage_announced_, true)) {
+  if (batch_is_new) {
     lock.unlock();
     on_garbage_();
   }
-}
-
-// It takes the lock if that was the last reference, and keeps it.
-void Slots::drop_reference(Slot slot, std::unique_lock<SpinMutex>& lock) {
-  if (slot == kNoSlot) {
-    return;
-  }
-  const uint32_t before = entry(slot).word--;
-  CHECK((before & kReferences) > 0);
-  if ((before & kReferences) > 1) {
-    return;
-  }
-  if (!lock) {
-    lock.lock();
-  }
-  // The volume has never heard of an alias or a packed slot.
-  if (state_in(before) == State::kAlias) {
-    --in_use_;
-    drop_reference(original_of(slot), lock);
-    push(free_, slot);
-  } else if (packing_of(slot).pack != kNoSlot) {
-    for (const Slot pack : volume_pages_of(slot)) {
-      drop_reference(pack, lock);
-    }
-    push(free_, slot);
-  } else {
-    --in_use_;
-    push(garbage_, slot);
-    ++garbage_size_;
-  }
-}
-
-Slot Slots::add_pack(Slot previous) {
-  std::array<Slot, 1> pack;
-  allocate(pack);
-  entry(pack[0]).word += static_cast<uint32_t>(State::kBuffered) << kStateShift;
-  if (previous != kNoSlot) {
-    entry(previous).detail[0] = static_cast<uint32_t>(pack[0]);
-  }
-  return pack[0];
-}
-
-void Slots::set_packing(Slot slot, Packing packing) {
-  entry(slot).packing = packing;
-  share(volume_pages_of(slot));
-  --in_use_;
-}
-
-std::array<Slot, 2> Slots::volume_pages_of(Slot slot) const {
-  const auto [pack, offset, size] = packing_of(slot);
-  if (pack == kNoSlot) {
-    return {slot, kNoSlot};
-  }
-  return {pack, offset + size > kPageSize ? Slot{entry(pack).detail[0]} : kNoSlot};
 }
 
 void Slots::set_fingerprint(Slot slot, const Fingerprint& fingerprint) {
@@ -183,7 +145,6 @@ std::vector<Slot> Slots::take_garbage(size_t most) {
     taken.push_back(pop(garbage_));
   }
   garbage_size_ -= taken.size();
-  garbage_announced_ = false;
   return taken;
 }
 

@@ -26,17 +26,8 @@ constexpr Slot kNoSlot{0};  // Stands for a page of zeros.
 //   kUnread --> kBuffered --> kStored      it had changed, and is paged out
 //           --> kAlias                     it equals an older slot, or is all zeros
 //           --> kStored                    it could not be read; the volume reports it as lost
-//
-// A stored slot is either a page of the volume under its own number, or lies compressed in packs:
-// see PagePacker.
 class Slots {
  public:
-  struct Packing {
-    Slot pack = kNoSlot;  // None if the slot is not packed.
-    uint16_t offset = 0;
-    uint16_t size = 0;
-  };
-
   enum class State : uint8_t {
     kUnread,    // In the process's staging area.
     kBuffered,  // In an evicting thread's buffer, until the page-out is acknowledged.
@@ -62,14 +53,6 @@ class Slots {
   // Wakes whoever waits for them.
   void advance(std::span<const Slot> slots, State state);
 
-  // A new pack is buffered, and has one reference. Pages may run on into it from `previous`.
-  Slot add_pack(Slot previous);
-  // For a buffered slot, which takes its own references to the packs.
-  void set_packing(Slot slot, Packing packing);
-  Packing packing_of(Slot slot) const { return entry(slot).packing; }
-  // The pages of the volume that hold a stored slot. The second is usually kNoSlot.
-  std::array<Slot, 2> volume_pages_of(Slot slot) const;
-
   State state_of(Slot slot) const { return state_in(entry(slot).word); }
   // The slot itself, unless it is an alias. It must have been read.
   Slot original_of(Slot slot) const;
@@ -84,7 +67,6 @@ class Slots {
   std::vector<Slot> take_garbage(size_t most);
   void recycle(std::span<const Slot> slots);
 
-  // A packed slot counts only through its packs.
   uint64_t in_use() const { return in_use_; }
   uint64_t most_in_use() const { return most_in_use_; }
 
@@ -92,13 +74,11 @@ class Slots {
   static constexpr int kStateShift = 30;
   static constexpr uint32_t kReferences = (uint32_t{1} << kStateShift) - 1;
   static constexpr size_t kFanOut = 2048;
-  static constexpr size_t kGarbageBatch = 256;
 
   struct Entry {
     std::atomic<uint32_t> word;  // The state, and the count of references.
-    Packing packing;
-    // The fingerprint. In an alias the first word is the original; in a pack, the next pack; in a
-    // free slot, the next of its list.
+    // The fingerprint. In an alias the first word is the original; in a free slot, the next of its
+    // list.
     std::array<uint32_t, sizeof(Fingerprint) / sizeof(uint32_t)> detail;
   };
   using Leaf = std::array<Entry, kFanOut>;
@@ -107,7 +87,6 @@ class Slots {
   static State state_in(uint32_t word) { return static_cast<State>(word >> kStateShift); }
   Entry& entry(Slot slot) const;
   Slot add_slot();
-  void drop_reference(Slot slot, std::unique_lock<SpinMutex>& lock);
   void push(Slot& list, Slot slot);
   Slot pop(Slot& list);
 
@@ -120,7 +99,6 @@ class Slots {
   uint32_t last_slot_ = 0;
   Slot garbage_ = kNoSlot;
   size_t garbage_size_ = 0;
-  bool garbage_announced_ = false;
   Slot free_ = kNoSlot;
   bool abandoned_ = false;
   std::atomic<uint64_t> in_use_ = 0;
