@@ -80,7 +80,8 @@ ENGINES = {engine.name: engine for engine in [
     Workload("memcached", "engine", threads=8),
     Workload("faiss", "held-out-engine", threads=8),
     Workload("rocksdb", "held-out-engine", threads=8, source="rocksdb.cc"),
+    Workload("postgres", "shared-memory-engine", threads=8),
 ]}
 PROGRAMS = ENGINES | WORKLOADS
 DEFAULT_KINDS = ("engine", "gentle", "hard", "forking")
-KINDS = ("engine", "held-out-engine", "gentle", "hard", "forking", "held-out")
+KINDS = ("engine", "held-out-engine", "shared-memory-engine", "gentle", "hard", "forking", "held-out")

@@ -47,6 +47,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 | [fault-path](fault-path.md) | On whose core a fault is served. |
 | [first-touches](first-touches.md) | Memory that is freed and touched again, and mappings that live for a moment. |
 | [store-lock](store-lock.md) | Taking faults and sealing off the volume's lock. |
+| [shared-memory](shared-memory.md) | Paging anonymous shared mappings, why not the other kinds, and why not by swap. |
 | [huge-pages](huge-pages.md) | Whole regions as huge pages, and then first touches alone: built, measured and removed. |
 
 ## Volumes and donors

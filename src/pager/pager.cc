@@ -4,6 +4,8 @@
 
 #include "os/limits.h"
 #include "os/threads.h"
+#include "pager/shared/shared_messages.h"
+#include "pager/shared/shared_transfer.h"
 
 namespace spillway::pager {
 namespace {
@@ -42,7 +44,8 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
       cpu_cap_(cpus),
       budget_(cgroup, limit),
       backing_(loop, store),
-      spaces_(cgroup, tracer_, backing_.slots(), trace_),
+      shared_(backing_.slots()),
+      spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_)),
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   raise_descriptor_limit();
@@ -51,10 +54,9 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
     ring_restrictor_.emplace(std::move(listener), tracer_);
   }
   const AttachPath path{
-      cgroup_,         tracer_,
-      spaces_,         budget_,
-      core_ban_,       counters_,
-      unsafe_.rings(), ring_restrictor_ ? &ring_restrictor_->listener() : nullptr};
+      cgroup_, tracer_,         spaces_,
+      budget_, core_ban_,       counters_,
+      shared_, unsafe_.rings(), ring_restrictor_ ? &ring_restrictor_->listener() : nullptr};
   limit_monitor_.emplace(path, size_, backing_, feedback_, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);
@@ -77,7 +79,8 @@ void Pager::engage() {
   std::call_once(engaged_, [this] {
     stall_monitor_.start();
     fault_server_.emplace(spaces_, page_in_path(), feedback_, cpu_cap_, demand_only_);
-    core_dumps_.emplace(cgroup_, spaces_, backing_, core_ban_, counters_, unsafe_.partial_cores);
+    core_dumps_.emplace(cgroup_, spaces_, shared_, backing_, core_ban_, counters_,
+                        unsafe_.partial_cores);
     const PageOutPath page_out{budget_, backing_, exit_pages_, counters_, trace_};
     evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,
                      std::clamp<size_t>(
@@ -96,10 +99,18 @@ uint64_t Pager::bytes_out() {
                             [&](uintptr_t, const Region& region) { pages += region.out().size(); });
     }
   }
-  return (pages + spaces_.unlisted_children()) * kPageSize;
+  return (pages + shared_.pages_out() + spaces_.unlisted_children()) * kPageSize;
 }
 
 bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer) {
+  const auto install = [&](std::span<const Transfer> transfers) {
+    bool fitted = true;
+    for (const Transfer& transfer : transfers) {
+      fitted &= installer.install(transfer, fitted ? kLetGoPatience : 0s);
+      PageInstaller::wake(transfer);
+    }
+    return fitted;
+  };
   for (uintptr_t from = 0; true;) {
     std::vector<Transfer> transfers;
     {
@@ -111,13 +122,11 @@ bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installe
         }
       });
     }
-    bool fitted = true;
-    for (const Transfer& transfer : transfers) {
-      fitted &= installer.install(transfer, fitted ? kLetGoPatience : 0s);
-      PageInstaller::wake(transfer);
+    if (transfers.empty()) {
+      return claim_shared_pages_out(shared_, space, backing_.slots(), install);
     }
-    if (transfers.empty() || !fitted) {
-      return fitted;
+    if (!install(transfers)) {
+      return false;
     }
   }
 }

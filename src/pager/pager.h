@@ -43,7 +43,9 @@ class Pager {
   Status await_configured_limit();
   bool page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer);
 
-  PageInPath page_in_path() { return {budget_, backing_, counters_, last_faults_, trace_}; }
+  PageInPath page_in_path() {
+    return {budget_, backing_, counters_, last_faults_, trace_, shared_};
+  }
 
   const Cgroup& cgroup_;
   const UnsafeOptions unsafe_;
@@ -57,6 +59,7 @@ class Pager {
   MemoryBudget budget_;
   BackingStore backing_;
   Tracer tracer_;
+  SharedObjects shared_;
   SpaceRegistry spaces_;
   CoreBan core_ban_;
   ExitPages exit_pages_;

@@ -32,7 +32,10 @@ bool unregister_if_not_pageable(PagedSpace& space, uintptr_t page) {
   const auto injected = space.process().injected();
   const auto stray_mapping = [&] {
     const auto mapping = injected ? injected->view.mapping_from(page) : std::nullopt;
-    return mapping && mapping->range.contains(page) && !mapping->anonymous ? mapping : std::nullopt;
+    return mapping && mapping->range.contains(page) && !mapping->anonymous &&
+                   mapping->shared_inode == 0
+               ? mapping
+               : std::nullopt;
   };
   if (!stray_mapping()) {
     return false;

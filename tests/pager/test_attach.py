@@ -75,6 +75,15 @@ def test_takes_over_and_lets_go(cluster, puppet, attach):
     wait_until(lambda: cluster.lent_bytes() == 0, "the slabs are free")
 
 
+def test_takes_over_shared_memory_and_lets_go_of_it(puppet, attach):
+    puppet.do("share 16")
+    pager = attach()
+    puppet.do("share 128", "check")
+    assert puppet.bytes_out() > 64 * MIB  # More than there is of private memory.
+    let_go(pager, puppet)
+    puppet.do("write", "check")
+
+
 def test_takes_over_a_second_time(puppet, attach):
     for limit in (LIMIT, 2 * LIMIT):
         puppet.cgroup.limit_file.write_text(str(limit))

@@ -22,11 +22,11 @@ def doom(contain, tmp_path):
     if Path("/proc/sys/kernel/core_pattern").read_text() != "core\n":
         pytest.skip("CORE DUMPS ARE TESTED ONLY UNDER QEMU: kernel.core_pattern is not `core`")
 
-    def start(**how):
+    def start(grow="grow", **how):
         script = f"cd {tmp_path}; ulimit -c unlimited; {PUPPET}; cp core* copy"
         container = contain(64 * MIB, "sh", "-c", script, **how)
         puppet = Puppet(container.pager, Cgroup.own())  # It may have a PID namespace.
-        puppet.do("grow 96")
+        puppet.do(f"{grow} 96")
         assert puppet.bytes_out() >= 32 * MIB
         return container, puppet
 
@@ -51,8 +51,9 @@ def memory_in(core, address, length):
     return memory
 
 
-def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path):
-    container, puppet = doom()
+@pytest.mark.parametrize("grow", ["grow", "share"], ids=["private", "shared"])
+def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path, grow):
+    container, puppet = doom(grow)
     address, length, total = map(int, puppet.ask("crash").split())
     outcome = container.finish()
     assert outcome.status == 0

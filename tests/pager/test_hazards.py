@@ -105,6 +105,14 @@ def test_what_an_unmapping_did_is_not_guessed_though_the_pager_stalls(contain, h
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_reading")))
 
 
+@pytest.mark.repeats
+@pytest.mark.parametrize("hazard", ["survive_a_discard_but_not_a_removal",
+                                    "match_a_model_in_several_processes"])
+def test_shared_pages_are_right_though_the_pager_stalls(contain, hazard):
+    command = (PROGRAMS / "hazards", f"cold_shared_pages_{hazard}", LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_reading")))
+
+
 def test_a_mapping_that_grows_again_loses_nothing_though_its_shrinking_was_a_surprise(contain):
     command = (PROGRAMS / "hazards", "shrink_and_grow_again_at_once", LIMIT_MIB)
     surprised = (*preloading("slow_reading"), f"HIDDEN_CALL={MREMAP}")

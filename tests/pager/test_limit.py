@@ -90,15 +90,13 @@ def test_a_program_within_its_limit_is_not_paged(cluster, contain):
     assert container.finish().report["paged_out_bytes"] == 0
 
 
-def test_shared_memory_beyond_the_limit_is_paged_or_explained(contain):
+def test_shared_memory_beyond_the_limit_is_paged(contain):
     container = contain(LIMIT, PUPPET)
-    Puppet(container.pager).send("share 96 check")
-    outcome = container.finish(seconds=60)
-    if outcome.status == 0:
-        assert outcome.output.split() == ["ok", "ok"]
-    else:
-        assert "shared memory" in outcome.log
-        assert "FAILED" not in outcome.log
+    puppet = Puppet(container.pager)
+    puppet.do("share 96", "check", "write", "check")
+    assert puppet.bytes_out() >= 96 * MIB - LIMIT
+    assert puppet.cgroup.peak_bytes() <= LIMIT
+    assert container.finish(seconds=60).status == 0
 
 
 def test_an_ended_container_leaves_nothing(cluster, spilling):

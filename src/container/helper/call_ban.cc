@@ -36,11 +36,13 @@ struct Abi {
   uint32_t ioctl;
   uint32_t shmat;
   uint32_t userfaultfd;
+  uint32_t remap_file_pages;
 };
-constexpr Abi kNative{AUDIT_ARCH_X86_64, 0, SYS_madvise, SYS_ioctl, SYS_shmat, SYS_userfaultfd};
-constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise, 514,
-                   SYS_shmat,         SYS_userfaultfd};
-constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54, 397, 374};
+constexpr Abi kNative{AUDIT_ARCH_X86_64,   0, SYS_madvise, SYS_ioctl, SYS_shmat, SYS_userfaultfd,
+                      SYS_remap_file_pages};
+constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise,         514,
+                   SYS_shmat,         SYS_userfaultfd,   SYS_remap_file_pages};
+constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54, 397, 374, 257};
 constexpr uint32_t kI386Ipc = 117;
 
 // A test of an argument's low half, which is all that the kernel reads of these.
@@ -167,6 +169,7 @@ std::vector<sock_filter> filter(Rings rings) {
     add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, refusal(EINVAL));
     add_rule(code, abi, SYS_process_madvise, {{3, kInstallGuard}}, refusal(EINVAL));
     add_rule(code, abi, abi.shmat, {kIsRemap}, refusal(EINVAL));
+    add_rule(code, abi, abi.remap_file_pages, {}, refusal(ENOSYS));
     add_rule(code, abi, abi.userfaultfd, {}, refusal(EPERM));
     add_rule(code, abi, abi.ioctl, {kIsUserfaultfdRequest}, refusal(EPERM));
     if (rings != Rings::kTrusted) {

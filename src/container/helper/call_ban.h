@@ -16,6 +16,7 @@
 // - MADV_GUARD_INSTALL (Linux 6.13) and shmat(SHM_REMAP) discard pages without an event. No filter
 //   sees that advice when it goes through an io_uring, so where there are guards, a
 //   process may have only rings that a RingRestrictor has made, or else none.
+// - remap_file_pages() maps shared memory anew, unregistered, so evicted pages would read as zeros.
 // - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
 //   take evicted pages for holes, and the pager could take its mappings for its own.
 namespace spillway::call_ban {

@@ -124,6 +124,9 @@ void ChildGate::release_parents() const {
 // A page that is missing stops the child too, since nobody serves its faults yet.
 bool ChildGate::protect(const Userfaultfd& child, uintptr_t address) {
   const Range page = Range::of_pages(round_down(address, kPageSize), 1);
+  if (child.is_registered_shared(page.start)) {
+    return false;  // Its registration and its protection must stay as they are.
+  }
   if (child.state_of(page) == Userfaultfd::State::kUnregistered && child.register_range(page)) {
     borrowed_.push_back(page);
   }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -28,7 +30,8 @@ struct MapQuery {
   uint64_t page_size = 0;
   uint64_t file_offset = 0;
   uint64_t inode = 0;
-  uint64_t device = 0;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
   uint32_t name_size = 0;
   uint32_t build_id_size = 0;
   char* name = nullptr;
@@ -62,6 +65,7 @@ struct PageScan {
 constexpr uint32_t kPageScanIoctl = _IOWR('f', 16, PageScan);
 
 constexpr uint64_t kEntryPresent = uint64_t{1} << 63;
+constexpr uint64_t kEntryProtected = uint64_t{1} << 57;
 constexpr uint64_t kEntryExclusive = uint64_t{1} << 56;
 
 Residence residence(const PageRun& run) {
@@ -69,6 +73,11 @@ Residence residence(const PageRun& run) {
     return Residence::kZeroPage;
   }
   return (run.kind & PageRun::kHuge) != 0 ? Residence::kHugePages : Residence::kSmallPages;
+}
+
+bool is_on_anonymous_shared_device(const MapQuery& query) {
+  return (query.found_flags & MapQuery::kShared) != 0 &&
+         makedev(query.device_major, query.device_minor) == anonymous_shared_device();
 }
 
 Status whole(ssize_t done, size_t wanted, pid_t thread, uintptr_t address) {
@@ -80,6 +89,15 @@ Status whole(ssize_t done, size_t wanted, pid_t thread, uintptr_t address) {
 }
 
 }  // namespace
+
+dev_t anonymous_shared_device() {
+  static const dev_t device = [] {
+    const Fd file(::memfd_create("spillway-probe", MFD_CLOEXEC));
+    struct stat status {};
+    return ::fstat(file.get(), &status) == 0 ? status.st_dev : 0;
+  }();
+  return device;
+}
 
 Status MemoryView::check_support() {
   TRY_ASSIGN(const MemoryView view, open(::getpid()));
@@ -108,12 +126,33 @@ std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
   // A private mapping of /dev/zero does not count. It can be registered, and its pages moved out,
   // but the kernel refuses to put a page in: each lies beyond the end of that file.
   const bool fileless = query.inode == 0 && !kernels;
+  const bool anonymous_shared =
+      (text == kAnonymousSharedName || text.starts_with("[anon_shmem:")) &&
+      is_on_anonymous_shared_device(query);
   return Mapping{
       .range = query.found,
       .protection = static_cast<int>(query.found_flags) & (PROT_READ | PROT_WRITE | PROT_EXEC),
       .anonymous = fileless && (query.found_flags & MapQuery::kShared) == 0,
       .vdso = text == "[vdso]",
-      .ring = text == kRingName};
+      .ring = text == kRingName,
+      .shared_inode = anonymous_shared ? query.inode : 0,
+      .offset = query.file_offset};
+}
+
+std::vector<Mapping> MemoryView::anonymous_shared_mappings() const {
+  std::vector<Mapping> mappings;
+  for (uintptr_t next = 0; true;) {
+    MapQuery query{.flags = MapQuery::kCoveringOrNext | MapQuery::kShared, .address = next};
+    if (::ioctl(maps_.get(), kMapQueryIoctl, &query) < 0) {
+      return mappings;
+    }
+    next = query.found.end;
+    const auto mapping =
+        is_on_anonymous_shared_device(query) ? mapping_from(query.found.start) : std::nullopt;
+    if (mapping && mapping->shared_inode != 0) {
+      mappings.push_back(*mapping);
+    }
+  }
 }
 
 bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& found) const {
@@ -133,13 +172,22 @@ bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& 
 }
 
 void MemoryView::find_shared(Range range, const std::function<void(uintptr_t)>& found) const {
+  find_entries(range, kEntryPresent | kEntryExclusive, kEntryPresent, found);
+}
+
+void MemoryView::find_protected(Range range, const std::function<void(uintptr_t)>& found) const {
+  find_entries(range, kEntryProtected, kEntryProtected, found);
+}
+
+void MemoryView::find_entries(Range range, uint64_t mask, uint64_t value,
+                              const std::function<void(uintptr_t)>& found) const {
   std::vector<uint64_t> entries(range.pages());
   const auto offset = static_cast<off_t>(range.start / kPageSize * sizeof(uint64_t));
   if (::pread(pagemap_.get(), entries.data(), entries.size() * sizeof(uint64_t), offset) < 0) {
     return;
   }
   for (size_t i = 0; i < entries.size(); ++i) {
-    if ((entries[i] & (kEntryPresent | kEntryExclusive)) == kEntryPresent) {
+    if ((entries[i] & mask) == value) {
       found(range.start + i * kPageSize);
     }
   }

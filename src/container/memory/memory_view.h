@@ -22,7 +22,15 @@ struct Mapping {
   bool anonymous = false;  // Private and backed by no file: the kind that can be paged.
   bool vdso = false;
   bool ring = false;  // Of an io_uring.
+  // Only for anonymous shared memory: the inode of its nameless file, and the offset in that.
+  uint64_t shared_inode = 0;
+  uint64_t offset = 0;
 };
+
+// The kernel's own tmpfs, which has those files, and memfds and System V segments too.
+dev_t anonymous_shared_device();
+// As /proc names such a file.
+constexpr std::string_view kAnonymousSharedName = "/dev/zero (deleted)";
 
 enum class Residence : uint8_t {
   kSmallPages,
@@ -39,12 +47,16 @@ class MemoryView {
 
   // The mapping that holds the address, or else the next above it.
   std::optional<Mapping> mapping_from(uintptr_t address) const;
+  // Those with a shared_inode, in order. The kernel skips the private ones, so it is quick.
+  std::vector<Mapping> anonymous_shared_mappings() const;
 
   // Reports the runs of mapped pages in order. False if the memory could not be looked at.
   bool scan(Range range, const std::function<void(Range, Residence)>& found) const;
 
   // Reports each page that another process maps too, as after a fork.
   void find_shared(Range range, const std::function<void(uintptr_t)>& found) const;
+  // Reports each page that a userfaultfd has write-protected, be it mapped or not.
+  void find_protected(Range range, const std::function<void(uintptr_t)>& found) const;
 
   // As gather_memory(), but it needs no particular thread to be alive, and waits for no pager.
   Status peek(std::span<const Range> ranges, std::byte* into) const;
@@ -52,6 +64,9 @@ class MemoryView {
  private:
   MemoryView(Fd maps, Fd pagemap, Fd memory)
       : maps_(std::move(maps)), pagemap_(std::move(pagemap)), memory_(std::move(memory)) {}
+
+  void find_entries(Range range, uint64_t mask, uint64_t value,
+                    const std::function<void(uintptr_t)>& found) const;
 
   Fd maps_;
   Fd pagemap_;

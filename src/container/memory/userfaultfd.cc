@@ -103,7 +103,8 @@ bool Userfaultfd::has_waiters() const {
   return fdinfo_lacks(fd_, "total:\t0\n");
 }
 
-std::optional<Userfaultfd::Message> Userfaultfd::read() const {
+std::optional<Userfaultfd::Message> Userfaultfd::read(
+    const std::function<Range(uintptr_t)>& to_unprotect) const {
   uffd_msg message;
   if (::read(fd_.get(), &message, sizeof message) != sizeof message) {
     return std::nullopt;
@@ -112,7 +113,13 @@ std::optional<Userfaultfd::Message> Userfaultfd::read() const {
   switch (message.event) {
     case UFFD_EVENT_PAGEFAULT:
       if ((detail.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0) {
-        allow_writes(Range::of_pages(round_down(detail.pagefault.address, kPageSize), 1));
+        const Range page = Range::of_pages(round_down(detail.pagefault.address, kPageSize), 1);
+        if (const Range allowed = to_unprotect ? to_unprotect(page.start) : page;
+            !allowed.empty()) {
+          allow_writes(allowed);
+        } else {
+          wake(page);
+        }
         return std::nullopt;
       }
       return Fault{round_down(detail.pagefault.address, kPageSize),
@@ -158,8 +165,7 @@ Status Userfaultfd::unregister_range(Range range) const {
 // There is no call that asks this. UFFDIO_CONTINUE makes every check that a copy would, and only
 // then objects that it means nothing for anonymous memory.
 Userfaultfd::State Userfaultfd::state_of(Range range) const {
-  uffdio_continue arguments{.range = to_kernel(range), .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
-  switch (::ioctl(fd_.get(), UFFDIO_CONTINUE, &arguments) < 0 ? errno : 0) {
+  switch (try_to_continue(range)) {
     case EINVAL:
       return State::kRegistered;
     case EAGAIN:
@@ -171,11 +177,23 @@ Userfaultfd::State Userfaultfd::state_of(Range range) const {
   }
 }
 
-Userfaultfd::Progress Userfaultfd::copy(Range to, const std::byte* from) const {
-  uffdio_copy arguments{.dst = to.start,
-                        .src = reinterpret_cast<uintptr_t>(from),
-                        .len = to.bytes(),
-                        .mode = UFFDIO_COPY_MODE_DONTWAKE};
+// There the call does mean something: it maps the page, or finds it mapped or missing.
+bool Userfaultfd::is_registered_shared(uintptr_t page) const {
+  const int error = try_to_continue(Range::of_pages(page, 1));
+  return error == 0 || error == EEXIST || error == EFAULT || error == ENOMEM;
+}
+
+int Userfaultfd::try_to_continue(Range range) const {
+  uffdio_continue arguments{.range = to_kernel(range), .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
+  return ::ioctl(fd_.get(), UFFDIO_CONTINUE, &arguments) < 0 ? errno : 0;
+}
+
+Userfaultfd::Progress Userfaultfd::copy(Range to, const std::byte* from, Access access) const {
+  uffdio_copy arguments{
+      .dst = to.start,
+      .src = reinterpret_cast<uintptr_t>(from),
+      .len = to.bytes(),
+      .mode = UFFDIO_COPY_MODE_DONTWAKE | (access == Access::kProtected ? UFFDIO_COPY_MODE_WP : 0)};
   const int result = ::ioctl(fd_.get(), UFFDIO_COPY, &arguments);
   return progress(result, arguments.copy);
 }

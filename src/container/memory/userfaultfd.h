@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <variant>
 
@@ -92,17 +93,22 @@ class Userfaultfd {
   bool has_faults() const;
   // Whether any thread is waiting for a page, be its fault read or not.
   bool has_waiters() const;
-  std::optional<Message> read() const;
+  // It deals with a write to a protected page itself, by allowing writes to that page, or to the
+  // range that `to_unprotect` gives for it. If that is empty, the thread faults again.
+  std::optional<Message> read(const std::function<Range(uintptr_t page)>& to_unprotect = {}) const;
 
-  // The range may have holes, but every mapping in it must be anonymous.
+  // The range may have holes, but every mapping in it must be anonymous, private or shared.
   Status register_range(Range range) const;
   // The same, but it cannot be write-protected, and so is cheaper to unregister.
   Status register_missing_only(Range range) const;
   Status unregister_range(Range range) const;
+  // It takes shared memory for unregistered, which the next call tells apart.
   State state_of(Range range) const;
+  bool is_registered_shared(uintptr_t page) const;
 
   // These fill missing pages and wake nobody. They may stop early.
-  Progress copy(Range to, const std::byte* from) const;
+  enum class Access : uint8_t { kWritable, kProtected };
+  Progress copy(Range to, const std::byte* from, Access access = Access::kWritable) const;
   Progress poison(uintptr_t page) const;
 
   // A write to a protected page waits until that is allowed, or until read() comes upon it.
@@ -114,6 +120,7 @@ class Userfaultfd {
 
  private:
   Status register_range(Range range, uint64_t mode) const;
+  int try_to_continue(Range range) const;
 
   Fd fd_;
 };

@@ -26,7 +26,9 @@ int64_t bytes_of(uint64_t pages) {
 }  // namespace
 
 int64_t MemoryBudget::Reading::unpageable() const {
-  return usage - static_cast<int64_t>(breakdown.page_cache + breakdown.anonymous);
+  return usage -
+         static_cast<int64_t>(breakdown.page_cache + breakdown.anonymous + breakdown.shared) +
+         unpageable_shared;
 }
 
 MemoryBudget::MemoryBudget(const Cgroup& cgroup, uint64_t limit)
@@ -67,7 +69,9 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
       static_cast<int64_t>(breakdown.mapped_cache) - static_cast<int64_t>(breakdown.shared);
   const int64_t droppable = cache - std::clamp<int64_t>(mapped, 0, std::min(cache, limit_ / 16));
   reading.free = reading.limit - reading.usage + droppable;
-  const auto shared = static_cast<int64_t>(breakdown.shared);
+  const int64_t shared =
+      std::max<int64_t>(static_cast<int64_t>(breakdown.shared) - evictable_shared_, 0);
+  reading.unpageable_shared = shared;
   const int64_t coming_limit = std::max<int64_t>(reading.limit - reading.excess, 0);
   reading.watermarks = watermarks_for(coming_limit, shared, reserve_enlarged());
   const int64_t more = allowance_ + overhead_ + reading.excess;

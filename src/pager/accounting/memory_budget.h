@@ -40,12 +40,13 @@ class MemoryBudget {
     int64_t admitted = 0;  // The sum of all that has ever been taken.
     int64_t slack = 0;     // What the evictor should free beyond its watermarks, if it can.
     MemoryBreakdown breakdown;
+    int64_t unpageable_shared = 0;  // The part of the shared memory that cannot be evicted.
     Watermarks watermarks{};
     Watermarks usual_watermarks{};  // The watermarks without enlarge_reserve(), the allowance or
                                     // the overhead.
 
     int64_t unpromised() const { return free - promised; }
-    // Shared memory and the kernel's own.
+    // That, and the kernel's own memory.
     int64_t unpageable() const;
   };
 
@@ -67,6 +68,8 @@ class MemoryBudget {
   // The limit is to be lowered by this much. Until then faults wait, and pages are evicted, as if
   // it had been.
   void set_excess(int64_t bytes) { excess_ = bytes; }
+  // The size of the shared objects that can be evicted from.
+  void set_evictable_shared(int64_t bytes) { evictable_shared_ = bytes; }
   // For a while, lets the reserve take half of a small limit rather than a quarter.
   void enlarge_reserve();
 
@@ -116,6 +119,7 @@ class MemoryBudget {
   std::atomic<int64_t> slack_ = 0;
   std::atomic<int64_t> overhead_ = 0;
   std::atomic<int64_t> excess_ = 0;
+  std::atomic<int64_t> evictable_shared_ = 0;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
   std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
   std::atomic<int64_t> admitted_ = 0;

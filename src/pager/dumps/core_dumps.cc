@@ -109,10 +109,16 @@ Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
   return {};
 }
 
-void complete_dump(pid_t thread, pid_t process, PagedSpace& space, BackingStore& backing) {
+void complete_dump(pid_t thread, pid_t process, PagedSpace& space, const SharedObjects& shared,
+                   BackingStore& backing) {
   std::unique_lock lock(space.layout_lock());
   PageMap map = space.map().copy(kUserAddresses, 0);
   lock.unlock();
+  if (const auto view = space.process().lasting_view()) {
+    for (const SharedMapping& mapping : shared.mappings_in(*view)) {
+      mapping.copy_into(map);
+    }
+  }
   uint64_t evicted_bytes = 0;
   map.for_each(kUserAddresses, [&](uintptr_t, const Region& region) {
     evicted_bytes += region.out().size() * kPageSize;
@@ -146,10 +152,12 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, BackingStore&
 
 }  // namespace
 
-CoreDumps::CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, BackingStore& backing,
-                     CoreBan& core_ban, const Counters& counters, bool partial_cores)
+CoreDumps::CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
+                     BackingStore& backing, CoreBan& core_ban, const Counters& counters,
+                     bool partial_cores)
     : cgroup_(cgroup),
       spaces_(spaces),
+      shared_(shared),
       backing_(backing),
       core_ban_(core_ban),
       counters_(counters),
@@ -223,7 +231,9 @@ void CoreDumps::repair_dump(pid_t thread, pid_t process) {
   if (death.dumped && !death.stopped) {
     report_missed(process);
   } else if (const auto space = death.dumped ? spaces_.identify(thread) : nullptr) {
-    complete_dump(thread, process, *space, backing_);
+    ++shared_.dumps_under_way;
+    complete_dump(thread, process, *space, shared_, backing_);
+    --shared_.dumps_under_way;
   }
 }
 

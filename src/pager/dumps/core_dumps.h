@@ -10,6 +10,7 @@
 #include "pager/accounting/counters.h"
 #include "pager/dumps/core_ban.h"
 #include "pager/pages/backing_store.h"
+#include "pager/shared/shared_objects.h"
 
 namespace spillway::pager {
 
@@ -19,8 +20,8 @@ namespace spillway::pager {
 // core_warning.h, and is logged.
 class CoreDumps {
  public:
-  CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, BackingStore& backing,
-            CoreBan& core_ban, const Counters& counters, bool partial_cores);
+  CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
+            BackingStore& backing, CoreBan& core_ban, const Counters& counters, bool partial_cores);
   // Finishes with the dumps that have begun, and lifts the ban.
   ~CoreDumps();
 
@@ -33,6 +34,7 @@ class CoreDumps {
 
   const Cgroup& cgroup_;
   const SpaceRegistry& spaces_;
+  SharedObjects& shared_;
   BackingStore& backing_;
   CoreBan& core_ban_;
   const Counters& counters_;

@@ -2,7 +2,7 @@
 
 #include "os/threads.h"
 #include "pager/eviction/held_mutexes.h"
-#include "pager/eviction/region_reclaim.h"
+#include "pager/eviction/shared_reclaim.h"
 
 namespace spillway::pager {
 namespace {
@@ -14,7 +14,10 @@ constexpr Duration kStarvedAfter = 200ms;
 
 Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageInPath& page_in,
                  EvictionFeedback& feedback, size_t threads)
-    : page_out_(page_out), page_in_(page_in), victims_(spaces, feedback) {
+    : spaces_(spaces),
+      page_out_(page_out),
+      page_in_(page_in),
+      victims_(spaces, page_in.shared, feedback) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
   }
@@ -78,16 +81,25 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
   if (!victim || closed_) {
     return false;
   }
-  const auto alone =
-      victim->thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
-  const auto injected = victim->space->process().injected();
-  const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, *victim, *injected, lane).run();
-  fetch_held_mutexes(page_in_, page_out_.exit_pages, victim->space, *injected->helper);
+  const RegionReclaim::Outcome outcome =
+      victim->object
+          ? RegionReclaim::Outcome{SharedReclaim(page_out_, spaces_, page_in_.shared, *victim, lane)
+                                       .run()}
+          : reclaim_private(*victim, lane);
   victims_.finish(*victim, outcome.evicted, outcome.some_were_shared);
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();
   }
   return true;
+}
+
+RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane& lane) {
+  const auto alone =
+      victim.thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
+  const auto injected = victim.space->process().injected();
+  const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
+  fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected->helper);
+  return outcome;
 }
 
 }  // namespace spillway::pager

@@ -5,8 +5,7 @@
 #include <thread>
 
 #include "pager/accounting/eviction_feedback.h"
-#include "pager/eviction/eviction_batch.h"
-#include "pager/eviction/victims.h"
+#include "pager/eviction/region_reclaim.h"
 #include "pager/faults/page_in_path.h"
 
 namespace spillway::pager {
@@ -28,7 +27,9 @@ class Evictor {
  private:
   void work(const Lane& lane);
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
+  RegionReclaim::Outcome reclaim_private(const Victim& victim, const Lane& lane);
 
+  const SpaceRegistry& spaces_;
   const PageOutPath page_out_;
   const PageInPath page_in_;
   Victims victims_;

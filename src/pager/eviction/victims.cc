@@ -35,6 +35,11 @@ void survey(PagedSpace& space, const auto& visit) {
 
 }  // namespace
 
+Victims::Key Victims::key_of(const Victim& victim) {
+  return victim.object ? Key{victim.object.get(), victim.base}
+                       : Key{victim.space.get(), victim.base};
+}
+
 std::optional<Victim> Victims::next(bool faults_wait_for_room) {
   const std::lock_guard lock(mutex_);
   const Instant now = monotonic_now();
@@ -55,7 +60,7 @@ std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
   while (!best_last.empty()) {
     Victim best = std::move(best_last.back());
     best_last.pop_back();
-    if (being_reclaimed_.emplace(best.space.get(), best.base).second) {
+    if (being_reclaimed_.insert(key_of(best)).second) {
       return best;
     }
   }
@@ -65,7 +70,7 @@ std::optional<Victim> Victims::take_from(std::vector<Victim>& best_last) {
 void Victims::finish(const Victim& victim, size_t evicted, bool some_were_shared) {
   const std::lock_guard lock(mutex_);
   random_faults_ += evicted / kEvictedPagesPerFault;
-  being_reclaimed_.erase({victim.space.get(), victim.base});
+  being_reclaimed_.erase(key_of(victim));
   if (!some_were_shared || victim.relative) {
     return;
   }
@@ -94,10 +99,27 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
                        {resident, region.kept_slots(), region.out().size()});
     });
   }
+  // The objects are numbered after the spaces.
+  const std::vector<SharedObjects::Pointer> objects = objects_.all();
+  for (uint32_t i = 0; i < objects.size(); ++i) {
+    objects[i]->for_each(objects[i]->positions(), [&](uintptr_t base, Region& region) {
+      const bool busy =
+          !objects[i]->is_evictable() || being_reclaimed_.contains({objects[i].get(), base});
+      ranking.consider(
+          {static_cast<uint32_t>(spaces.size()) + i, base}, region.heat,
+          {busy ? 0 : region.resident().size(), region.kept_slots(), region.out().size()});
+    });
+  }
   const auto as_victims = [&](const std::vector<Ranking::Candidate>& candidates) {
     std::vector<Victim> victims;
     for (const Ranking::Candidate& candidate : candidates) {
-      victims.push_back({spaces[candidate.process], candidate.base, candidate.extent});
+      Victim& victim =
+          victims.emplace_back(Victim{.base = candidate.base, .extent = candidate.extent});
+      if (candidate.process < spaces.size()) {
+        victim.space = spaces[candidate.process];
+      } else {
+        victim.object = objects[candidate.process - spaces.size()];
+      }
     }
     return victims;
   };

@@ -4,6 +4,7 @@
 
 #include "pager/accounting/eviction_feedback.h"
 #include "pager/policy/ranking.h"
+#include "pager/shared/shared_objects.h"
 #include "pager/spaces/space_registry.h"
 
 namespace spillway::pager {
@@ -14,7 +15,8 @@ struct Victim {
   SpaceRegistry::Pointer space;
   uintptr_t base = 0;
   Extent extent = Extent::kEasy;
-  bool relative = false;  // Chosen only because of another victim.
+  bool relative = false;          // Chosen only because of another victim.
+  SharedObjects::Pointer object;  // In place of the space, for shared memory.
 };
 
 // Hands out the regions to evict from, of the whole container, as a Ranking orders them.
@@ -22,8 +24,8 @@ struct Victim {
 class Victims {
  public:
   // Each ranking updates `feedback`.
-  Victims(SpaceRegistry& spaces, EvictionFeedback& feedback)
-      : spaces_(spaces), feedback_(feedback) {}
+  Victims(SpaceRegistry& spaces, const SharedObjects& objects, EvictionFeedback& feedback)
+      : spaces_(spaces), objects_(objects), feedback_(feedback) {}
 
   // The region is not given out again until finish().
   std::optional<Victim> next(bool faults_wait_for_room);
@@ -34,12 +36,14 @@ class Victims {
   void finish(const Victim& victim, size_t evicted, bool some_were_shared);
 
  private:
-  using Key = std::pair<const PagedSpace*, uintptr_t>;
+  using Key = std::pair<const void*, uintptr_t>;  // The space or the object, and the base.
 
+  static Key key_of(const Victim& victim);
   void rank(bool faults_wait_for_room, Instant now);
   std::optional<Victim> take_from(std::vector<Victim>& best_last);
 
   SpaceRegistry& spaces_;
+  const SharedObjects& objects_;
   EvictionFeedback& feedback_;
 
   std::mutex mutex_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pager/shared/shared_transfer.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -9,8 +11,9 @@ namespace {
 // its pages are claimed.
 class Planner final : public PageView {
  public:
-  Planner(const std::shared_ptr<PagedSpace>& space, const Userfaultfd::Fault& fault, Slots& slots)
-      : space_(space), fault_(fault), slots_(slots) {}
+  Planner(const std::shared_ptr<PagedSpace>& space, const Userfaultfd::Fault& fault, Slots& slots,
+          std::shared_ptr<const SharedMapping> shared)
+      : space_(space), fault_(fault), slots_(slots), shared_(std::move(shared)) {}
 
   std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Conditions>& conditions) && {
     std::unique_lock lock(region_);
@@ -31,9 +34,10 @@ class Planner final : public PageView {
     const bool outdated = !plan_.paged_out && region_.resident().has(index_);
     lock.unlock();
 
-    const FetchPolicy::Fault seen{fault_.page + fault_.offset, plan_.paged_out, on_its_way, now_};
+    const FetchPolicy::Fault seen{page_ + fault_.offset, plan_.paged_out, on_its_way, now_};
+    ThreadPolicies& policies = shared_ ? shared_->object->policies : space_->policies;
     const Fetch fetch = conditions && !outdated
-                            ? space_->policies.choose(fault_.thread, seen, *conditions, *this)
+                            ? policies.choose(fault_.thread, seen, *conditions, *this)
                             : Fetch();
     std::span parts(fetch.parts);
     const bool with_fault = !on_its_way && !parts.empty();
@@ -46,6 +50,9 @@ class Planner final : public PageView {
       if (plan_.demand) {
         plan_.demand->for_writing = true;
       }
+    }
+    if (shared_) {
+      std::ranges::for_each(plan_.ahead, [&](Transfer& transfer) { transfer.shared = shared_; });
     }
     plan_.random = fetch.random;
     return std::move(plan_);
@@ -69,10 +76,11 @@ class Planner final : public PageView {
   }
 
  private:
-  Region* find(uintptr_t base) { return base == base_ ? &region_ : space_->map().find(base); }
+  Region* find(uintptr_t base) { return base == base_ ? &region_ : map_.find(base); }
 
   PageSet missing_in(uintptr_t base, const Region& region) const {
-    return plan_.paged_out ? region.unclaimed()
+    const PageSet within_reach = shared_ ? PageSet::within(base, mapping_) : ~PageSet();
+    return plan_.paged_out ? region.unclaimed() & within_reach
                            : PageSet::within(base, mapping_) - region.out() - region.arriving() -
                                  region.resident();
   }
@@ -113,6 +121,7 @@ class Planner final : public PageView {
     claim_in_batches(space_, base_, region_, pages, slots_, plan_.ahead);
     plan_.demand = std::move(plan_.ahead.back());
     plan_.demand->demand = fault_;
+    plan_.demand->shared = shared_;
     plan_.ahead.pop_back();
     region_.heat.note_expected(now_);
   }
@@ -121,7 +130,7 @@ class Planner final : public PageView {
     if (part.pages.empty()) {
       return;
     }
-    Region& region = space_->map().find_or_add(part.base, now_);
+    Region& region = map_.find_or_add(part.base, now_);
     const auto first = std::ssize(plan_.ahead);
     const std::lock_guard lock(region);
     claim_in_batches(space_, part.base, region, part.pages & missing_in(part.base, region), slots_,
@@ -135,11 +144,15 @@ class Planner final : public PageView {
   const std::shared_ptr<PagedSpace>& space_;
   const Userfaultfd::Fault& fault_;
   Slots& slots_;
+  // In shared memory, the plan is made on the object's map, with positions in place of addresses.
+  const std::shared_ptr<const SharedMapping> shared_;
+  PageMap& map_ = shared_ ? shared_->object->map() : space_->map();
+  const uintptr_t page_ = shared_ ? shared_->position_of(fault_.page) : fault_.page;
   const Instant now_ = monotonic_now();
-  const uintptr_t base_ = region_of(fault_.page);
-  const size_t index_ = index_in_region(fault_.page);
-  Region& region_ = space_->map().find_or_add(base_, now_);
-  Range mapping_;
+  const uintptr_t base_ = region_of(page_);
+  const size_t index_ = index_in_region(page_);
+  Region& region_ = map_.find_or_add(base_, now_);
+  Range mapping_ = shared_ ? shared_->positions() : Range();
   FaultPlan plan_;
 };
 
@@ -148,9 +161,14 @@ class Planner final : public PageView {
 std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
                                         const std::optional<FetchPolicy::Conditions>& conditions,
-                                        Slots& slots) {
+                                        Slots& slots, const SharedObjects& objects) {
   const std::shared_lock layout(space->layout_lock());
-  return Planner(space, fault, slots).plan(conditions);
+  auto shared = objects.empty() ? nullptr : route_fault(objects, space, fault.page);
+  if (!shared) {
+    space->process().uffd().wake(Range::of_pages(fault.page, 1));
+    return std::nullopt;
+  }
+  return Planner(space, fault, slots, *std::move(shared)).plan(conditions);
 }
 
 }  // namespace spillway::pager

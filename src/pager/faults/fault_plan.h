@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/shared/shared_objects.h"
 #include "pager/spaces/transfer.h"
 
 namespace spillway::pager {
@@ -17,6 +18,6 @@ struct FaultPlan {
 std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space,
                                         const Userfaultfd::Fault& fault,
                                         const std::optional<FetchPolicy::Conditions>& conditions,
-                                        Slots& slots);
+                                        Slots& slots, const SharedObjects& objects);
 
 }  // namespace spillway::pager

@@ -210,7 +210,7 @@ class FaultServer::Server {
     const auto conditions =
         demand_only_ ? std::nullopt
                      : std::optional(conditions_of(path_.budget, feedback_, round_trip_));
-    auto plan = plan_for_fault(space_, fault, conditions, path_.backing.slots());
+    auto plan = plan_for_fault(space_, fault, conditions, path_.backing.slots(), path_.shared);
     if (plan) {
       path_.counters.first_touch_faults += plan->paged_out ? 0 : 1;
       path_.trace.note(plan->paged_out ? Trace::Kind::kFault : Trace::Kind::kFirstTouch,

@@ -5,6 +5,7 @@
 #include "pager/accounting/memory_budget.h"
 #include "pager/pages/backing_store.h"
 #include "pager/pages/trace.h"
+#include "pager/shared/shared_objects.h"
 
 namespace spillway::pager {
 
@@ -15,6 +16,7 @@ struct PageInPath {
   Counters& counters;
   LastFaults& last_faults;
   Trace& trace;
+  SharedObjects& shared;
 };
 
 }  // namespace spillway::pager

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "pager/faults/admission.h"
+#include "pager/shared/shared_transfer.h"
 
 namespace spillway::pager {
 namespace {
@@ -38,18 +39,17 @@ PageSet still_wanted(const Transfer& transfer, const Region& region) {
 
 // Needs the LayoutLock.
 bool demand_is_still_wanted(const Transfer& transfer) {
-  Region* region = transfer.space->map().find(transfer.base);
+  Region* region = map_of(transfer).find(transfer.base);
   if (region == nullptr) {
     return false;
   }
   const std::lock_guard lock(*region);
-  return still_wanted(transfer, *region).has(index_in_region(transfer.demand->page));
+  return still_wanted(transfer, *region).has(demanded_page(transfer));
 }
 
 bool poison_if_still_wanted(const Transfer& transfer) {
   const std::lock_guard lock(transfer.space->layout_lock());
-  return demand_is_still_wanted(transfer) &&
-         transfer.space->process().uffd().poison(transfer.demand->page).pages > 0;
+  return demand_is_still_wanted(transfer) && poison_demanded_page(transfer);
 }
 
 }  // namespace
@@ -93,12 +93,12 @@ void PageInstaller::install_together(std::span<const Transfer> transfers) {
 
 void PageInstaller::end(const Transfer& transfer, const PageSet& fetched, bool admitted) {
   copy_in(transfer, fetched);
-  if (admitted && transfer.demand && !fetched.has(index_in_region(transfer.demand->page))) {
+  if (admitted && transfer.demand && !fetched.has(demanded_page(transfer))) {
     report_lost(transfer);
   }
   {
     const std::shared_lock layout(transfer.space->layout_lock());
-    if (Region* region = transfer.space->map().find(transfer.base)) {
+    if (Region* region = map_of(transfer).find(transfer.base)) {
       const std::lock_guard lock(*region);
       if (!(region->arriving() & transfer.pages).empty()) {
         region->unclaim(still_wanted(transfer, *region));
@@ -112,9 +112,12 @@ void PageInstaller::end(const Transfer& transfer, const PageSet& fetched, bool a
 }
 
 void PageInstaller::wake(const Transfer& transfer) {
-  Range all = Range::of_pages(transfer.base + transfer.pages.next(0) * kPageSize, 0);
-  transfer.pages.for_each_run(transfer.base, [&](Range run) { all.end = run.end; });
+  Range all = Range::of_pages(address_of(transfer, transfer.pages.next(0)), 0);
+  transfer.pages.for_each_run(address_of(transfer, 0), [&](Range run) { all.end = run.end; });
   transfer.space->process().uffd().wake(all);
+  if (transfer.shared) {
+    transfer.shared->object->wake_waiters(transfer.base, transfer.pages);
+  }
 }
 
 // A poisoned page fails the call. The program never meets it: it is stopped until a copy has taken
@@ -122,7 +125,7 @@ void PageInstaller::wake(const Transfer& transfer) {
 void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSet& pages) {
   PagedSpace& space = *transfer.space;
   const uintptr_t page = transfer.demand->page;
-  if (!pages.has(index_in_region(page)) || !space.process().find_pid()) {
+  if (!pages.has(demanded_page(transfer)) || !space.process().find_pid()) {
     return;
   }
   const Tracer::PtraceStop stop = space.process().stop_threads();
@@ -199,11 +202,13 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
 // wanted. Returns the kernel's error. Without `ioctl`, the lock must be held exclusively.
 int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t longest,
                             LayoutLock::Ioctl* ioctl) {
-  Region* region = transfer.space->map().find(transfer.base);
+  Region* region = map_of(transfer).find(transfer.base);
   if (region == nullptr) {
     pages = {};
     return 0;
   }
+  const auto no_removal = transfer.shared ? std::shared_lock(path_.shared.removal_lock)
+                                          : std::shared_lock<std::shared_mutex>();
   std::unique_lock lock(*region);
   if ((pages &= still_wanted(transfer, *region)).empty()) {
     return 0;
@@ -212,16 +217,16 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
   lock.unlock();
 
   const size_t first = pages.next(0);
-  const Range run = Range::of_pages(transfer.base + first * kPageSize,
-                                    std::min((~pages).next(first) - first, longest));
+  const Range run =
+      Range::of_pages(address_of(transfer, first), std::min((~pages).next(first) - first, longest));
   const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
-  const auto [copied, error] = transfer.space->process().uffd().copy(
-      run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+  const auto [copied, error] =
+      copy_pages(transfer, run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
   if (ioctl != nullptr) {
     ioctl->done();
   }
 
-  const PageSet arrived = PageSet::within(transfer.base, Range::of_pages(run.start, copied));
+  const PageSet arrived = PageSet::within(0, Range::of_pages(first * kPageSize, copied));
   pages -= arrived;
   lock.lock();
   --region->copies_in_flight;
@@ -241,8 +246,10 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
     path_.counters.zero_filled += pages.size();
   } else {
     region.heat.note_arrived(pages.size(), region.out(), now);
-    path_.trace.note(Trace::Kind::kPagedIn, transfer.space->process().short_name(), transfer.base,
-                     pages);
+    if (!transfer.shared) {
+      path_.trace.note(Trace::Kind::kPagedIn, transfer.space->process().short_name(), transfer.base,
+                       pages);
+    }
   }
   std::erase_if(region.waiters, [&](const Region::Waiter& waiter) {
     if (pages.has(waiter.page)) {

@@ -39,7 +39,8 @@ std::string cause_and_remedy(const MemoryBudget::Reading& reading,
   return fmt::format(
       "{} of shared memory, {} of the kernel's, and {} that is locked, pinned, mapped from a file "
       "or out of reach; raise the limit",
-      format_size(shared), format_size(std::max<int64_t>(reading.unpageable() - shared, 0)),
+      format_size(shared),
+      format_size(std::max<int64_t>(reading.unpageable() - reading.unpageable_shared, 0)),
       format_size(reading.breakdown.anonymous));
 }
 
@@ -194,9 +195,11 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
 
 void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now) {
   const std::string limit = format_size(reading.limit);
-  const auto shared = static_cast<int64_t>(reading.breakdown.shared);
-  if (shared > reading.limit * 9 / 10 && !std::exchange(warned_of_shared_memory_, true)) {
-    spdlog::warn("shared memory cannot be paged, and already takes {} of the limit of {}",
+  const int64_t shared = reading.unpageable_shared;
+  // Anonymous shared memory counts as such until it is registered, so it takes starvation to tell.
+  if (shared > reading.limit * 9 / 10 && budget_.starved() &&
+      !std::exchange(warned_of_shared_memory_, true)) {
+    spdlog::warn("shared memory that cannot be paged already takes {} of the limit of {}",
                  format_size(shared), limit);
   }
   const bool full = reading.free <= 2 * reading.watermarks.exhausted && reading.promised == 0 &&

@@ -97,6 +97,7 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   last_helper_due_ = last_helper_due;
   note_refusals();
   review_churn(reading);
+  shared_registrar_.review(reading);
   path_.budget.set_slack(slack_.review(reading, monotonic_now()));
   waits_for_a_call_ = waits_for_a_call;
   path_.budget.expect_victims_until(

@@ -11,6 +11,7 @@
 #include "pager/dumps/core_ban.h"
 #include "pager/limit/churn_exemptions.h"
 #include "pager/limit/mapping_slack.h"
+#include "pager/shared/shared_registrar.h"
 
 namespace spillway::pager {
 
@@ -22,6 +23,7 @@ struct AttachPath {
   MemoryBudget& budget;
   CoreBan& core_ban;
   Counters& counters;
+  SharedObjects& shared;
   call_ban::Rings rings;   // For a process that does not have the filter yet.
   CallListener* listener;  // Of the filter that the container started with, or null.
 };
@@ -115,6 +117,7 @@ class ProcessScanner {
   // Only the scanner's own thread touches these.
   std::map<pid_t, Member> members_;
   MappingSlack slack_;
+  SharedRegistrar shared_registrar_{path_.shared, path_.spaces, path_.budget};
   bool pressing_ = false;
   Instant new_memory_at_{};  // When it last gave the evictor something new to look at.
 

@@ -104,7 +104,7 @@ void SizeMonitor::take_grant(uint64_t granted) {
 uint64_t SizeMonitor::bytes_in_use() const {
   // Pages that move during the count must not be counted in both places.
   const uint64_t before = uncached_bytes(path_.cgroup);
-  const uint64_t evicted = evicted_pages(path_.spaces) * kPageSize;
+  const uint64_t evicted = (evicted_pages(path_.spaces) + path_.shared.pages_out()) * kPageSize;
   return evicted == 0 ? before : evicted + std::min(before, uncached_bytes(path_.cgroup));
 }
 

@@ -99,7 +99,7 @@ void LayoutTracker::settle_race(std::optional<Message> first, std::vector<Range>
   }
   do {
     read_until_settled(process_, [&](const FaultTaker& take_fault) {
-      if (auto message = process_.uffd().read();
+      if (auto message = process_.read_message();
           message && std::holds_alternative<Fault>(*message)) {
         take_fault(std::get<Fault>(*message));
       } else if (message) {

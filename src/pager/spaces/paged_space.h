@@ -8,9 +8,10 @@ namespace spillway::pager {
 // One address space that is being paged. It only joins the parts; each says which lock it needs.
 class PagedSpace {
  public:
-  PagedSpace(const Cgroup& cgroup, Tracer& tracer, Trace& trace, UffdHandles handles, PageMap map,
+  PagedSpace(const Cgroup& cgroup, Tracer& tracer, Trace& trace,
+             const ProcessHandle::MessageReader& reader, UffdHandles handles, PageMap map,
              ForkHandler::ChildSink on_child)
-      : process_(cgroup, tracer, std::move(handles)),
+      : process_(cgroup, tracer, reader, std::move(handles)),
         map_(std::move(map)),
         layout_(process_, map_, evictions_, fault_queue_, trace, std::move(on_child)),
         reader_(process_, lock_, map_, evictions_, fault_queue_, layout_) {}
@@ -24,6 +25,15 @@ class PagedSpace {
   LayoutTracker& layout() { return layout_; }
   UffdReader& reader() { return reader_; }
   const UffdReader& reader() const { return reader_; }
+
+  // Whether it has gone, and any child that it has left behind is known. It takes the LayoutLock.
+  bool has_ended() {
+    if (!process_.gone()) {
+      return false;
+    }
+    const std::shared_lock last_fork_applied(lock_);
+    return true;
+  }
 
   ThreadPolicies policies;
   std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.

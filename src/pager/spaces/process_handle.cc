@@ -8,8 +8,9 @@
 
 namespace spillway::pager {
 
-ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, UffdHandles handles)
-    : cgroup_(cgroup), tracer_(tracer), handles_(std::move(handles)) {
+ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, const MessageReader& reader,
+                             UffdHandles handles)
+    : cgroup_(cgroup), tracer_(tracer), reader_(reader), handles_(std::move(handles)) {
   CHECK(::getrandom(name_.data(), name_.size(), 0) == sizeof name_);
   write_name();
 }
@@ -73,6 +74,29 @@ std::shared_ptr<const MemoryView> ProcessHandle::view() {
   const auto thread = any_thread();
   auto opened = thread ? MemoryView::open(*thread) : failure("it has no thread");
   return opened ? std::make_shared<MemoryView>(*std::move(opened)) : nullptr;
+}
+
+std::shared_ptr<const MemoryView> ProcessHandle::lasting_view() {
+  constexpr Duration kInCgroupWithin = 50ms;
+  if (const auto known = injected()) {
+    return {known, &known->view};
+  }
+  if (auto kept = early_view_.load(); kept || gone()) {
+    return kept;
+  }
+  if (!find_pid() && monotonic_now() - made_at_ > kInCgroupWithin) {
+    find_pid_among(all_processes());
+  }
+  // The process may have called exec since it was found.
+  auto opened = pid_ != 0 ? view() : nullptr;
+  Name seen{};
+  if (!opened ||
+      !opened->peek(std::array{Range{name_page(), name_page() + seen.size()}}, seen.data()) ||
+      seen != name_) {
+    return nullptr;
+  }
+  early_view_ = opened;
+  return opened;
 }
 
 bool ProcessHandle::gone() const {

@@ -18,12 +18,16 @@ namespace spillway::pager {
 class ProcessHandle {
  public:
   using Name = std::array<std::byte, 16>;
+  // Reads one message from the process's userfaultfd. See SharedMessageReader.
+  using MessageReader = std::function<std::optional<Userfaultfd::Message>(ProcessHandle&)>;
 
-  ProcessHandle(const Cgroup& cgroup, Tracer& tracer, UffdHandles handles);
+  ProcessHandle(const Cgroup& cgroup, Tracer& tracer, const MessageReader& reader,
+                UffdHandles handles);
   ~ProcessHandle();
 
   const UffdHandles& handles() const { return handles_; }
   const Userfaultfd& uffd() const { return handles_.faults; }
+  std::optional<Userfaultfd::Message> read_message() { return reader_(*this); }
   Range warning_page() const { return handles_.warning_page(); }
 
   uintptr_t name_page() const { return handles_.name_page; }
@@ -52,6 +56,9 @@ class ProcessHandle {
   // These give nothing once the process has gone.
   std::optional<pid_t> any_thread();
   std::shared_ptr<const MemoryView> view();
+  // The same, but certain to be of this memory, and kept for the next call. It also finds a child
+  // that has left the cgroup.
+  std::shared_ptr<const MemoryView> lasting_view();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
   bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 
@@ -72,11 +79,14 @@ class ProcessHandle {
  private:
   const Cgroup& cgroup_;
   Tracer& tracer_;
+  const MessageReader reader_;
   const UffdHandles handles_;
+  const Instant made_at_ = monotonic_now();
   Name name_{};
   std::atomic<bool> named_ = false;
   std::atomic<pid_t> pid_ = 0;
   std::atomic<std::shared_ptr<const InjectedContext>> injected_;
+  std::atomic<std::shared_ptr<const MemoryView>> early_view_;  // From before it had a helper.
 };
 
 }  // namespace spillway::pager

@@ -49,11 +49,13 @@ bool is_over(const std::future<void>& new_child) {
 
 }  // namespace
 
-SpaceRegistry::SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace)
+SpaceRegistry::SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
+                             ProcessHandle::MessageReader reader)
     : cgroup_(cgroup),
       tracer_(tracer),
       slots_(slots),
       trace_(trace),
+      reader_(std::move(reader)),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       closed_(::eventfd(0, EFD_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)) {
@@ -75,7 +77,8 @@ Result<std::shared_ptr<FdKeepAlive>> SpaceRegistry::keep_alive() {
 }
 
 SpaceRegistry::Pointer SpaceRegistry::make(UffdHandles handles, PageMap map) {
-  return std::make_shared<PagedSpace>(cgroup_, tracer_, trace_, std::move(handles), std::move(map),
+  return std::make_shared<PagedSpace>(cgroup_, tracer_, trace_, reader_, std::move(handles),
+                                      std::move(map),
                                       std::bind_front(&SpaceRegistry::add_child, this));
 }
 
@@ -162,7 +165,7 @@ std::vector<SpaceRegistry::Pointer> SpaceRegistry::all() const {
 
 void SpaceRegistry::drop_gone() {
   for (const Pointer& space : all()) {
-    if (space->process().gone()) {
+    if (space->has_ended()) {
       const std::unique_lock lock(mutex_);
       ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, space->process().uffd().fd().get(), nullptr);
       by_descriptor_.erase(space->process().uffd().fd().get());

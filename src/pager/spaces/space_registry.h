@@ -17,7 +17,8 @@ class SpaceRegistry {
  public:
   using Pointer = std::shared_ptr<PagedSpace>;
 
-  SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace);
+  SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
+                ProcessHandle::MessageReader reader);
   ~SpaceRegistry();
 
   // One for the whole container, made when it is first asked for.
@@ -28,7 +29,8 @@ class SpaceRegistry {
   // How many children have evicted pages and are not listed yet.
   size_t unlisted_children() const;
   std::vector<Pointer> all() const;
-  // Drops the spaces that no process uses any more, which frees their slots.
+  // Drops the spaces that no process uses any more, which frees their slots. Call this one
+  // without a LayoutLock.
   void drop_gone();
   uint64_t dropped() const { return dropped_; }
   // Whether the process runs in one of the spaces, or did until lately.
@@ -63,6 +65,7 @@ class SpaceRegistry {
   Tracer& tracer_;
   Slots& slots_;
   Trace& trace_;
+  const ProcessHandle::MessageReader reader_;
   Fd epoll_;
   Fd closed_;
   Fd wakeup_;  // Counts the entries of wakeup_targets_.

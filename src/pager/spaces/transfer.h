@@ -4,13 +4,15 @@
 
 namespace spillway::pager {
 
+struct SharedMapping;
+
 // Missing pages of one region that one thread has claimed, and must fill: either all from slots, or
 // all with zeros. It holds a reference to each slot, and its pages count as arriving, until it is
 // given to a PageInstaller.
 struct Transfer {
   bool zeros() const { return slots[0] == kNoSlot; }
   bool has(uintptr_t page) const {
-    return region_of(page) == base && pages.has(index_in_region(page));
+    return !shared && region_of(page) == base && pages.has(index_in_region(page));
   }
 
   std::shared_ptr<PagedSpace> space;
@@ -24,6 +26,8 @@ struct Transfer {
   bool for_writing = false;
   // Set if the evictor is waiting for it, so that it must not wait for the evictor.
   bool holds_up_eviction = false;
+  // Set for pages of shared memory: see shared_transfer.h.
+  std::shared_ptr<const SharedMapping> shared;
 };
 
 // Claims pages of the region, which must be locked, in as many transfers as that takes. Either all

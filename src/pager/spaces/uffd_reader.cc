@@ -140,7 +140,7 @@ bool UffdReader::read_if_expected(bool or_else_anyway, const FaultTaker& take_fa
 
 UffdReader::Reading UffdReader::read_one(const PendingCalls& pending,
                                          const FaultTaker& take_fault) {
-  auto message = process_.uffd().read();
+  auto message = process_.read_message();
   if (!message) {
     return Reading::kOther;
   }

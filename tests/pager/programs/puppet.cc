@@ -5,6 +5,7 @@
 //   pin         locks the memory that the program has so far, so that it can outlive its pages
 //   grow MIB    maps and writes that much private memory
 //   share MIB   the same, shared
+//   memfd MIB   the same, in a memfd
 //   scatter N   maps and writes N lone pages, 2 MiB apart
 //   write       rewrites every page
 //   check       reads every page back
@@ -256,6 +257,14 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
     std::cin >> mib;
     const int flags = command == "grow" ? kPrivate : MAP_SHARED | MAP_ANONYMOUS;
     memory.emplace_back(Pages::map(mib * kPagesPerMiB, flags)).write_all();
+    return "ok";
+  }
+  if (command == "memfd") {
+    size_t mib = 0;
+    std::cin >> mib;
+    const int file = SYS(memfd_create("puppet", 0));
+    SYS(ftruncate(file, static_cast<off_t>(mib * kPagesPerMiB * kPage)));
+    memory.emplace_back(Pages::map(mib * kPagesPerMiB, MAP_SHARED, file)).write_all();
     return "ok";
   }
   if (command == "scatter") {

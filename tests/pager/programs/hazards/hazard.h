@@ -23,6 +23,8 @@ void spill(Pages& pages, std::source_location where = std::source_location::curr
 
 // A new private mapping of oversize_pages(), spilled.
 Pages spilled(std::source_location where = std::source_location::current());
+// The same, but anonymous and shared.
+Pages spilled_shared(std::source_location where = std::source_location::current());
 
 // Writes these mapped pages, and then others until all of these are out, or failing that, half.
 Pages wholly_cold(void* base, size_t count);

@@ -48,6 +48,12 @@ Pages spilled(std::source_location where) {
   return pages;
 }
 
+Pages spilled_shared(std::source_location where) {
+  Pages pages = Pages::map(oversize_pages(), kAnonymousShared);
+  spill(pages, where);
+  return pages;
+}
+
 Pages wholly_cold(void* base, size_t count) {
   Pages pages(base, count);
   pages.write_all();

@@ -15,6 +15,7 @@ constexpr size_t kPage = 4096;
 constexpr size_t kPagesPerMiB = (1 << 20) / kPage;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr int kPrivate = MAP_PRIVATE | MAP_ANONYMOUS;
+constexpr int kAnonymousShared = MAP_SHARED | MAP_ANONYMOUS;
 constexpr int kInstallGuard = 102;  // Advice that Debian 12's headers predate.
 constexpr int kRemoveGuard = 103;
 

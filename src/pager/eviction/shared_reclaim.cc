@@ -1,0 +1,235 @@
+#include "pager/eviction/shared_reclaim.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "container/procfs.h"
+
+namespace spillway::pager {
+namespace {
+
+// For a child that is being forked to become known.
+constexpr Duration kNewChildPatience = 20ms;
+
+}  // namespace
+
+SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces,
+                             const SharedObjects& objects, const Victim& victim, const Lane& lane)
+    : path_(path),
+      slots_(path.backing.slots()),
+      spaces_(spaces),
+      objects_(objects),
+      object_(*victim.object),
+      base_(victim.base),
+      region_(*object_.map().find(base_)),
+      sample_(victim.extent == Extent::kSample),
+      buffer_(lane.buffer.data()) {}
+
+size_t SharedReclaim::run() {
+  const Status outcome = evict();
+  spdlog::trace("{} {:#x} of shared memory {}: {} evicted, {} left behind{}",
+                sample_ ? "sampled" : "reclaimed", base_, object_.inode(), evicted_.size(),
+                left_behind_.size(), outcome ? "" : ", because " + outcome.error().message);
+  const std::lock_guard lock(region_);
+  if (!outcome && chosen_.empty()) {
+    // The policy must hear of this attempt, or the region would stay the best victim.
+    region_.heat.evict({}, region_.out(), monotonic_now());
+  }
+  region_.heat.costly_since = monotonic_now();
+  region_.heat.costly_pages = left_behind_.size();
+  return evicted_.size();
+}
+
+Status SharedReclaim::evict() {
+  TRY_ASSIGN(const Fd opened, open_shared_file(spaces_, object_.inode()));
+  TRY_ASSIGN(FileRegion file, FileRegion::map(opened, base_ - SharedObject::kOrigin));
+  choose(file);
+  if (chosen_.empty()) {
+    return {};
+  }
+  PageSet held;
+  const Status ready = [&]() -> Status {
+    if (!visit_every_space(spaces_, kNewChildPatience,
+                           std::bind_front(&SharedReclaim::protect_in, this))) {
+      return failure("a process could not be reached");
+    }
+    held = file.find_free_to_go(chosen_, some_process_pins_ ? chosen_ : writable_);
+    held -= writable_.empty() ? PageSet() : pages_needed_at_exit();
+    left_behind_ |= chosen_ - held;
+    return file.hold(held);
+  }();
+  commit(file, ready ? held : PageSet());
+  const Status read = evicted_.empty() ? ready : file.read(buffer_);
+  path_.budget.measure();
+  unprotect(chosen_ - evicted_);
+  page_out(static_cast<bool>(read));
+  return read;
+}
+
+// If it chooses any, the eviction has begun, and commit() must follow.
+void SharedReclaim::choose(FileRegion& file) {
+  const Instant now = monotonic_now();
+  const PageSet resident = file.resident();
+  // Whoever holds a mutex, or has a thread's record, has written to its page.
+  const PageSet kept =
+      (resident - object_.read_only(base_)).empty() ? PageSet() : pages_needed_at_exit();
+  const PageSet walked = object_.policies.being_walked(base_, now);
+  const std::lock_guard lock(region_);
+  // A page that has arrived since `resident` was read must stay on the map.
+  const PageSet there = (resident | region_.resident()) - region_.out();
+  region_.note_mapped(there);
+  const PageSet costly = kept | region_.discard_pending() | (there - resident);
+  const PageSet idle = there - costly - region_.arriving() - walked;
+  chosen_ = sample_ ? region_.heat.sample(idle, region_.out(), now)
+                    : region_.heat.evict(idle, region_.out(), now);
+  left_behind_ = costly & there;
+  writable_ = chosen_.empty() ? PageSet() : object_.begin_eviction(base_, chosen_);
+}
+
+std::vector<SharedMapping> SharedReclaim::mappings_in(const MemoryView& view) const {
+  std::vector<SharedMapping> mappings = objects_.mappings_in(view);
+  std::erase_if(mappings, [&](const SharedMapping& mapping) {
+    return mapping.object.get() != &object_ || !mapping.positions().overlaps(region_range(base_));
+  });
+  return mappings;
+}
+
+PageSet SharedReclaim::pages_needed_at_exit() const {
+  PageSet needed;
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    const auto injected = space->process().injected();
+    for (const SharedMapping& mapping :
+         injected ? mappings_in(injected->view) : std::vector<SharedMapping>()) {
+      const Range addresses = mapping.addresses_of(region_range(base_));
+      for (uintptr_t at = region_of(addresses.start); at < addresses.end; at += kRegionBytes) {
+        path_.exit_pages.in_region(space->process().pid(), *injected->helper, at)
+            .for_each_run(at, [&](Range run) {
+              needed |= PageSet::within(base_, mapping.positions_of(run));
+            });
+      }
+    }
+  }
+  return needed;
+}
+
+// A mapping that mremap() has made or extended begins without protection, so that of the read-only
+// pages is checked.
+bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
+  bool complete = false;
+  PageSet unprotected;
+  with_steady_layout(space, [&] {
+    complete = true;
+    unprotected = {};
+    for (const SharedMapping& mapping : mappings_in(view)) {
+      const PageSet mapped = PageSet::within(base_, mapping.positions());
+      (writable_ & mapped).for_each_run(base_, [&](Range run) {
+        complete &= space.process().uffd().write_protect(mapping.addresses_of(run));
+      });
+      if (PageSet unseen = (chosen_ - writable_) & mapped; !unseen.empty()) {
+        view.find_protected(mapping.addresses_of(region_range(base_)), [&](uintptr_t page) {
+          unseen.remove(index_in_region(mapping.position_of(page)));
+        });
+        unprotected |= unseen;
+      }
+    }
+  });
+  // A device may also pin a page only to read it, for as long as it likes, and must see later
+  // writes.
+  some_process_pins_ |= status_number(space.process().any_thread().value_or(0), "VmPin") > 0;
+  const std::lock_guard lock(region_);
+  object_.note_writable(base_, unprotected);
+  return complete;
+}
+
+// If this misses a page, the next write to it sees to that.
+void SharedReclaim::unprotect(const PageSet& pages) const {
+  const auto unprotect_in = [&](PagedSpace& space, const MemoryView& view) {
+    with_steady_layout(space, [&] {
+      for (const SharedMapping& mapping : mappings_in(view)) {
+        (pages & PageSet::within(base_, mapping.positions())).for_each_run(base_, [&](Range run) {
+          space.process().uffd().allow_writes(mapping.addresses_of(run));
+        });
+      }
+    });
+    return true;
+  };
+  if (!pages.empty()) {
+    visit_every_space(spaces_, 0s, unprotect_in);
+  }
+}
+
+// With the region locked, no write is let through and no copy begins. A fault on a page that has
+// just been punched out waits for the lock too, and then finds the page out.
+void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
+  const std::lock_guard lock(region_);
+  const PageSet read_only = object_.read_only(base_);
+  const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0;
+  evicted_ = postponed ? PageSet() : file.punch((held & read_only) - region_.arriving());
+  left_behind_ |= postponed ? PageSet() : (held & read_only) - evicted_;
+  object_.note_writable(base_, chosen_ - evicted_);
+  object_.end_eviction(base_);
+  held_.resize(evicted_.size());
+  slots_.allocate(held_);
+  slots_.share(held_);
+  size_t rank = 0;
+  evicted_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
+  region_.note_evicted(evicted_, old_slots_);
+  evicted_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
+}
+
+void SharedReclaim::page_out(bool readable) {
+  std::vector<Slot> stored;
+  size_t had_slots = 0;
+  evicted_.for_each([&](size_t page) {
+    const Slot old = slots_.original_of(old_slots_[page]);
+    had_slots += old_slots_[page] != kNoSlot ? 1 : 0;
+    if (old != kNoSlot && slots_.state_of(old) == Slots::State::kStored) {
+      stored.push_back(old);
+    }
+  });
+  const bool old_slots_are_readable = path_.backing.can_read(stored);
+  std::vector<Slot> to_write;
+  std::vector<Slot> aliases;
+  PageSet zeros;
+  PageSet unchanged;
+  evicted_.for_each([&](size_t page) {
+    const Slot slot = new_slots_[page];
+    const std::byte* data = buffer_ + page * kPageSize;
+    if (!readable) {
+      slots_.set_lost(slot);
+      return;
+    }
+    if (is_all_zeros(data)) {
+      slots_.set_original(slot, kNoSlot);
+      aliases.push_back(slot);
+      zeros.add(page);
+      return;
+    }
+    const Fingerprint fingerprint = fingerprint_of(data);
+    if (const Slot old = slots_.original_of(old_slots_[page]);
+        old != kNoSlot && old_slots_are_readable && slots_.has_fingerprint(old, fingerprint)) {
+      slots_.set_original(slot, old);
+      aliases.push_back(slot);
+      unchanged.add(page);
+      return;
+    }
+    slots_.set_fingerprint(slot, fingerprint);
+    std::memmove(buffer_ + to_write.size() * kPageSize, data, kPageSize);
+    to_write.push_back(slot);
+  });
+  path_.backing.begin_write(to_write, buffer_);
+  slots_.advance(aliases, Slots::State::kAlias);
+  {
+    const std::lock_guard lock(region_);
+    region_.resolve_aliases(zeros | unchanged, new_slots_);
+    region_.heat.rewrites.note_eviction(evicted_.size(), had_slots, unchanged.size());
+  }
+  path_.counters.evicted_zeros += zeros.size();
+  path_.counters.evicted_unchanged += unchanged.size();
+  path_.backing.write(to_write, buffer_);
+  path_.counters.paged_out += to_write.size();
+  slots_.release(held_);
+}
+
+}  // namespace spillway::pager

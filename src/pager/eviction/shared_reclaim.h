@@ -1,0 +1,55 @@
+#pragma once
+
+#include "pager/eviction/eviction_batch.h"
+#include "pager/eviction/victims.h"
+#include "pager/shared/file_region.h"
+#include "pager/shared/sharers.h"
+
+namespace spillway::pager {
+
+// Reclaims from one region of a shared object, by punching its pages out of the object's file.
+//
+// The pages are read only after that, through references that were taken before, so no store can be
+// lost. But the kernel punches out a page even while a device is writing to it. So the pages are
+// first write-protected in every process, which keeps new I/O from beginning, and then checked for
+// I/O that has begun. A thread that writes to one meanwhile is let through, and that page stays.
+// Pages that have been read-only since their last eviction need neither step.
+class SharedReclaim {
+ public:
+  SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces, const SharedObjects& objects,
+                const Victim& victim, const Lane& lane);
+
+  // Returns how many pages it has evicted. Takes the locks that it needs. Call it once.
+  size_t run();
+
+ private:
+  Status evict();
+  void choose(FileRegion& file);
+  std::vector<SharedMapping> mappings_in(const MemoryView& view) const;
+  PageSet pages_needed_at_exit() const;
+  bool protect_in(PagedSpace& space, const MemoryView& view);
+  void unprotect(const PageSet& pages) const;
+  void commit(FileRegion& file, const PageSet& held);
+  void page_out(bool readable);
+
+  const PageOutPath path_;
+  Slots& slots_;
+  const SpaceRegistry& spaces_;
+  const SharedObjects& objects_;
+  SharedObject& object_;
+  const uintptr_t base_;
+  Region& region_;
+  const bool sample_;
+  std::byte* const buffer_;
+
+  PageSet chosen_;
+  PageSet writable_;  // Those of them that were not read-only.
+  bool some_process_pins_ = false;
+  PageSet left_behind_;  // Those that are not likely to go at the next attempt either.
+  PageSet evicted_;
+  std::vector<Slot> held_;  // Keeps a reference to each of the slots below.
+  Region::SlotOfPage new_slots_{};
+  Region::SlotOfPage old_slots_{};
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "pager/accounting/memory_budget.h"
+#include "pager/shared/sharers.h"
+
+namespace spillway::pager {
+
+// Finds a container's anonymous shared memory and makes it evictable. A mapping that is not
+// registered would fill an evicted page with zeros, so that takes two steps: showing that every
+// process on the host that maps the object has the pager's userfaultfd, and registering the object
+// in all of those. A new mapping of it can only come from one of them, by fork or mremap, and is
+// then registered too.
+//
+// That stops processes and waits for them, so it has a thread of its own. It starts that only for a
+// container that has shared memory. One thread may call it.
+class SharedRegistrar {
+ public:
+  SharedRegistrar(SharedObjects& objects, const SpaceRegistry& spaces, MemoryBudget& budget)
+      : objects_(objects), spaces_(spaces), budget_(budget) {}
+  ~SharedRegistrar();
+
+  // Call it after each scan of the processes. It waits for nothing.
+  void review(const MemoryBudget::Reading& reading);
+
+ private:
+  // An object that is not evictable yet.
+  struct Candidate {
+    Instant first_seen{};
+    Instant try_after{};
+    bool reported = false;
+  };
+
+  void work();
+  void register_new_objects();
+  std::set<uint64_t> due_candidates();
+  void note_failure(uint64_t inode, const Error& error);
+  void leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes);
+  bool register_in(PagedSpace& space, const MemoryView& view, const std::set<uint64_t>& inodes);
+
+  SharedObjects& objects_;
+  const SpaceRegistry& spaces_;
+  MemoryBudget& budget_;
+  std::map<uint64_t, Candidate> candidates_;  // By inode. Only its own thread touches these.
+
+  std::mutex mutex_;
+  std::condition_variable woken_;
+  bool review_wanted_ = false;
+  bool memory_is_short_ = false;
+  bool closed_ = false;
+  std::thread thread_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,105 @@
+#include "pager/shared/shared_transfer.h"
+
+namespace spillway::pager {
+namespace {
+
+bool is_private_and_out(PagedSpace& space, uintptr_t page) {
+  Region* region = space.map().find(page);
+  if (region == nullptr) {
+    return false;
+  }
+  const std::lock_guard lock(*region);
+  return region->out().has(index_in_region(page));
+}
+
+// Whether the address still leads to the shared page that it did. No change to the layout touches
+// an object's page map, so this is asked before each ioctl, while no event can be read.
+bool is_still_mapped(const Transfer& transfer, uintptr_t address) {
+  const auto view = transfer.space->process().lasting_view();
+  const auto now = view ? view->mapping_from(address) : std::nullopt;
+  return now && now->range.contains(address) &&
+         now->shared_inode == transfer.shared->object->inode() &&
+         SharedObject::kOrigin + now->offset + (address - now->range.start) ==
+             transfer.shared->position_of(address);
+}
+
+}  // namespace
+
+Userfaultfd::Progress copy_pages(const Transfer& transfer, Range to, const std::byte* from) {
+  const Userfaultfd& uffd = transfer.space->process().uffd();
+  if (!transfer.shared) {
+    return uffd.copy(to, from);
+  }
+  if (!is_still_mapped(transfer, to.start)) {
+    return {.error = transfer.space->process().gone() ? ESRCH : ENOENT};
+  }
+  SharedObject& object = *transfer.shared->object;
+  const PageSet pages = PageSet::within(transfer.base, transfer.shared->positions_of(to));
+  const bool to_be_written =
+      transfer.zeros() || transfer.for_writing || (transfer.demand && transfer.demand->write);
+  if (!to_be_written && (pages - object.read_only(transfer.base)).empty()) {
+    return uffd.copy(to, from, Userfaultfd::Access::kProtected);
+  }
+  object.note_writable(transfer.base, pages);
+  return uffd.copy(to, from);
+}
+
+bool poison_demanded_page(const Transfer& transfer) {
+  const Userfaultfd& uffd = transfer.space->process().uffd();
+  const uintptr_t page = transfer.demand->page;
+  if (transfer.shared) {
+    if (!is_still_mapped(transfer, page)) {
+      return false;
+    }
+    // The kernel does not poison a page that is write-protected.
+    const SharedMapping& mapping = *transfer.shared;
+    mapping.object->allow_write(mapping.position_of(page));
+    uffd.allow_writes(Range::of_pages(page, 1));
+  }
+  return uffd.poison(page).pages > 0;
+}
+
+Result<std::shared_ptr<const SharedMapping>> route_fault(const SharedObjects& objects,
+                                                         const std::shared_ptr<PagedSpace>& space,
+                                                         uintptr_t page) {
+  if (is_private_and_out(*space, page)) {
+    return nullptr;
+  }
+  const auto view = space->process().lasting_view();
+  const auto mapping = view ? view->mapping_from(page) : std::nullopt;
+  auto shared = mapping ? objects.resolve(*mapping) : std::nullopt;
+  if (!mapping || !(shared ? shared->addresses : mapping->range).contains(page)) {
+    return failure("nothing is known to be mapped there");
+  }
+  if (!shared) {
+    return nullptr;
+  }
+  shared->object->add_waiter(space, page, shared->position_of(page));
+  return std::make_shared<const SharedMapping>(*std::move(shared));
+}
+
+bool claim_shared_pages_out(const SharedObjects& objects, const std::shared_ptr<PagedSpace>& space,
+                            Slots& slots,
+                            const std::function<bool(std::span<const Transfer>)>& install) {
+  const auto view = objects.empty() ? nullptr : space->process().lasting_view();
+  for (SharedMapping& found : view ? objects.mappings_in(*view) : std::vector<SharedMapping>()) {
+    const auto mapping = std::make_shared<const SharedMapping>(std::move(found));
+    std::vector<uintptr_t> bases;
+    mapping->object->for_each(mapping->positions(),
+                              [&](uintptr_t base, const Region&) { bases.push_back(base); });
+    for (const uintptr_t base : bases) {
+      std::vector<Transfer> transfers;
+      mapping->object->for_each(region_range(base), [&](uintptr_t, Region& region) {
+        const PageSet pages = region.unclaimed() & PageSet::within(base, mapping->positions());
+        claim_in_batches(space, base, region, pages, slots, transfers);
+      });
+      std::ranges::for_each(transfers, [&](Transfer& transfer) { transfer.shared = mapping; });
+      if (!install(transfers)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace spillway::pager
