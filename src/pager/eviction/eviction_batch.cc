@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "container/memory/plain_references.h"
 
@@ -26,7 +25,6 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
   (void)injected_.helper->empty_staging(lane_);
   path_.budget.measure();
   page_out();
-  slots_.release(held_);
   return moved_;
 }
 
@@ -155,13 +153,8 @@ void EvictionBatch::record(Region& region) {
   } else if (moved_.empty()) {
     return;
   }
-  held_.resize(moved_.size());
-  slots_.allocate(held_);
-  slots_.share(held_);
-  size_t rank = 0;
-  moved_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
-  space_.map().note_evicted(base_, region, moved_, old_slots_);
-  moved_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
+  evicted_.record(moved_,
+                  [&](auto& slots) { space_.map().note_evicted(base_, region, moved_, slots); });
   space_.evictions().note_staged();
   path_.trace.note(Trace::Kind::kEvicted, space_.process().short_name(), base_, moved_);
   if (!reference_check_) {
@@ -173,9 +166,9 @@ void EvictionBatch::record(Region& region) {
         "were evicted, and their mapping changed before they could go back (see docs/limits.md)",
         lost.size(), base_ + lost.next(0) * kPageSize, space_.process().pid());
   }
-  check_old_slots();
+  evicted_.check_old_slots();
   (reference_check_->taken() - reference_check_->lost()).for_each([&](size_t page) {
-    classify(page, buffer_ + page * kPageSize);
+    evicted_.classify(page, buffer_ + page * kPageSize);
   });
   publish();
 }
@@ -184,82 +177,33 @@ void EvictionBatch::record(Region& region) {
 // data stays in the processor's cache. Reading fails if the process has gone, or the kernel has no
 // memory to do it with.
 void EvictionBatch::read_staging() {
-  check_old_slots();
+  evicted_.check_old_slots();
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);
     left -= lot;
-    std::byte* data = buffer_ + to_write_.size() * kPageSize;
+    std::byte* data = evicted_.free_space();
     if (!injected_.read(lot.runs(staging_.start), data)) {
       return;
     }
-    lot.for_each([&](size_t page) { classify(page, std::exchange(data, data + kPageSize)); });
+    lot.for_each(
+        [&](size_t page) { evicted_.classify(page, std::exchange(data, data + kPageSize)); });
   }
 }
 
-// The donors that hold a slot may have failed since its page came back, and then the page in hand
-// may be the last good copy.
-void EvictionBatch::check_old_slots() {
-  std::vector<Slot> stored;
-  moved_.for_each([&](size_t page) {
-    if (const Slot old = slots_.original_of(old_slots_[page]);
-        old != kNoSlot && slots_.state_of(old) == Slots::State::kStored) {
-      stored.push_back(old);
-    }
-  });
-  old_slots_are_readable_ = path_.backing.can_read(stored);
-}
-
-void EvictionBatch::classify(size_t page, const std::byte* data) {
-  if (is_all_zeros(data)) {
-    slots_.set_original(new_slots_[page], kNoSlot);
-    zeros_.add(page);
-    return;
-  }
-  const Fingerprint fingerprint = fingerprint_of(data);
-  if (const Slot old = slots_.original_of(old_slots_[page]);
-      old != kNoSlot && old_slots_are_readable_ && slots_.has_fingerprint(old, fingerprint)) {
-    slots_.set_original(new_slots_[page], old);
-    unchanged_.add(page);
-    return;
-  }
-  slots_.set_fingerprint(new_slots_[page], fingerprint);
-  if (std::byte* place = buffer_ + to_write_.size() * kPageSize; place != data) {
-    std::memcpy(place, data, kPageSize);
-  }
-  to_write_.push_back(new_slots_[page]);
-  changed_.add(page);
-}
-
-// From here on the slots can be read. Those of pages that could not be read count as lost.
 void EvictionBatch::publish() {
-  const auto advance = [&](const PageSet& pages, Slots::State state) {
-    std::vector<Slot> slots;
-    pages.for_each([&](size_t page) { slots.push_back(new_slots_[page]); });
-    slots_.advance(slots, state);
-  };
-  path_.backing.begin_write(to_write_, buffer_);
-  advance(zeros_ | unchanged_, Slots::State::kAlias);
-  (moved_ - zeros_ - unchanged_ - changed_).for_each([&](size_t page) {
-    slots_.set_lost(new_slots_[page]);
-  });
+  evicted_.publish();
   space_.evictions().note_read();
 }
 
 void EvictionBatch::page_out() {
-  size_t had_slots = 0;
-  moved_.for_each([&](size_t page) { had_slots += old_slots_[page] != kNoSlot ? 1 : 0; });
   {
     const std::shared_lock layout(space_.layout_lock());
     if (Region* region = space_.map().find(base_)) {
       const std::lock_guard lock(*region);
-      region->resolve_aliases(zeros_ | unchanged_, new_slots_);
-      region->heat.rewrites.note_eviction(moved_.size(), had_slots, unchanged_.size());
+      evicted_.tell(*region);
     }
   }
-  path_.counters.evicted_zeros += zeros_.size();
-  path_.counters.evicted_unchanged += unchanged_.size();
-  path_.backing.write(to_write_, buffer_);
-  path_.counters.paged_out += to_write_.size();
+  evicted_.page_out();
 }
 
 }  // namespace spillway::pager

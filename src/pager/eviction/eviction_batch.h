@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "pager/eviction/page_out_path.h"
+#include "pager/eviction/evicted_pages.h"
 #include "pager/eviction/reference_check.h"
 
 namespace spillway::pager {
@@ -28,7 +28,6 @@ class EvictionBatch {
   EvictionBatch(const PageOutPath& path, PagedSpace& space, const InjectedContext& injected,
                 uintptr_t base, const Lane& lane)
       : path_(path),
-        slots_(path.backing.slots()),
         space_(space),
         injected_(injected),
         base_(base),
@@ -54,32 +53,21 @@ class EvictionBatch {
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
   void read_staging();
-  void check_old_slots();
-  void classify(size_t page, const std::byte* data);
   void publish();
   void page_out();
 
   const PageOutPath path_;
-  Slots& slots_;
   PagedSpace& space_;
   const InjectedContext& injected_;
   const uintptr_t base_;
   const size_t lane_;
   const Range staging_;
-  std::byte* const buffer_;  // The pages to be paged out, one after another.
+  std::byte* const buffer_;
 
   bool registered_ = false;  // Whether the staging area is registered.
   PageSet moved_;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
-  std::vector<Slot> held_;                         // Keeps a reference to each of the slots below.
-  Region::SlotOfPage new_slots_;
-  bool old_slots_are_readable_ = false;
-  Region::SlotOfPage old_slots_;
-
-  PageSet zeros_;
-  PageSet unchanged_;
-  PageSet changed_;
-  std::vector<Slot> to_write_;  // Those of `changed_`, in order.
+  EvictedPages evicted_{path_, buffer_};
 };
 
 }  // namespace spillway::pager

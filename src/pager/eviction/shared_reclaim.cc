@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstring>
-
 #include "container/procfs.h"
 
 namespace spillway::pager {
@@ -17,7 +15,6 @@ constexpr Duration kNewChildPatience = 20ms;
 SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces,
                              const SharedObjects& objects, const Victim& victim, const Lane& lane)
     : path_(path),
-      slots_(path.backing.slots()),
       spaces_(spaces),
       objects_(objects),
       object_(*victim.object),
@@ -29,7 +26,7 @@ SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& space
 size_t SharedReclaim::run() {
   const Status outcome = evict();
   spdlog::trace("{} {:#x} of shared memory {}: {} evicted, {} left behind{}",
-                sample_ ? "sampled" : "reclaimed", base_, object_.inode(), evicted_.size(),
+                sample_ ? "sampled" : "reclaimed", base_, object_.inode(), punched_.size(),
                 left_behind_.size(), outcome ? "" : ", because " + outcome.error().message);
   const std::lock_guard lock(region_);
   if (!outcome && chosen_.empty()) {
@@ -38,7 +35,7 @@ size_t SharedReclaim::run() {
   }
   region_.heat.costly_since = monotonic_now();
   region_.heat.costly_pages = left_behind_.size();
-  return evicted_.size();
+  return punched_.size();
 }
 
 Status SharedReclaim::evict() {
@@ -60,10 +57,11 @@ Status SharedReclaim::evict() {
     return file.hold(held);
   }();
   commit(file, ready ? held : PageSet());
-  const Status read = evicted_.empty() ? ready : file.read(buffer_);
+  const Status read = punched_.empty() ? ready : file.read(buffer_);
   path_.budget.measure();
-  unprotect(chosen_ - evicted_);
-  page_out(static_cast<bool>(read));
+  publish(static_cast<bool>(read));
+  unprotect(chosen_ - punched_);
+  evicted_.page_out();
   return read;
 }
 
@@ -165,71 +163,21 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
   const std::lock_guard lock(region_);
   const PageSet read_only = object_.read_only(base_);
   const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0;
-  evicted_ = postponed ? PageSet() : file.punch((held & read_only) - region_.arriving());
-  left_behind_ |= postponed ? PageSet() : (held & read_only) - evicted_;
-  object_.note_writable(base_, chosen_ - evicted_);
+  punched_ = postponed ? PageSet() : file.punch((held & read_only) - region_.arriving());
+  left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
+  object_.note_writable(base_, chosen_ - punched_);
   object_.end_eviction(base_);
-  held_.resize(evicted_.size());
-  slots_.allocate(held_);
-  slots_.share(held_);
-  size_t rank = 0;
-  evicted_.for_each([&](size_t page) { old_slots_[page] = new_slots_[page] = held_[rank++]; });
-  region_.note_evicted(evicted_, old_slots_);
-  evicted_.for_each([&](size_t page) { held_.push_back(old_slots_[page]); });
+  evicted_.record(punched_, [&](auto& slots) { region_.note_evicted(punched_, slots); });
 }
 
-void SharedReclaim::page_out(bool readable) {
-  std::vector<Slot> stored;
-  size_t had_slots = 0;
-  evicted_.for_each([&](size_t page) {
-    const Slot old = slots_.original_of(old_slots_[page]);
-    had_slots += old_slots_[page] != kNoSlot ? 1 : 0;
-    if (old != kNoSlot && slots_.state_of(old) == Slots::State::kStored) {
-      stored.push_back(old);
-    }
-  });
-  const bool old_slots_are_readable = path_.backing.can_read(stored);
-  std::vector<Slot> to_write;
-  std::vector<Slot> aliases;
-  PageSet zeros;
-  PageSet unchanged;
-  evicted_.for_each([&](size_t page) {
-    const Slot slot = new_slots_[page];
-    const std::byte* data = buffer_ + page * kPageSize;
-    if (!readable) {
-      slots_.set_lost(slot);
-      return;
-    }
-    if (is_all_zeros(data)) {
-      slots_.set_original(slot, kNoSlot);
-      aliases.push_back(slot);
-      zeros.add(page);
-      return;
-    }
-    const Fingerprint fingerprint = fingerprint_of(data);
-    if (const Slot old = slots_.original_of(old_slots_[page]);
-        old != kNoSlot && old_slots_are_readable && slots_.has_fingerprint(old, fingerprint)) {
-      slots_.set_original(slot, old);
-      aliases.push_back(slot);
-      unchanged.add(page);
-      return;
-    }
-    slots_.set_fingerprint(slot, fingerprint);
-    std::memmove(buffer_ + to_write.size() * kPageSize, data, kPageSize);
-    to_write.push_back(slot);
-  });
-  path_.backing.begin_write(to_write, buffer_);
-  slots_.advance(aliases, Slots::State::kAlias);
-  {
-    const std::lock_guard lock(region_);
-    region_.resolve_aliases(zeros | unchanged, new_slots_);
-    region_.heat.rewrites.note_eviction(evicted_.size(), had_slots, unchanged.size());
+void SharedReclaim::publish(bool readable) {
+  evicted_.check_old_slots();
+  if (readable) {
+    punched_.for_each([&](size_t page) { evicted_.classify(page, buffer_ + page * kPageSize); });
   }
-  path_.counters.evicted_zeros += zeros.size();
-  path_.counters.evicted_unchanged += unchanged.size();
-  path_.backing.write(to_write, buffer_);
-  path_.counters.paged_out += to_write.size();
-  slots_.release(held_);
+  evicted_.publish();
+  const std::lock_guard lock(region_);
+  evicted_.tell(region_);
 }
 
 }  // namespace spillway::pager

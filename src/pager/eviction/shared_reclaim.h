@@ -30,10 +30,9 @@ class SharedReclaim {
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;
   void commit(FileRegion& file, const PageSet& held);
-  void page_out(bool readable);
+  void publish(bool readable);
 
   const PageOutPath path_;
-  Slots& slots_;
   const SpaceRegistry& spaces_;
   const SharedObjects& objects_;
   SharedObject& object_;
@@ -46,10 +45,8 @@ class SharedReclaim {
   PageSet writable_;  // Those of them that were not read-only.
   bool some_process_pins_ = false;
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.
-  PageSet evicted_;
-  std::vector<Slot> held_;  // Keeps a reference to each of the slots below.
-  Region::SlotOfPage new_slots_{};
-  Region::SlotOfPage old_slots_{};
+  PageSet punched_;
+  EvictedPages evicted_{path_, buffer_};
 };
 
 }  // namespace spillway::pager
