@@ -18,6 +18,11 @@ BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
                   "thread_stacks", "exec_forgets_pages"]
+COSTLY_SHARED_HAZARDS = ["lose_no_write_of_processes_that_come_and_go",
+                         "that_were_only_read_take_writes_through_any_mapping",
+                         "survive_discards_among_those_of_other_threads", "take_direct_reads",
+                         "survive_a_discard_but_not_a_removal", "outlive_the_child_that_wrote_them",
+                         "were_huge_pages", "take_the_id_of_a_new_child"]
 
 
 def model_seed():
@@ -34,7 +39,12 @@ def expect_pass(container):
     return outcome.report
 
 
-@pytest.mark.parametrize("hazard", hazard_names())
+def hazard_case(name):
+    costly = name.removeprefix("cold_shared_pages_") in COSTLY_SHARED_HAZARDS
+    return pytest.param(name, marks=[pytest.mark.repeats] if costly else [])
+
+
+@pytest.mark.parametrize("hazard", map(hazard_case, hazard_names()))
 def test_hazard(contain, hazard):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB))
 
