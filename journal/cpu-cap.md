@@ -25,22 +25,31 @@ does not wait at all.
 
 ## What it costs
 
-`spillway run --pager-cpus N` at 20% over, on a local cluster of five hosts. These are single runs on shared cores, and
-every one gave the right output. A cap of 64 is never reached, and shows the cost of looking at the clock.
+`spillway run --pager-cpus N` at 20% over, on a local cluster of five hosts. Each cell has the job's seconds, and then the
+CPUs that its pager used on average. Every run gave the right output. They are single runs on crowded cores, where
+`hashjoin` without a cap took from 17 to 53 s, so trust the CPUs more than the seconds.
 
-| cap | `sort`: seconds | pager's CPUs | `hashjoin`: seconds | pager's CPUs |
-|---|---|---|---|---|
-| enough memory | 9.6 | | 8.7 | |
-| none | 11.9 | 0.23 | 18.6 | 0.59 |
-| 64 | 12.6 | 0.22 | 19.0 | 0.59 |
-| 0.5 | 15.4 | 0.25 | 25.1 | 0.47 |
-| 0.25 | 23.8 | 0.17 | 109.4 | 0.25 |
+| cap | `sort` | `hashjoin` | `jvm` |
+|---|---|---|---|
+| enough memory | 10.8 | 7.4 | 11.0 |
+| none | 12.5, 0.21 | 26.8, 0.50 | 22.2, 1.99 |
+| 1 | 16.7, 0.19 | 21.1, 0.54 | 66.3, 0.95 |
+| 0.5 | 20.9, 0.13 | 33.3, 0.44 | 120.5, 0.49 |
+| 0.25 | 23.9, 0.15 | 67.6, 0.24 | 193.3, 0.25 |
 
-We expected the time under a cap to be the pager's usual processor time divided by the cap. For `hashjoin` at 0.25 it was
-2.5 times that: the pager used 27 s instead of 11, mostly in its fault threads. So now no handler is pinned within
-a second of a wait for the cap. That run then took 85 s, and the pager 21.
+The pager's work stays about the same, 44 to 63 s for `jvm`. So under a cap that binds, a job takes about that
+divided by the cap. `sort` pages in bursts, and waited at 0.25 although its pager's average was below that.
+
+A cap that is never reached has the pager read its clock every half millisecond. In one quieter pair of runs, with no cap and a cap of 64,
+`hashjoin` took 18.6 and 19.0 s and its pager 11.0 and 11.1. Without a cap the clock is not read.
+
+## What we got wrong
+
+The first version made the pager's work grow: for `hashjoin` at 0.25, from 11 s to 27, and the job took 109 s. Pinning no handler within
+a second of a wait gave 21 s and 85. And `jvm` still had not finished after 180 s. Each waiting thread slept only until the debt was paid,
+half a millisecond at a time, and a profile showed about half of the allowance going on sleeping and waking. They now sleep 10 ms at a time.
 
 ## How it was checked
 
-`tests/pager/test_cpu_cap.py` reads the pager's time from `/proc`. With `SPILLWAY_TEST_EXHAUSTIVE=1` it runs all 130 hazards
+`tests/pager/test_cpu_cap.py` reads the pager's time from `/proc`. With `SPILLWAY_TEST_EXHAUSTIVE=1` it runs all the hazards
 under a cap of 0.25, and they passed.

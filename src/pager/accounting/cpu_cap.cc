@@ -18,7 +18,8 @@ constexpr Duration kMostDebt = 2s;
 // Reading the process's clock takes a lock in the kernel, and visits every thread.
 constexpr Duration kLookInterval = 500us;
 constexpr Duration kBindingFor = 1s;
-constexpr Duration kUrgencyCheckInterval = 10ms;
+// With shorter pauses, waking up would use much of a low cap. An urgent fault can wait this long.
+constexpr Duration kPause = 10ms;
 
 }  // namespace
 
@@ -45,10 +46,8 @@ void CpuCap::wait(const std::function<bool()>& is_urgent) {
     spdlog::info("the pager has reached its cap of {} CPUs, so faults wait", cpus_.to_string());
   }
   const Instant start = monotonic_now();
-  for (Duration left = kLongestWait; left > 0s && exceeded() && !is_urgent();
-       left = start + kLongestWait - monotonic_now()) {
-    std::this_thread::sleep_for(
-        std::min({std::max(time_to_repay(), kLookInterval), kUrgencyCheckInterval, left}));
+  while (monotonic_now() - start + kPause <= kLongestWait && exceeded() && !is_urgent()) {
+    std::this_thread::sleep_for(kPause);
   }
   binding_until_ = monotonic_now() + kBindingFor;
   waited_ += (monotonic_now() - start).count();
