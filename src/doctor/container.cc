@@ -2,12 +2,16 @@
 
 #include <elf.h>
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
 
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/helper/helper.h"
 #include "container/helper/obstacles.h"
+#include "container/memory/memory_view.h"
 #include "container/procfs.h"
 
 namespace spillway::doctor {
@@ -156,9 +160,33 @@ Findings check_processes(const std::vector<pid_t>& processes, bool has_pager) {
   return refusals;
 }
 
+// Of the kinds of shared memory, only this one is paged. Each mapping's file says how much it
+// holds.
+uint64_t anonymous_shared_bytes(const std::vector<pid_t>& processes) {
+  std::map<uint64_t, uint64_t> bytes_by_inode;
+  for (const pid_t process : processes) {
+    const pid_t thread = live_thread_of(process).value_or(process);
+    const Result<MemoryView> view = MemoryView::open(thread);
+    for (const Mapping& mapping :
+         view ? view->anonymous_shared_mappings() : std::vector<Mapping>()) {
+      const Path file = proc_path(
+          thread, fmt::format("map_files/{:x}-{:x}", mapping.range.start, mapping.range.end));
+      if (struct stat status{}; ::stat(file.c_str(), &status) == 0) {
+        bytes_by_inode[mapping.shared_inode] = status.st_blocks * S_BLKSIZE;
+      }
+    }
+  }
+  uint64_t all = 0;
+  for (const auto& [inode, bytes] : bytes_by_inode) {
+    all += bytes;
+  }
+  return all;
+}
+
 Findings check_resident_memory(const Cgroup& cgroup, const std::vector<pid_t>& processes,
                                uint64_t limit) {
-  const uint64_t shared = cgroup.breakdown().shared;
+  const uint64_t shared =
+      minus_or_zero(cgroup.breakdown().shared, anonymous_shared_bytes(processes));
   uint64_t locked = 0;
   for (const pid_t process : processes) {
     // A locked range need not have been touched.
@@ -169,10 +197,11 @@ Findings check_resident_memory(const Cgroup& cgroup, const std::vector<pid_t>& p
   if (share < kShareToWarnOf) {
     return {};
   }
-  return {{share < kShareThatFails ? Verdict::kWarning : Verdict::kFailure,
-           fmt::format("{} is shared and {} is locked or pinned, and that stays resident",
-                       format_size(shared), format_size(locked)),
-           "keep the limit well above that: a container that fills it with such memory is killed"}};
+  return {
+      {share < kShareThatFails ? Verdict::kWarning : Verdict::kFailure,
+       fmt::format("{} in tmpfs, memfds or System V segments and {} that is locked stay resident",
+                   format_size(shared), format_size(locked)),
+       "keep the limit well above that: a container that fills it with such memory is killed"}};
 }
 
 }  // namespace

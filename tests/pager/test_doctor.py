@@ -3,6 +3,7 @@
 import shutil
 import socket
 import subprocess
+import tempfile
 import threading
 
 import pytest
@@ -158,6 +159,14 @@ def test_a_small_obstacle_in_a_container_is_only_a_warning(cluster, start_puppet
     assert says(report, "warn", "container", f"process {small.pid}") and "FAIL" not in report
     assert says(report, "warn", "container", "locked")
     assert says(report, "ok", "container", "no pager")
+
+
+def test_only_shared_memory_that_stays_resident_is_warned_of(cluster, start_puppet, cleanup):
+    cgroup = start_puppet("share 24").cgroup
+    assert not says(examine(cluster[0], "--cgroup", cgroup.path), "warn", "container")
+    file = cleanup.enter_context(tempfile.NamedTemporaryFile(dir="/dev/shm"))
+    subprocess.run(cgroup.wrap(["fallocate", "--length", "24M", file.name]), check=True)
+    assert says(examine(cluster[0], "--cgroup", cgroup.path), "warn", "container", "in tmpfs")
 
 
 def test_a_cgroup_without_a_limit_or_none_at_all(cluster):
