@@ -59,16 +59,19 @@ pager's CPU from 71 and 79 s to 53 s. The wall time changed by less than its noi
 
 ## Figures
 
-`make bench OPTIONS="postgres --repeats 3"`, on 18 cores of a virtual machine whose cores and disk other work was using
-(Linux 7.3, cgroup v1, two copies, 10 µs). The peak is 3.19 GiB and the limit 2.65. Every output was right.
+`make bench OPTIONS="postgres --repeats 4"`, on 18 cores of a virtual machine whose cores and disk other work was using
+(Linux 7.3, cgroup v1, two copies, 10 µs). The peak is 3.19 GiB and the limit 2.65. Every output was right. CPU times are
+shares of the job's own when unconstrained.
 
 | seconds, and unconstrained | slowdown | pager's CPU | job's CPU | GiB in | out | evicted unchanged |
 |---|---|---|---|---|---|---|
-| 32.1, 23.6 | 1.36 | 54% | 119% | 9.2 | 2.2 | 7.5 |
-| 35.6, 24.8 | 1.44 | 48% | 113% | 9.2 | 2.6 | 7.2 |
-| 50.4, 25.9 | 1.95 | 50% | 121% | 8.9 | 2.4 | 7.0 |
+| 38.6, 28.6 | 1.35 | 51% | 117% | 9.0 | 2.4 | 7.1 |
+| 36.0, 26.8 | 1.35 | 55% | 119% | 9.3 | 2.5 | 7.3 |
+| 34.8, 25.1 | 1.39 | 54% | 120% | 9.1 | 2.3 | 7.4 |
+| 36.1, 25.7 | 1.41 | 58% | 119% | 9.2 | 2.6 | 7.1 |
 
-The machine's load rose from 23 to 42 by the end of the third.
+With a donor killed near the peak (`--kill-donor`), one run had 1.51. Three earlier runs had 1.36, 1.44 and 1.95, the last
+while the machine's load average rose to 42. The very first version had 2.22 in its one run, also on a busy machine.
 
 The job's own CPU time grows too, since the kernel does not fault around in a mapping that can be write-protected, and
 each parallel worker is a new process. And under any limit PostgreSQL's 3 GiB of new files have to be written out, which
