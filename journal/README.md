@@ -39,6 +39,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 | | |
 |---|---|
 | [data-path](data-path.md) | Serving faults and batches in parallel, and keeping clean pages clean. |
+| [first-burst](first-burst.md) | Having slabs ready when a job first passes its limit, and where its threads wait after that. |
 | [read-ahead](read-ahead.md) | Measuring how much of what is fetched is used. |
 | [victims](victims.md) | Learning which signs of coldness a program lives up to. |
 | [replacement](replacement.md) | The policy before those two, tuned on programs of 1 GiB. |
@@ -48,6 +49,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 | [first-touches](first-touches.md) | Memory that is freed and touched again, and mappings that live for a moment. |
 | [store-lock](store-lock.md) | Taking faults and sealing off the volume's lock. |
 | [shared-memory](shared-memory.md) | Paging anonymous shared mappings, why not the other kinds, and why not by swap. |
+| [compressing-page-outs](compressing-page-outs.md) | LZ4 before sealing: built, measured and removed. |
 | [huge-pages](huge-pages.md) | Whole regions as huge pages, and then first touches alone: built, measured and removed. |
 
 ## Volumes and donors

@@ -158,6 +158,38 @@ What the model does not see:
 - **Mappings and forks.** A first touch fills one page. No page is shared, unwritable or locked, and one
   that holds only zeros is evicted like any other.
 
+## The engines at full size
+
+`make bench-bound OPTIONS=engine`, with the policy of 945d8b4. Single runs on 8-core EPYC virtual machines; tracing took up to 21 minutes. Thousands of pages in / of those
+that were alone, or of the pager's faults.
+
+| | over | bound | optimal | LRU | random | pager | its policy, replayed | wasted | ideal, LRU |
+|---|---|---|---|---|---|---|---|---|---|
+| duckdb | 1.2 | 0 | 0 / 0 | 40 / 2 | 505 / 249 | 1,131 / 39 | 913 / 32 | 22% | 1.00 |
+| lucene (4 GiB heap) | 1.2 | 0 | 0 / 0 | 57 / 5 | 219 / 145 | 1,053 / 35 | 334 / 11 | 18% | 1.00 |
+| polars | 1.2 | 53 | 278 / 1 | 490 / 2 | 906 / 363 | 1,218 / 12 | 970 / 9 | 9% | 1.00 |
+| dask | 1.2 | 28 | 172 / 32 | 913 / 109 | 871 / 385 | 1,305 / 13 | 1,214 / 18 | 15% | 1.00 |
+| xgboost | 1.2 | 0 | 0 / 0 | 107 / 5 | 181 / 103 | 453 / 4 | 196 / 1 | 34% | 1.00 |
+| memcached | 1.2 | 0 | 8 / 5 | 187 / 114 | 731 / 634 | 873 / 411 | 1,288 / 488 | 46% | 1.01 |
+| duckdb | 2 | 1,502 | 1,991 / 155 | 4,099 / 431 | 4,306 / 943 | 8,016 / 282 | 6,696 / 281 | 19% | 1.07 |
+| lucene | 2 | 344 | 595 / 80 | 2,157 / 223 | 3,339 / 1,183 | 13,819 / 439 | 7,905 / 276 | 20% | 1.02 |
+| polars | 2 | 1,306 | 2,110 / 32 | 4,041 / 56 | 3,842 / 254 | 4,015 / 51 | 3,994 / 29 | 12% | 1.00 |
+| dask | 2 | 1,237 | 1,752 / 135 | 4,546 / 191 | 4,176 / 376 | 5,677 / 67 | 5,997 / 87 | 24% | 1.01 |
+| xgboost | 2 | 245 | 549 / 17 | 2,001 / 55 | 1,644 / 173 | 2,108 / 20 | 1,920 / 14 | 14% | 1.00 |
+| memcached | 2 | 733 | 878 / 623 | 2,791 / 2,026 | 3,418 / 2,691 | 5,493 / 2,320 | 5,677 / 2,462 | 52% | 1.16 |
+
+The JVMs use less of their heaps when they are slowed, so `lucene`'s rows are too low. `h2`, at 40% of its size, then never passed the limit at all.
+
+- **Physics does not forbid the aims; the lack of accessed bits is what costs.** At 20% over, LRU pages in a third of what the pager does on these six. We had
+  assumed that DuckDB uses all its tables in each round, and so must move its overrun five times. In fact 900 MiB of them are never read again, in blocks of 256 KiB
+  that lie between the live ones. Hardly a region is more than half dead.
+- **Faults can find those blocks only by evicting everything once,** which is four times the overrun, all of it dirty. That is what "random" amounts to, and
+  [when it was run](victims.md#at-full-size) it doubled the page-outs and saved no page-ins.
+- **Without knowing the past, "random" is the yardstick for bytes,** and it pays a fault for every second page. The pager takes 1.2 to 2.5 times its pages (five
+  times on `lucene`), and a quarter to a thirtieth of its lone misses as faults, except on `memcached`.
+- **At twice the limit even LRU gains little.** `memcached` then has two million lone misses, and each holds one of four server threads for about 100 µs. That is
+  50 s on top of 23, or a slowdown of 3 under any policy that does not know the dice.
+
 ## Where not to trust this
 
 - A collector adapts to being slow. While traced, G1 shrank its young generation from hundreds of MiB

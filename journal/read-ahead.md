@@ -67,8 +67,25 @@ one to three runs in turn:
 | `go` | 15.1 / 2.9 / 111 | 12.7 / 2.8 / 98 | 14.2 / 3.2 / 129 |
 
 The shortest moves least on most engines, but costs programs that stream through memory half as many faults again, or pages. The middle one saves bytes without that.
-No gain in time is proved. `faiss` had been kept aside until this table, and [its figures](engines.md) are from before it. A reach that is learned, like the
-length, might get both.
+No gain in time is proved. `faiss` had been kept aside until this table, and [its figures](engines.md) are from before it.
+
+A learned reach did not get both. With the short one whenever fewer than 90%, or 97%, of a thread's recent windows had been followed by another, no engine's bytes changed
+by more than they differ between runs.
+
+## What making room costs
+
+A page that is read ahead pushes another out, and that one may fault. On `memcached` 0.36 faults follow each eviction, so a page costs over four times what the learners
+took it for. The fault's price in pages is now divided by that. GiB in / thousands of faults, as means of two to four runs in turn:
+
+| | `memcached` | `h2` | `jvm` | `go` | `duckdb` | `matmul` |
+|---|---|---|---|---|---|---|
+| Without | 3.6 / 430 | 11.1 / 209 | 7.7 / 306 | 3.2 / 118 | 5.1 / 47 | 21.5 / 47 |
+| With (**chosen**, 17286dd) | 2.9 / 448 | 9.8 / 209 | 6.7 / 333 | 2.8 / 120 | 5.0 / 46 | 21.5 / 48 |
+
+We expected fewer faults too, and did not get them. It saves a tenth to a fifth of the bytes where access is random, in no more time. Counting the effect threefold gave `h2` more faults.
+
+Two more were tried. Read-ahead that skips the pages which stayed out from one eviction to the next changed no replay by more than 3%. Counting a first touch as 128 pages rather than 32
+took DuckDB from 34,000 of those faults to 21,000, for a few percent more zeros, and was kept.
 
 ## What stayed, and what went
 

@@ -28,3 +28,22 @@ round trip, in which its own faults for each page and its share of dirty pages c
 Spreading a scan's victims among its threads, which [gained `matmul` 4%](replacement.md#spreading-a-scans-misses), was deleted with the old ranking.
 
 **`h2` is not solved.** Its collector walks the whole heap, and its queries read the old generation at random, so it moves nearly as much as before.
+
+## At full size
+
+[The bound](bound.md#the-engines-at-full-size) is far below the pager, so the choice was attacked again. GiB in / out / thousands of faults, at 20% over, in single runs on 8-core EPYC
+virtual machines:
+
+| | `duckdb` | `lucene` | `polars` | `dask` | `faiss` | `go` |
+|---|---|---|---|---|---|---|
+| As it is | 5.0 / 1.9 / 46 | 3.7 / 3.3 / 33 | 5.8 / 2.3 / 16, 4.6 / 1.7 / 11 | 4.8 / 1.8 / 12 | 13.9 / 3.4 / 41 | 2.9 / 2.5 / 104 |
+| Regions at random | 5.4 / 4.5 / 58 | 6.2 / 6.4 / 56 | 5.5 / 4.7 / 16 | 5.1 / 3.7 / 17 | 28.1 / 5.0 / 70 | 3.7 / 3.5 / 208 |
+| A fault counted as 200 µs, not 60 | 4.6 / 2.1 / 41 | 4.4 / 3.5 / 37 | 4.6 / 1.9 / 11 | 4.5 / 1.8 / 11 | 14.0 / 3.6 / 43 | 3.6 / 3.3 / 132 |
+| A reserve of 1/128 of the limit, not 1/64 | 4.7 / 1.8 / 43 | 3.7 / 3.3 / 32 | 4.2 / 1.6 / 11 | 3.7 / 1.5 / 11 | 12.8 / 3.3 / 42 | |
+
+The last two rows had other small changes too. The dearer fault also gave `h2` a fifth fewer faults and an eighth more page-outs. **The smaller reserve saves up to a fifth of the
+bytes, and was not taken:** it is what stands between a burst and the OOM killer.
+
+Replays of six engines' traces tried a dozen more: sparing all pages of a small fetch, sparing them for longer, four times as many samples or a quarter, no jitter, ignoring the last absence,
+and free page-outs. None gained more than an eighth on one engine without losing on another. On `memcached` none changed the faults by more than 9%. The best tenth of its
+regions cost 0.15 faults for each page evicted, and the worst 0.63, but the only way to learn which is which is to pay those faults.
