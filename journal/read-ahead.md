@@ -31,6 +31,10 @@ never find out. This one learner replaced both streams and spans.
 With a fault counted as 5 pages DuckDB was no better, and as 24 it paged in 5.7 GiB with 47,000 faults. The ten becomes one for each 40 µs of a slower round trip. At
 one for each 12 µs, a merely busy host could raise it, and we suspect that of the 5.9 GiB that `memcached` paged in on one, against 3.6 on another.
 
+**Powers of two were the wrong lengths.** A buffer of 64 KiB from `malloc` lies on 17 pages, so `pipeline` was given 32 for each. The lengths are now 1, 2, 3, 5, 9, 17, 33, 64 and
+so on. In single runs that took `pipeline` from 3.2 GiB in to 1.9, and `duckdb`, `lucene`, `polars` and `h2` down by 6 to 14%; `ledger` and `faiss` rose by about 15%, and eight others did not change.
+Lengths between those, or 65 and 129, were no better.
+
 ## Probes
 
 We had assumed that engines read their blocks in order. DuckDB reads a block's first page, then its last, and then works inwards from both ends; a JVM's threads fill

@@ -67,7 +67,7 @@ class PagedMemory final : public PageView {
 
 TEST(FetchPolicy, FollowsTheLengthOfRecordsUpAndDown) {
   PagedMemory memory;
-  for (const uint64_t pages : {1, 64, 2, 16, 1}) {
+  for (const uint64_t pages : {1, 64, 2, 16, 17, 1}) {
     memory.touch_records(3000, pages);
     memory.count_afresh();
     memory.touch_records(1000, pages);
@@ -133,7 +133,7 @@ TEST(FetchPolicy, FetchesARegionWholeIfItIsUsedAllOverInNoOrder) {
       memory.touch(region * 100 * kRegionPages + random() % kRegionPages);
     }
   }
-  EXPECT_LT(memory.faults, 200 * 5);
+  EXPECT_LT(memory.faults, 200 * 6);
 }
 
 TEST(FetchPolicy, FetchesMoreWhenARoundTripIsSlow) {

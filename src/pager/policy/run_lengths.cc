@@ -1,7 +1,6 @@
 #include "pager/policy/run_lengths.h"
 
 #include <algorithm>
-#include <bit>
 #include <limits>
 
 namespace spillway::pager {
@@ -12,12 +11,11 @@ constexpr float kRunsRemembered = 48;
 // One choice in so many fetches less than seems best, or there would be no learning that less does.
 constexpr unsigned kChoicesPerExperiment = 8;
 
-// The lowest level that is longer.
-size_t level_above(size_t pages) {
-  return std::bit_width(pages);
-}
-
 }  // namespace
+
+size_t RunLengths::level_above(size_t pages) {
+  return std::ranges::upper_bound(kLengths, pages) - kLengths.begin();
+}
 
 size_t RunLengths::choose(size_t fetched, float fault_cost) {
   const size_t lowest = level_above(fetched);
@@ -25,13 +23,13 @@ size_t RunLengths::choose(size_t fetched, float fault_cost) {
   std::array<float, kLevels + 1> cost_from{};
   size_t best = lowest;
   for (size_t from = kLevels; from-- > lowest;) {
-    const size_t so_far = (size_t{1} << from) / 2;
+    const size_t so_far = from == 0 ? 0 : kLengths[from - 1];
     float chance = 1;
     cost_from[from] = std::numeric_limits<float>::max();
     for (size_t to = from; to < kLevels; ++to) {
       chance *= levels_[to].chance();
-      const float cost = static_cast<float>((size_t{1} << to) - so_far) +
-                         chance * (fault_cost + cost_from[to + 1]);
+      const float cost =
+          static_cast<float>(kLengths[to] - so_far) + chance * (fault_cost + cost_from[to + 1]);
       if (cost < cost_from[from]) {
         cost_from[from] = cost;
         best = to;
@@ -41,7 +39,7 @@ size_t RunLengths::choose(size_t fetched, float fault_cost) {
   if (best > lowest && ++choices_ % kChoicesPerExperiment == 0) {
     best = lowest + choices_ / kChoicesPerExperiment % (best - lowest);
   }
-  return size_t{1} << best;
+  return kLengths[best];
 }
 
 // A run that did not outlast the fetch ended at one of the levels that it spanned. The blame is

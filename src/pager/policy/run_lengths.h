@@ -10,7 +10,7 @@ namespace spillway::pager {
 //
 // Whether a fetched page is used cannot be seen, but a fault on the first page that was not fetched
 // says that the run went through all of them. Each fetch is thus one observation of the chance that
-// a run outlasts a length of 1, 2, 4 and so on.
+// a run outlasts each of a few lengths.
 class RunLengths {
  public:
   static constexpr size_t kLongest = 512;
@@ -23,7 +23,13 @@ class RunLengths {
   void observe(size_t before, size_t after, bool outlasted);
 
  private:
-  static constexpr size_t kLevels = 10;  // Level n is a length of 2 to the nth pages.
+  // The lengths that are told apart. An object of 2^n pages that is not aligned lies on one more.
+  static constexpr auto kLengths =
+      std::to_array<size_t>({1, 2, 3, 5, 9, 17, 33, 64, 128, 256, kLongest});
+  static constexpr size_t kLevels = kLengths.size();
+
+  // The lowest level that is longer.
+  static size_t level_above(size_t pages);
 
   // Of the runs that have outlasted the level below, lately.
   struct Survival {
