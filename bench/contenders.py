@@ -18,6 +18,7 @@ from harness.container import Container
 from .reference import Reference
 from .swap import swapping_to
 
+TOTAL_OVER_LIMIT = 8  # As the agent gives by default.
 HOSTS = 8  # Enough racks for 4+2 with one to spare, beside the borrower's.
 LEAST_SWAP_BYTES = 4 * GIB
 CUT_OFF = "cut off"  # It was still running when the benchmark's patience ended.
@@ -103,9 +104,13 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False):
 
 
 def run_with_local_loan(trial):
-    """The job's own host has memory to spare, and lends it."""
-    loans = {"lend_locally": "8G", "loan_return_rate": "1G"}
-    return run_spillway(replace(trial, settings=trial.settings | loans))
+    """The job's own host has memory to spare, and lends it.
+
+    The job is shown a total, or Node.js would size its young generation for the resident size.
+    """
+    total = ["--total", str(TOTAL_OVER_LIMIT * trial.limit)]
+    return run_spillway(replace(trial, settings={"lend_locally": "8G"} | trial.settings,
+                                options=[*total, *trial.options]))
 
 
 def _run_in_limit(trial, environment=None):

@@ -1,6 +1,7 @@
 """How long `spillway reclaim` takes to get local loans back from busy containers. Needs root.
 
 Every container rewrites and checks all of its memory meanwhile, and checks it again afterwards.
+The agent lends what it has measured that it can take back, which may be less than they want.
 """
 
 import argparse
@@ -9,7 +10,7 @@ import sys
 import threading
 import time
 
-from harness import MIB, Cluster, wait_until
+from harness import MIB, Cluster
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
@@ -19,6 +20,8 @@ DEADLINE_SECONDS = 2
 LIMIT_MIB = {1: 2560, 25: 128}  # By the number of containers.
 TROUBLES = ("none", "donor dies", "pool full")
 PASSES = 1
+FIGURES = {"MiB/s expected": "local_return_bytes_per_second", "MiB lent": "local_lent_bytes",
+           "MiB in use": "local_used_bytes"}
 
 
 def start_borrowers(cleanup, host, count, loan_mib):
@@ -32,19 +35,20 @@ def start_borrowers(cleanup, host, count, loan_mib):
     for puppet in puppets:
         puppet.do(f"grow {loan_mib // count}")
     # While they grew, one may have held more than its share, and another been paged.
-    wait_until(lambda: all(puppet.ask("check") == "ok" and puppet.bytes_out() == 0
-                           for puppet in puppets), "all is resident", 60)
+    for puppet in puppets:
+        puppet.do("check")
     time.sleep(0.2)
     return puppets
 
 
 def measure(count, trouble, options):
-    """The MiB of loans in use, and the seconds until they were back."""
+    """The host's status before the loans were called, and the seconds until they were back."""
     with contextlib.ExitStack() as cleanup:
-        cluster = cleanup.enter_context(Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G",
-                                                lend_locally="8G", loan_return_rate="8G"))
+        cluster = cleanup.enter_context(
+            Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G", lend_locally="8G",
+                    loan_return_rate=options.return_rate))
         puppets = start_borrowers(cleanup, cluster[0], count, options.mib)
-        used = cluster[0].status()["local_used_bytes"]
+        status = cluster[0].status()
         for puppet in puppets:
             puppet.send("write check " * PASSES)
         killer = threading.Timer(0.3, lambda: cluster.fullest_donor().kill())
@@ -56,7 +60,7 @@ def measure(count, trouble, options):
         seconds = time.monotonic() - began
         if any(puppet.ask("") != "ok" for puppet in puppets for _ in range(2 * PASSES)):
             sys.exit("a container read a wrong byte, or died")
-    return used // MIB, seconds
+    return status, seconds
 
 
 def main():
@@ -65,12 +69,13 @@ def main():
     parser.add_argument("--containers", type=int, nargs="+", choices=LIMIT_MIB,
                         default=[*LIMIT_MIB])
     parser.add_argument("--troubles", nargs="+", choices=TROUBLES, default=TROUBLES)
+    parser.add_argument("--return-rate", help="`loan_return_rate`, in place of a measurement")
     options = parser.parse_args()
     results = [(count, trouble, *measure(count, trouble, options))
                for count in options.containers for trouble in options.troubles]
-    print_table(["containers", "trouble", "MiB on loan", "back in, s"],
-                [[str(count), trouble, str(used), f"{seconds:.2f}"]
-                 for count, trouble, used, seconds in results])
+    print_table(["containers", "trouble", *FIGURES, "back in, s"],
+                [[str(count), trouble, *(str(status[key] // MIB) for key in FIGURES.values()),
+                  f"{seconds:.2f}"] for count, trouble, status, seconds in results])
     return any(seconds > DEADLINE_SECONDS for *_, seconds in results)
 
 

@@ -31,10 +31,10 @@ class SimulatedDisk::Slab final : public DiskSlab {
     });
   }
 
-  void write(std::span<const Extent> extents, Buffer data, Written done) override {
-    const auto held = std::make_shared<Buffer>(std::move(data));
-    enqueue(extents, alive_, [this, held, done = std::move(done)](Extents list) {
-      Bytes rest = held->bytes();
+  void write(std::span<const Extent> extents, std::shared_ptr<const Buffer> data,
+             Written done) override {
+    enqueue(extents, alive_, [this, data, done = std::move(done)](Extents list) {
+      Bytes rest = data->bytes();
       for (const Extent& extent : list) {
         store(extent.offset, rest.first(extent.size));
         rest = rest.subspan(extent.size);

@@ -195,7 +195,8 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_link_model(in, config.terms.system.links);
   }));
   config.terms.system.site = config.donor.site;
-  config.terms.slab_size = config.donor.slab_size;
+  config.terms.slab_size = config.local_loans.slab_size = config.donor.slab_size;
+  config.local_loans.system = config.terms.system;
   return config;
 }
 

@@ -9,23 +9,63 @@ namespace {
 
 constexpr Duration kLoanDeadline = 2s;
 // The rest of the deadline is for noticing the shortage, for attaching to processes, and slack.
-constexpr Duration kTimeForPagingOut = 1500ms;
+constexpr Duration kTimeForPagingOut = 1250ms;
+// Of that, the host's donor may need this much to save what it has lent: see WriteBehind.
+constexpr Duration kMostTimeForOwnDonor = 800ms;
+// The donor's need falls by this part at each note, so that loans do not follow all its swings.
+constexpr uint64_t kUnsavedDecayDivisor = 64;
+// Of the time that the disk leaves over, donors get this part, and the rest is more slack.
+constexpr int kDonorTimeDivisor = 2;
+constexpr uint64_t kLargestLateDivisor = 1024;
 constexpr Duration kPatienceWithLateLoans = 10s;
 constexpr Duration kLoanReviewInterval = 50ms;
-// A cgroup's limit is not moved for every change in the host's free memory.
-constexpr uint64_t kLeastLoanIncrease = 16 * kMiB;
+// A cgroup's limit is not moved for every change in the host's free memory, only for this part.
+constexpr uint64_t kLeastIncreaseDivisor = 32;
+
+uint64_t written_in(Duration time, uint64_t rate) {
+  return rate / (1s / 1ms) * (time / 1ms);
+}
 
 }  // namespace
 
-LocalLoans::LocalLoans(Clock& clock, const Settings& settings)
-    : clock_(clock), settings_(settings), review_(clock.new_timer([this] { review(); })) {
+LocalLoans::LocalLoans(EventLoop& loop, const Settings& settings)
+    : clock_(loop), settings_(settings), review_(loop.new_timer([this] { review(); })) {
+  if (settings.limit != 0 && settings.return_rate == 0) {
+    const uint64_t enough_rate =
+        settings.limit / ((kTimeForPagingOut - kMostTimeForOwnDonor) / 1ms) * (1s / 1ms);
+    gauge_.emplace(loop, ReturnProbe{settings.system, settings.slab_size, enough_rate},
+                   [this] { review_->set_soon(); });
+  }
   resume();
 }
 
 void LocalLoans::resume() {
   allowed_ = settings_.limit;
-  returnable_ = settings_.return_rate / 1000 * (kTimeForPagingOut / 1ms);
+  late_divisor_ = 1;
   review_->set_soon();
+}
+
+uint64_t LocalLoans::return_rate() const {
+  return gauge_ ? gauge_->reading().rate : settings_.return_rate;
+}
+
+uint64_t LocalLoans::disk_budget() const {
+  return written_in(kTimeForPagingOut, return_rate()) -
+         std::min(donor_unsaved_, written_in(kMostTimeForOwnDonor, return_rate()));
+}
+
+uint64_t LocalLoans::returnable() const {
+  return std::min(disk_budget() / late_divisor_, gauge_ ? gauge_->reading().room : UINT64_MAX);
+}
+
+// Even if donors take nothing in this time, the disk can still take all that is owed afterwards.
+Duration LocalLoans::time_for_donors() const {
+  uint64_t to_spare = disk_budget();
+  for (const auto& [id, account] : accounts_) {
+    to_spare = minus_or_zero(to_spare, account.outstanding() - account.granted);
+  }
+  const uint64_t per_millisecond = std::max<uint64_t>(written_in(1ms, return_rate()), 1);
+  return std::chrono::milliseconds(to_spare / per_millisecond) / kDonorTimeDivisor;
 }
 
 void LocalLoans::note(Id id, std::string name, const LocalLoan& loan, Grant grant) {
@@ -47,6 +87,12 @@ void LocalLoans::set_affordable(uint64_t bytes) {
   review();
 }
 
+void LocalLoans::note_donor(uint64_t unsaved_bytes, bool reclaiming) {
+  donor_unsaved_ = std::max(unsaved_bytes, donor_unsaved_ - donor_unsaved_ / kUnsavedDecayDivisor);
+  donor_reclaiming_ = reclaiming;
+  review_->set_soon();
+}
+
 void LocalLoans::reclaim(uint64_t bytes, Returned done) {
   const uint64_t used = stats().used_bytes;
   allowed_ = std::min(allowed_, minus_or_zero(used, bytes));
@@ -55,7 +101,9 @@ void LocalLoans::reclaim(uint64_t bytes, Returned done) {
 }
 
 LocalLoanStats LocalLoans::stats() const {
-  LocalLoanStats stats{.offer_bytes = pool(), .late_returns = late_returns_};
+  LocalLoanStats stats{.offer_bytes = pool(),
+                       .late_returns = late_returns_,
+                       .return_bytes_per_second = return_rate()};
   for (const auto& [id, account] : accounts_) {
     stats.lent_bytes += account.outstanding();
     stats.used_bytes += account.loan.used;
@@ -69,12 +117,45 @@ void LocalLoans::review() {
     check_deadline(account);
   }
   share();
+  send_grants();
   if (std::ranges::any_of(accounts_, [](const auto& entry) {
         return entry.second.loan.held > entry.second.granted;
       })) {
     review_->set_no_later_than(clock_.now() + kLoanReviewInterval);
   }
   finish_reclaims();
+  if (gauge_) {
+    review_gauge();
+  }
+}
+
+bool LocalLoans::is_any_returning() const {
+  return std::ranges::any_of(accounts_,
+                             [](const auto& entry) { return entry.second.is_returning(); });
+}
+
+void LocalLoans::send_grants() {
+  const bool call_is_over = !is_any_returning();
+  const Duration for_donors = time_for_donors();
+  for (auto& [id, account] : accounts_) {
+    const bool call_has_ended = call_is_over && std::exchange(account.call_is_open, false);
+    if (std::exchange(account.must_be_told, false) || call_has_ended) {
+      account.grant({account.granted, for_donors, account.call_is_open});
+    }
+  }
+}
+
+// The first container has the disk measured. After that, only a wish for a loan is worth the wear.
+void LocalLoans::review_gauge() {
+  bool in_demand = !gauge_->has_measured() && !accounts_.empty();
+  for (const auto& [id, account] : accounts_) {
+    in_demand |= account.loan.wanted > 0 && allowed_ > 0;
+  }
+  if (donor_reclaiming_ || is_any_returning()) {
+    gauge_->cancel();
+  } else if (in_demand) {
+    gauge_->renew_if_due();
+  }
 }
 
 void LocalLoans::check_deadline(Account& account) {
@@ -87,14 +168,17 @@ void LocalLoans::check_deadline(Account& account) {
     account.due = clock_.now() + kLoanDeadline;  // An earlier agent lent it.
   } else if (clock_.now() > account.due && !account.overdue) {
     if (stats().overdue_bytes == 0) {  // Once for all that are late together.
-      returnable_ /= 2;
+      late_divisor_ = std::min(2 * late_divisor_, kLargestLateDivisor);
+      if (gauge_) {
+        gauge_->doubt();
+      }
     }
     account.overdue = true;
     ++late_returns_;
     spdlog::warn(
         "{} is late in giving back {} of its local loan: its pager is stopped, or its pages cannot "
         "leave fast enough. Until `spillway lend`, local loans are limited to {}",
-        account.name, format_size(account.loan.held - account.granted), format_size(returnable_));
+        account.name, format_size(account.loan.held - account.granted), format_size(returnable()));
   }
 }
 
@@ -119,7 +203,7 @@ void LocalLoans::share() {
     left -= fair;
     const uint64_t grant = std::min(fair, account->outstanding() + unlent);
     if (grant < account->granted || grant == account->loan.wanted ||
-        grant >= account->granted + kLeastLoanIncrease) {
+        grant > account->granted + account->granted / kLeastIncreaseDivisor) {
       unlent -= minus_or_zero(grant, account->outstanding());
       set_grant(*account, grant);
     }
@@ -134,8 +218,9 @@ void LocalLoans::set_grant(Account& account, uint64_t bytes) {
   account.granted = bytes;
   if (account.loan.held > bytes) {
     account.due = std::min(account.due, clock_.now() + kLoanDeadline);
+    account.call_is_open = true;
   }
-  account.grant(bytes);
+  account.must_be_told = true;
 }
 
 void LocalLoans::finish_reclaims() {

@@ -76,6 +76,7 @@ void OfferKeeper::drain() {
 
 void OfferKeeper::check_memory() {
   check_->set(clock_.now() + kCheckInterval);
+  loans_.note_donor(donor_.stats().unsaved_bytes, reclaims_running_ != 0);
   if (reclaims_running_ != 0) {
     return;  // The readings are in flux, and the donor is keeping its offer down.
   }
@@ -122,6 +123,7 @@ void OfferKeeper::share_affordable(uint64_t bytes) {
 
 void OfferKeeper::start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) {
   ++reclaims_running_;
+  loans_.note_donor(donor_.stats().unsaved_bytes, true);
   donor_.reclaim(bytes, [this, done = std::move(done)](const ReclaimReport& report) {
     --reclaims_running_;
     spdlog::info("reclaimed {} in {} ms; {} of it is parked on disk, and borrowers repair the rest",

@@ -98,7 +98,7 @@ void Roster::receive(Members::iterator member, Result<Message> message) {
   } else if (const auto* loan = std::get_if<LocalLoan>(&*message); loan && member->enrolment) {
     member->loan = *loan;
     loans_.note(member->id, fmt::format("{} (process {})", member->enrolment->name, member->pid),
-                *loan, [member](uint64_t bytes) { member->channel->send(LoanGrant{bytes}); });
+                *loan, [member](const LoanGrant& grant) { member->channel->send(grant); });
   } else {
     dismiss(member, failure("unexpected message"));
   }

@@ -21,6 +21,7 @@ struct LocalLoanStats {
   uint64_t used_bytes = 0;
   uint64_t overdue_bytes = 0;
   uint64_t late_returns = 0;
+  uint64_t return_bytes_per_second = 0;
 };
 
 // The host's agent, as a pager that wants a local loan sees it. Thread-safe.

@@ -77,18 +77,37 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
         return;
       }
       loan_ = loan;
-      volume_->set_hurried(loan_.held > granted_);
+      review_hurry();
       if (channel_) {
         channel_->send(loan_);
       }
     });
   }
 
-  void pass_on_grant(uint64_t bytes) {
-    granted_ = bytes;
+  void review_hurry() {
+    if (loan_.held > grant_.bytes) {
+      hurry_.role = Hurry::Role::kOwing;
+    } else if (grant_.call_is_open && hurry_.is_disks_turn(loop_.now())) {
+      hurry_.role = Hurry::Role::kGivingWay;
+    } else {
+      hurry_.role = Hurry::Role::kNone;
+    }
+    volume_->set_hurry(hurry_);
+  }
+
+  void pass_on_grant(const LoanGrant& grant) {
+    if (grant.bytes < std::exchange(grant_, grant).bytes) {
+      const Instant now = loop_.now();
+      const Instant to_disk_at = orphaned_ ? Instant::max() : now + grant.time_for_donors;
+      const bool is_earlier_call_due =
+          hurry_.role == Hurry::Role::kOwing && hurry_.next_change(now) != Instant::max();
+      hurry_.to_disk_at =
+          is_earlier_call_due ? std::min(hurry_.to_disk_at, to_disk_at) : to_disk_at;
+    }
+    review_hurry();
     const std::lock_guard lock(grant_mutex_);
     if (on_grant_) {
-      on_grant_(bytes);
+      on_grant_(grant.bytes);
     }
   }
 
@@ -194,7 +213,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     } else if (const auto* repair = std::get_if<RepairShare>(&message)) {
       volume_->set_repair_rate(repair->bytes_per_second);
     } else if (const auto* grant = std::get_if<LoanGrant>(&message)) {
-      pass_on_grant(grant->bytes);
+      pass_on_grant(*grant);
     }
   }
 
@@ -204,7 +223,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
       return;
     }
     if (!std::exchange(orphaned_, true)) {
-      pass_on_grant(0);  // Nobody would call the loan if the host ran short.
+      pass_on_grant({});  // Nobody would call the loan if the host ran short.
       spdlog::warn("lost the agent at {} ({}); paging goes on without it",
                    options_.agent_socket.string(), why);
     }
@@ -241,7 +260,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   Stalls stalls_;
   bool lends_locally_ = false;
   LocalLoan loan_;
-  uint64_t granted_ = 0;
+  LoanGrant grant_;
+  Hurry hurry_;
   std::mutex grant_mutex_;
   Listener on_grant_;
 };

@@ -84,6 +84,7 @@ inline constexpr std::array kLocalLoanFigures = {
     FIGURE(used_bytes, kGauge, "The part of that which is resident."),
     FIGURE(overdue_bytes, kGauge, "Local loans that were called over 2 s ago and are not back."),
     FIGURE(late_returns, kCounter, "Local loans that were not back within 2 s."),
+    FIGURE(return_bytes_per_second, kGauge, "How fast local loans could go to this host's disk."),
 };
 #undef FIGURE
 // clang-format on

@@ -57,6 +57,8 @@ void describe(LocalLoan& loan, auto&& field) {
 
 void describe(LoanGrant& grant, auto&& field) {
   field("bytes", grant.bytes);
+  field("time_for_donors_ns", grant.time_for_donors);
+  field("call_is_open", grant.call_is_open);
 }
 
 void describe(ReclaimReport& report, auto&& field) {

@@ -127,6 +127,10 @@ struct RepairShare {
 // Answered by a LocalLoan, which a borrower also sends whenever that changes.
 struct LoanGrant {
   uint64_t bytes = 0;
+  // If it holds more: for how long the excess may go to donors. The rest goes to local disk.
+  Duration time_for_donors{};
+  // Its loan has been called, and not all that was called on this host is back or overdue yet.
+  bool call_is_open = false;
 };
 
 using Message =

@@ -181,10 +181,10 @@ void WriteBehind::probe_disk(Instant now) {
     return;
   }
   probe_ = *std::move(probe);
-  Buffer zeros(size);
-  std::ranges::fill(zeros.bytes(), std::byte{0});
+  const auto zeros = std::make_shared<Buffer>(size);
+  std::ranges::fill(zeros->bytes(), std::byte{0});
   const Extent all{0, static_cast<uint32_t>(size)};
-  probe_->write({&all, 1}, std::move(zeros), [this](const Status& written) {
+  probe_->write({&all, 1}, zeros, [this](const Status& written) {
     if (written && !ledger_.disk_is_failing()) {
       spdlog::info("the disk keeps up again: lending resumes");
       over_budget_for_ = {};

@@ -49,7 +49,9 @@ class DiskSlab {
 
   // The buffer holds the extents' bytes one after another. What was never written reads as zeros.
   virtual void read(std::span<const Extent> extents, Read done) = 0;
-  virtual void write(std::span<const Extent> extents, Buffer data, Written done) = 0;
+  // The same, and the buffer may be longer. From `done` on, the caller may use it again.
+  virtual void write(std::span<const Extent> extents, std::shared_ptr<const Buffer> data,
+                     Written done) = 0;
 
   // Writes extents from the same places in a MemorySlab, which may be destroyed only after
   // `done` or abandon_saves(). Bytes that change meanwhile may be saved either way, and so may

@@ -57,12 +57,11 @@ class DirectDisk::Slab final : public DiskSlab {
     }
   }
 
-  void write(std::span<const Extent> extents, Buffer data, Written done) override {
-    submit(
-        [area = area_, list = copy_of(extents), held = std::make_shared<Buffer>(std::move(data))] {
-          return area->write(list, held->bytes());
-        },
-        std::move(done), wanted_);
+  void write(std::span<const Extent> extents, std::shared_ptr<const Buffer> data,
+             Written done) override {
+    submit([area = area_, list = copy_of(extents),
+            data = std::move(data)] { return area->write(list, data->bytes()); },
+           std::move(done), wanted_);
   }
 
   void save(std::span<const Extent> extents, Bytes memory, Written done) override {

@@ -6,6 +6,7 @@
 
 #include "env/environment.h"
 #include "protocol/messages.h"
+#include "volume/hurry.h"
 #include "volume/options.h"
 #include "volume/page_store.h"
 #include "volume/stats.h"
@@ -59,7 +60,7 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
-  bool hurried = false;                      // See Volume::set_hurried().
+  Hurry hurry;
   std::atomic<uint64_t> pages_demanded = 0;  // Since the mover last looked.
   bool closed = false;  // The callers' buffers and completions may no longer be touched.
 

@@ -12,12 +12,14 @@ void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Done
 
 void DiskMember::write(std::span<const Extent> extents, std::span<const iovec> data,
                        Handover /*handover*/, Precedence /*precedence*/, Done done) {
-  Buffer copy(total_size(extents));
-  std::byte* next = copy.data();
+  const auto copy = std::make_shared<Buffer>(context_.take_buffer());
+  CHECK(total_size(extents) <= copy->size());
+  std::byte* next = copy->data();
   for (const iovec& part : data) {
     next = std::copy_n(static_cast<const std::byte*>(part.iov_base), part.iov_len, next);
   }
-  disk_->write(extents, std::move(copy), [this, done = std::move(done)](const Status& status) {
+  disk_->write(extents, copy, [this, copy, done = std::move(done)](const Status& status) {
+    context_.return_buffer(std::move(*copy));
     done(status ? Outcome::kOk : report(status.error()), {});
   });
 }
@@ -25,7 +27,7 @@ void DiskMember::write(std::span<const Extent> extents, std::span<const iovec> d
 Outcome DiskMember::report(const Error& error) const {
   if (!damaged) {
     spdlog::warn("{}: local disk failed: {}. Check the file system of the agent's `disk_directory`",
-                 name_, error.message);
+                 context_.options.name, error.message);
   }
   return Outcome::kDiskError;
 }

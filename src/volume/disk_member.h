@@ -12,7 +12,7 @@ namespace spillway {
 class DiskMember final : public Member {
  public:
   DiskMember(Context& context, std::unique_ptr<DiskSlab> disk)
-      : id_(context.new_slab_id()), name_(context.options.name), disk_(std::move(disk)) {}
+      : context_(context), id_(context.new_slab_id()), disk_(std::move(disk)) {}
 
   void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
@@ -26,8 +26,8 @@ class DiskMember final : public Member {
  private:
   Outcome report(const Error& error) const;
 
+  Context& context_;
   SlabId id_;
-  const std::string& name_;
   std::unique_ptr<DiskSlab> disk_;
 };
 

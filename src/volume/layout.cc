@@ -170,7 +170,7 @@ bool Layout::can_add() const {
   return !unused_indexes_.empty() || (stripes_.size() + 1) * stripe_capacity_ <= kPlaces;
 }
 
-void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
+Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   CHECK(can_add());
   if (unused_indexes_.empty()) {
     unused_indexes_.push_back(stripes_.size());
@@ -188,6 +188,7 @@ void Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   newest_ = stripes_[index].get();
   ++stripes_ever_added_;
   context_.wake();
+  return *newest_;
 }
 
 void Layout::review() {

@@ -52,7 +52,7 @@ class Layout {
   void free_if_empty(Stripe& stripe);
 
   bool can_add() const;
-  void add(Protection shape, Grade grade, Stripe::Members members);
+  Stripe& add(Protection shape, Grade grade, Stripe::Members members);
   uint64_t stripes_ever_added() const { return stripes_ever_added_; }
   // Takes account of changes in the members, and frees the stripes that are empty and unfit.
   void review();

@@ -150,6 +150,9 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
     return is_possible(floor) ? std::optional(Job{&stripe, Reason::kLeaving, floor, 0})
                               : std::nullopt;
   }
+  if (context_.hurry.is_disks_turn(context_.now())) {
+    return std::nullopt;  // What follows can wait, and would compete for the disk.
+  }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
   const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
   if (compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&

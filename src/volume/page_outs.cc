@@ -105,8 +105,11 @@ void PageOuts::collect() {
 void PageOuts::dispatch() {
   blocked_ = false;
   for (Batch& batch : batches_) {
+    if (!batch.is_move && context_.hurry.holds_back(context_.now())) {
+      continue;
+    }
     while ((batch.unsent &= batch.unsaved) != 0) {
-      Stripe* const stripe = layout_.pick(batch.floor);
+      Stripe* const stripe = pick_for(batch);
       if (stripe != nullptr && waits_for_quicker(batch, *stripe)) {
         break;
       }
@@ -124,6 +127,15 @@ void PageOuts::dispatch() {
       }
     }
   }
+  if (!batches_.empty() && context_.hurry.role != Hurry::Role::kNone) {
+    context_.wake_by(context_.hurry.next_change(context_.now()));
+  }
+}
+
+Stripe* PageOuts::pick_for(const Batch& batch) {
+  const bool is_urgent = !batch.is_move && context_.hurry.sends_to_disk(context_.now());
+  Stripe* const stripe = is_urgent ? urgent_.pick() : nullptr;
+  return stripe != nullptr ? stripe : layout_.pick(batch.floor);
 }
 
 // If the last lease was from donors with quick disks, the next one is probably on its way.
@@ -241,6 +253,9 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
   if (attempt.rerouted || attempt.batch == nullptr) {
     return;
   }
+  if (is_too_slow_for_hurry(attempt)) {
+    return reroute(attempt);
+  }
   const bool late = now >= attempt.sent_at + attempt.patience;
   for (const unsigned member : SetBits(late ? attempt.unanswered : 0)) {
     // One that has blamed its disk is not stalled, and a second write would only add to its load.
@@ -258,6 +273,15 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
   } else {
     context_.wake_by(late ? now + kRecheck : attempt.sent_at + attempt.patience);
   }
+}
+
+// When the disk's turn begins, what donors have not yet acknowledged goes to the disk too.
+bool PageOuts::is_too_slow_for_hurry(const Attempt& attempt) {
+  if (attempt.batch->is_move || !context_.hurry.sends_to_disk(context_.now())) {
+    return false;
+  }
+  return attempt.stripe.grade() == Grade::kLocal ? urgent_.is_overdue(attempt.sent_at)
+                                                 : attempt.sent_at < context_.hurry.to_disk_at;
 }
 
 // Two stalls in a row may be one dead rack. Each one after that doubles the wait.

@@ -7,6 +7,7 @@
 #include "volume/erasure_code.h"
 #include "volume/layout.h"
 #include "volume/sealed_pages.h"
+#include "volume/urgent_writes.h"
 
 namespace spillway {
 
@@ -16,7 +17,11 @@ namespace spillway {
 class PageOuts {
  public:
   PageOuts(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
-      : context_(context), layout_(layout), sealer_(sealer), code_(code) {}
+      : context_(context),
+        layout_(layout),
+        sealer_(sealer),
+        code_(code),
+        urgent_(context, layout) {}
 
   [[nodiscard]] bool submit(std::span<const PageNumber> pages, const std::byte* data,
                             Completion& done);
@@ -39,6 +44,7 @@ class PageOuts {
 
   // Whether pages are waiting for room.
   bool is_blocked() const { return blocked_; }
+  bool disk_is_lagging() const { return urgent_.disk_is_lagging(); }
   uint64_t pages_submitted() const { return pages_submitted_; }
 
  private:
@@ -91,12 +97,14 @@ class PageOuts {
   Batch* admit(size_t count, Completion& done);
   SealedPages take_spare();
   void seal_into(Batch& batch, PageNumber page, const std::byte* data, uint64_t replaces);
+  Stripe* pick_for(const Batch& batch);
   bool waits_for_quicker(Batch& batch, const Stripe& stripe);
   void start_attempt(Batch& batch, Stripe& stripe);
   void lay_out(const Attempt& attempt);
   void send(Attempt& attempt, unsigned member_index);
   void on_answer(Attempt& attempt, unsigned member_index, Outcome outcome);
   void watch(Attempt& attempt, Instant now);
+  bool is_too_slow_for_hurry(const Attempt& attempt);
   Duration patience_for(const Batch& batch) const;
   void note_needless_reroute(const Attempt& attempt);
   void reroute(Attempt& attempt);
@@ -107,6 +115,7 @@ class PageOuts {
   Layout& layout_;
   Sealer& sealer_;
   ErasureCode& code_;
+  UrgentWrites urgent_;
 
   std::list<Batch> batches_;
   std::list<Attempt> attempts_;

@@ -169,7 +169,7 @@ bool Placer::may_decide(Instant now) {
 
 bool Placer::may_settle() const {
   const Duration most = history_.in_need ? kHurriedSearchAgain : kHurriedSearch;
-  if (context_.hurried && context_.now() >= survey_->started() + most) {
+  if (context_.hurry.role == Hurry::Role::kOwing && context_.now() >= survey_->started() + most) {
     return true;
   }
   return survey_->is_exhausted() && survey_->count_awaited(kPatience) == 0 &&

@@ -86,6 +86,7 @@ std::vector<uint32_t> Stripe::take_rows(uint32_t count) {
     row = next_row_++;
   }
   free_rows_ -= rows.size();
+  rows_ever_taken_ += rows.size();
   return rows;
 }
 

@@ -78,6 +78,8 @@ class Stripe {
   uint32_t live_pages() const { return live_pages_; }
   uint32_t free_pages() const { return free_rows_ * shape_.data; }
   bool is_empty() const { return free_rows_ == rows_; }
+  // Whether as many rows have been taken as it has, so that what is free now lies in holes.
+  bool has_been_filled() const { return rows_ever_taken_ >= rows_; }
 
   // Takes up to `count` free rows, side by side if there is such a run.
   std::vector<uint32_t> take_rows(uint32_t count);
@@ -106,6 +108,8 @@ class Stripe {
   uint32_t offered_pages = 0;
   bool slow = false;  // As has_slow_disk() was at the last review.
   unsigned idle_ticks = 0;
+  // For UrgentWrites.
+  bool takes_urgent_writes = false;
   // For the Mover.
   Instant rest_until{};
   unsigned failed_passes = 0;
@@ -127,6 +131,7 @@ class Stripe {
   uint32_t free_rows_;
   uint32_t live_pages_ = 0;
   uint32_t next_row_ = 0;
+  uint64_t rows_ever_taken_ = 0;
 };
 
 }  // namespace spillway

@@ -104,7 +104,11 @@ class StripedVolume final : public Volume {
     context_.options.repair_rate = bytes_per_second;
   }
 
-  void set_hurried(bool hurried) override { context_.hurried = hurried; }
+  void set_hurry(const Hurry& hurry) override {
+    if (std::exchange(context_.hurry, hurry) != hurry) {
+      context_.note_change();
+    }
+  }
 
   VolumeStats stats() const override { return stats_confirmed_since(Instant::min()); }
 
@@ -208,13 +212,7 @@ class StripedVolume final : public Volume {
 
     parts.page_outs.dispatch();
     parts.mover.step(changed || tidy);
-    if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < reserve(parts)) {
-      parts.placer.want(kAnyGrade);
-    } else if (parts.layout.dense_room() < ample_reserve(parts)) {
-      parts.placer.want_as_before();
-    } else if (parts.layout.quick_room() < reserve(parts)) {
-      parts.placer.want_quick();
-    }
+    ask_for_room(parts);
     parts.placer.step();
 
     if (!parts.layout.empty() || !parts.links.empty()) {
@@ -222,6 +220,22 @@ class StripedVolume final : public Volume {
     }
     if (std::exchange(context_.donors_changed, false) && context_.options.on_donors_changed) {
       context_.options.on_donors_changed();
+    }
+  }
+
+  void ask_for_room(Parts& parts) const {
+    const uint64_t ahead = reserve(parts);
+    if (context_.hurry.sends_to_disk(context_.now()) && !parts.page_outs.is_blocked()) {
+      if (parts.page_outs.disk_is_lagging() &&
+          parts.layout.room(UrgentWrites::kOnDonors) <= ahead) {
+        parts.placer.want(UrgentWrites::kOnDonors);
+      }
+    } else if (parts.page_outs.is_blocked() || parts.layout.room(kAnyGrade) < ahead) {
+      parts.placer.want(kAnyGrade);
+    } else if (parts.layout.dense_room() < ample_reserve(parts)) {
+      parts.placer.want_as_before();
+    } else if (parts.layout.quick_room() < ahead) {
+      parts.placer.want_quick();
     }
   }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "env/environment.h"
+#include "volume/hurry.h"
 #include "volume/options.h"
 #include "volume/page_store.h"
 #include "volume/stats.h"
@@ -31,8 +32,7 @@ class Volume : public PageStore {
   virtual void set_secrets(ClusterSecrets secrets) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
-  // While page-outs have a deadline, they go to local disk rather than wait for silent donors.
-  virtual void set_hurried(bool hurried) = 0;
+  virtual void set_hurry(const Hurry& hurry) = 0;
 
   // As far as the volume has heard. It may be seconds until it hears of a host that lost power.
   virtual VolumeStats stats() const = 0;

@@ -36,7 +36,7 @@ void converse(const std::string& bytes, uid_t user, size_t most_at_once) {
   sim::World world(0);
   sim::Machine machine(world, 0);
   Peer caller;
-  LocalLoans loans(*loop, {.limit = kGiB});
+  LocalLoans loans(*loop, {.limit = kGiB, .return_rate = kGiB});
   Roster roster(*loop, machine.environment(), loans, "/dev/null");
   roster.set_terms({.secrets = {std::string(kSecret)}});
   const auto obey = [user](const Message& request, const ControlServer::Reply& reply) {

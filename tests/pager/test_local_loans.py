@@ -11,6 +11,7 @@ import pytest
 from harness import GIB, MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
 from harness.puppet import PUPPET, Puppet
+from harness.throttle import throttled
 
 LIMIT = 128 * MIB
 DEADLINE = 2
@@ -18,9 +19,15 @@ DEADLINE = 2
 
 @pytest.fixture
 def host(cluster):
-    cluster[0].configure(lend_locally="1G")
+    """How much it lends does not depend on what else keeps the machine's disk busy."""
+    cluster[0].configure(lend_locally="1G", loan_return_rate="620M")
     cluster[0].restart()
     return cluster[0]
+
+
+def measure_the_disk(host, **settings):
+    host.configure(loan_return_rate=None, **settings)
+    host.restart()
 
 
 def limit_of(puppet):
@@ -63,6 +70,7 @@ def test_a_loan_spares_the_faults_and_shows(host, borrow):
 @pytest.mark.alone
 @pytest.mark.parametrize("trouble", ["none", "full pool", "dying donor", "silent donors"])
 def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
+    measure_the_disk(host)
     _, puppet = borrow(256)
     for donor in cluster[1:] if trouble == "full pool" else []:
         donor.lend(0)
@@ -77,6 +85,40 @@ def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
     assert host.status()["local_lent_bytes"] == 0
     host.lend("1G")
     wait_until(lambda: limit_of(puppet) > 256 * MIB, "it has a loan again")
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("count", [1, 4])
+def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, cluster, host, contain,
+                                                                   count):
+    rate = 160 * MIB
+    measure_the_disk(host)
+    for donor in cluster[1:]:
+        donor.lend(0)
+    containers = [contain(LIMIT, PUPPET) for _ in range(count)]
+    puppets = [Puppet(container.pager) for container in containers]
+    cleanup.enter_context(throttled([host.pid, *(each.pager.pid for each in containers)],
+                                    host.directory, rate))
+    for puppet in puppets:
+        puppet.do("grow 80")
+    # The agent measured the disk before it was slowed, and has to notice.
+    wait_until(lambda: 0 < host.status()["local_return_bytes_per_second"] < 1.5 * rate,
+               "the agent knows the disk")
+    wait_until(lambda: host.status()["local_lent_bytes"] > rate // 2, "they have loans")
+    for puppet in puppets:
+        puppet.do(f"grow {(limit_of(puppet) >> 20) - 120}")
+        puppet.send("write check")
+    assert seconds_to_reclaim(host) < DEADLINE
+    assert all(limit_of(puppet) == LIMIT for puppet in puppets)
+    assert all(puppet.ask("") == "ok" for puppet in puppets for _ in range(2))
+
+
+def test_a_host_without_a_disk_makes_no_loans(host, contain):
+    measure_the_disk(host, disk_limit=0)
+    puppet = Puppet(contain(LIMIT, PUPPET).pager)
+    puppet.do("grow 80")
+    wait_until(lambda: "making no local loans" in host.log.read_text(), "the agent says why")
+    assert limit_of(puppet) == LIMIT
 
 
 def test_containers_share_equally(host, borrow):

@@ -12,19 +12,52 @@ class LocalLoansTest : public testing::Test {
   // In MiB.
   void report(size_t container, uint64_t wanted, uint64_t held) {
     loans_.note(LocalLoans::Id{container}, "container", {wanted * kMiB, held * kMiB, held * kMiB},
-                [this, container](uint64_t bytes) { granted_[container] = bytes / kMiB; });
+                [this, container](const LoanGrant& grant) {
+                  granted_[container] = grant.bytes / kMiB;
+                  last_[container] = grant;
+                });
     loop_->turn(0s);
   }
 
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create();
   LocalLoans loans_{*loop_, {.limit = 8 * kGiB, .return_rate = 1000 * kMiB}};
   std::vector<uint64_t> granted_ = {0, 0, 0};
+  std::array<LoanGrant, 3> last_;
 };
 
 TEST_F(LocalLoansTest, NoMoreIsLentThanCanComeBackInTime) {
   loans_.set_affordable(8 * kGiB);
   report(0, 4000, 0);
-  EXPECT_EQ(granted_[0], 1500U);
+  EXPECT_EQ(granted_[0], 1250U);
+}
+
+TEST_F(LocalLoansTest, TheHostsOwnDonorKeepsItsShareOfTheDisk) {
+  loans_.set_affordable(8 * kGiB);
+  loans_.note_donor(500 * kMiB, false);
+  report(0, 4000, 0);
+  EXPECT_EQ(granted_[0], 750U);
+}
+
+TEST_F(LocalLoansTest, DonorsGetOnlyTimeThatTheDiskCanSpare) {
+  loans_.set_affordable(8 * kGiB);
+  report(0, 250, 0);
+  loans_.set_affordable(0);
+  EXPECT_EQ(last_[0].time_for_donors, 500ms);
+  loans_.set_affordable(8 * kGiB);
+  report(0, 4000, 0);
+  loans_.set_affordable(0);
+  EXPECT_EQ(last_[0].time_for_donors, 0ms);
+}
+
+TEST_F(LocalLoansTest, ACallStaysOpenUntilAllHaveAnswered) {
+  loans_.set_affordable(8 * kGiB);
+  report(0, 100, 0);
+  report(1, 100, 0);
+  loans_.set_affordable(0);
+  report(0, 100, 0);
+  EXPECT_TRUE(last_[0].call_is_open);
+  report(1, 100, 0);
+  EXPECT_FALSE(last_[0].call_is_open || last_[1].call_is_open);
 }
 
 TEST_F(LocalLoansTest, MemoryIsLentAgainOnlyOnceItIsBack) {

@@ -59,12 +59,6 @@ uint64_t uncached_bytes(const Cgroup& cgroup) {
   return minus_or_zero(cgroup.usage(), cgroup.breakdown().page_cache);
 }
 
-Duration thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 Duration time_to_grow(uint64_t bytes, uint64_t per_millisecond) {
   const uint64_t longest = kLongestCountInterval / 1ms;
   return std::chrono::milliseconds(std::min(bytes / per_millisecond, longest));

@@ -34,7 +34,7 @@ class SizeMonitor {
 
   std::mutex mutex_;
   std::condition_variable woken_;
-  bool has_new_grant_ = false;
+  bool has_new_grant_ = true;  // At first too, so that the agent prepares to lend.
   bool closed_ = false;
   std::thread thread_;
 };

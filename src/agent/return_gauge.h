@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <thread>
+
+#include "agent/return_probe.h"
+
+namespace spillway {
+
+// Knows how fast local loans could come back, by running a ReturnProbe now and then on a thread of
+// its own. The rate starts at zero, and rises within milliseconds to what the first probe proves.
+// A steady disk is measured seldom, to spare it, and one whose speed changes is measured often.
+class ReturnGauge {
+ public:
+  // `on_change` is called from the loop, which must not turn after this is destroyed.
+  ReturnGauge(EventLoop& loop, ReturnProbe probe, std::function<void()> on_change)
+      : loop_(loop), probe_(std::move(probe)), on_change_(std::move(on_change)) {}
+  ~ReturnGauge();
+
+  const ReturnProbe::Outcome& reading() const { return reading_; }
+  bool has_measured() const { return has_measured_; }
+
+  void renew_if_due();
+  // Leaves the disk to those who need it now. The measurement is then still due.
+  void cancel() { cancelled_ = true; }
+  // Brings the next measurement forward, since the last one may have been wrong.
+  void doubt();
+
+ private:
+  void raise_to(const ReturnProbe::Outcome& proved);
+  void finish(const Result<ReturnProbe::Outcome>& outcome);
+
+  EventLoop& loop_;
+  const ReturnProbe probe_;
+  const std::function<void()> on_change_;
+  ReturnProbe::Outcome reading_;
+  uint64_t last_rate_ = 0;  // Of the last probe that was believed.
+  bool has_measured_ = false;
+  bool is_confirming_fall_ = false;
+  Instant due_{};
+  Duration interval_{};
+  std::atomic<bool> cancelled_ = false;
+  std::thread thread_;
+};
+
+}  // namespace spillway

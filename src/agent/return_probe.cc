@@ -1,0 +1,109 @@
+#include "agent/return_probe.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "os/threads.h"
+#include "volume/volume.h"
+
+namespace spillway {
+namespace {
+
+// A disk that is throttled has a burst in hand after a rest, and is quick until that is spent.
+constexpr Duration kProbeBurst = 100ms;
+constexpr Duration kProbeLength = 400ms;
+constexpr Duration kProbeProgressInterval = 10ms;
+// Evicting a page takes this many times the processor time that the probe spends on one.
+constexpr uint64_t kEvictionCostOverProbe = 3;
+// A pager evicts on half of the cores. Even a small container's uses up to this many.
+constexpr size_t kEvictorsCountedOn = 3;
+// The rest of the free space is for the donor, and for whatever else fills the disk meanwhile.
+constexpr uint64_t kDiskRoomDivisor = 2;
+
+uint64_t rate_of(uint64_t bytes, Duration time) {
+  return bytes * (1s / 1us) / std::max<int64_t>(time / 1us, 1);
+}
+
+// Keeps a volume's queue full of new pages, and counts those that are acknowledged.
+class PageFlood final : private Completion {
+ public:
+  explicit PageFlood(PageStore& store) : store_(store) {}
+
+  void top_up() {
+    for (std::array<PageNumber, kMaxBatchPages> pages; true; submitted_ += kMaxBatchPages) {
+      std::ranges::generate(pages, [next = submitted_]() mutable { return PageNumber{next++}; });
+      if (!store_.page_out(pages, data_.data(), *this)) {
+        return;
+      }
+    }
+  }
+
+  uint64_t bytes_stored() const { return bytes_stored_; }
+
+ private:
+  void complete(PageMask) override { bytes_stored_ += data_.size(); }
+
+  PageStore& store_;
+  const std::vector<std::byte> data_ = std::vector<std::byte>(kMaxBatchPages * kPageSize);
+  uint32_t submitted_ = 0;
+  uint64_t bytes_stored_ = 0;
+};
+
+// What a pager's threads could evict, if the disk were no limit.
+uint64_t processor_rate(uint64_t bytes, Duration cpu_time) {
+  const size_t evictors = std::clamp<size_t>(usable_cpus() / 2, 1, kEvictorsCountedOn);
+  return rate_of(bytes, cpu_time) * evictors / kEvictionCostOverProbe;
+}
+
+Result<uint64_t> room_for_loans(const SystemOptions& system) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(system.disk_directory, error);
+  if (error) {
+    return error_from_errno(error.value(), "look at " + system.disk_directory.string());
+  }
+  const uint64_t room = std::min<uint64_t>(space.available / kDiskRoomDivisor, system.disk_limit);
+  return room > 0 ? Result<uint64_t>(room) : failure("`disk_limit` is zero, or the disk is full");
+}
+
+}  // namespace
+
+Result<ReturnProbe::Outcome> ReturnProbe::run(
+    const std::atomic<bool>& cancelled,
+    const std::function<void(const Outcome&)>& on_progress) const {
+  TRY_ASSIGN(const uint64_t room, room_for_loans(system));
+  TRY_ASSIGN(const auto loop, EventLoop::create());
+  TRY_ASSIGN(const auto host,
+             SystemEnvironment::create(*loop, {system.disk_directory, system.disk_limit}));
+  TRY_ASSIGN(const auto volume,
+             Volume::create(host->environment(), {.name = "the probe for local loans",
+                                                  .secrets = {"no donor is ever called"},
+                                                  .slab_size = slab_size}));
+  PageFlood flood(*volume);
+  run_promptly(0);
+  const Instant start = monotonic_now();
+  const Duration cpu_before = thread_cpu_time();
+  volume->set_hurry({Hurry::Role::kOwing, start});
+  uint64_t in_burst = 0;
+  for (Instant progress_at = start; !cancelled;) {
+    flood.top_up();
+    loop->turn(kProbeProgressInterval);
+    const Instant now = monotonic_now();
+    const uint64_t bytes = flood.bytes_stored();
+    const uint64_t most = processor_rate(bytes, thread_cpu_time() - cpu_before);
+    in_burst = now - start <= kProbeBurst ? bytes : in_burst;
+    if (now - start >= kProbeLength) {
+      return Outcome{std::min(rate_of(bytes - in_burst, now - start - kProbeBurst), most), room};
+    }
+    const Outcome proved{std::min(rate_of(bytes, now - start + kProbeBurst), most), room};
+    if (proved.rate >= enough_rate) {
+      return proved;
+    }
+    if (now >= progress_at && bytes > 0) {
+      progress_at = now + kProbeProgressInterval;
+      on_progress(proved);
+    }
+  }
+  return Error{ECANCELED, "the measurement was cancelled"};
+}
+
+}  // namespace spillway
