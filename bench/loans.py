@@ -6,6 +6,7 @@ The agent lends what it has measured that it can take back, which may be less th
 
 import argparse
 import contextlib
+import os
 import sys
 import threading
 import time
@@ -43,6 +44,7 @@ def start_borrowers(cleanup, host, count, loan_mib):
 
 def measure(count, trouble, options):
     """The host's status before the loans were called, and the seconds until they were back."""
+    os.sync()  # The file system is still discarding what the last cluster wrote.
     with contextlib.ExitStack() as cleanup:
         cluster = cleanup.enter_context(
             Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G", lend_locally="8G",

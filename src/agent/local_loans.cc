@@ -9,9 +9,11 @@ namespace {
 
 constexpr Duration kLoanDeadline = 2s;
 // The rest of the deadline is for noticing the shortage, for attaching to processes, and slack.
-constexpr Duration kTimeForPagingOut = 1250ms;
-// Of that, the host's donor may need this much to save what it has lent: see WriteBehind.
-constexpr Duration kMostTimeForOwnDonor = 800ms;
+constexpr Duration kTimeForPagingOut = 1400ms;
+// The host's donor may need 0.8 s of the same disk to save what it has lent: see WriteBehind. It
+// drops pages if it is late, so half as much again is kept for it.
+constexpr Duration kMostTimeForOwnDonor = 1200ms;
+constexpr uint64_t kOwnDonorsPercent = 150;
 // The donor's need falls by this part at each note, so that loans do not follow all its swings.
 constexpr uint64_t kUnsavedDecayDivisor = 64;
 // Of the time that the disk leaves over, donors get this part, and the rest is more slack.
@@ -33,7 +35,7 @@ LocalLoans::LocalLoans(EventLoop& loop, const Settings& settings)
   if (settings.limit != 0 && settings.return_rate == 0) {
     const uint64_t enough_rate =
         settings.limit / ((kTimeForPagingOut - kMostTimeForOwnDonor) / 1ms) * (1s / 1ms);
-    gauge_.emplace(loop, ReturnProbe{settings.system, settings.slab_size, enough_rate},
+    gauge_.emplace(loop, ReturnProbe::Settings{settings.system, settings.slab_size, enough_rate},
                    [this] { review_->set_soon(); });
   }
   resume();
@@ -50,8 +52,9 @@ uint64_t LocalLoans::return_rate() const {
 }
 
 uint64_t LocalLoans::disk_budget() const {
-  return written_in(kTimeForPagingOut, return_rate()) -
-         std::min(donor_unsaved_, written_in(kMostTimeForOwnDonor, return_rate()));
+  const uint64_t for_own_donor = std::min(donor_unsaved_ * kOwnDonorsPercent / 100,
+                                          written_in(kMostTimeForOwnDonor, return_rate()));
+  return written_in(kTimeForPagingOut, return_rate()) - for_own_donor;
 }
 
 uint64_t LocalLoans::returnable() const {

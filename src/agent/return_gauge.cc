@@ -30,17 +30,27 @@ ReturnGauge::~ReturnGauge() {
 }
 
 void ReturnGauge::renew_if_due() {
-  if (thread_.joinable() || loop_.now() < due_) {
+  if (loop_.now() < due_) {
     return;
   }
+  if (thread_.joinable()) {
+    return finish(failure("the disk has not finished the last probe's writes"));
+  }
   cancelled_ = false;
+  due_ = loop_.now() + kConfirmAfter;
   thread_ = start_thread("return-probe", [this] {
-    const auto outcome = probe_.run(cancelled_, [this](const ReturnProbe::Outcome& proved) {
-      loop_.post([this, proved] { raise_to(proved); });
-    });
+    run_probe();
     ::malloc_trim(0);  // An idle agent keeps none of its host's memory.
-    loop_.post([this, outcome] { finish(outcome); });
+    loop_.post([this] { thread_.join(); });
   });
+}
+
+void ReturnGauge::run_probe() {
+  ReturnProbe probe(settings_);
+  const auto outcome = probe.run(cancelled_, [this](const ReturnProbe::Outcome& proved) {
+    loop_.post([this, proved] { raise_to(proved); });
+  });
+  loop_.post([this, outcome] { finish(outcome); });
 }
 
 void ReturnGauge::doubt() {
@@ -55,7 +65,6 @@ void ReturnGauge::raise_to(const ReturnProbe::Outcome& proved) {
 }
 
 void ReturnGauge::finish(const Result<ReturnProbe::Outcome>& outcome) {
-  thread_.join();
   if (!outcome && outcome.error().code == ECANCELED) {
     return;
   }

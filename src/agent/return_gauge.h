@@ -14,25 +14,26 @@ namespace spillway {
 class ReturnGauge {
  public:
   // `on_change` is called from the loop, which must not turn after this is destroyed.
-  ReturnGauge(EventLoop& loop, ReturnProbe probe, std::function<void()> on_change)
-      : loop_(loop), probe_(std::move(probe)), on_change_(std::move(on_change)) {}
+  ReturnGauge(EventLoop& loop, ReturnProbe::Settings settings, std::function<void()> on_change)
+      : loop_(loop), settings_(std::move(settings)), on_change_(std::move(on_change)) {}
   ~ReturnGauge();
 
   const ReturnProbe::Outcome& reading() const { return reading_; }
   bool has_measured() const { return has_measured_; }
 
   void renew_if_due();
-  // Leaves the disk to those who need it now. The measurement is then still due.
+  // Leaves the disk to those who need it now. The probe is then tried again soon.
   void cancel() { cancelled_ = true; }
   // Brings the next measurement forward, since the last one may have been wrong.
   void doubt();
 
  private:
+  void run_probe();
   void raise_to(const ReturnProbe::Outcome& proved);
   void finish(const Result<ReturnProbe::Outcome>& outcome);
 
   EventLoop& loop_;
-  const ReturnProbe probe_;
+  const ReturnProbe::Settings settings_;
   const std::function<void()> on_change_;
   ReturnProbe::Outcome reading_;
   uint64_t last_rate_ = 0;  // Of the last probe that was believed.

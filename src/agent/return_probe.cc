@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "os/threads.h"
-#include "volume/volume.h"
 
 namespace spillway {
 namespace {
@@ -13,8 +12,8 @@ namespace {
 constexpr Duration kProbeBurst = 100ms;
 constexpr Duration kProbeLength = 400ms;
 constexpr Duration kProbeProgressInterval = 10ms;
-// Evicting a page takes this many times the processor time that the probe spends on one.
-constexpr uint64_t kEvictionCostOverProbe = 3;
+// Evicting a page takes about this many times the processor time that the probe spends on one.
+constexpr double kEvictionCostOverProbe = 4.5;
 // A pager evicts on half of the cores. Even a small container's uses up to this many.
 constexpr size_t kEvictorsCountedOn = 3;
 // The rest of the free space is for the donor, and for whatever else fills the disk meanwhile.
@@ -52,7 +51,8 @@ class PageFlood final : private Completion {
 // What a pager's threads could evict, if the disk were no limit.
 uint64_t processor_rate(uint64_t bytes, Duration cpu_time) {
   const size_t evictors = std::clamp<size_t>(usable_cpus() / 2, 1, kEvictorsCountedOn);
-  return rate_of(bytes, cpu_time) * evictors / kEvictionCostOverProbe;
+  return static_cast<uint64_t>(static_cast<double>(rate_of(bytes, cpu_time) * evictors) /
+                               kEvictionCostOverProbe);
 }
 
 Result<uint64_t> room_for_loans(const SystemOptions& system) {
@@ -67,26 +67,30 @@ Result<uint64_t> room_for_loans(const SystemOptions& system) {
 
 }  // namespace
 
+Status ReturnProbe::create_volume() {
+  TRY_ASSIGN(loop_, EventLoop::create());
+  const SystemOptions only_disk{settings_.system.disk_directory, settings_.system.disk_limit};
+  TRY_ASSIGN(system_, SystemEnvironment::create(*loop_, only_disk));
+  const VolumeOptions options{.name = "the probe for local loans",
+                              .secrets = {"no donor is ever called"},
+                              .slab_size = settings_.slab_size};
+  TRY_ASSIGN(volume_, Volume::create(system_->environment(), options));
+  return {};
+}
+
 Result<ReturnProbe::Outcome> ReturnProbe::run(
-    const std::atomic<bool>& cancelled,
-    const std::function<void(const Outcome&)>& on_progress) const {
-  TRY_ASSIGN(const uint64_t room, room_for_loans(system));
-  TRY_ASSIGN(const auto loop, EventLoop::create());
-  TRY_ASSIGN(const auto host,
-             SystemEnvironment::create(*loop, {system.disk_directory, system.disk_limit}));
-  TRY_ASSIGN(const auto volume,
-             Volume::create(host->environment(), {.name = "the probe for local loans",
-                                                  .secrets = {"no donor is ever called"},
-                                                  .slab_size = slab_size}));
-  PageFlood flood(*volume);
+    const std::atomic<bool>& cancelled, const std::function<void(const Outcome&)>& on_progress) {
+  TRY_ASSIGN(const uint64_t room, room_for_loans(settings_.system));
+  TRY(create_volume());
+  PageFlood flood(*volume_);
   run_promptly(0);
   const Instant start = monotonic_now();
   const Duration cpu_before = thread_cpu_time();
-  volume->set_hurry({Hurry::Role::kOwing, start});
+  volume_->set_hurry({Hurry::Role::kOwing, start});
   uint64_t in_burst = 0;
   for (Instant progress_at = start; !cancelled;) {
     flood.top_up();
-    loop->turn(kProbeProgressInterval);
+    loop_->turn(kProbeProgressInterval);
     const Instant now = monotonic_now();
     const uint64_t bytes = flood.bytes_stored();
     const uint64_t most = processor_rate(bytes, thread_cpu_time() - cpu_before);
@@ -95,7 +99,7 @@ Result<ReturnProbe::Outcome> ReturnProbe::run(
       return Outcome{std::min(rate_of(bytes - in_burst, now - start - kProbeBurst), most), room};
     }
     const Outcome proved{std::min(rate_of(bytes, now - start + kProbeBurst), most), room};
-    if (proved.rate >= enough_rate) {
+    if (proved.rate >= settings_.enough_rate) {
       return proved;
     }
     if (now >= progress_at && bytes > 0) {

@@ -4,25 +4,40 @@
 #include <functional>
 
 #include "os/system_environment.h"
+#include "volume/volume.h"
 
 namespace spillway {
 
 // Measures how fast this host could take a local loan back with no help from any donor. It pages
 // out to local disk, through a volume of its own, as a pager does whose loan has been called.
-struct ReturnProbe {
+// One thread makes it, runs it once and destroys it. Destroying it waits for the disk.
+class ReturnProbe {
+ public:
+  struct Settings {
+    SystemOptions system;  // The pagers'.
+    uint64_t slab_size = 0;
+    uint64_t enough_rate = 0;  // Having proved this much, it writes no more.
+  };
+
   struct Outcome {
     uint64_t rate = 0;  // Bytes a second.
     uint64_t room = 0;  // On the disk, for all loans together.
   };
 
-  SystemOptions system;
-  uint64_t slab_size = 0;
-  uint64_t enough_rate = 0;  // Having proved this much, it writes no more.
+  explicit ReturnProbe(Settings settings) : settings_(std::move(settings)) {}
 
   // Blocks for up to 0.4 s, and raises the calling thread's priority to a pager's. `on_progress` is
   // told what has been proved so far. It fails with ECANCELED soon after `cancelled` is set.
   Result<Outcome> run(const std::atomic<bool>& cancelled,
-                      const std::function<void(const Outcome&)>& on_progress) const;
+                      const std::function<void(const Outcome&)>& on_progress);
+
+ private:
+  Status create_volume();
+
+  const Settings settings_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<SystemEnvironment> system_;
+  std::unique_ptr<Volume> volume_;
 };
 
 }  // namespace spillway

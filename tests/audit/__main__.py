@@ -2,7 +2,8 @@
 
 Odd seeds stay within the fault model, where nothing may be lost. Even seeds go beyond it, where
 reads may fail but never be wrong. Seeds take turns, in pairs, at small slabs and the default ones.
-Needs root.
+After those come further trials, with the next seeds, in which a host also makes local loans and
+every reclaim there calls them. Needs root.
 """
 
 import argparse
@@ -24,6 +25,7 @@ EPISODES = {episode.__name__: episode for episode in WITHIN_MODEL + BEYOND_MODEL
 PROGRAMS = {program.__name__: program for program in programs.ALL + programs.OPTIONAL}
 EXAMPLES_PER_PROMISE = 3
 TRIAL_SECONDS = 900
+TRIALS_PER_LOAN_TRIAL = 5
 
 
 def schedule(seed):
@@ -86,12 +88,20 @@ def report(seed, record):
     return False
 
 
-def run_in_namespace(seed):
+def run_in_namespace(seed, with_loans):
     command = ["timeout", "--signal=INT", str(TRIAL_SECONDS), "unshare", "--net", sys.executable,
-               "-m", "audit", *sys.argv[1:], f"--inside={seed}"]
+               "-m", "audit", *sys.argv[1:], f"--inside={seed}", *["--inside-loans"] * with_loans]
     trial = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     print(trial.stdout, end="", flush=True)
     return trial.returncode == 0
+
+
+def plan_trials(options):
+    """Maps each trial's seed to whether it adds local loans."""
+    with_loans = options.loan_trials
+    if with_loans is None:
+        with_loans = options.trials // TRIALS_PER_LOAN_TRIAL if options.programs is None else 0
+    return dict(enumerate([False] * options.trials + [True] * with_loans, start=options.seed))
 
 
 def main():
@@ -102,18 +112,23 @@ def main():
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
     parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
-                        default=[program.__name__ for program in programs.ALL],
                         help="to run beside the NBD clients, instead of all but on_loan")
+    parser.add_argument("--loan-trials", type=int,
+                        help=f"further trials that add on_loan: by default one for every "
+                             f"{TRIALS_PER_LOAN_TRIAL} others, or none with --programs")
+    parser.add_argument("--inside-loans", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
 
     if (seed := options.inside) is not None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         episodes = [EPISODES[name] for name in options.episodes or ()] or schedule(seed)
-        wanted = [PROGRAMS[name] for name in options.programs]
+        wanted = programs.ALL if options.programs is None else map(PROGRAMS.get, options.programs)
+        wanted = list(dict.fromkeys([*wanted, *[programs.on_loan] * options.inside_loans]))
         return report(seed, run_trial(seed, episodes, wanted))
+    plan = plan_trials(options)
     with ThreadPoolExecutor(options.parallel) as pool:
-        kept = list(pool.map(run_in_namespace, range(options.seed, options.seed + options.trials)))
+        kept = list(pool.map(run_in_namespace, plan, plan.values()))
     print(f"{sum(kept)} of {len(kept)} trials kept every promise")
     return all(kept)
 

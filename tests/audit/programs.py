@@ -87,10 +87,10 @@ def on_loan(seed):
 
 
 ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks)
-# One more borrower changes which hosts a seed strikes, so these run only when they are named.
+# One more borrower changes which hosts a seed strikes, so this one has trials of its own.
 OPTIONAL = (on_loan,)
 # The others can't tell a child's rightful SIGBUS from a wrong one.
-FIT_FOR_LOSS = (puppet, walker, pointers)
+FIT_FOR_LOSS = (puppet, walker, pointers, on_loan)
 
 
 class ProgramLoop:

@@ -42,7 +42,7 @@ def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
 
 @pytest.mark.alone
 def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
-    result = audit("--programs", "on_loan", "--episodes", "all_reclaim")
+    result = audit("--trials=0", "--loan-trials=1", "--programs", "--episodes", "all_reclaim")
     assert result.returncode == 0
     assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
 

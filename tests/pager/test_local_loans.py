@@ -20,7 +20,7 @@ DEADLINE = 2
 @pytest.fixture
 def host(cluster):
     """How much it lends does not depend on what else keeps the machine's disk busy."""
-    cluster[0].configure(lend_locally="1G", loan_return_rate="620M")
+    cluster[0].configure(lend_locally="1G", loan_return_rate="560M")
     cluster[0].restart()
     return cluster[0]
 

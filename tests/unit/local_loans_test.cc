@@ -28,19 +28,19 @@ class LocalLoansTest : public testing::Test {
 TEST_F(LocalLoansTest, NoMoreIsLentThanCanComeBackInTime) {
   loans_.set_affordable(8 * kGiB);
   report(0, 4000, 0);
-  EXPECT_EQ(granted_[0], 1250U);
+  EXPECT_EQ(granted_[0], 1400U);
 }
 
 TEST_F(LocalLoansTest, TheHostsOwnDonorKeepsItsShareOfTheDisk) {
   loans_.set_affordable(8 * kGiB);
   loans_.note_donor(500 * kMiB, false);
   report(0, 4000, 0);
-  EXPECT_EQ(granted_[0], 750U);
+  EXPECT_EQ(granted_[0], 650U);
 }
 
 TEST_F(LocalLoansTest, DonorsGetOnlyTimeThatTheDiskCanSpare) {
   loans_.set_affordable(8 * kGiB);
-  report(0, 250, 0);
+  report(0, 400, 0);
   loans_.set_affordable(0);
   EXPECT_EQ(last_[0].time_for_donors, 500ms);
   loans_.set_affordable(8 * kGiB);
