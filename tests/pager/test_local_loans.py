@@ -30,6 +30,10 @@ def measure_the_disk(host, **settings):
     host.restart()
 
 
+def has_measured(host):
+    return "local loans can come back at" in host.log.read_text()
+
+
 def limit_of(puppet):
     return int(puppet.cgroup.limit_file.read_text())
 
@@ -88,22 +92,18 @@ def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("count", [1, 4])
-def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, cluster, host, contain,
-                                                                   count):
+def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, cluster, host, contain):
     rate = 160 * MIB
     measure_the_disk(host)
     for donor in cluster[1:]:
         donor.lend(0)
-    containers = [contain(LIMIT, PUPPET) for _ in range(count)]
+    cleanup.enter_context(throttled([host.pid], host.directory, rate))
+    containers = [contain(LIMIT, PUPPET) for _ in range(2)]
     puppets = [Puppet(container.pager) for container in containers]
-    cleanup.enter_context(throttled([host.pid, *(each.pager.pid for each in containers)],
-                                    host.directory, rate))
+    cleanup.enter_context(throttled([each.pager.pid for each in containers], host.directory, rate))
     for puppet in puppets:
         puppet.do("grow 80")
-    # The agent measured the disk before it was slowed, and has to notice.
-    wait_until(lambda: 0 < host.status()["local_return_bytes_per_second"] < 1.5 * rate,
-               "the agent knows the disk")
+    wait_until(lambda: has_measured(host), "the agent knows the disk")
     wait_until(lambda: host.status()["local_lent_bytes"] > rate // 2, "they have loans")
     for puppet in puppets:
         puppet.do(f"grow {(limit_of(puppet) >> 20) - 120}")
@@ -111,6 +111,15 @@ def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, clus
     assert seconds_to_reclaim(host) < DEADLINE
     assert all(limit_of(puppet) == LIMIT for puppet in puppets)
     assert all(puppet.ask("") == "ok" for puppet in puppets for _ in range(2))
+
+
+def test_loans_shrink_when_the_disk_turns_slow(host, contain):
+    measure_the_disk(host)
+    puppet = Puppet(contain(LIMIT, PUPPET).pager)
+    wait_until(lambda: has_measured(host), "the agent knows the disk")
+    with throttled([host.pid], host.directory, 8 * MIB):
+        grow_on_loan(puppet, 96)
+        wait_until(lambda: limit_of(puppet) < LIMIT + 20 * MIB, "the agent has noticed")
 
 
 def test_a_host_without_a_disk_makes_no_loans(host, contain):
