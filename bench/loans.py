@@ -6,12 +6,14 @@ The agent lends what it has measured that it can take back, which may be less th
 
 import argparse
 import contextlib
+import math
 import os
 import sys
 import threading
 import time
 
 from harness import MIB, Cluster
+from harness.cluster import Host
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
@@ -53,13 +55,16 @@ def measure(count, trouble, options):
         status = cluster[0].status()
         for puppet in puppets:
             puppet.send("write check " * PASSES)
-        killer = threading.Timer(0.3, lambda: cluster.fullest_donor().kill())
+        killer = threading.Timer(0.3, lambda: max(cluster[1:], key=Host.lent_bytes).kill())
         if trouble == "donor dies":
             killer.start()
             cleanup.callback(killer.join)
         began = time.monotonic()
         cluster[0].command("reclaim", "1T", check=False)
         seconds = time.monotonic() - began
+        if any(int(puppet.cgroup.limit_file.read_text()) > LIMIT_MIB[count] * MIB
+               for puppet in puppets):
+            seconds = math.inf
         if any(puppet.ask("") != "ok" for puppet in puppets for _ in range(2 * PASSES)):
             sys.exit("a container read a wrong byte, or died")
     return status, seconds
