@@ -72,7 +72,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 
 | | |
 |---|---|
-| [local-loans](local-loans.md) | Showing a program its total, and lending to a host's own containers. |
+| [local-loans](local-loans.md) | Showing a program its total, lending to a host's own containers, and having that back in 2 s. |
 | [containers](containers.md) | Who starts a container's pager. |
 | [membership](membership.md) | Following Serf. |
 | [maintenance](maintenance.md) | Drains, rotation of the secret, and counters. |
