@@ -53,10 +53,11 @@ Status Agent::start_lending() {
 
 Status Agent::start_scouting() {
   launcher_.emplace(loop_, config_);
-  if (!config_.attach_under.empty()) {
-    TRY_ASSIGN(scout_, Scout::start(loop_, config_.attach_under,
-                                    std::bind_front(&Launcher::launch_if_new, &*launcher_)));
-    spdlog::info("every container under {} gets a pager", config_.attach_under.string());
+  for (const Path& root : config_.attach_scope.roots) {
+    TRY_ASSIGN(scouts_.emplace_back(),
+               Scout::start(loop_, root, config_.attach_scope,
+                            std::bind_front(&Launcher::launch_if_new, &*launcher_)));
+    spdlog::info("looking for containers to page under {}", root.string());
   }
   return {};
 }

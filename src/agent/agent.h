@@ -52,7 +52,7 @@ class Agent {
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
   std::optional<Launcher> launcher_;
-  std::unique_ptr<Scout> scout_;
+  std::vector<std::unique_ptr<Scout>> scouts_;
   std::unique_ptr<ControlServer> control_;
 };
 

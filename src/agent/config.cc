@@ -135,6 +135,7 @@ void read_reclaiming(SettingsReader& in, AgentConfig& config) {
   if (in.has("headroom")) {
     in.size("headroom", config.governor.headroom.emplace());
   }
+  in.flag("keep_active_cache", config.governor.keep_active_cache);
   in.number("pressure_percent", config.governor.pressure_percent, 0, 100);
   in.seconds("calm_seconds", config.governor.calm_period);
   uint32_t overtime_seconds = 0;
@@ -162,6 +163,19 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.seconds("refusal_grace_seconds", terms.refusal_grace);
 }
 
+void read_attach_scope(SettingsReader& in, AttachScope& scope) {
+  in.path("containerd_state", scope.containerd_state);
+  std::string text;
+  in.text("attach_under", text);
+  if (text.starts_with(AttachScope::kKubernetesPrefix)) {
+    in.parsed("attach_under", [&](std::string_view value) {
+      return scope.select_pods(value.substr(AttachScope::kKubernetesPrefix.size()));
+    });
+  } else if (!text.empty()) {
+    in.path("attach_under", scope.roots.emplace_back());
+  }
+}
+
 void read_link_model(SettingsReader& in, LinkOptions& links) {
   uint32_t delay = 0;
   in.number("delay_us", delay, 0, kMaxDelayMicroseconds);
@@ -186,7 +200,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_quotas(in, config);
     read_reclaiming(in, config);
     read_borrowing(in, config.terms);
-    in.path("attach_under", config.attach_under);
+    read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);
     in.flag("trust_io_uring", config.trust_io_uring);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "agent/attach_scope.h"
 #include "agent/governor.h"
 #include "agent/local_loans.h"
 #include "control/messages.h"
@@ -24,8 +25,8 @@ struct AgentConfig {
   MembershipOptions membership;
   Governor::Settings governor;
   LocalLoans::Settings local_loans;
-  Path watched_cgroup;          // Empty to watch the whole host.
-  Path attach_under;            // Empty to look for no containers.
+  Path watched_cgroup;  // Empty to watch the whole host.
+  AttachScope attach_scope;
   uint32_t total_multiple = 8;  // Zero for no total.
   Cpus pager_cpus;
   bool trust_io_uring = false;

@@ -17,13 +17,16 @@ constexpr uint64_t kPressureStepDivisor = 4;
 Governor::Verdict Governor::assess(Instant now, const MemoryReading& memory, uint64_t lent) {
   const uint64_t headroom = settings_.headroom.value_or(memory.total / kDefaultHeadroomDivisor);
   const uint64_t comfortable = headroom + headroom / 2;
-  uint64_t affordable = minus_or_zero(lent + memory.available, comfortable);
+  const uint64_t available = settings_.keep_active_cache
+                                 ? std::min(memory.available, memory.free + memory.inactive_cache)
+                                 : memory.available;
+  uint64_t affordable = minus_or_zero(lent + available, comfortable);
   // A container that stalls at its own limit counts in the host's pressure too. If the host has
   // plenty free, that is all it can be, and reclaiming wouldn't help.
   const bool pressed = stalled_too_long(now, memory.stalled) && memory.free < comfortable;
 
   Shortage shortage = Shortage::kNone;
-  if (memory.available < headroom) {
+  if (available < headroom) {
     shortage = Shortage::kLowMemory;
   } else if (pressed) {
     shortage = Shortage::kPressure;

@@ -17,6 +17,7 @@ class Governor {
     std::optional<uint64_t> headroom;  // By default, a twentieth of the memory.
     uint32_t pressure_percent = 10;    // The share of time stalled that is too much; 0 is off.
     Duration calm_period = 30s;
+    bool keep_active_cache = false;  // Whether active page cache counts as used.
   };
 
   enum class Shortage : uint8_t { kNone, kLowMemory, kPressure };

@@ -8,6 +8,7 @@
 #include <climits>
 #include <csignal>
 
+#include "container/cgroups/cgroup.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
 
@@ -34,8 +35,16 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
   words.push_back("--cgroup=" + request.cgroup.string());
   words.push_back(fmt::format("--borrow-limit={}", request.borrow_limit));
   words.push_back(fmt::format("--disk-limit={}", request.disk_limit));
-  words.push_back(request.resident != 0 ? fmt::format("--memory={}", request.resident)
-                                        : fmt::format("--total-multiple={}", total_multiple));
+  if (request.resident != 0) {
+    words.push_back(fmt::format("--memory={}", request.resident));
+  } else if (request.total != 0) {
+    words.push_back(fmt::format("--total={}", request.total));
+  } else {
+    words.push_back(fmt::format("--total-multiple={}", total_multiple));
+  }
+  if (!request.bundle.empty()) {
+    words.push_back("--bundle=" + request.bundle.string());
+  }
   if (request.process != 0) {
     words.push_back(fmt::format("--first-process={}", request.process));
   }
@@ -52,6 +61,24 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
     words.emplace_back("--trust-io-uring");
   }
   return words;
+}
+
+// A container may ask for a smaller total than the agent would give it, but not for a larger.
+Status check_total(const AttachRequest& request, uint32_t total_multiple) {
+  if (request.total == 0) {
+    return {};
+  }
+  TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request.cgroup));
+  const std::optional<uint64_t> limit = cgroup.limit();
+  if (limit && request.total < *limit) {
+    return failure("the total includes the container's limit of {}, so it cannot be less",
+                   format_size(*limit));
+  }
+  if (limit && total_multiple != 0 && request.total > *limit * total_multiple) {
+    return failure("this host allows a total of at most {} times the container's limit of {}",
+                   total_multiple, format_size(*limit));
+  }
+  return {};
 }
 
 }  // namespace
@@ -75,6 +102,9 @@ void Launcher::launch(const AttachRequest& request, Done done) {
   if (!id) {
     return done(id.error());
   }
+  if (const Status allowed = check_total(request, total_multiple_); !allowed) {
+    return done(allowed);
+  }
   const auto earlier = children_.find(*id);
   if (earlier == children_.end()) {
     return start(*id, {request, std::move(done)});
@@ -87,7 +117,8 @@ void Launcher::launch(const AttachRequest& request, Done done) {
   (void)send_signal(child.process, SIGTERM);
 }
 
-void Launcher::launch_if_new(const Path& cgroup) {
+void Launcher::launch_if_new(const AttachRequest& request) {
+  const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = loop_.now()](const auto& entry) { return entry.second <= now; });
   const Result<CgroupId> id = identify(cgroup);
   if (!id || children_.contains(*id) || retry_at_.contains(*id)) {
@@ -101,7 +132,7 @@ void Launcher::launch_if_new(const Path& cgroup) {
       retry_at_[id] = loop_.now() + kRetryAfter;
     }
   };
-  start(*id, {{.cgroup = cgroup}, note_failure});
+  start(*id, {request, note_failure});
 }
 
 void Launcher::start(CgroupId id, Order order) {

@@ -23,7 +23,7 @@ class Launcher {
   // what a container asks for outranks the defaults that it may have been given a moment earlier.
   void launch(const AttachRequest& request, Done done);
   // Does nothing if the cgroup has a pager of this agent's, or has just failed to get one.
-  void launch_if_new(const Path& cgroup);
+  void launch_if_new(const AttachRequest& request);
 
  private:
   // Unlike its path, which a restarted container takes over.

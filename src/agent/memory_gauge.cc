@@ -49,7 +49,8 @@ Result<MemoryReading> read_host() {
   return MemoryReading{.total = bytes("MemTotal:"),
                        .free = bytes("MemFree:"),
                        .available = bytes("MemAvailable:"),
-                       .stalled = read_stall("/proc/pressure/memory")};
+                       .stalled = read_stall("/proc/pressure/memory"),
+                       .inactive_cache = bytes("Inactive(file):")};
 }
 
 Result<MemoryReading> read_cgroup(const Path& cgroup, const MemoryReading& host) {
@@ -60,12 +61,13 @@ Result<MemoryReading> read_cgroup(const Path& cgroup, const MemoryReading& host)
   TRY_ASSIGN(const std::string statistics, read_file(cgroup / "memory.stat"));
   const uint64_t total = std::min(number_after(limit, "").value_or(UINT64_MAX), host.total);
   const uint64_t free = minus_or_zero(total, number_after(usage, "").value_or(0));
-  const uint64_t cache = number_after(statistics, names.active_cache).value_or(0) +
-                         number_after(statistics, names.inactive_cache).value_or(0);
+  const uint64_t inactive = number_after(statistics, names.inactive_cache).value_or(0);
+  const uint64_t cache = number_after(statistics, names.active_cache).value_or(0) + inactive;
   return MemoryReading{.total = total,
                        .free = std::min(free, host.free),
                        .available = std::min(free + cache, host.available),
-                       .stalled = read_stall(cgroup / "memory.pressure")};
+                       .stalled = read_stall(cgroup / "memory.pressure"),
+                       .inactive_cache = inactive};
 }
 
 }  // namespace

@@ -108,13 +108,24 @@ bool is_worth_series(const BorrowerStatus& borrower) {
          !borrower.responsive || borrower.loan.held != 0;
 }
 
+// Those of a pod have the names that the kubelet's own metrics use, so that the two can be joined.
+std::string labels_of(const BorrowerStatus& borrower) {
+  std::string labels =
+      fmt::format(R"(pid="{}",name="{}")", borrower.pid, label_value(borrower.name));
+  if (const PodContainer& names = borrower.pod; !names.empty()) {
+    labels +=
+        fmt::format(R"(,namespace="{}",pod="{}",container="{}")", label_value(names.pod_namespace),
+                    label_value(names.pod), label_value(names.container));
+  }
+  return labels;
+}
+
 void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) {
   const auto add = [&](const char* name, FigureKind kind, const char* help, const auto& value_of) {
     out.family("volume", name, kind, help);
     for (const BorrowerStatus& borrower : borrowers) {
       if (is_worth_series(borrower)) {
-        out.sample(value_of(borrower), fmt::format(R"({{pid="{}",name="{}"}})", borrower.pid,
-                                                   label_value(borrower.name)));
+        out.sample(value_of(borrower), fmt::format("{{{}}}", labels_of(borrower)));
       }
     }
   };
@@ -142,9 +153,9 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
              "How long the longest of those has lasted, with its reason.");
   for (const BorrowerStatus& borrower : borrowers) {
     if (const Stalls& stalls = borrower.volume.stalls; is_worth_series(borrower)) {
-      out.sample(to_seconds(stalls.longest),
-                 fmt::format(R"({{pid="{}",name="{}",reason="{}"}})", borrower.pid,
-                             label_value(borrower.name), label_value(stalls.reason)));
+      out.sample(
+          to_seconds(stalls.longest),
+          fmt::format(R"({{{},reason="{}"}})", labels_of(borrower), label_value(stalls.reason)));
     }
   }
 }

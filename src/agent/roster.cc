@@ -184,6 +184,7 @@ void Roster::finish_survey() {
     if (member.enrolment) {
       borrowers.push_back({.pid = member.pid,
                            .name = member.enrolment->name,
+                           .pod = member.enrolment->pod,
                            .protection = member.enrolment->protection.to_string(),
                            .responsive = member.question == Question::kNone,
                            .volume = member.stats,

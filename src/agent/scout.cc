@@ -24,8 +24,10 @@ bool is_telling(std::string_view file) {
 
 }  // namespace
 
-Result<std::unique_ptr<Scout>> Scout::start(EventLoop& loop, Path root, Found found) {
-  std::unique_ptr<Scout> scout(new Scout(loop, fs::absolute(root), std::move(found)));
+Result<std::unique_ptr<Scout>> Scout::start(EventLoop& loop, Path root, AttachScope scope,
+                                            Found found) {
+  std::unique_ptr<Scout> scout(
+      new Scout(loop, fs::absolute(root), std::move(scope), std::move(found)));
   scout->inotify_.reset(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
   scout->interruption_.reset(::eventfd(0, EFD_CLOEXEC));
   if (!scout->inotify_ || !scout->interruption_) {
@@ -81,7 +83,9 @@ void Scout::consider(const Path& path) {
   watch(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
   if (cgroup && cgroup->limit() && !read_file(path / "cgroup.procs").value_or("").empty()) {
-    loop_.post([this, path] { found_(path); });
+    if (const std::optional<AttachRequest> request = scope_.request_for(path)) {
+      loop_.post([this, request] { found_(*request); });
+    }
   } else {
     search_beneath(path);
   }

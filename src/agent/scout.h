@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "agent/attach_scope.h"
 #include "os/event_loop.h"
 #include "os/file.h"
 
@@ -18,14 +19,15 @@ namespace spillway {
 class Scout {
  public:
   // From the loop, again and again for as long as the container has no pager.
-  using Found = std::function<void(const Path& cgroup)>;
+  using Found = std::function<void(const AttachRequest&)>;
 
   // `root` need not exist yet. The loop must outlive the scout, and not turn after it.
-  static Result<std::unique_ptr<Scout>> start(EventLoop& loop, Path root, Found found);
+  static Result<std::unique_ptr<Scout>> start(EventLoop& loop, Path root, AttachScope scope,
+                                              Found found);
 
  private:
-  Scout(EventLoop& loop, Path root, Found found)
-      : loop_(loop), root_(std::move(root)), found_(std::move(found)) {}
+  Scout(EventLoop& loop, Path root, AttachScope scope, Found found)
+      : loop_(loop), root_(std::move(root)), scope_(std::move(scope)), found_(std::move(found)) {}
 
   void work(const std::stop_token& stop);
   void search();
@@ -37,6 +39,7 @@ class Scout {
 
   EventLoop& loop_;
   const Path root_;
+  const AttachScope scope_;
   const Found found_;
   Fd inotify_;
   Fd interruption_;

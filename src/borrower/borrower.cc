@@ -116,6 +116,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     terms.system.disk_limit = std::min(terms.system.disk_limit, options_.disk_limit);
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
     enrolment_.name = options_.name;
+    enrolment_.pod = options_.pod;
     enrolment_.protection = options_.protection.value_or(terms.protection);
     VolumeOptions volume{.name = options_.name,
                          .site = terms.system.site,

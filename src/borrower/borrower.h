@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/local_loan.h"
+#include "base/pod_container.h"
 #include "os/event_loop.h"
 #include "os/file.h"
 #include "volume/volume.h"
@@ -14,6 +15,7 @@ namespace spillway {
 struct BorrowerOptions {
   Path agent_socket;
   std::string name;                      // For logs and `spillway status`.
+  PodContainer pod;                      // For the labels of its metrics.
   std::optional<Protection> protection;  // By default, what the agent is configured with.
   uint64_t borrow_limit = INT64_MAX;     // The agent's own limit applies too.
   uint64_t disk_limit = INT64_MAX;       // Likewise.

@@ -6,8 +6,10 @@
 #include "cli/borrower_options.h"
 #include "cli/commands.h"
 #include "cli/unsafe_flags.h"
+#include "container/supervision/kill_notice.h"
 #include "container/supervision/watchdog.h"
 #include "control/messages.h"
+#include "oci/bundle.h"
 #include "pager/pager.h"
 
 namespace spillway {
@@ -17,6 +19,7 @@ using pager::Pager;
 
 struct AttachOptions {
   Path cgroup;
+  Path bundle;
   bool announce = false;
   uint32_t first_process = 0;
   pager::SizeOptions size;
@@ -48,7 +51,9 @@ std::string shorten_ids(std::string name) {
 // The pagers that an agent starts share its log, so each signs its lines.
 void take_name(AttachOptions& options) {
   std::string& name = options.borrower.name;
-  if (name.empty()) {
+  if (name.empty() && !options.borrower.pod.empty()) {
+    name = options.borrower.pod.full_name();
+  } else if (name.empty()) {
     const Path cgroup = std::filesystem::canonical(options.cgroup);
     // That is what crun calls a cgroup that it makes inside the one with the container's name.
     name = (cgroup.filename() == "container" ? cgroup.parent_path() : cgroup).filename();
@@ -140,13 +145,21 @@ Result<int> attach(AttachOptions& options) {
   }
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   TRY_ASSIGN(const auto loop, EventLoop::create());
+  TRY_ASSIGN(const oci::Bundle bundle,
+             options.bundle.empty() ? oci::Bundle() : oci::read_bundle(options.bundle));
+  options.borrower.pod = oci::read_pod_container(bundle.annotations);
   take_name(options);
+  copy_kill_reasons_to(cgroup, bundle.termination_log);
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
   const sigset_t stop_signals = block_stop_signals();
   TRY_ASSIGN(const Watchdog watchdog,
              Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
-  options.size.lender = borrower->local_lender();
+  // A pod's own limit is the sum of its containers', so the kernel would kill one that went past
+  // its own.
+  if (options.borrower.pod.empty() || options.size.resident != 0) {
+    options.size.lender = borrower->local_lender();
+  }
   options.size.on_configured = std::bind_front(&Watchdog::restore_limit_to, &watchdog);
   Fd listener =
       ban_calls_early(cgroup, static_cast<pid_t>(options.first_process), options.unsafe.rings());
@@ -170,6 +183,8 @@ void add_attach_command(Command program) {
   Command command = program.subcommand(
       "attach", "Page a running container at its cgroup's limit, until SIGTERM brings it home");
   command.path("--cgroup", options->cgroup, "The container's memory cgroup", Presence::kRequired);
+  command.path("--bundle", options->bundle,
+               "A Kubernetes container's OCI bundle, for its names and its termination message");
   command.size("--memory", options->size.resident,
                "The most to keep resident; the cgroup's limit then becomes the total");
   command.size("--total", options->size.total,

@@ -38,10 +38,11 @@ Result<int> hook(const Path& socket) {
     return 0;
   }
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
-  const std::optional<uint64_t> total = cgroup.limit();  // Before the pager lowers it.
+  // The limit is read before the pager lowers it.
+  const uint64_t total = request->resident != 0 ? cgroup.limit().value_or(0) : request->total;
   TRY(ask_patiently(socket, *request));
-  if (request->resident != 0 && total) {
-    TRY(show_limit_to(request->process, *total));
+  if (total != 0) {
+    TRY(show_limit_to(request->process, total));
   }
   return 0;
 }

@@ -7,18 +7,24 @@
 namespace spillway {
 namespace {
 
+constexpr size_t kLeastNameWidth = 20;
+
 struct StatusOptions {
   Path agent;
   bool json = false;
 };
 
 void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
-  static constexpr std::string_view kRow = "{:>8}  {:<20} {:<10} {:>10} {:>10} {:>10} {:>10}  {}\n";
-  fmt::print(kRow, "PID", "BORROWER", "PROTECTION", "REMOTE", "ON DISK", "DEGRADED", "LOCAL LOAN",
-             "CONDITION");
+  static constexpr std::string_view kRow = "{:>8}  {:<{}} {:<10} {:>10} {:>10} {:>10} {:>10}  {}\n";
+  size_t name_width = kLeastNameWidth;
+  for (const BorrowerStatus& borrower : borrowers) {
+    name_width = std::max(name_width, borrower.name.size());
+  }
+  fmt::print(kRow, "PID", "BORROWER", name_width, "PROTECTION", "REMOTE", "ON DISK", "DEGRADED",
+             "LOCAL LOAN", "CONDITION");
   for (const BorrowerStatus& borrower : borrowers) {
     const VolumeStats& volume = borrower.volume;
-    fmt::print(kRow, borrower.pid, borrower.name, borrower.protection,
+    fmt::print(kRow, borrower.pid, borrower.name, name_width, borrower.protection,
                format_size(volume.remote_bytes), format_size(volume.disk_bytes),
                format_size(volume.degraded_bytes), format_size(borrower.loan.held),
                borrower.condition());

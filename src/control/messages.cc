@@ -35,8 +35,10 @@ void describe(ReclaimRequest& request, auto&& field) {
 
 void describe(AttachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
+  field("bundle", request.bundle);
   field("process", request.process);
   field("resident", request.resident);
+  field("total", request.total);
   field("name", request.name);
   field("protection", request.protection);
   field("borrow_limit", request.borrow_limit);
@@ -81,9 +83,16 @@ void describe(VolumeStats& stats, auto&& field) {
   field("fault_wait_ns", stats.waits.total);
 }
 
+void describe(PodContainer& names, auto&& field) {
+  field("namespace", names.pod_namespace);
+  field("pod", names.pod);
+  field("container", names.container);
+}
+
 void describe(BorrowerStatus& status, auto&& field) {
   field("pid", status.pid);
   field("name", status.name);
+  describe(status.pod, field);
   field("protection", status.protection);
   field("responsive", status.responsive);
   describe(status.volume, field);
@@ -152,6 +161,7 @@ void describe(Terms& terms, auto&& field) {
 
 void describe(Enrolment& enrolment, auto&& field) {
   field("name", enrolment.name);
+  describe(enrolment.pod, field);
   field("protection", enrolment.protection);
   field("credential", enrolment.credential);
   field("donors", enrolment.donors);

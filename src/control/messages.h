@@ -8,6 +8,7 @@
 
 #include "base/cpus.h"
 #include "base/local_loan.h"
+#include "base/pod_container.h"
 #include "donor/donor.h"
 #include "os/system_environment.h"
 #include "volume/volume.h"
@@ -39,9 +40,11 @@ struct ReclaimRequest {  // Answered by ReclaimReport.
 // Has the agent start a pager for a container. Answered by Attached, once that is watching.
 struct AttachRequest {
   Path cgroup;
+  Path bundle;             // Only for a container of a Kubernetes pod.
   pid_t process = 0;       // The container's first, if it has yet to start its program.
   uint64_t resident = 0;   // If set, the cgroup's limit is the container's total.
-  std::string name;        // Empty for the cgroup's.
+  uint64_t total = 0;      // If set, the cgroup's limit is the resident size.
+  std::string name;        // Empty for the pod's or the cgroup's.
   std::string protection;  // Empty for the agent's.
   uint64_t borrow_limit = INT64_MAX;
   uint64_t disk_limit = INT64_MAX;
@@ -57,6 +60,7 @@ constexpr std::string_view kAttachedAnnouncement = "attached";
 struct BorrowerStatus {
   pid_t pid = 0;
   std::string name;
+  PodContainer pod;
   std::string protection;
   // If not, the figures are the last that it gave, and all its remote pages count as degraded.
   bool responsive = true;
@@ -108,6 +112,7 @@ struct Terms {
 // Sent again whenever any of it changes.
 struct Enrolment {
   std::string name;
+  PodContainer pod;
   Protection protection;
   VolumeCredential credential{};
   std::vector<Address> donors;

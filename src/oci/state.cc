@@ -1,30 +1,24 @@
 #include "oci/state.h"
 
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "container/cgroups/cgroup.h"
+#include "oci/annotations.h"
 
 namespace spillway::oci {
 namespace {
 
-constexpr std::string_view kPrefix = "spillway.";
-
 struct State {
   std::string id;
   pid_t process = 0;
-  std::map<std::string, std::string> annotations;
-};
-
-struct Wishes {
-  bool enabled = false;
-  AttachRequest request;
+  std::string bundle;
+  Annotations annotations;
 };
 
 Result<State> parse(std::string_view text) {
   try {
     const auto json = nlohmann::json::parse(text);
-    State state{.id = json.at("id"), .process = json.at("pid")};
+    State state{.id = json.at("id"), .process = json.at("pid"), .bundle = json.value("bundle", "")};
     if (json.contains("annotations") && !json["annotations"].is_null()) {
       json["annotations"].get_to(state.annotations);
     }
@@ -37,50 +31,29 @@ Result<State> parse(std::string_view text) {
   }
 }
 
-Status take(std::string_view key, const std::string& value, Wishes& wishes) {
-  if (key == "enable" || key == "trust-io-uring") {
-    if (value != "true" && value != "false") {
-      return failure("expected true or false");
-    }
-    (key == "enable" ? wishes.enabled : wishes.request.trust_io_uring) = value == "true";
-  } else if (key == "memory") {
-    TRY_ASSIGN(wishes.request.resident, parse_size(value));
-  } else if (key == "borrow-limit") {
-    TRY_ASSIGN(wishes.request.borrow_limit, parse_size(value));
-  } else if (key == "disk-limit") {
-    TRY_ASSIGN(wishes.request.disk_limit, parse_size(value));
-  } else if (key == "pager-cpus") {
-    TRY_ASSIGN(wishes.request.pager_cpus, Cpus::parse(value));
-  } else if (key == "protection") {
-    TRY(Protection::parse(value));
-    wishes.request.protection = value;
-  } else {
-    return failure(
-        "expected enable, memory, borrow-limit, disk-limit, pager-cpus, protection or "
-        "trust-io-uring");
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<std::optional<AttachRequest>> read_state(std::string_view json) {
   TRY_ASSIGN(const State state, parse(json));
-  Wishes wishes;
-  for (const auto& [key, value] : state.annotations) {
-    if (key.starts_with(kPrefix)) {
-      if (const Status taken = take(key.substr(kPrefix.size()), value, wishes); !taken) {
-        return taken.error().within(fmt::format("the annotation {}", key));
-      }
-    }
-  }
-  if (!wishes.enabled) {
+  TRY_ASSIGN(Wishes wishes, read_wishes(state.annotations));
+  if (!wishes.enabled.value_or(false)) {
     return std::nullopt;
   }
-  TRY_ASSIGN(wishes.request.cgroup, Cgroup::path_of(state.process));
-  wishes.request.process = state.process;
-  wishes.request.name = state.id;
-  return wishes.request;
+  AttachRequest& request = wishes.request;
+  TRY_ASSIGN(request.cgroup, Cgroup::path_of(state.process));
+  if (wishes.enabled_by_pod) {
+    TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request.cgroup));
+    if (const std::optional<uint64_t> limit = cgroup.limit(); !limit || *limit < request.resident) {
+      return std::nullopt;
+    }
+  }
+  request.process = state.process;
+  if (read_pod_container(state.annotations).empty()) {
+    request.name = state.id;
+  } else {
+    request.bundle = state.bundle;
+  }
+  return request;
 }
 
 }  // namespace spillway::oci

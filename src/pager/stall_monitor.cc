@@ -107,7 +107,7 @@ void StallMonitor::find_waiters(const SpaceRegistry::Pointer& space,
       }
       // No signal that can be caught would end a fault inside a system call.
       if (hopeless && waiter->seen_at - waiter->since >= kKillAfter) {
-        spdlog::error(
+        spdlog::critical(
             "killing process {}: it needs page {:#x}, which the kernel refuses to let the pager "
             "fill ({}); please report this, with the kernel's version",
             process, page, std::strerror(waiter->fault.error));

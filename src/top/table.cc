@@ -7,12 +7,17 @@
 namespace spillway::top {
 namespace {
 
-constexpr size_t kWidestCell = 32;
+constexpr size_t kWidestCell = 48;
+constexpr std::string_view kElision = "..";
 constexpr size_t kLinesBesideRows = 3;  // The blank one, the heading, and the count of the rest.
 
 // Names come from other hosts, and must not be able to steer the terminal.
 std::string printable(std::string_view text) {
-  std::string result(text.substr(0, kWidestCell));
+  std::string result(text);
+  // Both ends are kept, since pods of one job differ only at the end of their names.
+  if (result.size() > kWidestCell) {
+    result.replace(kWidestCell / 2, result.size() - kWidestCell + kElision.size(), kElision);
+  }
   std::ranges::replace_if(
       result, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
   return result;

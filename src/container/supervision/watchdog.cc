@@ -78,7 +78,7 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
     cgroup.kill_all();  // The command was only just entering.
     (void)cgroup.remove();
   }
-  spdlog::error("the pager has died, so its container has been killed");
+  spdlog::critical("the pager has died, so its container has been killed");
   ::_exit(0);
 }
 

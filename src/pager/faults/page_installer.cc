@@ -142,8 +142,8 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
     }
     std::this_thread::sleep_for(1ms);
   }
-  spdlog::error("page {:#x} of process {} found no room, so it raises SIGBUS", page,
-                space.process().pid());
+  spdlog::critical("page {:#x} of process {} found no room, so it raises SIGBUS", page,
+                   space.process().pid());
 }
 
 // Returns the pages that are not lost.
@@ -269,8 +269,8 @@ void PageInstaller::report_lost(const Transfer& transfer) {
       return;  // Its staging area has gone, with the pages that were being evicted.
     }
     ++path_.counters.lost;
-    spdlog::error("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",
-                  page, space.process().pid());
+    spdlog::critical("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",
+                     page, space.process().pid());
   }
 }
 

@@ -212,8 +212,8 @@ void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Ins
     pageable_at_round_ = rounds;
   }
   if (now - pageable_at_ > kHopelessAfter || rounds - pageable_at_round_ > kHopelessRounds) {
-    spdlog::error("killing the container: its limit of {} is full of what cannot be paged: {}",
-                  limit, cause_and_remedy(reading, scanner_.refused()));
+    spdlog::critical("killing the container: its limit of {} is full of what cannot be paged: {}",
+                     limit, cause_and_remedy(reading, scanner_.refused()));
     throttle_.release();
     cgroup_.kill_all();
     pageable_at_ = monotonic_now();

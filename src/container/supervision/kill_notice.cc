@@ -1,0 +1,91 @@
+#include "container/supervision/kill_notice.h"
+
+#include <fcntl.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "base/clock.h"
+#include "container/procfs.h"
+
+namespace spillway {
+namespace {
+
+// A container that has lost its donors would otherwise get a line for each page.
+constexpr int kMostNotices = 4;
+constexpr Duration kNoticePatience = 250ms;
+
+bool is_of_type(const Fd& file, mode_t type) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 && (status.st_mode & S_IFMT) == type;
+}
+
+// The result is an O_PATH descriptor, which does not keep the pipe's reader from seeing its end.
+// Only a pipe that the container itself may write to will do.
+Fd find_standard_error(const Cgroup& container) {
+  const std::vector<pid_t> processes = container.processes();
+  for (const pid_t process : processes) {
+    const std::optional<TaskStat> stat = process_stat(process);
+    if (!stat || std::ranges::count(processes, stat->parent) != 0) {
+      continue;  // A child's may lead into a pipeline.
+    }
+    if (const Result<Fd> file = borrow_descriptor(process, STDERR_FILENO)) {
+      const bool fit =
+          is_of_type(*file, S_IFIFO) && (::fcntl(file->get(), F_GETFL) & O_ACCMODE) != O_RDONLY;
+      return Fd(fit ? ::open(path_to(*file).c_str(), O_PATH | O_CLOEXEC) : -1);
+    }
+  }
+  return {};
+}
+
+Fd find_regular_file(const Path& path) {
+  Fd file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  return is_of_type(file, S_IFREG) ? std::move(file) : Fd();
+}
+
+class KillNoticeSink : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  explicit KillNoticeSink(std::array<Fd, 2> targets)
+      : targets_(std::make_shared<std::array<Fd, 2>>(std::move(targets))) {}
+
+ private:
+  // A thread of the container that faults inside write() holds the lock of its pipe or file, and
+  // may be waiting for the very thread that logs. So another writes, and is left behind if need be.
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    if (notices_ == kMostNotices) {
+      return;
+    }
+    ++notices_;
+    std::packaged_task<void()> task(
+        [targets = targets_, line = fmt::format("spillway: {}\n", message.payload)] {
+          for (const Fd& target : *targets) {
+            if (const auto file = open_file(path_to(target), O_WRONLY | O_APPEND | O_NONBLOCK)) {
+              (void)!::write(file->get(), line.data(), line.size());
+            }
+          }
+        });
+    const std::future<void> written = task.get_future();
+    std::thread(std::move(task)).detach();  // The logger catches a failure to start it.
+    written.wait_for(kNoticePatience);
+  }
+
+  void flush_() override {}
+
+  const std::shared_ptr<const std::array<Fd, 2>> targets_;
+  int notices_ = 0;
+};
+
+}  // namespace
+
+void copy_kill_reasons_to(const Cgroup& container, const Path& termination_log) {
+  const auto sink = std::make_shared<KillNoticeSink>(
+      std::array{find_regular_file(termination_log), find_standard_error(container)});
+  sink->set_level(spdlog::level::critical);
+  spdlog::default_logger()->sinks().push_back(sink);
+}
+
+}  // namespace spillway
