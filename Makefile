@@ -2,10 +2,11 @@
 
 PYTHON := /usr/bin/python3
 INSTALL := scripts/install-packages
+IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb test-package audit demo \
-	bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-loans \
+.PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb image test-package \
+	test-kubernetes audit demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-loans \
 	bench-storms sim-chaos sim-fleet format clean
 
 all:
@@ -49,6 +50,15 @@ audit: all
 deb:
 	@$(INSTALL) build deb
 	@scripts/build-package
+
+image: deb
+	@$(INSTALL) image
+	@scripts/build-image build/deb/spillway_*.deb --tag $(IMAGE) $(OPTIONS)
+
+test-kubernetes: all deb
+	@$(INSTALL) image test test-kubernetes
+	@ninja -C build puppet_static hazards_static count_faults
+	@$(PYTHON) -m kubernetes $(OPTIONS)
 
 test-package: all deb
 	@$(INSTALL) test test-package

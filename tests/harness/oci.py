@@ -42,11 +42,12 @@ class OciContainer:
     """Starts at once, with pipes for stdin and stdout. As a context manager, it is deleted on exit.
 
     Its cgroup is `name` inside `parent`, a Cgroup. With `hook`, a Host, the runtime calls
-    `spillway hook` on that host's agent. It can read `host_folders`, at the same paths.
+    `spillway hook` on that host's agent. It can read `host_folders`, at the same paths. `mounts`
+    are further entries for its configuration.
     """
 
     def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False,
-                 host_folders=(), unconfined=False):
+                 host_folders=(), unconfined=False, mounts=()):
         self._folder = Path(tempfile.mkdtemp(prefix="spillway-oci-", dir="/var/tmp"))
         self._folder.chmod(0o755)
         self._parent = parent
@@ -56,6 +57,7 @@ class OciContainer:
         spec = self._specification(limit, command, annotations or {}, user_namespace)
         spec["mounts"] += [{"destination": folder, "source": folder, "options": ["rbind", "ro"]}
                            for folder in host_folders]
+        spec["mounts"] += mounts
         if unconfined:  # As Kubernetes starts a container by default.
             del spec["linux"]["seccomp"]
             spec["process"]["noNewPrivileges"] = False

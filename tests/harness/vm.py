@@ -26,9 +26,9 @@ INIT = Path(__file__).with_name("vm_init.sh")
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 
 
-def _consult_security_archive(folder):
-    """Only that has the kernel. Returns apt's options for it; the system's own lists stay as they are."""
-    (folder / "sources.list").write_text(SECURITY_ARCHIVE)
+def consult_archive(source, folder):
+    """Returns apt's options for this line of a sources.list. The system's own lists stay as they are."""
+    (folder / "sources.list").write_text(source)
     (folder / "lists").mkdir()
     options = [f"-oDir::Etc::SourceList={folder}/sources.list", "-oDir::Etc::SourceParts=/dev/null",
                f"-oDir::State::Lists={folder}/lists", f"-oDir::Cache={folder}"]
@@ -44,7 +44,7 @@ def fetch_kernel():
         if KERNEL.exists():
             return
         known = subprocess.run(["apt-cache", "show", KERNEL_PACKAGE], capture_output=True).stdout
-        apt = [] if known else _consult_security_archive(Path(folder))
+        apt = [] if known else consult_archive(SECURITY_ARCHIVE, Path(folder))
         depends = subprocess.check_output(["apt-cache", *apt, "depends", KERNEL_PACKAGE], text=True)
         package = re.search(r"linux-image-6\.12\.\S+", depends)[0]
         subprocess.run(["apt-get", *apt, "download", "-qq", package], cwd=folder, check=True)

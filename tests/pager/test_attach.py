@@ -137,7 +137,8 @@ def test_if_such_a_process_fills_the_limit_the_last_message_has_the_remedy(puppe
     pager = attach()
     puppet.send("grow 96")
     assert pager.wait(timeout=90) == 0
-    last = [line for line in (tmp_path / "pager.log").read_text().splitlines() if "error" in line][-1]
+    last = [line for line in (tmp_path / "pager.log").read_text().splitlines()
+            if "error" in line or "critical" in line][-1]
     assert "killing the container" in last and f"{puppet.pid}: " in last and "RLIMIT_NPROC" in last
     assert "raise the limit" not in last
 

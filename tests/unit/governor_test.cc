@@ -30,6 +30,16 @@ class GovernorTest : public testing::Test {
   int reclaims_ = 0;
 };
 
+TEST(Governor, CanCountActivePageCacheAsUsed) {
+  const auto affordable = [](bool keep_active_cache) {
+    Governor governor({.headroom = 100, .keep_active_cache = keep_active_cache});
+    const MemoryReading memory{.total = 1000, .free = 20, .available = 400, .inactive_cache = 30};
+    return governor.assess(Instant{1h}, memory, 500).affordable;
+  };
+  EXPECT_EQ(affordable(false), 750U);
+  EXPECT_EQ(affordable(true), 400U);
+}
+
 TEST_F(GovernorTest, SmallSwingsReclaimNothing) {
   for (int i = 0; i < 100; ++i) {
     used_ = i % 2 == 0 ? 300 : 345;

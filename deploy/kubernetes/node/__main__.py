@@ -1,0 +1,53 @@
+import argparse
+import subprocess
+import sys
+import time
+
+from . import __doc__ as summary
+from . import agent, containerd, host
+
+FOLLOW_INTERVAL_SECONDS = 30
+
+
+def install():
+    """Installs or upgrades the agent, and has containerd call its hook."""
+    agent.install()
+    containerd.install()
+    print("the node is ready")
+
+
+def follow():
+    """Prints the agent's log, and keeps its peers and its secret current."""
+    subprocess.Popen(host.command("journalctl", "--follow", "--unit=spillway", "--output=cat"))
+    reload_owed = True  # An earlier pod may have died between writing and reloading.
+    while True:
+        try:
+            if agent.is_installed():
+                reload_owed |= agent.write_peers_and_secret()
+                if reload_owed:
+                    host.run(agent.PROGRAM, "reload")
+                    reload_owed = False
+        except host.Failure as failure:
+            print(failure)
+        time.sleep(FOLLOW_INTERVAL_SECONDS)
+
+
+def uninstall():
+    """Undoes `install`. Running pagers go on until their containers end."""
+    agent.uninstall()
+    containerd.uninstall()
+    print("Spillway has been removed from the node")
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="spillway-node", description=summary)
+    commands = parser.add_subparsers(required=True)
+    for action in (install, follow, uninstall):
+        commands.add_parser(action.__name__, help=action.__doc__).set_defaults(action=action)
+    try:
+        parser.parse_args().action()
+    except host.Failure as failure:
+        sys.exit(f"spillway-node: {failure}")
+
+
+main()

@@ -1,0 +1,118 @@
+"""The program and the agent's service on the node. Nothing here ever signals a pager."""
+
+import hashlib
+import re
+import shutil
+from pathlib import Path
+
+from . import cluster, host
+
+HOME = Path("/opt/spillway")  # In the image it holds one version, made by make-portable.
+CURRENT = HOME / "current"
+PROGRAM = CURRENT / "bin/spillway"
+STARTED_WITH = HOME / "started-with"  # The version and settings of the last successful start.
+SHORTCUT = "/usr/local/bin/spillway"
+PACKAGED_PROGRAM = "/usr/bin/spillway"
+UNIT = "/etc/systemd/system/spillway.service"
+CONFIG = "/etc/spillway/agent.toml"
+SECRET = "/etc/spillway/secret"
+HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
+PEERS_LINE = re.compile(r"^peers = .*\n", re.MULTILINE)
+LOG_LINES_SHOWN = 10
+FAILURES = Path("/failures")  # Lasts as long as the pod, however often its containers are run.
+
+
+def is_installed():
+    return host.path(STARTED_WITH).exists()
+
+
+def _peers_line():
+    """The peers are those of the last look-up that succeeded."""
+    if peers := cluster.peers():
+        return "peers = [%s]\n" % ", ".join(f'{{ address = "{peer}" }}' for peer in peers)
+    earlier = PEERS_LINE.search(host.read(CONFIG) or "")
+    return earlier[0] if earlier else "peers = []\n"
+
+
+def _copy_version(version):
+    if not host.path(version).exists():
+        draft = host.path(f"{version}.new")
+        shutil.rmtree(draft, ignore_errors=True)
+        shutil.copytree(version, draft)
+        draft.rename(host.path(version))
+
+
+def _remove_versions_but(version):
+    """Running pagers keep the files that they have mapped."""
+    for folder in host.path(HOME).iterdir():
+        if folder.is_dir() and not folder.is_symlink() and folder.name != version.name:
+            shutil.rmtree(folder)
+
+
+def _start(version, settings):
+    host.link(CURRENT, version.name)
+    host.write(CONFIG, f'{HEADING}{_peers_line()}secret_file = "{SECRET}"\n{settings}')
+    host.write(UNIT, host.read(version / "spillway.service"))
+    host.run("systemctl", "daemon-reload")
+    host.run("systemctl", "enable", "spillway")
+    host.restart("spillway")
+    host.write(STARTED_WITH, f"{version}\n{settings}")
+
+
+def _start_or_go_back(version, settings):
+    """The kubelet retries for ever, and each restart drains the node, so a pod tries only once."""
+    secret = cluster.secret()
+    record = FAILURES / hashlib.sha256((settings + secret).encode()).hexdigest()
+    if record.exists():
+        raise host.Failure(record.read_text())
+    earlier, earlier_secret = host.read(STARTED_WITH), host.read(SECRET)
+    host.write(SECRET, secret, mode=0o600)
+    try:
+        _start(version, settings)
+    except host.Failure as failure:
+        log = host.run("journalctl", "--identifier=spillway", "--output=cat",
+                       f"--lines={LOG_LINES_SHOWN}")
+        record.write_text(f"the agent did not start; delete this pod to try again. Its log:\n{log}")
+        if earlier and earlier_secret:
+            print("going back to the last version and settings that worked")
+            earlier_version, _, earlier_settings = earlier.partition("\n")
+            host.write(SECRET, earlier_secret, mode=0o600)
+            _start(Path(earlier_version), earlier_settings)
+        raise host.Failure(record.read_text()) from failure
+
+
+def install():
+    """Restarts the agent only for a new version or new settings."""
+    if host.path(PACKAGED_PROGRAM).exists():
+        raise host.Failure("this node has Spillway's Debian package; remove that first")
+    [version] = HOME.iterdir()
+    settings = cluster.settings()
+    if host.read(STARTED_WITH) == f"{version}\n{settings}":
+        print(f"{version.name} is installed already")
+        host.run("systemctl", "start", "spillway")
+        return
+    print(f"installing {version.name}")
+    _copy_version(version)
+    _start_or_go_back(version, settings)
+    _remove_versions_but(version)
+    try:
+        host.link(SHORTCUT, PROGRAM)
+    except OSError as error:
+        print(f"the node's command is {PROGRAM}, since {SHORTCUT} cannot be made: {error}")
+
+
+def write_peers_and_secret():
+    """Returns whether either has changed, and so whether the agent should reload."""
+    new_peers = host.write(CONFIG, PEERS_LINE.sub(_peers_line(), host.read(CONFIG), count=1))
+    return host.write(SECRET, cluster.secret(), mode=0o600) or new_peers
+
+
+def uninstall():
+    host.remove(STARTED_WITH)
+    if host.path(UNIT).exists():
+        host.run("systemctl", "disable", "--now", "spillway")
+    if host.path(SHORTCUT).is_symlink():
+        host.remove(SHORTCUT)
+    host.remove(UNIT, CONFIG, SECRET)
+    host.run("systemctl", "daemon-reload")
+    shutil.rmtree(host.path(HOME), ignore_errors=True)

@@ -1,0 +1,68 @@
+"""Whole Debian 12 systems, with systemd, for guests under qemu."""
+
+import hashlib
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .program import ROOT
+from .vm import KERNEL_PACKAGE, boot
+
+GUEST_PACKAGES = [KERNEL_PACKAGE, "apparmor", "dbus", "procps", "systemd-sysv"]
+UNIT = """\
+[Unit]
+After=multi-user.target
+[Service]
+ExecStart=bash -c 'uname -r; {command}; echo script ended with status $$?'
+ExecStopPost=systemctl reboot --force --force
+StandardOutput=tty
+TTYPath=/dev/ttyS0
+"""
+
+
+def run(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def fetch_debian(packages):
+    """A tar archive of a root file system with these packages. It is kept."""
+    names = ",".join(packages)
+    archive = ROOT / f"build/vm/debian-{hashlib.sha256(names.encode()).hexdigest()[:8]}.tar"
+    if not archive.exists():
+        archive.parent.mkdir(exist_ok=True)
+        sources = [path for pattern in ("sources.list", "sources.list.d/debian.sources")
+                   for path in Path("/etc/apt").glob(pattern)]
+        partial = archive.with_name("partial.tar")
+        run("mmdebstrap", "--variant=apt", f"--include={names}", "bookworm", partial, *sources)
+        partial.rename(archive)
+    return archive
+
+
+def make_upgrade(deb, target):
+    """The same package under a later version."""
+    with tempfile.TemporaryDirectory() as folder:
+        tree = Path(folder, "tree")
+        run("dpkg-deb", "--raw-extract", deb, tree)
+        control = tree / "DEBIAN/control"
+        control.write_text(re.sub(r"(?m)^(Version: .*)", r"\1+next", control.read_text()))
+        run("dpkg-deb", "--build", tree, target)
+
+
+def run_in_debian(packages, furnish, command, seconds, memory):
+    """Boots a system with these packages, and returns the exit status of the shell command.
+
+    `furnish` is first called with the path of its root file system.
+    """
+    with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
+        root, disk = Path(folder, "root"), Path(folder, "disk")
+        root.mkdir()
+        run("tar", "--extract", "--file", fetch_debian(GUEST_PACKAGES + packages), "--directory", root)
+        furnish(root)
+        units = root / "etc/systemd/system"
+        (units / "checks.service").write_text(UNIT.format(command=command))
+        (units / "multi-user.target.wants/checks.service").symlink_to("../checks.service")
+        (units / "serial-getty@ttyS0.service").symlink_to("/dev/null")
+        run("mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "16G")
+        [kernel] = root.glob("boot/vmlinuz-*")
+        return boot(kernel, disk, "/sbin/init", seconds=seconds, memory=memory)
