@@ -74,6 +74,7 @@ and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
 |---|---|
 | [local-loans](local-loans.md) | Showing a program its total, lending to a host's own containers, and having that back in 2 s. |
 | [containers](containers.md) | Who starts a container's pager. |
+| [kubernetes](kubernetes.md) | Annotations, the DaemonSet, and what the kubelet counts. |
 | [membership](membership.md) | Following Serf. |
 | [maintenance](maintenance.md) | Drains, rotation of the secret, and counters. |
 | [security](security.md) | What a review found, quotas, and fuzzing. |
