@@ -21,7 +21,6 @@ from pods import MIB, Pod, container
 ENABLED = {"spillway.enable": "true"}
 KILLED = 128 + signal.SIGKILL
 EVICTION_THRESHOLD = 100 * MIB  # The kubelet's default.
-KUBELET_STATISTICS_SECONDS = 20  # Its figures are never older.
 lasting = []  # Puppets with pages out, which must survive all that follows.
 
 
@@ -169,22 +168,30 @@ def a_kill_is_explained():
     pod.delete()
 
 
+def available_to_a_kubelet():
+    """Capacity less the working set. Version 1.20 cannot be asked: on cgroup v2 it sees none in use."""
+    counts = dict(line.split() for line in Path("/sys/fs/cgroup/memory.stat").read_text().splitlines())
+    working_set = int(counts["anon"]) + int(counts["file"]) - int(counts["inactive_file"])
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") - working_set
+
+
 def the_agent_offers_only_what_the_kubelet_can_spare():
     """Active page cache is where the two would disagree."""
-    sh("head -c 2G /dev/zero >/var/tmp/cached; sync; for _ in 1 2 3; do cat /var/tmp/cached; done >/dev/null")
+    # The multi-generational LRU would not call a file active for being read.
+    sh("echo n >/sys/kernel/mm/lru_gen/enabled; truncate --size 1G /var/tmp/cached")
+    sh("cat /var/tmp/cached /var/tmp/cached /var/tmp/cached >/dev/null")
 
     def left_for_the_kubelet():
-        time.sleep(KUBELET_STATISTICS_SECONDS)
-        summary = api(f"/api/v1/nodes/{NODE}/proxy/stats/summary")
-        available, offer = summary["node"]["memory"]["availableBytes"], status()["offer_bytes"]
-        print(f"the kubelet has {available // MIB} MiB available; the agent offers {offer // MIB} MiB")
+        time.sleep(1)  # The agent looks five times a second.
+        available, offer = available_to_a_kubelet(), status()["offer_bytes"]
+        print(f"a kubelet counts {available // MIB} MiB as available; the agent offers {offer // MIB} MiB")
         return available - offer
 
     assert left_for_the_kubelet() > EVICTION_THRESHOLD
     change_settings('lend = "64G"\n')
     await_rollout()
     assert left_for_the_kubelet() < EVICTION_THRESHOLD, "keep_active_cache made no difference"
-    os.remove("/var/tmp/cached")
+    sh("rm /var/tmp/cached; echo y >/sys/kernel/mm/lru_gen/enabled")
 
 
 def a_new_secret_reaches_the_agent():
