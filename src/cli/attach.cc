@@ -155,8 +155,7 @@ Result<int> attach(AttachOptions& options) {
   TRY_ASSIGN(const Watchdog watchdog,
              Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
-  // A pod's own limit is the sum of its containers', so the kernel would kill one that went past
-  // its own.
+  // A pod's cgroup has the sum of its containers' limits, so a loan must not raise one of those.
   if (options.borrower.pod.empty() || options.size.resident != 0) {
     options.size.lender = borrower->local_lender();
   }

@@ -133,7 +133,7 @@ def the_guides_pod_outgrows_its_resident_size():
 def each_container_has_its_own_settings():
     pod = Pod("several", {**ENABLED, "spillway.total/main": "0.5Gi", "spillway.protection": "3",
                           "spillway.borrow-limit": "96Mi", "spillway.enable/shy": "false"},
-              [container(), container("shy"), container("unlimited", limit=None)])
+              [container(securityContext={}), container("shy"), container("unlimited", limit=None)])
     puppet, *others = (pod.puppet(name) for name in ("main", "shy", "unlimited"))
     puppet.spill()
     assert (puppet.limit_seen(), puppet.limit_enforced()) == (512 * MIB, 256 * MIB)
@@ -143,6 +143,13 @@ def each_container_has_its_own_settings():
     for other in others:
         other.do("grow 8")
     lasting.append(puppet)
+
+
+def programs_that_burst_and_fork_finish():
+    """These pass the limit as soon as they start, and their pod's cgroup has that same limit."""
+    for hazard in ("one_large_populate", "fork_and_both_write"):
+        pod = Pod(hazard.replace("_", "-"), ENABLED, [container(command=["/bin/hazards", hazard, "256"])])
+        assert pod.await_state("terminated")["exitCode"] == 0, sh(f"kubectl logs {pod.name}")
 
 
 def a_mistake_is_in_the_pods_status():
@@ -210,9 +217,12 @@ def a_whole_class_is_paged():
                 for kind in ("burstable", "guaranteed")}
         pods["shy"] = Pod(f"shy-under-{wanted}", {"spillway.enable": "false"},
                           [container(guaranteed=wanted == "guaranteed")])
+        pods["own"] = Pod(f"own-beside-{wanted}", {**ENABLED, "spillway.total": "512Mi"},
+                          [container(guaranteed=wanted == "guaranteed")])
         puppets = {kind: pod.puppet() for kind, pod in pods.items()}
         eventually("it has a pager", lambda: puppets[wanted].name in pagers())
         puppets[wanted].spill()
+        assert puppets["own"].spill().limit_seen() == 512 * MIB
         assert [name for name in pagers() if f"under-{wanted}" in name] == [puppets[wanted].name]
         for pod in pods.values():
             pod.delete()
@@ -275,7 +285,7 @@ def removal_leaves_pagers_running():
 
 
 CHECKS = [the_guides_pod_outgrows_its_resident_size, each_container_has_its_own_settings,
-          a_mistake_is_in_the_pods_status, a_kill_is_explained,
+          programs_that_burst_and_fork_finish, a_mistake_is_in_the_pods_status, a_kill_is_explained,
           the_agent_offers_only_what_the_kubelet_can_spare, a_new_secret_reaches_the_agent,
           a_whole_class_is_paged, pagers_survive_restarts_and_upgrades,
           a_bad_setting_leaves_the_agent_running, removal_leaves_pagers_running]

@@ -12,7 +12,7 @@ MIB = 1 << 20
 def container(name="main", limit="256Mi", guaranteed=False, **fields):
     """As an unprivileged user, under the runtime's own seccomp and AppArmor profiles."""
     limits = {"memory": limit, "cpu": "2"} if limit else {}
-    resources = ({"limits": {**limits, "cpu": "1"}} if guaranteed else
+    resources = ({"limits": {**limits, "cpu": "500m"}} if guaranteed else
                  {"limits": limits, "requests": {"memory": "16Mi", "cpu": "10m"}})
     return {"name": name, "image": "localhost/puppets:latest", "imagePullPolicy": "Never",
             "command": ["/bin/puppet"], "stdin": True, "resources": resources,
