@@ -51,9 +51,16 @@ reasoned, not seen.
 - **A pod's cgroup has the sum of its containers' limits.** A local loan that raised a container's limit
   would leave the pod's where it was. So only a container whose limit is its total gets one.
 - **Active page cache is used memory to the kubelet,** and available memory to the kernel and the agent.
+  On a 6 GiB node with 1 GiB of it, the agent offered 4,199 MiB where a kubelet's formula leaves 3,585.
+  With `keep_active_cache` it offered 2,977 of 3,623. The first check asked the kubelet itself, and could
+  not fail: on cgroup v2, version 1.20 reports all of the node's memory as available.
 
 ## Testing with the real thing
 
 The plan was a script that would speak the CRI as a kubelet does. But Debian's source package for kubectl
 holds all of Kubernetes 1.20, which builds in about two minutes. So the test has a real kubelet, API server
 and DaemonSet controller, and no guess of ours about what they send. The price is their age.
+
+A flood of eight threads through four times a limit of 256 MiB was not killed, but had not ended after five
+minutes of emulation, so the test has a smaller burst. One guest died of qemu's trouble with a kernel that
+patches itself, when the node's only CPU quota came or went; the test now keeps one throughout.

@@ -123,7 +123,9 @@ def node_condition(kind):
 
 
 def start(cgroup_driver):
-    sh("count_faults >/dev/null")  # See tests/harness/vm_init.sh.
+    # The kernel patches its own code when the first counter of faults or CPU quota comes, and when
+    # the last goes, which can crash a busy guest (see tests/harness/vm_init.sh). These two stay.
+    sh("count_faults >/dev/null; systemd-run --quiet --property CPUQuota=10% sleep infinity")
     _start_network()
     _start_control_plane()
     _start_node(cgroup_driver)
