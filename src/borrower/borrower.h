@@ -15,10 +15,10 @@ namespace spillway {
 struct BorrowerOptions {
   Path agent_socket;
   std::string name;                      // For logs and `spillway status`.
-  PodContainer pod;                      // For the labels of its metrics.
   std::optional<Protection> protection;  // By default, what the agent is configured with.
   uint64_t borrow_limit = INT64_MAX;     // The agent's own limit applies too.
   uint64_t disk_limit = INT64_MAX;       // Likewise.
+  PodContainer pod;                      // For the labels of its metrics.
 };
 
 // A volume together with its tie to the host's agent, which supplies the secret, the peers and the
