@@ -59,6 +59,14 @@ rings, paged out 186 MiB and gave the right digest.
   never finished. A profile showed that thread reading pages into a cache of 39 MiB and reclaiming them again. The pager
   takes page cache for free memory, and does not know how much of it is needed. That is not mended.
 
+## Rings from other processes
+
+`pidfd_getfd` could still fetch an unrestricted ring from a process outside the filter, such as one that `docker exec` had started.
+The filter now refuses that call wherever it allows rings. Looking at the descriptor first and then letting the call go on
+would race with the other process. Having the stopped thread make the call, and closing the result if it is a ring, would be exact, but
+puts a call that can wait for another process's `exec` on the tracer's thread. Docker's default profile refuses the call too, so we built
+neither. `--trust-io-uring` allows it.
+
 ## What is left
 
 A ring that exists before the pager cannot be restricted, so `attach`, `attach_under` and `docker exec` are as before.

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import random
+import socket
 import subprocess
 
 import pytest
@@ -13,7 +14,7 @@ from harness.container import Container
 from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading, without_cgroups
 
 LIMIT_MIB = 48
-MMAP, MREMAP, PERF_EVENT_OPEN, IO_URING_SETUP = 9, 25, 298, 425
+MMAP, MREMAP, PERF_EVENT_OPEN, IO_URING_SETUP, PIDFD_GETFD = 9, 25, 298, 425, 438
 BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
@@ -202,3 +203,24 @@ def test_a_ring_that_cannot_be_restricted_is_not_made(contain):
                       contain(LIMIT_MIB * MIB, *hazard, wrapper=with_ring)):
         log = container.finish().log
         assert "io_uring_setup" in log and os.strerror(errno.ENOSYS) in log
+
+
+@pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
+@pytest.mark.parametrize("options, error", [([], errno.EPERM), (["--trust-io-uring"], 0)])
+def test_an_unrestricted_ring_cannot_be_taken_from_another_process(contain, options, error):
+    ring = ctypes.CDLL(None).syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
+    take = ("import ctypes, os; ctypes.CDLL(None, use_errno=True).syscall("
+            f"{PIDFD_GETFD}, os.pidfd_open({os.getpid()}), {ring}, 0); print(ctypes.get_errno())")
+    outcome = contain(LIMIT_MIB * MIB, "/usr/bin/python3", "-c", take, options=options).finish()
+    os.close(ring)
+    assert outcome.output == f"{error}\n"
+
+
+@pytest.mark.skipif(not kernel_has_guards(), reason="this kernel has no guard regions")
+def test_the_kernel_passes_no_ring_through_a_socket():
+    """The filter relies on this, since it lets a program receive descriptors."""
+    ring = ctypes.CDLL(None).syscall(IO_URING_SETUP, 1, ctypes.create_string_buffer(120))
+    sender, receiver = socket.socketpair()
+    with sender, receiver, pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
+        socket.send_fds(sender, [b"x"], [ring])
+    os.close(ring)

@@ -19,7 +19,8 @@ def test_it_cannot_use_the_injection_of_its_helper_to_get_past_seccomp(contain, 
 
 def test_wrecking_its_helper_harms_neither_a_neighbour_nor_the_donors(cluster, contain, spilling):
     neighbour, puppet = spilling
-    vandal = contain(48 * MIB, PROGRAMS / "hostile", "vandalise")
+    # The option lets it take the helper's descriptors with pidfd_getfd.
+    vandal = contain(48 * MIB, PROGRAMS / "hostile", "vandalise", options=["--trust-io-uring"])
     outcome = vandal.finish(60)
     assert outcome.output.startswith("attacking") and outcome.status != 0
     assert_no_crash(outcome.log)

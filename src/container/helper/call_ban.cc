@@ -175,6 +175,9 @@ std::vector<sock_filter> filter(Rings rings) {
     if (rings != Rings::kTrusted) {
       add_rule(code, abi, SYS_io_uring_setup, {}, refusal(ENOSYS));
     }
+    if (rings == Rings::kRestricted) {
+      add_rule(code, abi, SYS_pidfd_getfd, {}, refusal(EPERM));
+    }
     if (rings == Rings::kDenied) {
       add_rule(code, abi, SYS_io_uring_enter, {}, refusal(ENOSYS));
       add_rule(code, abi, SYS_io_uring_register, {}, refusal(ENOSYS));

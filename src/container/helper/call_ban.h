@@ -14,8 +14,10 @@
 // A seccomp filter that refuses the calls that would change a process's pages behind its pager:
 //
 // - MADV_GUARD_INSTALL (Linux 6.13) and shmat(SHM_REMAP) discard pages without an event. No filter
-//   sees that advice when it goes through an io_uring, so where there are guards, a
-//   process may have only rings that a RingRestrictor has made, or else none.
+//   sees that advice when it goes through an io_uring, so where there are guards, a process may
+//   have only rings that a RingRestrictor has made, or else none.
+// - pidfd_getfd() could fetch an unrestricted ring from a process that does not have the filter. It
+//   is refused only where rings can be used. The kernel passes no ring through a socket.
 // - remap_file_pages() maps shared memory anew, unregistered, so evicted pages would read as zeros.
 // - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
 //   take evicted pages for holes, and the pager could take its mappings for its own.

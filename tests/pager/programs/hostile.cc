@@ -93,6 +93,7 @@ void vandalise() {
   std::vector<int> stolen;
   for (int descriptor = 1; descriptor < 4; ++descriptor) {
     stolen.push_back(static_cast<int>(syscall(SYS_pidfd_getfd, helper, descriptor, 0)));
+    EXPECT(stolen.back() >= 0 || errno != EPERM, "it may not take the helper's descriptors");
   }
   fmt::print("attacking\n");
   std::fflush(stdout);

@@ -98,5 +98,34 @@ HAZARD(ring_writes_and_reads_cold_pages) {
   copy.check_all();
 }
 
+// The ring keeps the pages that it was given. If one of them were evicted and brought back,
+// the ring and the program would no longer see each other's writes.
+void exchange_through_registered_buffer(Pages pages) {
+  const size_t registered = limit_pages() / 8;
+  const Ring ring;
+  const Pipe pipe;
+  ring.register_buffer(pages.at(0), registered * kPage);
+  const auto transfer = [&](uint8_t opcode, int descriptor, size_t page) {
+    io_uring_sqe request{.opcode = opcode, .fd = descriptor};
+    request.addr = reinterpret_cast<uintptr_t>(pages.at(page));
+    request.len = kPage;
+    const int result = ring.perform(request);
+    EXPECT(std::cmp_equal(result, kPage), "operation {} gave {}", opcode, result);
+  };
+  spilled().check_all();
+  for (size_t from = 0, to = registered / 2; to < registered; ++from, ++to) {
+    pages.write(from);
+    transfer(IORING_OP_WRITE_FIXED, pipe.writing_end(), from);
+    transfer(IORING_OP_READ_FIXED, pipe.reading_end(), to);
+    pages.now_holds(to, pages.tag(from));
+  }
+  pages.check_all();
+}
+
+HAZARD(a_registered_buffer_stays_the_programs_memory) {
+  exchange_through_registered_buffer(spilled());
+  exchange_through_registered_buffer(spilled_shared());
+}
+
 }  // namespace
 }  // namespace programs

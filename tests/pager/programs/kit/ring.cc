@@ -1,6 +1,7 @@
 #include "kit/ring.h"
 
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "kit/expect.h"
@@ -23,6 +24,11 @@ Ring::~Ring() {
   SYS(munmap(queues_, kPage));
   SYS(munmap(request_, kPage));
   SYS(close(fd_));
+}
+
+void Ring::register_buffer(void* start, size_t bytes) const {
+  const iovec buffer{start, bytes};
+  SYS(syscall(SYS_io_uring_register, fd_, IORING_REGISTER_BUFFERS, &buffer, 1));
 }
 
 int Ring::perform(const io_uring_sqe& request) const {

@@ -18,6 +18,9 @@ class Ring {
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
 
+  // Pins the pages as the ring's buffer 0, for IORING_OP_READ_FIXED and IORING_OP_WRITE_FIXED.
+  void register_buffer(void* start, size_t bytes) const;
+
   // These wait for the result, which is negative for an error.
   int perform(const io_uring_sqe& request) const;
   int advise(const Pages& pages, int advice) const;
