@@ -417,3 +417,47 @@ these, so they are no independent check.
 **So it still fails, on time alone,** and where both ran, on the same seeds. Of 7.9 million pages none was wrong, and none was lost within the model. No reclaim took
 over 1.62 s, no recovery over 20 s, and no release over 19 s. `strings` pages in 6.6 GiB instead of 10.4, but pages out 3.4 instead of 3.8, and its time is no better.
 `puppet` was late on 42103 only with the new code (130 s with the old); one run of each cannot tell whether that is chance.
+
+## Rings and the command line
+
+A reviewer who had written none of it checked the commits that [restrict rings](restricted-rings.md), [cap the pager's CPU](cpu-cap.md) and extend
+the command line (7bb2af5 to eb3cf80), on Linux 7.3 with cgroup v1.
+
+| changed test | as strict? |
+|---|---|
+| `test_a_guard_cannot_go_through_io_uring` became the hazard `guard_through_a_ring`. | Stricter. The old test asked only for `ENOSYS`; this one sends the guard and checks every page. With `IORING_OP_MADVISE` put on the allowed list, or with `--trust-io-uring`, it fails on stale bytes. |
+| `test_a_ring_that_cannot_be_restricted_is_not_made` is new. | It keeps the old assertion for the cases that still get `ENOSYS`. With the check for an inherited ring taken out, it fails. |
+| `pinned_pages_stay` and the soak no longer pass `--trust-io-uring`. | Yes. The hazard is untouched, and now runs as a user's program would. |
+| `ring_writes_and_reads_cold_pages` went from a file to a pipe before it was first committed. | It checks every byte as before, and the test was at fault: see below. No hazard now sends file I/O through a ring. |
+| The reviewer gave the vandal of `test_hostile_container.py` `--trust-io-uring`. | It needs `pidfd_getfd`, and would have gone on without its descriptors. It now fails if it is refused them. Nobody else has checked this change. |
+
+**The short writes are not a fault of paging.** A program wrote 72 MiB to a file through a polling ring, 1 MiB at a time, under a limit of 48 MiB.
+It went on after a short write, and then read the file back.
+
+| | runs | had a short write | killed | had a wrong byte |
+|---|---|---|---|---|
+| under `run`, from 72 MiB of memory | 257 | 9 | 0 | 0 |
+| the same with `pwrite` | 36 | 0 | 0 | 0 |
+| no pager, from 36 MiB, `oom_kill_disable` set as the pager sets it | 36 | 6 | 0 | 0 |
+| no pager, from 36 MiB, the OOM killer on | 36 | 0 | 10 | 0 |
+
+So the kernel fails to charge page cache while the rest is being written. It would kill the program; with the killer off, the write ends
+early or gives `ENOMEM`. One more run under `run` was ended after 60 s, and left no record. Three later ones that took over 15 s were looked
+into: they were paging, two logged a slow page-out, and all ended well.
+
+**Other ways to a wrong byte.**
+
+| way | result |
+|---|---|
+| A ring is taken with `pidfd_getfd`. | It was open, and [is closed](restricted-rings.md#rings-from-other-processes). |
+| A ring is sent through a Unix socket. | The kernel refuses, and a test now says so. |
+| Another process clears `IORING_SETUP_R_DISABLED` during the setup. | All 500 setups were refused. |
+| The program registers restrictions of its own, or asks for a ring without a descriptor. | `EBUSY` and `EINVAL`. |
+| A 32-bit or x32 call sets up the ring. | `ENOSYS`. |
+| The pager is killed while a program makes rings in a loop. | The program died with it in 20 runs of 20. |
+| A registered buffer is evicted, so that the ring and the program have different pages. | It is not, in private or shared memory. No hazard sent I/O through one; the new one fails if the check for shared pages in use is taken out. |
+| A program imitates the pager's own `io_uring_setup`. | By reading, it gets an unrestricted ring, as it could already get a userfaultfd. The limits now say so. |
+
+**As a new user.** Sizes, `--name`, both limits, a missing `--`, the closing line, `reload` and `doctor --cgroup` did what the documents say.
+Under `--pager-cpus 0.25`, a pager used 4.9 s in 20.4. Under `attach`, a process that had a ring was named by `doctor` and the log, and was killed
+about 15 s after it had filled the limit, with the remedy in the last message. The documents said only that it is not paged, and now say that it is killed.
