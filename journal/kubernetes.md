@@ -50,6 +50,10 @@ reasoned, not seen.
 
 - **A pod's cgroup has the sum of its containers' limits.** A local loan that raised a container's limit
   would leave the pod's where it was. So only a container whose limit is its total gets one.
+  That was foreseen; this was not. One `MAP_POPULATE` of one and a half times the limit, which survives
+  elsewhere, reached the pod's limit first, since the sandbox counts there too. The pager shields only its own
+  container, so the kernel killed the sandbox, and then the program. The pager now keeps the container's
+  limit 4 MiB lower.
 - **Active page cache is used memory to the kubelet,** and available memory to the kernel and the agent.
   On a 6 GiB node with 1 GiB of it, the agent offered 4,199 MiB where a kubelet's formula leaves 3,585.
   With `keep_active_cache` it offered 2,977 of 3,623. The first check asked the kubelet itself, and could

@@ -16,14 +16,14 @@ AttachScope::QosClass qos_class_of(const Path& cgroup) {
   return AttachScope::QosClass::kGuaranteed;
 }
 
-// Mistakes in annotations are for the hook to report.
-bool has_opted_out(const Path& bundle_directory) {
+// One that has asked to be paged gets its pager from the hook, which also reports any mistakes.
+bool has_chosen_for_itself(const Path& bundle_directory) {
   const Result<oci::Bundle> bundle = oci::read_bundle(bundle_directory);
   if (!bundle) {
     return false;
   }
   const Result<oci::Wishes> wishes = oci::read_wishes(bundle->annotations);
-  return wishes && !wishes->enabled.value_or(true);
+  return wishes && wishes->enabled.has_value();
 }
 
 }  // namespace
@@ -47,7 +47,7 @@ std::optional<AttachRequest> AttachScope::request_for(const Path& cgroup) const 
     return std::nullopt;
   }
   const std::optional<Path> bundle = oci::find_containerd_bundle(containerd_state, cgroup);
-  if (bundle && has_opted_out(*bundle)) {
+  if (bundle && has_chosen_for_itself(*bundle)) {
     return std::nullopt;
   }
   return AttachRequest{.cgroup = cgroup, .bundle = bundle.value_or(Path())};

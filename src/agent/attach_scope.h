@@ -22,7 +22,7 @@ struct AttachScope {
   Status select_pods(std::string_view qos_class_name);
 
   // For a container beneath one of the roots. Nothing if it is of another class, or if its pod's
-  // annotations say that it is not to be paged. Reads files.
+  // annotations say whether it is to be paged. Reads files.
   std::optional<AttachRequest> request_for(const Path& cgroup) const;
 };
 

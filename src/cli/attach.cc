@@ -17,6 +17,11 @@ namespace {
 
 using pager::Pager;
 
+// A pod's cgroup has the sum of its containers' limits, and holds its sandbox as well. A container
+// must reach its own limit first: there the pager can stop a burst, but at the pod's the kernel
+// kills the sandbox.
+constexpr uint64_t kPodMargin = 4 * kMiB;
+
 struct AttachOptions {
   Path cgroup;
   Path bundle;
@@ -155,7 +160,8 @@ Result<int> attach(AttachOptions& options) {
   TRY_ASSIGN(const Watchdog watchdog,
              Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
   TRY(cgroup.throttle(*limit - *limit / 64));
-  // A pod's cgroup has the sum of its containers' limits, so a loan must not raise one of those.
+  options.size.margin = options.borrower.pod.empty() ? 0 : kPodMargin;
+  // A loan would be of no use to a container that may never pass its limit.
   if (options.borrower.pod.empty() || options.size.resident != 0) {
     options.size.lender = borrower->local_lender();
   }

@@ -97,8 +97,8 @@ def test_sizes_that_cannot_be_had_stop_the_container(start, annotations, complai
 
 
 @pytest.mark.parametrize("annotations, may_borrow", [({}, False), ({"spillway.memory": "32Mi"}, True)])
-def test_a_local_loan_never_takes_a_container_past_its_own_limit(host, start, annotations, may_borrow):
-    """Its pod's cgroup has the same limit, and would kill it."""
+def test_a_container_stays_below_its_own_limit_even_with_a_loan(host, start, annotations, may_borrow):
+    """Its pod's cgroup has the same limit, and holds the sandbox too."""
     host.configure(lend_locally="256M")
     host.restart()
     container = start({**ENABLED, **annotations})
@@ -107,4 +107,4 @@ def test_a_local_loan_never_takes_a_container_past_its_own_limit(host, start, an
         wait_until(lambda: host.status()["local_lent_bytes"] > 0, "it has a loan")
     else:
         container.puppet().do("grow 48", "check")
-    assert int(container.cgroup.limit_file.read_text()) <= LIMIT
+    assert int(container.cgroup.limit_file.read_text()) <= LIMIT - 4 * MIB

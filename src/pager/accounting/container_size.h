@@ -16,6 +16,8 @@ struct SizeOptions {
   uint32_t total_multiple = 0;    // Of the configured limit.
   uint64_t resident = 0;          // The configured limit is then the total.
   LocalLender* lender = nullptr;  // Null if the host makes no local loans.
+  // If set, the cgroup's limit stays this far below the configured one, whatever the loan.
+  uint64_t margin = 0;
   // Told each configured limit, if the pager may put another in its place. It must not block.
   std::function<void(uint64_t)> on_configured;
 };
@@ -32,7 +34,8 @@ class ContainerSize {
 
   void set_configured(uint64_t bytes) {
     configured_ = bytes;
-    if (options_.on_configured && (options_.resident != 0 || options_.lender != nullptr)) {
+    if (options_.on_configured &&
+        (options_.resident != 0 || options_.lender != nullptr || options_.margin != 0)) {
       options_.on_configured(bytes);
     }
   }
@@ -58,10 +61,16 @@ class ContainerSize {
   }
   // What the cgroup's limit should be now.
   uint64_t allowed() const {
-    return round_down(std::min({resident() + granted_, total(), Cgroup::kUnlimited}), kPageSize);
+    return round_down(std::min({resident() + granted_, total(), ceiling()}), kPageSize);
   }
 
  private:
+  uint64_t ceiling() const {
+    const uint64_t limit = configured_;
+    const bool applies = options_.margin != 0 && !letting_go_ && limit < Cgroup::kUnlimited;
+    return applies ? limit - std::min(options_.margin, limit / 2) : Cgroup::kUnlimited;
+  }
+
   const SizeOptions options_;
   std::atomic<uint64_t> configured_ = 0;
   std::atomic<uint64_t> granted_ = 0;
