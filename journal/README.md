@@ -8,7 +8,8 @@ Older entries use the pager's earlier names. Room, warden, census, brake and gua
 limit monitor, process scanner, throttle and watchdog; to adopt, watch and hold are to attach, register and stop
 with ptrace; a sweep, departure and vetting are a region reclaim, eviction batch and reference check; a shadow,
 sentry and lone fault are a pinned handler, the starvation monitor and a random fault; and the doorbell, nursery
-and anchor are the fork barrier, freezer cgroup and descriptor keep-alive.
+and anchor are the fork barrier, freezer cgroup and descriptor keep-alive. Elsewhere, a volume's home is now its primary donor,
+an obituary a release message, and a signpost a read route; the undertaker and scout are the reaper and container discovery.
 
 ## Results
 

@@ -21,8 +21,8 @@ def herd(hosts, racks, volumes, fullness, processes):
     with Cluster(hosts, racks, lend=0, slab=SLAB) as cluster:
         for host, offer in zip(cluster.hosts, offers):
             host.lend(offer)
-        homes = [cluster[i % hosts] for i in range(volumes)]
-        with Load(homes, VOLUME_SIZE, processes) as load:
+        borrower_hosts = [cluster[i % hosts] for i in range(volumes)]
+        with Load(borrower_hosts, VOLUME_SIZE, processes) as load:
             start = time.monotonic()
             filled = load.fill()
             seconds = time.monotonic() - start

@@ -33,8 +33,8 @@ def rack_loss(hosts, volumes, volume_size, fault, processes, rate, scale=16, cap
     with Cluster(hosts, RACKS, lend="2G", slab="2M", repair_rate=REPAIR_RATE // scale,
                  host_link=link, rack_link=link * hosts // RACKS // OVERSUBSCRIPTION) as cluster:
         survivors = [host for host in cluster.hosts if host.rack != 0]
-        homes = [survivors[i % len(survivors)] for i in range(volumes)]
-        with Load(homes, volume_size, processes, rate) as load:
+        borrower_hosts = [survivors[i % len(survivors)] for i in range(volumes)]
+        with Load(borrower_hosts, volume_size, processes, rate) as load:
             load.fill()
             time.sleep(1)
             load.report()

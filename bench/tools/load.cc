@@ -36,7 +36,7 @@ class Load {
     for (const std::string& agent : options_.agents) {
       const std::string name = fmt::format("load-{}-{}", ::getpid(), tenants_.size());
       TRY_ASSIGN(auto borrower, Borrower::start(loop_, {agent, name, options_.protection}));
-      tenants_.emplace_back(std::move(borrower), random_(), pages(), tally_);
+      tenants_.emplace_back(std::move(borrower), random_(), pages(), counters_);
     }
     touch();
     return {};
@@ -49,7 +49,7 @@ class Load {
     for (Tenant& tenant : tenants_) {
       tenant.sweep(word == "fill" ? Tenant::Access::kWrite : Tenant::Access::kRead);
     }
-    while (tally_.sweeps_running != 0) {
+    while (counters_.sweeps_running != 0) {
       loop_.turn(1s);
     }
     return {};
@@ -61,16 +61,16 @@ class Load {
       pending = std::max(pending, tenant.reading_for(loop_.now()));
     }
     fmt::print(R"({{"reads_us": [{}], "writes_us": [{}], "first_acknowledgements_us": [{}], )",
-               fmt::join(tally_.reads, ","), fmt::join(tally_.writes, ","),
-               fmt::join(tally_.first_acknowledgements, ","));
+               fmt::join(counters_.reads, ","), fmt::join(counters_.writes, ","),
+               fmt::join(counters_.first_acknowledgements, ","));
     fmt::print(R"("pending_read_us": [{}], "wrong_pages": {}, "lost_pages": {})", pending / 1us,
-               tally_.wrong_pages, tally_.lost_pages);
+               counters_.wrong_pages, counters_.lost_pages);
     print_sum("disk_bytes", &VolumeStats::disk_bytes);
     print_sum("degraded_bytes", &VolumeStats::degraded_bytes);
     print_sum("pages_repaired", &VolumeStats::pages_repaired);
     fmt::print("}}\n");
     std::fflush(stdout);
-    tally_ = {};
+    counters_ = {};
   }
 
  private:
@@ -101,7 +101,7 @@ class Load {
   EventLoop& loop_;
   const LoadOptions& options_;
   std::mt19937_64 random_{std::random_device()()};
-  Tally tally_;
+  Counters counters_;
   std::deque<Tenant> tenants_;
   std::unique_ptr<Timer> next_touch_;
 };

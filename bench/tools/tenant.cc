@@ -10,7 +10,7 @@ constexpr uint32_t kSweepBatchPages = 32;
 void Tenant::sweep(Access access) {
   CHECK(!sweep_);
   sweep_ = Sweep{access};
-  ++tally_.sweeps_running;
+  ++counters_.sweeps_running;
   if (pages_.empty()) {
     continue_sweep();
   }
@@ -32,7 +32,7 @@ void Tenant::continue_sweep() {
   const uint32_t count = std::min<uint32_t>(versions_.size() - first, kSweepBatchPages);
   if (count == 0) {
     sweep_.reset();
-    --tally_.sweeps_running;
+    --counters_.sweeps_running;
     return;
   }
   sweep_->next_page += count;
@@ -58,9 +58,9 @@ void Tenant::submit(Access access, uint32_t first, uint32_t count) {
 void Tenant::complete(PageMask lost) {
   const Instant now = monotonic_now();
   if (const std::optional<Instant> start = std::exchange(touched_at_, {})) {
-    (access_ == Access::kRead ? tally_.reads : tally_.writes).push_back((now - *start) / 1us);
+    (access_ == Access::kRead ? counters_.reads : counters_.writes).push_back((now - *start) / 1us);
   } else if (access_ == Access::kWrite && pages_.front() == PageNumber{0}) {
-    tally_.first_acknowledgements.push_back((now - sweep_->start) / 1us);
+    counters_.first_acknowledgements.push_back((now - sweep_->start) / 1us);
   }
   check(lost);
   pages_.clear();
@@ -72,9 +72,9 @@ void Tenant::complete(PageMask lost) {
 void Tenant::check(PageMask lost) {
   for (size_t i = 0; i < pages_.size(); ++i) {
     if ((lost >> i & 1) != 0) {
-      ++tally_.lost_pages;
+      ++counters_.lost_pages;
     } else if (access_ == Access::kRead && !stamp(pages_[i]).matches(&data_[i * kPageSize])) {
-      ++tally_.wrong_pages;
+      ++counters_.wrong_pages;
     }
   }
 }

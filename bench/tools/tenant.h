@@ -10,7 +10,7 @@
 namespace spillway::bench {
 
 // What the tenants of one process have seen.
-struct Tally {
+struct Counters {
   // Microseconds, one for each operation.
   std::vector<int64_t> reads;
   std::vector<int64_t> writes;
@@ -27,8 +27,8 @@ class Tenant final : Completion {
  public:
   enum class Access : uint8_t { kRead, kWrite };
 
-  Tenant(std::unique_ptr<Borrower> borrower, uint64_t id, uint32_t pages, Tally& tally)
-      : borrower_(std::move(borrower)), id_(id), versions_(pages), tally_(tally) {}
+  Tenant(std::unique_ptr<Borrower> borrower, uint64_t id, uint32_t pages, Counters& counters)
+      : borrower_(std::move(borrower)), id_(id), versions_(pages), counters_(counters) {}
 
   Borrower& borrower() const { return *borrower_; }
 
@@ -56,7 +56,7 @@ class Tenant final : Completion {
   std::unique_ptr<Borrower> borrower_;
   uint64_t id_;
   std::vector<uint32_t> versions_;
-  Tally& tally_;
+  Counters& counters_;
   std::optional<Sweep> sweep_;
 
   // The current operation, if there are any pages.

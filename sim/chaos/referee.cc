@@ -198,7 +198,8 @@ void Referee::check_accounts() {
       demand(held_for(container) == container.volume().stats().leased_bytes, "P5",
              container.name() + " and its donors disagree on what it has leased");
     } else if (container.announced_at != Instant::max()) {
-      demand(held_for(container) == 0, "P5", container.name() + " has slabs after its obituary");
+      demand(held_for(container) == 0, "P5",
+             container.name() + " has slabs after its release message");
     }
   }
 }

@@ -157,7 +157,7 @@ class Trial {
       wait_for(kDistrust);
     }
     referee_.check_accounts();
-    tally_volumes();
+    count_volumes();
     for (Resident* container : running()) {
       random_.chance(0.5) ? cluster_.exit(*container) : cluster_.kill(*container);
     }
@@ -245,7 +245,7 @@ class Trial {
                    world_.now().time_since_epoch().count();
   }
 
-  void tally_volumes() {
+  void count_volumes() {
     for (const Resident* container : running()) {
       const VolumeStats stats = stats_of(*container);
       counts_["pages_in"] += stats.pages_in;

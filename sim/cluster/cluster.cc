@@ -8,7 +8,7 @@ namespace {
 constexpr uint32_t kFirstIp = 0x0a000001;
 constexpr uint16_t kPort = 7000;
 constexpr const char* kSecret = "known to the cluster";
-constexpr Duration kObituaryPatience = 5min;
+constexpr Duration kReleaseMessagePatience = 5min;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ void Cluster::start_agent(Host& host) {
 
 void Cluster::kill_agent(Host& host) {
   host.donor.reset();
-  host.obituaries.clear();
+  host.release_messages.clear();
   host.machine.resume();
 }
 
@@ -94,12 +94,12 @@ void Cluster::announce(Resident& dead) {
   if (!host.donor) {
     return;
   }
-  const auto entry = host.obituaries.emplace(host.obituaries.end());
-  *entry = Obituary::send(host.machine.environment(), host.options.secrets, dead.credential(),
-                          dead.donors(), kObituaryPatience, [this, &dead, entry] {
-                            dead.announced_at = world_.now();
-                            dead.host.obituaries.erase(entry);
-                          });
+  const auto entry = host.release_messages.emplace(host.release_messages.end());
+  *entry = ReleaseMessage::send(host.machine.environment(), host.options.secrets, dead.credential(),
+                                dead.donors(), kReleaseMessagePatience, [this, &dead, entry] {
+                                  dead.announced_at = world_.now();
+                                  dead.host.release_messages.erase(entry);
+                                });
 }
 
 Machine& Cluster::add_machine(size_t host) {

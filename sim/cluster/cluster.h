@@ -6,7 +6,7 @@
 
 #include "donor/donor.h"
 #include "sim/cluster/container.h"
-#include "volume/obituary.h"
+#include "volume/release_message.h"
 
 namespace spillway::sim {
 
@@ -29,11 +29,11 @@ struct Host {
   DonorOptions options;
   std::unique_ptr<Donor> donor;      // None while the agent is down.
   std::vector<Resident*> residents;  // Until their processes are gone.
-  std::list<std::unique_ptr<Obituary>> obituaries;
+  std::list<std::unique_ptr<ReleaseMessage>> release_messages;
 };
 
 // Hosts in racks, which run the shipped donor and volume. It stands in for their agents only so
-// far as to start donors, and to send an obituary when a container ends.
+// far as to start donors, and to send a release message when a container ends.
 class Cluster {
  public:
   struct Options {

@@ -130,7 +130,7 @@ void Fleet::leave_herd(Job& job) {
   herd_left_ -= std::exchange(job.in_herd, false) ? 1 : 0;
 }
 
-Fleet::Census Fleet::step() {
+Fleet::Totals Fleet::step() {
   world_.run_for(kStep);
   for (Resident& container : cluster_.containers()) {
     if (const auto job = jobs_.find(&container);
@@ -140,14 +140,14 @@ Fleet::Census Fleet::step() {
       world_.after(world_.random().between(0s, kStep), [this] { launch(false); });
     }
   }
-  Census census;
+  Totals totals;
   for (const Host& host : cluster_.hosts()) {
-    share_repair(host, census);
+    share_repair(host, totals);
   }
-  return census;
+  return totals;
 }
 
-void Fleet::share_repair(const Host& host, Census& census) {
+void Fleet::share_repair(const Host& host, Totals& totals) {
   std::vector<Volume*> repairing;
   const uint64_t rate = scaled_down(VolumeOptions().repair_rate);
   for (const Resident* container : host.residents) {
@@ -155,12 +155,12 @@ void Fleet::share_repair(const Host& host, Census& census) {
       continue;
     }
     const VolumeStats stats = container->volume().stats();
-    census.stored_bytes += stats.stored_bytes;
-    census.disk_bytes += stats.disk_bytes;
-    census.degraded_bytes += stats.degraded_bytes;
-    census.lost_bytes += stats.lost_bytes;
-    census.connections += stats.donors;
-    census.rerouted_writes += stats.rerouted_writes;
+    totals.stored_bytes += stats.stored_bytes;
+    totals.disk_bytes += stats.disk_bytes;
+    totals.degraded_bytes += stats.degraded_bytes;
+    totals.lost_bytes += stats.lost_bytes;
+    totals.connections += stats.donors;
+    totals.rerouted_writes += stats.rerouted_writes;
     container->volume().set_repair_rate(rate / host.residents.size());
     if (stats.degraded_bytes > 0) {
       repairing.push_back(&container->volume());

@@ -24,7 +24,7 @@ struct FleetOptions {
 class Fleet {
  public:
   // Over the running containers; sizes are scaled down.
-  struct Census {
+  struct Totals {
     uint64_t stored_bytes = 0;
     uint64_t disk_bytes = 0;
     uint64_t degraded_bytes = 0;
@@ -47,7 +47,7 @@ class Fleet {
   const Histogram& first_acknowledgements() const { return first_acknowledgements_; }
 
   // Lets a moment pass, and shares each host's repair rate out anew, as its agent would.
-  Census step();
+  Totals step();
   void run_for(Duration duration);
   // Every container reads all its pages, with no time charged for their size.
   void read_everything();
@@ -68,7 +68,7 @@ class Fleet {
   void fault(Job& job);
   void end(Job& job);
   void leave_herd(Job& job);
-  void share_repair(const Host& host, Census& census);
+  void share_repair(const Host& host, Totals& totals);
   Duration draw_wait(Duration mean);
 
   FleetOptions options_;

@@ -57,16 +57,16 @@ Figures control_traffic(Fleet& fleet, Duration period) {
 
 // Pages that are known to be lost stay degraded, and are not waited for.
 Figures await_repair(Fleet& fleet, Instant struck) {
-  Fleet::Census worst;
+  Fleet::Totals worst;
   Instant whole_since = struck;
   Instant mostly_whole_since = struck;
   const World& world = fleet.world();
   for (bool whole = false; !whole || world.now() < struck + kTimeToNotice;) {
-    const Fleet::Census census = fleet.step();
-    const uint64_t repairable = census.degraded_bytes - census.lost_bytes;
-    worst.degraded_bytes = std::max(worst.degraded_bytes, census.degraded_bytes);
-    worst.lost_bytes = std::max(worst.lost_bytes, census.lost_bytes);
-    worst.disk_bytes = std::max(worst.disk_bytes, census.disk_bytes);
+    const Fleet::Totals totals = fleet.step();
+    const uint64_t repairable = totals.degraded_bytes - totals.lost_bytes;
+    worst.degraded_bytes = std::max(worst.degraded_bytes, totals.degraded_bytes);
+    worst.lost_bytes = std::max(worst.lost_bytes, totals.lost_bytes);
+    worst.disk_bytes = std::max(worst.disk_bytes, totals.disk_bytes);
     whole_since = whole && repairable == 0 ? whole_since : world.now();
     mostly_whole_since = repairable > worst.degraded_bytes / 10 ? world.now() : mostly_whole_since;
     whole = repairable == 0 || world.now() > struck + kLongestRepair;
@@ -79,18 +79,18 @@ Figures await_repair(Fleet& fleet, Instant struck) {
 }
 
 Figures finish_herd(Fleet& fleet, Instant start) {
-  Fleet::Census census;
+  Fleet::Totals totals;
   uint64_t most_on_disk = 0;
   do {
-    census = fleet.step();
-    most_on_disk = std::max(most_on_disk, census.disk_bytes);
+    totals = fleet.step();
+    most_on_disk = std::max(most_on_disk, totals.disk_bytes);
   } while (!fleet.herd_has_spilled());
   const Duration took = fleet.world().now() - start;
   const Histogram& first = fleet.first_acknowledgements();
-  return {{"stored_gb", gigabytes(census.stored_bytes)},
+  return {{"stored_gb", gigabytes(totals.stored_bytes)},
           {"most_on_disk_gb", gigabytes(most_on_disk)},
           {"seconds", took / 1.0s},
-          {"rerouted_writes", census.rerouted_writes},
+          {"rerouted_writes", totals.rerouted_writes},
           {"first_acknowledgement_p50_ms", first.quantile(0.5) / 1.0ms},
           {"first_acknowledgement_p99_ms", first.quantile(0.99) / 1.0ms},
           {"balance", balance(fleet)},
@@ -174,9 +174,9 @@ Figures calm(Fleet& fleet) {
   fleet.links().take_traffic();
   const Instant start = fleet.world().now();
   fleet.run_for(kCalmTime);
-  const Fleet::Census census = fleet.step();
-  return {{"stored_gb", gigabytes(census.stored_bytes)},
-          {"donors_a_container", 1.0 * census.connections / fleet.options().containers},
+  const Fleet::Totals totals = fleet.step();
+  return {{"stored_gb", gigabytes(totals.stored_bytes)},
+          {"donors_a_container", 1.0 * totals.connections / fleet.options().containers},
           {"balance", balance(fleet)},
           {"control", control_traffic(fleet, fleet.world().now() - start)}};
 }
@@ -210,10 +210,10 @@ Figures reclaim_tenth(Fleet& fleet) {
 }
 
 Figures audit(Fleet& fleet) {
-  const Fleet::Census census = fleet.step();
+  const Fleet::Totals totals = fleet.step();
   fleet.read_everything();
   const Container::Record record = fleet.record();
-  return {{"read_gb", gigabytes(census.stored_bytes)},
+  return {{"read_gb", gigabytes(totals.stored_bytes)},
           {"containers_started", fleet.cluster().containers().size()},
           {"wrong_pages", record.wrong_pages},
           {"lost_pages", record.lost_pages},

@@ -25,7 +25,7 @@ Roster::Roster(EventLoop& loop, const Environment& env, LocalLoans& loans, Path 
     : clock_(loop),
       loans_(loans),
       count_file_(std::move(count_file)),
-      undertaker_(loop, env),
+      reaper_(loop, env),
       reshare_(loop.new_timer([this] { share_repair(); })),
       survey_end_(loop.new_timer([this] { finish_survey(); })),
       return_deadline_(loop.new_timer([this] { stop_expecting(); })) {
@@ -122,7 +122,7 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
   if (why.code != ECONNRESET) {
     spdlog::warn("dropping the borrower with process id {}: {}", member->pid, why.message);
   } else if (member->enrolment) {
-    undertaker_.attend(member->pid, *std::move(member->enrolment), terms_.secrets);
+    reaper_.watch_for_exit(member->pid, *std::move(member->enrolment), terms_.secrets);
   }
   settle_question(*member);
   loans_.forget(member->id);

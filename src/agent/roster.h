@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "agent/local_loans.h"
-#include "agent/undertaker.h"
+#include "agent/reaper.h"
 #include "control/control_channel.h"
 #include "os/file.h"
 
@@ -65,7 +65,7 @@ class Roster {
   Clock& clock_;
   LocalLoans& loans_;
   Path count_file_;
-  Undertaker undertaker_;
+  Reaper reaper_;
   Terms terms_;
   std::string encoded_terms_;
   uint64_t terms_version_ = 0;

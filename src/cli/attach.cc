@@ -91,7 +91,7 @@ void serve(Pager& pager, const Cgroup& cgroup, const sigset_t& stop_signals) {
     if (::sigtimedwait(&stop_signals, nullptr, &interval) > 0) {
       const Status let_go = pager.let_go();
       if (let_go) {
-        spdlog::info("every page is home; letting go");
+        spdlog::info("every page is resident again; letting go");
         return;
       }
       spdlog::error("cannot let go of the container: {}", let_go.error().message);
@@ -186,7 +186,8 @@ Result<int> attach(AttachOptions& options) {
 void add_attach_command(Command program) {
   const auto options = std::make_shared<AttachOptions>();
   Command command = program.subcommand(
-      "attach", "Page a running container at its cgroup's limit, until SIGTERM brings it home");
+      "attach",
+      "Page a running container at its cgroup's limit, until SIGTERM brings its pages back");
   command.path("--cgroup", options->cgroup, "The container's memory cgroup", Presence::kRequired);
   command.path("--bundle", options->bundle,
                "A Kubernetes container's OCI bundle, for its names and its termination message");

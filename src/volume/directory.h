@@ -31,19 +31,19 @@ struct Whereabouts {
 };
 static_assert(sizeof(Whereabouts) <= sizeof(Ticket) && std::is_trivially_copyable_v<Whereabouts>);
 
-// The page table, and for each column of each stripe a signpost to the slab to read it from: all
+// The page table, and for each column of each stripe a route to the slab to read it from: all
 // that a reader's thread needs. Only the volume's thread changes it, so that one reads it without
 // the lock, and nobody holds the lock for more than one batch.
 class Directory {
  public:
-  struct Signpost {
+  struct ReadRoute {
     SlabSource source;
     SlabId slab;
   };
   // Read-ahead goes to another copy where there is one, so that no demand queues behind it.
-  struct Signposts {
-    Signpost for_demand;
-    Signpost for_read_ahead;
+  struct ReadRoutes {
+    ReadRoute for_demand;
+    ReadRoute for_read_ahead;
   };
 
   Directory(uint32_t rows, uint32_t page_size) : rows_(rows), page_size_(page_size) {}
@@ -61,10 +61,10 @@ class Directory {
   }
 
   // For the column in which `place` lies.
-  void set_signposts(Place place, const std::optional<Signposts>& signposts) {
+  void set_read_routes(Place place, const std::optional<ReadRoutes>& read_routes) {
     const std::lock_guard lock(mutex_);
-    signposts_.resize(std::max(signposts_.size(), column_of(place) + 1));
-    signposts_[column_of(place)] = signposts;
+    read_routes_.resize(std::max(read_routes_.size(), column_of(place) + 1));
+    read_routes_[column_of(place)] = read_routes;
   }
 
   // As PageStore::can_read(). Thread-safe.
@@ -72,7 +72,7 @@ class Directory {
     const std::lock_guard lock(mutex_);
     return std::ranges::all_of(pages, [&](PageNumber page) {
       const PageEntry* entry = pages_.find(page);
-      return entry != nullptr && signposts_[column_of(entry->place)];
+      return entry != nullptr && read_routes_[column_of(entry->place)];
     });
   }
 
@@ -81,13 +81,13 @@ class Directory {
     const std::lock_guard lock(mutex_);
     for (const PageNumber page : pages) {
       const PageEntry* entry = pages_.find(page);
-      if (entry == nullptr || !signposts_[column_of(entry->place)]) {
+      if (entry == nullptr || !read_routes_[column_of(entry->place)]) {
         return false;
       }
-      const Signposts& both = *signposts_[column_of(entry->place)];
-      const Signpost& post = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
+      const ReadRoutes& both = *read_routes_[column_of(entry->place)];
+      const ReadRoute& route = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
       const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
-      const Whereabouts found{post.source, post.slab, row * page_size_, page, entry->seal};
+      const Whereabouts found{route.source, route.slab, row * page_size_, page, entry->seal};
       std::memcpy(tickets++, &found, sizeof found);
     }
     return true;
@@ -101,7 +101,7 @@ class Directory {
 
   mutable SpinMutex mutex_;
   PageTable pages_;
-  std::vector<std::optional<Signposts>> signposts_;
+  std::vector<std::optional<ReadRoutes>> read_routes_;
 };
 
 }  // namespace spillway

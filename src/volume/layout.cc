@@ -26,7 +26,7 @@ auto appeal_of(const Stripe& stripe) {
 }
 
 // A reader cannot give up on the disk, so it is sent there only if nothing else could answer.
-std::optional<Directory::Signpost> signpost_to_disk(const Stripe& stripe, uint32_t column) {
+std::optional<Directory::ReadRoute> read_route_to_disk(const Stripe& stripe, uint32_t column) {
   const MemberMask left = stripe.members_left();
   if (!std::has_single_bit(left) || (left & stripe.holders_of(column)) == 0) {
     return std::nullopt;
@@ -36,7 +36,7 @@ std::optional<Directory::Signpost> signpost_to_disk(const Stripe& stripe, uint32
   if (!place || member.damaged) {
     return std::nullopt;
   }
-  return Directory::Signpost{*place, member.slab()};
+  return Directory::ReadRoute{*place, member.slab()};
 }
 
 }  // namespace
@@ -85,19 +85,19 @@ void Layout::publish(const Stripe& stripe) {
            member.standing != Standing::kGone;
   });
   for (uint32_t column = 0; column < stripe.shape().data; ++column) {
-    std::optional<Directory::Signposts> signposts;
+    std::optional<Directory::ReadRoutes> read_routes;
     if (const MemberMask holders = good & stripe.holders_of(column)) {
       const auto best = stripe.best_to_read(holders);
       const MemberMask others = holders & ~(MemberMask{1} << best);
       const auto to = [&](auto index) {
-        return Directory::Signpost{stripe.member(index).link()->address(),
-                                   stripe.member(index).slab()};
+        return Directory::ReadRoute{stripe.member(index).link()->address(),
+                                    stripe.member(index).slab()};
       };
-      signposts = {to(best), to(others != 0 ? stripe.best_to_read(others) : best)};
-    } else if (const auto post = signpost_to_disk(stripe, column)) {
-      signposts = {*post, *post};
+      read_routes = {to(best), to(others != 0 ? stripe.best_to_read(others) : best)};
+    } else if (const auto route = read_route_to_disk(stripe, column)) {
+      read_routes = {*route, *route};
     }
-    directory_.set_signposts(place_of(stripe, {column, 0}), signposts);
+    directory_.set_read_routes(place_of(stripe, {column, 0}), read_routes);
   }
 }
 

@@ -233,8 +233,8 @@ void Mover::work(Instant now) {
   }
 }
 
-// Without its home a volume reads from several donors, which all fall asleep between faults. That
-// costs a busy program more than repair does, so then repair is best got over with.
+// Without its primary donor a volume reads from several donors, which all fall asleep between
+// faults. That costs a busy program more than repair does, so then repair is best got over with.
 uint64_t Mover::paced_rate(Instant now) const {
   const Stripe& stripe = *job_->stripe;
   const bool homeless = !stripe.shape().is_coded() && stripe.member(0).is_impaired();

@@ -211,13 +211,13 @@ void Placer::carry_out(Plan plan) {
   end_search();
 }
 
-// Puts the home first. It stays the home if it was only late: being the busiest, it often is.
+// Puts the primary first. It stays the primary if it was only late: being the busiest, it often is.
 void Placer::remember(std::vector<Offer*>& donors) {
   std::vector<Address>& last = history_.last_donors;
-  const std::optional<Address> home = last.empty() ? std::nullopt : std::optional(last.front());
+  const std::optional<Address> primary = last.empty() ? std::nullopt : std::optional(last.front());
   std::stable_partition(donors.begin(), donors.end(),
-                        [&](Offer* one) { return one->link->address() == home; });
-  last.resize(home && survey_->is_late(*home) ? 1 : 0);
+                        [&](Offer* one) { return one->link->address() == primary; });
+  last.resize(primary && survey_->is_late(*primary) ? 1 : 0);
   for (const Offer* offer : donors) {
     last.push_back(offer->link->address());
   }

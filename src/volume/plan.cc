@@ -7,11 +7,12 @@ namespace spillway {
 namespace {
 
 // A donor that is polling answers several times faster than one that sleeps, and it polls only if
-// it gets most of a volume's reads. So one copy stays on a home donor, even if that makes it much
-// fuller than the others: only what other volumes have there counts against it. But a home's loss
-// must be quick to repair. Until it is, the other copies serve the reads, so they gather likewise.
-constexpr double kMaxHomeFullness = 0.75;
-constexpr size_t kMaxHomeSlabs = 64;
+// it gets most of a volume's reads. So one copy stays on a primary donor, even if that makes it
+// much fuller than the others: only what other volumes have there counts against it. But a
+// primary's loss must be quick to repair. Until it is, the other copies serve the reads, so they
+// gather likewise.
+constexpr double kMaxPrimaryFullness = 0.75;
+constexpr size_t kMaxPrimarySlabs = 64;
 // Fewer donors for each volume mean fewer connections, and fewer pairs of losses that hurt it. But
 // two donors that reclaim together must be able to save all the stripes that they share.
 constexpr double kIncumbentBonus = 1.0 / 64;
@@ -48,9 +49,9 @@ double bonus_for_staying(const Offer& offer, const PlacementHistory& history, Pr
     return 0;
   }
   const size_t slabs = offer.link->slab_count();
-  const bool gathers = !shape.is_coded() && fullness_of(offer) <= kMaxHomeFullness;
+  const bool gathers = !shape.is_coded() && fullness_of(offer) <= kMaxPrimaryFullness;
   const double excused = gathers ? own_part_of(offer) : 0;
-  if (gathers && last == history.last_donors.begin() && slabs < kMaxHomeSlabs) {
+  if (gathers && last == history.last_donors.begin() && slabs < kMaxPrimarySlabs) {
     return 2 * kIncumbentBonus + excused;
   }
   return slabs < kMaxIncumbentSlabs ? kIncumbentBonus + excused : -kOverstayPenalty;

@@ -13,7 +13,7 @@ namespace spillway {
 // What one search for a stripe passes on to the next. It holds no load figures: those go stale,
 // and stale figures are what make a herd.
 struct PlacementHistory {
-  std::vector<Address> last_donors;  // The first is the volume's home, which serves its reads.
+  std::vector<Address> last_donors;  // The first is the volume's primary, which serves its reads.
   std::set<std::string> racks;  // As donors have named them, up to as many as a stripe can use.
   std::optional<Address> own_address;
   bool in_need = false;  // The last search had to settle for less than it wanted.

@@ -2,8 +2,8 @@
 
 #include "volume/direct_reader.h"
 #include "volume/mover.h"
-#include "volume/obituary.h"
 #include "volume/recalls.h"
+#include "volume/release_message.h"
 
 namespace spillway {
 namespace {
@@ -185,8 +185,9 @@ class StripedVolume final : public Volume {
     } else if (parts_) {
       const std::vector<Address> holders = donors();
       parts_.reset();
-      obituary_ = Obituary::send(context_.env, context_.options.secrets, context_.credential,
-                                 holders, close_patience_, std::move(closed_));
+      release_message_ =
+          ReleaseMessage::send(context_.env, context_.options.secrets, context_.credential, holders,
+                               close_patience_, std::move(closed_));
     }
   }
 
@@ -265,7 +266,7 @@ class StripedVolume final : public Volume {
 
   Duration close_patience_{};
   std::function<void()> closed_;
-  std::unique_ptr<Obituary> obituary_;
+  std::unique_ptr<ReleaseMessage> release_message_;
 };
 
 }  // namespace

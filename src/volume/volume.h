@@ -42,7 +42,7 @@ class Volume : public PageStore {
   virtual void confirm_stats(Duration patience, std::function<void(const VolumeStats&)> done) = 0;
   virtual std::vector<StripePlacement> placement() const = 0;
 
-  // What the borrower's agent needs for an Obituary: the donors that may hold slabs.
+  // What the borrower's agent needs for a ReleaseMessage: the donors that may hold slabs.
   virtual const VolumeCredential& credential() const = 0;
   virtual std::vector<Address> donors() const = 0;
 

@@ -52,9 +52,9 @@ def strike(stage, episode, seed):
 
 def count_and_mend_losses(stage, device):
     """The status must own up to exactly the pages that fail, and writing them must mend them."""
-    census = Traffic(device.uri, seed=0)
-    census.sweep("read", pages_each=1)
-    stage.note_account(device, PAGE * sum(not read.ok for read in census.requests))
+    read_back = Traffic(device.uri, seed=0)
+    read_back.sweep("read", pages_each=1)
+    stage.note_account(device, PAGE * sum(not read.ok for read in read_back.requests))
     mending = Traffic(device.uri, seed=0)
     mending.sweep("write")
     mending.sweep("read")

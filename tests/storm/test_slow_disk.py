@@ -29,9 +29,9 @@ OVERHEAD = 10 * MIB
 def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
     all_unsaved = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor="2G", overtime_seconds=0)
     with Cgroup.create() as cgroup, all_unsaved as cluster:
-        home, donor, other, *spares = cluster.hosts
+        borrower, donor, other, *spares = cluster.hosts
         donor.restart(cgroup.wrap([]))
-        with Load([home] * BORROWERS, SIZE, processes=1) as load:
+        with Load([borrower] * BORROWERS, SIZE, processes=1) as load:
             idle = cgroup.uncached_bytes()
             for host in (donor, other):
                 host.lend("1G")
@@ -63,12 +63,12 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
 @pytest.mark.alone
 def test_disks_that_were_slow_from_the_start_lose_nothing():
     with Cluster(hosts=3, lend="1G") as cluster, contextlib.ExitStack() as throttles:
-        home, *donors = cluster.hosts
+        borrower, *donors = cluster.hosts
         for donor in donors:
             donor.configure(disk_board=None)
             donor.restart()
             throttles.enter_context(throttled([donor.pid], donor.directory, 50 * MIB))
-        with Load([home], 134 * MIB, processes=1) as load:
+        with Load([borrower], 134 * MIB, processes=1) as load:
             load.fill()
             load.pause(load.processes[0])
             start = time.monotonic()

@@ -57,13 +57,13 @@ TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
 
 TEST_F(LastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
   ASSERT_TRUE(volume_.read_all());
-  const size_t home = cluster_.donor(0).stats().read_bytes > 0 ? 0 : 1;
-  for (auto& slab : cluster_.machine(home).memory().slabs()) {
+  const size_t primary = cluster_.donor(0).stats().read_bytes > 0 ? 0 : 1;
+  for (auto& slab : cluster_.machine(primary).memory().slabs()) {
     std::ranges::fill(slab, std::byte{0});
   }
   ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
   ASSERT_TRUE(volume_.becomes_whole());
-  cluster_.crash(1 - home);
+  cluster_.crash(1 - primary);
   EXPECT_TRUE(volume_.read_all());
 }
 

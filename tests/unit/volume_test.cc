@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "support/checked_volume.h"
-#include "volume/obituary.h"
+#include "volume/release_message.h"
 
 namespace spillway {
 namespace volume_test {
@@ -226,17 +226,17 @@ TEST(Volume, ReadsFromOneDonor) {
   EXPECT_EQ(cluster.donor(cluster.holders()[0]).stats().read_bytes, volume.stored_bytes());
 }
 
-TEST(Volume, KeepsItsHomeThoughThatAnswersLate) {
+TEST(Volume, KeepsItsPrimaryThoughThatAnswersLate) {
   TestCluster cluster({.donors = 8, .racks = 8});
   CheckedVolume volume(cluster);
   ASSERT_TRUE(volume.write(kAll));
-  const size_t home = cluster.holders()[0];
-  cluster.machine(home).pause();
+  const size_t primary = cluster.holders()[0];
+  cluster.machine(primary).pause();
   ASSERT_TRUE(volume.write(CheckedVolume::range(kPages, 2 * kTestSlabPages)));
-  cluster.machine(home).resume();
+  cluster.machine(primary).resume();
   cluster.world().run_for(1ms);
   ASSERT_TRUE(volume.write(CheckedVolume::range(2 * kPages, kPages)));
-  EXPECT_GE(cluster.donor(home).stats().lent_bytes, 2 * kPages * kTestPageSize);
+  EXPECT_GE(cluster.donor(primary).stats().lent_bytes, 2 * kPages * kTestPageSize);
 }
 
 TEST(Volume, KeepsItsSecondCopiesOnFewDonors) {
@@ -325,7 +325,7 @@ TEST(Volume, ClosingFreesEverySlab) {
   EXPECT_EQ(cluster.lent_bytes(), 0);
 }
 
-TEST(Volume, AnObituaryFreesItsSlabsAndNoOthers) {
+TEST(Volume, AReleaseMessageFreesItsSlabsAndNoOthers) {
   TestCluster cluster;
   CheckedVolume dead(cluster);
   CheckedVolume alive(cluster);
@@ -335,8 +335,9 @@ TEST(Volume, AnObituaryFreesItsSlabsAndNoOthers) {
   dead.crash();
 
   bool sent = false;
-  const auto obituary = Obituary::send(dead.machine().environment(), {TestCluster::kSecret},
-                                       credential, donors, 1s, [&] { sent = true; });
+  const auto release_message =
+      ReleaseMessage::send(dead.machine().environment(), {TestCluster::kSecret}, credential, donors,
+                           1s, [&] { sent = true; });
   ASSERT_TRUE(cluster.world().run_until([&] { return sent; }, 10ms));
   EXPECT_EQ(cluster.lent_bytes(), alive.stats().leased_bytes);
   EXPECT_TRUE(alive.read_all());

@@ -350,15 +350,15 @@ TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
   for (int i = 0; i < 5; ++i) {
     ASSERT_TRUE(volumes.emplace_back(cluster).write(CheckedVolume::range(0, 1)));
   }
-  ASSERT_TRUE(volumes.back().read_all());  // Which makes it the last that its home would ask.
-  const size_t home = cluster.donor(0).stats().read_bytes > 0 ? 0 : 1;
-  cluster.machine(home).disk().set_hung(true);
+  ASSERT_TRUE(volumes.back().read_all());  // Which makes it the last that its primary would ask.
+  const size_t primary = cluster.donor(0).stats().read_bytes > 0 ? 0 : 1;
+  cluster.machine(primary).disk().set_hung(true);
   for (CheckedVolume& volume : volumes) {
     volume.machine().pause();
   }
   volumes.back().machine().resume();
   std::optional<ReclaimReport> report;
-  cluster.donor(home).reclaim(kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
+  cluster.donor(primary).reclaim(kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
   EXPECT_EQ(report->dropped_bytes, 0);
 }

@@ -1,4 +1,4 @@
-#include "volume/obituary.h"
+#include "volume/release_message.h"
 
 #include <list>
 
@@ -17,7 +17,8 @@ class Messenger final : private Call::Caller {
       : env_(env),
         secret_(std::move(secret)),
         // The last possible epoch fences whatever the dead volume still had on the wire.
-        claim_{token_for(credential, donor), UINT32_MAX, Role::kOwner, Name::from("an obituary")},
+        claim_{token_for(credential, donor), UINT32_MAX, Role::kOwner,
+               Name::from("a release message")},
         donor_(donor),
         delivered_(std::move(delivered)),
         retry_(env.clock.new_timer([this] { connect(); })) {
@@ -65,7 +66,7 @@ class Messenger final : private Call::Caller {
   std::unique_ptr<Timer> retry_;
 };
 
-class Messengers final : public Obituary {
+class Messengers final : public ReleaseMessage {
  public:
   Messengers(const Environment& env, const ClusterSecrets& secrets,
              const VolumeCredential& credential, const std::vector<Address>& donors,
@@ -93,10 +94,9 @@ class Messengers final : public Obituary {
 
 }  // namespace
 
-std::unique_ptr<Obituary> Obituary::send(const Environment& env, const ClusterSecrets& secrets,
-                                         const VolumeCredential& credential,
-                                         const std::vector<Address>& donors, Duration patience,
-                                         std::function<void()> done) {
+std::unique_ptr<ReleaseMessage> ReleaseMessage::send(
+    const Environment& env, const ClusterSecrets& secrets, const VolumeCredential& credential,
+    const std::vector<Address>& donors, Duration patience, std::function<void()> done) {
   return std::make_unique<Messengers>(env, secrets, credential, donors, patience, std::move(done));
 }
 
