@@ -9,7 +9,7 @@ namespace {
 // How much polling it is worth to save one wake-up, which would hold a program up for some 35 µs.
 constexpr Duration kWorthOfCatch = 600us;
 // The same, if it would hold up only one of the program's several threads.
-constexpr Duration kWorthOfCatchIfThreaded = 100us;
+constexpr Duration kWorthOfCatchIfThreaded = 300us;
 constexpr int kDemandsRemembered = 32;
 constexpr Duration kPollForReply = 60us;
 

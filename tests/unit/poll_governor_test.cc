@@ -36,8 +36,8 @@ TEST(PollGovernorTest, SleepsBetweenRequestsThatAreNotWorthWaitingFor) {
 }
 
 TEST(PollGovernorTest, PollsLessForOneThreadOfMany) {
-  EXPECT_EQ(poll_after({200us}, Waiter::kOneOfMany), 0us);
-  EXPECT_GT(poll_after({20us}, Waiter::kOneOfMany), 20us);
+  EXPECT_EQ(poll_after({400us}, Waiter::kOneOfMany), 0us);
+  EXPECT_GT(poll_after({200us}, Waiter::kOneOfMany), 200us);
 }
 
 TEST(DemandOverlapTest, TellsSeveralThreadsFromOneAndForgetsThem) {
