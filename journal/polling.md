@@ -69,7 +69,19 @@ The engines of `make bench` at 20% over, with one pager and eight donors, taken 
 Wall times varied twofold with the machine's other load, and showed no loss: 73 and 46 s against 72 and 40 for `memcached`.
 If no fault were caught at all, its 10,000 a second would cost it about 4%. On a quiet machine, with 945d8b4 and in turn, it took
 48.1, 49.0 and 47.1 s, and 46.9, 47.2 and 47.9 with the flag never set. Without the flag its median wait fell from 90 to 61 µs, and its donors'
-CPU time rose from 43% of the job's to 75%. So the flag stays.
+CPU time rose from 43% of the job's to 75%. So the flag stayed.
+
+**That one comparison misled us.** `memcached`, `go` and `pipeline` had all become slower than on aa5b859, and we searched the policy for the cause. On 8-core EPYC
+virtual machines, three values taken in turn gave these means of seconds / µs of median wait / donors' CPU as a share of the job's:
+
+| a catch is worth | 100 µs | **300 µs** (chosen) | 600 µs |
+|---|---|---|---|
+| `memcached`, 5 to 7 runs each on five machines | 52.5 / 92 / 38% | 44.7 / 51 / 58% | 48.3 / 52 / 67% |
+| `pipeline`, 6 runs on three | 10.1 / 149 / 22% | 9.8 / 122 / 40% | 9.7 / 109 / 44% |
+| `duckdb` and `polars`: donors' CPU | 9 to 12% | 10 to 12% | 10 to 13% |
+
+A sixth machine is left out: its runs of `memcached` took 72 s with 100 µs and 109 s with 300, as its host got busier. The job's time comes first, and the engines whose faults
+are far apart hardly poll more, so it is now 300.
 
 So `duckdb`'s donors take 11 to 12% of its CPU time, against an aim of 10%. Half of that is the kernel clearing new slabs, and
 nearly all of this is the hypervisor's doing: `MADV_POPULATE_WRITE` takes 0.1 s a GiB on memory that was just freed, and 2.2 s

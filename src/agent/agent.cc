@@ -27,7 +27,7 @@ Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config)
   TRY(make_directories(agent->config_.terms.system.disk_directory));
   TRY(agent->find_rack());
   TRY(agent->start_lending());
-  TRY(agent->start_scouting());
+  TRY(agent->start_discovery());
   TRY(agent->start_serving());
   return agent;
 }
@@ -51,12 +51,12 @@ Status Agent::start_lending() {
   return {};
 }
 
-Status Agent::start_scouting() {
+Status Agent::start_discovery() {
   launcher_.emplace(loop_, config_);
   for (const Path& root : config_.attach_scope.roots) {
-    TRY_ASSIGN(scouts_.emplace_back(),
-               Scout::start(loop_, root, config_.attach_scope,
-                            std::bind_front(&Launcher::launch_if_new, &*launcher_)));
+    TRY_ASSIGN(discoveries_.emplace_back(),
+               ContainerDiscovery::start(loop_, root, config_.attach_scope,
+                                         std::bind_front(&Launcher::launch_if_new, &*launcher_)));
     spdlog::info("looking for containers to page under {}", root.string());
   }
   return {};

@@ -4,12 +4,12 @@
 #include <optional>
 
 #include "agent/config.h"
+#include "agent/container_discovery.h"
 #include "agent/control_server.h"
 #include "agent/launcher.h"
 #include "agent/metrics_server.h"
 #include "agent/offer_keeper.h"
 #include "agent/roster.h"
-#include "agent/scout.h"
 
 namespace spillway {
 
@@ -34,7 +34,7 @@ class Agent {
   Status find_rack();
   Status start_lending();
   Status start_serving();
-  Status start_scouting();
+  Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
   void obey(const Message& request, const ControlServer::Reply& reply);
@@ -52,7 +52,7 @@ class Agent {
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
   std::optional<Launcher> launcher_;
-  std::vector<std::unique_ptr<Scout>> scouts_;
+  std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;
   std::unique_ptr<ControlServer> control_;
 };
 

@@ -38,7 +38,7 @@ def start(parent, cleanup):
 
 
 @pytest.fixture
-def scouting(host, parent):
+def discovery(host, parent):
     host.configure(attach_under=str(parent.path))
     host.restart()
 
@@ -182,7 +182,7 @@ def test_a_restarted_container_gets_a_new_pager(host, start):
     puppet.do("grow 96", "check")
 
 
-@pytest.mark.usefixtures("scouting")
+@pytest.mark.usefixtures("discovery")
 class TestAttachUnder:
     def test_limits_are_followed(self, host, start):
         container = start(limit=None)

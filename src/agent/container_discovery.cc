@@ -1,4 +1,4 @@
-#include "agent/scout.h"
+#include "agent/container_discovery.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -24,21 +24,22 @@ bool is_telling(std::string_view file) {
 
 }  // namespace
 
-Result<std::unique_ptr<Scout>> Scout::start(EventLoop& loop, Path root, AttachScope scope,
-                                            Found found) {
-  std::unique_ptr<Scout> scout(
-      new Scout(loop, fs::absolute(root), std::move(scope), std::move(found)));
-  scout->inotify_.reset(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-  scout->interruption_.reset(::eventfd(0, EFD_CLOEXEC));
-  if (!scout->inotify_ || !scout->interruption_) {
+Result<std::unique_ptr<ContainerDiscovery>> ContainerDiscovery::start(EventLoop& loop, Path root,
+                                                                      AttachScope scope,
+                                                                      Found found) {
+  std::unique_ptr<ContainerDiscovery> discovery(
+      new ContainerDiscovery(loop, fs::absolute(root), std::move(scope), std::move(found)));
+  discovery->inotify_.reset(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  discovery->interruption_.reset(::eventfd(0, EFD_CLOEXEC));
+  if (!discovery->inotify_ || !discovery->interruption_) {
     return errno_failure("watch {} for containers", root.string());
   }
-  scout->thread_ = std::jthread(std::bind_front(&Scout::work, scout.get()));
-  return scout;
+  discovery->thread_ = std::jthread(std::bind_front(&ContainerDiscovery::work, discovery.get()));
+  return discovery;
 }
 
-void Scout::work(const std::stop_token& stop) {
-  ::pthread_setname_np(::pthread_self(), "scout");
+void ContainerDiscovery::work(const std::stop_token& stop) {
+  ::pthread_setname_np(::pthread_self(), "discovery");
   const std::stop_callback interrupt(stop, [this] { ::eventfd_write(interruption_.get(), 1); });
   while (!stop.stop_requested()) {
     search();
@@ -48,7 +49,7 @@ void Scout::work(const std::stop_token& stop) {
 }
 
 // Each directory is watched before it is read, so that no change falls between the two.
-void Scout::search() {
+void ContainerDiscovery::search() {
   const std::set<int> earlier = std::exchange(watches_, {});
   Path prefix;
   for (const Path& part : root_) {
@@ -66,7 +67,7 @@ void Scout::search() {
   }
 }
 
-void Scout::search_beneath(const Path& cgroup) {
+void ContainerDiscovery::search_beneath(const Path& cgroup) {
   std::error_code gone;
   fs::directory_iterator entry(cgroup, gone);
   for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
@@ -76,7 +77,7 @@ void Scout::search_beneath(const Path& cgroup) {
   }
 }
 
-void Scout::consider(const Path& path) {
+void ContainerDiscovery::consider(const Path& path) {
   if (Cgroup::is_claimed(path)) {
     return;
   }
@@ -92,11 +93,11 @@ void Scout::consider(const Path& path) {
 }
 
 // Should that fail, the unprompted search still finds the container, only later.
-void Scout::watch(const Path& directory) {
+void ContainerDiscovery::watch(const Path& directory) {
   watches_.insert(::inotify_add_watch(inotify_.get(), directory.c_str(), IN_CREATE | IN_MODIFY));
 }
 
-void Scout::wait_for_news() {
+void ContainerDiscovery::wait_for_news() {
   const Instant deadline = monotonic_now() + kLongestRest;
   std::array waits = {pollfd{inotify_.get(), POLLIN}, pollfd{interruption_.get(), POLLIN}};
   while (!read_news() && waits[1].revents == 0) {
@@ -109,7 +110,7 @@ void Scout::wait_for_news() {
 }
 
 // Whether anything has happened that could have made a container.
-bool Scout::read_news() {
+bool ContainerDiscovery::read_news() {
   alignas(inotify_event) std::array<char, 16 * kKiB> buffer;
   const ssize_t got = ::read(inotify_.get(), buffer.data(), buffer.size());
   for (ssize_t at = 0; at < got;) {

@@ -16,17 +16,17 @@ namespace spillway {
 // keeps its processes in its containers, is not one.
 //
 // It has a thread, because reading a cgroup can block, and the agent's loop serves page-ins.
-class Scout {
+class ContainerDiscovery {
  public:
   // From the loop, again and again for as long as the container has no pager.
   using Found = std::function<void(const AttachRequest&)>;
 
-  // `root` need not exist yet. The loop must outlive the scout, and not turn after it.
-  static Result<std::unique_ptr<Scout>> start(EventLoop& loop, Path root, AttachScope scope,
-                                              Found found);
+  // `root` need not exist yet. The loop must outlive this object, and not turn after it.
+  static Result<std::unique_ptr<ContainerDiscovery>> start(EventLoop& loop, Path root,
+                                                           AttachScope scope, Found found);
 
  private:
-  Scout(EventLoop& loop, Path root, AttachScope scope, Found found)
+  ContainerDiscovery(EventLoop& loop, Path root, AttachScope scope, Found found)
       : loop_(loop), root_(std::move(root)), scope_(std::move(scope)), found_(std::move(found)) {}
 
   void work(const std::stop_token& stop);
