@@ -88,3 +88,6 @@ limit of 2 GiB the watermarks are too large a part of it, and there is no slack.
 `hazards flood_after_short_lived_mappings 2048` has eight threads `read()` into new mappings just after
 such temporaries. At a load average of 50 to 70 on 32 cores, with cgroup v1, none of 12 bursts came back
 short with slack, and none of 12 without.
+
+On cgroup v2, under qemu with Debian's 6.12, `flood_after_short_lived_mappings` passed three runs of three at a
+limit of 2 GiB, about two minutes each. A temporary log line showed 64 MiB of slack in force in each.
