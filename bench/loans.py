@@ -2,6 +2,7 @@
 
 Every container rewrites and checks all of its memory meanwhile, and checks it again afterwards.
 The agent lends what it has measured that it can take back, which may be less than they want.
+With --return-rate, all that they want must be resident first.
 """
 
 import argparse
@@ -12,7 +13,7 @@ import sys
 import threading
 import time
 
-from harness import MIB, Cluster
+from harness import MIB, Cluster, wait_until
 from harness.cluster import Host
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
@@ -27,7 +28,7 @@ FIGURES = {"MiB/s expected": "local_return_bytes_per_second", "MiB lent": "local
            "MiB in use": "local_used_bytes"}
 
 
-def start_borrowers(cleanup, host, count, loan_mib):
+def start_borrowers(cleanup, host, count, options):
     limit = LIMIT_MIB[count] * MIB
     puppets = [Puppet(cleanup.enter_context(Container(host, limit, [PUPPET])).pager)
                for _ in range(count)]
@@ -36,10 +37,13 @@ def start_borrowers(cleanup, host, count, loan_mib):
     for puppet in puppets:
         puppet.do(f"grow {LIMIT_MIB[count] * 3 // 8}")
     for puppet in puppets:
-        puppet.do(f"grow {loan_mib // count}")
+        puppet.do(f"grow {options.mib // count}")
     # While they grew, one may have held more than its share, and another been paged.
     for puppet in puppets:
         puppet.do("check")
+    if options.return_rate:
+        wait_until(lambda: all(puppet.ask("check") == "ok" and puppet.bytes_out() == 0
+                               for puppet in puppets), "all is resident", 60)
     time.sleep(0.2)
     return puppets
 
@@ -51,7 +55,7 @@ def measure(count, trouble, options):
         cluster = cleanup.enter_context(
             Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G", lend_locally="8G",
                     loan_return_rate=options.return_rate))
-        puppets = start_borrowers(cleanup, cluster[0], count, options.mib)
+        puppets = start_borrowers(cleanup, cluster[0], count, options)
         status = cluster[0].status()
         for puppet in puppets:
             puppet.send("write check " * PASSES)
@@ -83,6 +87,8 @@ def main():
     print_table(["containers", "trouble", *FIGURES, "back in, s"],
                 [[str(count), trouble, *(str(status[key] // MIB) for key in FIGURES.values()),
                   f"{seconds:.2f}"] for count, trouble, status, seconds in results])
+    if any(status["local_used_bytes"] == 0 for *_, status, _ in results):
+        return "where no loan was in use, the time proves nothing: was the disk busy?"
     return any(seconds > DEADLINE_SECONDS for *_, seconds in results)
 
 

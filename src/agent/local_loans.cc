@@ -48,7 +48,7 @@ void LocalLoans::resume() {
 }
 
 uint64_t LocalLoans::return_rate() const {
-  return gauge_ ? gauge_->reading().rate : settings_.return_rate;
+  return gauge_ ? gauge_->rate() : settings_.return_rate;
 }
 
 uint64_t LocalLoans::disk_budget() const {
@@ -58,7 +58,7 @@ uint64_t LocalLoans::disk_budget() const {
 }
 
 uint64_t LocalLoans::returnable() const {
-  return std::min(disk_budget() / late_divisor_, gauge_ ? gauge_->reading().room : UINT64_MAX);
+  return std::min(disk_budget() / late_divisor_, disk_room_);
 }
 
 // Even if donors take nothing in this time, the disk can still take all that is owed afterwards.
@@ -93,6 +93,19 @@ void LocalLoans::set_affordable(uint64_t bytes) {
 void LocalLoans::note_donor(uint64_t unsaved_bytes, bool reclaiming) {
   donor_unsaved_ = std::max(unsaved_bytes, donor_unsaved_ - donor_unsaved_ / kUnsavedDecayDivisor);
   donor_reclaiming_ = reclaiming;
+  review_->set_soon();
+}
+
+void LocalLoans::check_disk_room() {
+  if (settings_.limit == 0 || (gauge_ && gauge_->is_probing())) {
+    return;  // The room that a probe takes is soon free again.
+  }
+  const Result<uint64_t> room = disk_room_for_loans(settings_.system, settings_.slab_size);
+  if (!room && disk_room_ != 0) {
+    spdlog::warn("making no local loans, since they could not come back in time: {}",
+                 room.error().message);
+  }
+  disk_room_ = room ? *room : 0;
   review_->set_soon();
 }
 
@@ -156,7 +169,7 @@ void LocalLoans::review_gauge() {
   }
   if (donor_reclaiming_ || is_any_returning()) {
     gauge_->cancel();
-  } else if (in_demand) {
+  } else if (in_demand && disk_room_ != 0) {
     gauge_->renew_if_due();
   }
 }
@@ -168,7 +181,9 @@ void LocalLoans::check_deadline(Account& account) {
       spdlog::info("{} has given its local loan back", account.name);
     }
   } else if (account.due == Instant::max()) {
-    account.due = clock_.now() + kLoanDeadline;  // An earlier agent lent it.
+    // An earlier agent lent it, and its pager does not know that it now has a deadline.
+    account.due = clock_.now() + kLoanDeadline;
+    account.call_is_open = account.must_be_told = true;
   } else if (clock_.now() > account.due && !account.overdue) {
     if (stats().overdue_bytes == 0) {  // Once for all that are late together.
       late_divisor_ = std::min(2 * late_divisor_, kLargestLateDivisor);

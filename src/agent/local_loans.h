@@ -24,7 +24,7 @@ class LocalLoans {
     uint64_t limit = 0;
     // Bytes a second that this host's pagers can page out to local disk. Zero to measure it.
     uint64_t return_rate = 0;
-    // What the pagers are given, for measuring.
+    // What the pagers are given.
     SystemOptions system;
     uint64_t slab_size = kDefaultSlabSize;
   };
@@ -45,6 +45,8 @@ class LocalLoans {
   void set_affordable(uint64_t bytes);
   // The host's donor writes to the same disk when it reclaims. Call it several times a second.
   void note_donor(uint64_t unsaved_bytes, bool reclaiming);
+  // Keeps the loans to what the disk has room for now. Call it as often.
+  void check_disk_room();
   // Takes back that much of what is in use, and lends no more than the rest until resume().
   void reclaim(uint64_t bytes, Returned done);
   void resume();
@@ -90,6 +92,7 @@ class LocalLoans {
   const Settings settings_;
   uint64_t allowed_ = 0;  // By the operator.
   uint64_t late_divisor_ = 1;
+  uint64_t disk_room_ = UINT64_MAX;
   uint64_t donor_unsaved_ = 0;  // The most lately.
   bool donor_reclaiming_ = false;
   uint64_t affordable_ = 0;

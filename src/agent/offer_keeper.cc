@@ -77,6 +77,7 @@ void OfferKeeper::drain() {
 void OfferKeeper::check_memory() {
   check_->set(clock_.now() + kCheckInterval);
   loans_.note_donor(donor_.stats().unsaved_bytes, reclaims_running_ != 0);
+  loans_.check_disk_room();
   if (reclaims_running_ != 0) {
     return;  // The readings are in flux, and the donor is keeping its offer down.
   }

@@ -33,7 +33,7 @@ void ReturnGauge::renew_if_due() {
   if (loop_.now() < due_) {
     return;
   }
-  if (thread_.joinable()) {
+  if (is_probing()) {
     return finish(failure("the disk has not finished the last probe's writes"));
   }
   cancelled_ = false;
@@ -47,9 +47,8 @@ void ReturnGauge::renew_if_due() {
 
 void ReturnGauge::run_probe() {
   ReturnProbe probe(settings_);
-  const auto outcome = probe.run(cancelled_, [this](const ReturnProbe::Outcome& proved) {
-    loop_.post([this, proved] { raise_to(proved); });
-  });
+  const auto outcome = probe.run(
+      cancelled_, [this](uint64_t proved) { loop_.post([this, proved] { raise_to(proved); }); });
   loop_.post([this, outcome] { finish(outcome); });
 }
 
@@ -57,32 +56,32 @@ void ReturnGauge::doubt() {
   due_ = std::min(due_, loop_.now() + kShortestProbeInterval);
 }
 
-void ReturnGauge::raise_to(const ReturnProbe::Outcome& proved) {
-  if (proved.rate > reading_.rate) {
-    reading_ = proved;
+void ReturnGauge::raise_to(uint64_t proved) {
+  if (proved > rate_) {
+    rate_ = proved;
     on_change_();
   }
 }
 
-void ReturnGauge::finish(const Result<ReturnProbe::Outcome>& outcome) {
+void ReturnGauge::finish(const Result<uint64_t>& outcome) {
   if (!outcome && outcome.error().code == ECANCELED) {
     return;
   }
-  const ReturnProbe::Outcome found = outcome ? *outcome : ReturnProbe::Outcome();
+  const uint64_t found = outcome ? *outcome : 0;
   const bool is_first = !std::exchange(has_measured_, true);
-  const bool is_news = is_first || !rates_agree(last_rate_, found.rate);
-  is_confirming_fall_ = is_news && found.rate < last_rate_ && !is_confirming_fall_;
+  const bool is_news = is_first || !rates_agree(last_rate_, found);
+  is_confirming_fall_ = is_news && found < last_rate_ && !is_confirming_fall_;
   if (is_confirming_fall_) {
     due_ = loop_.now() + kConfirmAfter;
     return;
   }
-  reading_ = found;
-  last_rate_ = found.rate;
+  rate_ = found;
+  last_rate_ = found;
   interval_ = is_news ? kShortestProbeInterval : std::min(2 * interval_, kLongestProbeInterval);
   due_ = loop_.now() + (is_first ? kConfirmAfter : interval_);
   if (is_news && outcome) {
     spdlog::info("local loans can come back at {}/s, going by a probe of the disk",
-                 format_size(reading_.rate));
+                 format_size(rate_));
   } else if (is_news) {
     spdlog::warn("making no local loans, since they could not come back in time: {}",
                  outcome.error().message);

@@ -18,7 +18,8 @@ class ReturnGauge {
       : loop_(loop), settings_(std::move(settings)), on_change_(std::move(on_change)) {}
   ~ReturnGauge();
 
-  const ReturnProbe::Outcome& reading() const { return reading_; }
+  uint64_t rate() const { return rate_; }  // Bytes a second.
+  bool is_probing() const { return thread_.joinable(); }
   bool has_measured() const { return has_measured_; }
 
   void renew_if_due();
@@ -29,13 +30,13 @@ class ReturnGauge {
 
  private:
   void run_probe();
-  void raise_to(const ReturnProbe::Outcome& proved);
-  void finish(const Result<ReturnProbe::Outcome>& outcome);
+  void raise_to(uint64_t proved);
+  void finish(const Result<uint64_t>& outcome);
 
   EventLoop& loop_;
   const ReturnProbe::Settings settings_;
   const std::function<void()> on_change_;
-  ReturnProbe::Outcome reading_;
+  uint64_t rate_ = 0;
   uint64_t last_rate_ = 0;  // Of the last probe that was believed.
   bool has_measured_ = false;
   bool is_confirming_fall_ = false;

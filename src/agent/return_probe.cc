@@ -1,8 +1,8 @@
 #include "agent/return_probe.h"
 
 #include <algorithm>
-#include <filesystem>
 
+#include "os/direct_disk.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -18,6 +18,9 @@ constexpr double kEvictionCostOverProbe = 4.5;
 constexpr size_t kEvictorsCountedOn = 3;
 // The rest of the free space is for the donor, and for whatever else fills the disk meanwhile.
 constexpr uint64_t kDiskRoomDivisor = 2;
+// A probe that has written this part of that room has proved that all of it could be used in time.
+// If it went on, it would fill the disk, and then take its wait for room for slowness.
+constexpr uint64_t kProbeRoomDivisor = 2;
 
 uint64_t rate_of(uint64_t bytes, Duration time) {
   return bytes * (1s / 1us) / std::max<int64_t>(time / 1us, 1);
@@ -55,17 +58,16 @@ uint64_t processor_rate(uint64_t bytes, Duration cpu_time) {
                                kEvictionCostOverProbe);
 }
 
-Result<uint64_t> room_for_loans(const SystemOptions& system) {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(system.disk_directory, error);
-  if (error) {
-    return error_from_errno(error.value(), "look at " + system.disk_directory.string());
-  }
-  const uint64_t room = std::min<uint64_t>(space.available / kDiskRoomDivisor, system.disk_limit);
-  return room > 0 ? Result<uint64_t>(room) : failure("`disk_limit` is zero, or the disk is full");
-}
-
 }  // namespace
+
+Result<uint64_t> disk_room_for_loans(const SystemOptions& system, uint64_t slab_size) {
+  TRY_ASSIGN(const uint64_t free, DirectDisk::room_in(system.disk_directory));
+  const uint64_t room = std::min(free / kDiskRoomDivisor, system.disk_limit);
+  if (room < slab_size) {
+    return failure("`disk_limit` is less than a slab, or the disk is full");
+  }
+  return room / slab_size * slab_size;
+}
 
 Status ReturnProbe::create_volume() {
   TRY_ASSIGN(loop_, EventLoop::create());
@@ -78,9 +80,9 @@ Status ReturnProbe::create_volume() {
   return {};
 }
 
-Result<ReturnProbe::Outcome> ReturnProbe::run(
-    const std::atomic<bool>& cancelled, const std::function<void(const Outcome&)>& on_progress) {
-  TRY_ASSIGN(const uint64_t room, room_for_loans(settings_.system));
+Result<uint64_t> ReturnProbe::run(const std::atomic<bool>& cancelled,
+                                  const std::function<void(uint64_t)>& on_progress) {
+  TRY_ASSIGN(const uint64_t room, disk_room_for_loans(settings_.system, settings_.slab_size));
   TRY(create_volume());
   PageFlood flood(*volume_);
   run_promptly(0);
@@ -96,10 +98,10 @@ Result<ReturnProbe::Outcome> ReturnProbe::run(
     const uint64_t most = processor_rate(bytes, thread_cpu_time() - cpu_before);
     in_burst = now - start <= kProbeBurst ? bytes : in_burst;
     if (now - start >= kProbeLength) {
-      return Outcome{std::min(rate_of(bytes - in_burst, now - start - kProbeBurst), most), room};
+      return std::min(rate_of(bytes - in_burst, now - start - kProbeBurst), most);
     }
-    const Outcome proved{std::min(rate_of(bytes, now - start + kProbeBurst), most), room};
-    if (proved.rate >= settings_.enough_rate) {
+    const uint64_t proved = std::min(rate_of(bytes, now - start + kProbeBurst), most);
+    if (proved >= settings_.enough_rate || bytes >= room / kProbeRoomDivisor) {
       return proved;
     }
     if (now >= progress_at && bytes > 0) {

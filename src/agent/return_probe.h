@@ -8,6 +8,9 @@
 
 namespace spillway {
 
+// How much of all local loans together the pagers' disk has room for now. It fails if none.
+Result<uint64_t> disk_room_for_loans(const SystemOptions& system, uint64_t slab_size);
+
 // Measures how fast this host could take a local loan back with no help from any donor. It pages
 // out to local disk, through a volume of its own, as a pager does whose loan has been called.
 // One thread makes it, runs it once and destroys it. Destroying it waits for the disk.
@@ -19,17 +22,13 @@ class ReturnProbe {
     uint64_t enough_rate = 0;  // Having proved this much, it writes no more.
   };
 
-  struct Outcome {
-    uint64_t rate = 0;  // Bytes a second.
-    uint64_t room = 0;  // On the disk, for all loans together.
-  };
-
   explicit ReturnProbe(Settings settings) : settings_(std::move(settings)) {}
 
-  // Blocks for up to 0.4 s, and raises the calling thread's priority to a pager's. `on_progress` is
-  // told what has been proved so far. It fails with ECANCELED soon after `cancelled` is set.
-  Result<Outcome> run(const std::atomic<bool>& cancelled,
-                      const std::function<void(const Outcome&)>& on_progress);
+  // Returns bytes a second. Blocks for up to 0.4 s, and raises the calling thread's priority to a
+  // pager's. `on_progress` is told what has been proved so far. It fails with ECANCELED soon after
+  // `cancelled` is set.
+  Result<uint64_t> run(const std::atomic<bool>& cancelled,
+                       const std::function<void(uint64_t)>& on_progress);
 
  private:
   Status create_volume();

@@ -77,6 +77,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
         return;
       }
       loan_ = loan;
+      // It may be that only this volume's own disk can take the loan back.
+      loan_.wanted = std::min(loan.wanted, options_.disk_limit);
       review_hurry();
       if (channel_) {
         channel_->send(loan_);
@@ -96,7 +98,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   }
 
   void pass_on_grant(const LoanGrant& grant) {
-    if (grant.bytes < std::exchange(grant_, grant).bytes) {
+    const LoanGrant before = std::exchange(grant_, grant);
+    if (grant.bytes < before.bytes || (grant.call_is_open && !before.call_is_open)) {
       const Instant now = loop_.now();
       const Instant to_disk_at = orphaned_ ? Instant::max() : now + grant.time_for_donors;
       const bool is_earlier_call_due =

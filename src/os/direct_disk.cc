@@ -23,6 +23,14 @@ constexpr uint64_t kSparedDivisor = 32;
 // Room is better spent on lending, so slabs gather only until this part of it is taken.
 constexpr uint64_t kPlentyDivisor = 3;
 
+uint64_t usable_bytes(const struct statvfs& usage) {
+  if (usage.f_blocks == 0) {
+    return UINT64_MAX;  // This file system has no size.
+  }
+  const uint64_t spared = std::min(kSparedBytes, usage.f_blocks * usage.f_frsize / kSparedDivisor);
+  return minus_or_zero(usage.f_bavail * usage.f_frsize, spared);
+}
+
 }  // namespace
 
 class DirectDisk::Slab final : public DiskSlab {
@@ -186,8 +194,15 @@ uint64_t DirectDisk::room_for(const Lane& lane) const {
   if (::fstatvfs(lane.file.get(), &usage) != 0 || usage.f_blocks == 0) {
     return limit_;
   }
-  const uint64_t spared = std::min(kSparedBytes, usage.f_blocks * usage.f_frsize / kSparedDivisor);
-  return minus_or_zero(usage.f_bavail * usage.f_frsize, unreserved_ + spared);
+  return minus_or_zero(usable_bytes(usage), unreserved_);
+}
+
+Result<uint64_t> DirectDisk::room_in(const Path& directory) {
+  struct statvfs usage {};
+  if (::statvfs(directory.c_str(), &usage) != 0) {
+    return errno_failure("look at {}", directory.string());
+  }
+  return usable_bytes(usage);
 }
 
 // It goes by what is left of the file system too, since other donors may be filling that.

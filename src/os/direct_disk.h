@@ -22,6 +22,9 @@ class DirectDisk final : public Disk {
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
 
+  // How much more could be allocated in `directory` by all its users together.
+  static Result<uint64_t> room_in(const Path& directory);
+
   // Joins the other processes that name the same file.
   Status share_through(const Path& board_file);
   DiskBoard* board() override { return static_cast<DiskBoard*>(board_.get()); }

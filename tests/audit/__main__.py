@@ -112,7 +112,7 @@ def main():
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
     parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
-                        help="to run beside the NBD clients, instead of all but on_loan")
+                        help="to run beside the NBD clients, instead of all but those on a loan")
     parser.add_argument("--loan-trials", type=int,
                         help=f"further trials that add on_loan: by default one for every "
                              f"{TRIALS_PER_LOAN_TRIAL} others, or none with --programs")

@@ -86,9 +86,14 @@ def on_loan(seed):
     return puppet(seed)
 
 
+def idle_on_loan(_seed):
+    """Outlives a reclaim's deadline. On a quiet machine on_loan may end first, and so seem in time."""
+    return Job(["sh", "-c", '(cat; sleep 5; echo check) | "$0"', PUPPET], f"grow {2 * LIMIT_MIB}\n")
+
+
 ALL = (puppet, walker, model, hazard, real, pointers, real_pointers, bare_forks)
-# One more borrower changes which hosts a seed strikes, so this one has trials of its own.
-OPTIONAL = (on_loan,)
+# One more borrower changes which hosts a seed strikes, so these have trials of their own.
+OPTIONAL = (on_loan, idle_on_loan)
 # The others can't tell a child's rightful SIGBUS from a wrong one.
 FIT_FOR_LOSS = (puppet, walker, pointers, on_loan)
 

@@ -47,6 +47,13 @@ def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
     assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
 
 
+@pytest.mark.alone
+def test_a_called_loan_is_back_in_time_though_its_program_runs_on():
+    result = audit("--programs", "idle_on_loan", "--episodes", "all_reclaim")
+    assert result.returncode == 0
+    assert re.search(r" [1-9]\d* programs on a local loan", result.stdout)
+
+
 @pytest.mark.planted
 @pytest.mark.parametrize("bug", PLANTED_BUGS)
 def test_a_planted_bug_is_caught(bug):

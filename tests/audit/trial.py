@@ -34,7 +34,7 @@ def cut_power_to_a_borrower(stage):
 def start_programs(stage, seed, wanted, beyond_model):
     chosen = [each for each in wanted if each in programs.FIT_FOR_LOSS or not beyond_model]
     for program, host in zip(chosen, stage.hosts[len(stage.devices):]):
-        host = stage.local_lender if program is programs.on_loan else host
+        host = stage.local_lender if program in programs.OPTIONAL else host
         wrapper = stage.network.wrapper(host)
         stage.loops.append(programs.ProgramLoop(program, host, wrapper, 1000 * seed, stage.record))
 
@@ -78,7 +78,7 @@ def run_trial(seed, episodes, wanted_programs):
     record = Record(time.monotonic())
     with contextlib.ExitStack() as cleanup:
         stage = Stage(cleanup, record, SLABS[seed // 2 % len(SLABS)],
-                      local_loans=programs.on_loan in wanted_programs)
+                      local_loans=any(each in programs.OPTIONAL for each in wanted_programs))
         clients = [Client(device, f"{seed} {device.host}") for device in stage.devices]
         beyond_model = any(episode in BEYOND_MODEL for episode in episodes)
         start_programs(stage, seed, wanted_programs, beyond_model)

@@ -15,6 +15,7 @@ from harness.throttle import throttled
 
 LIMIT = 128 * MIB
 DEADLINE = 2
+RESERVE_MIB = 40  # What a pager keeps free under the limit.
 
 
 @pytest.fixture
@@ -76,6 +77,7 @@ def test_a_loan_spares_the_faults_and_shows(host, borrow):
 def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
     measure_the_disk(host)
     _, puppet = borrow(256)
+    wait_until(lambda: puppet.ask("check") == "ok" and puppet.bytes_out() == 0, "all is resident")
     for donor in cluster[1:] if trouble == "full pool" else []:
         donor.lend(0)
     for donor in cluster[1:] if trouble == "silent donors" else []:
@@ -105,8 +107,18 @@ def test_all_that_a_slow_disk_allows_is_back_in_time_with_no_donor(cleanup, clus
         puppet.do("grow 80")
     wait_until(lambda: has_measured(host), "the agent knows the disk")
     wait_until(lambda: host.status()["local_lent_bytes"] > rate // 2, "they have loans")
+    held_mib = dict.fromkeys(puppets, 80)
+
+    def have_all_that_is_offered():
+        status = host.status()
+        for puppet in puppets:
+            if (room := (limit_of(puppet) >> 20) - RESERVE_MIB - held_mib[puppet]) > 0:
+                puppet.do(f"grow {room}")
+                held_mib[puppet] += room
+        return status["local_lent_bytes"] > 0.9 * status["local_offer_bytes"]
+
+    wait_until(have_all_that_is_offered, "they have grown into all that the agent will lend")
     for puppet in puppets:
-        puppet.do(f"grow {(limit_of(puppet) >> 20) - 120}")
         puppet.send("write check")
     assert seconds_to_reclaim(host) < DEADLINE
     assert all(limit_of(puppet) == LIMIT for puppet in puppets)
@@ -122,12 +134,36 @@ def test_loans_shrink_when_the_disk_turns_slow(host, contain):
         wait_until(lambda: limit_of(puppet) < LIMIT + 20 * MIB, "the agent has noticed")
 
 
-def test_a_host_without_a_disk_makes_no_loans(host, contain):
-    measure_the_disk(host, disk_limit=0)
-    puppet = Puppet(contain(LIMIT, PUPPET).pager)
+@pytest.mark.parametrize("rate", [None, "560M"])
+def test_a_host_without_a_disk_makes_no_loans(host, contain, rate):
+    host.configure(loan_return_rate=rate, disk_limit=0)
+    host.restart()
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
     puppet.do("grow 80")
+    wait_until(lambda: container.borrowed("loan_wanted_bytes"), "it has asked")
     wait_until(lambda: "making no local loans" in host.log.read_text(), "the agent says why")
-    assert limit_of(puppet) == LIMIT
+    assert (host.status()["local_offer_bytes"], limit_of(puppet)) == (0, LIMIT)
+
+
+def test_a_container_borrows_no_more_than_its_own_disk_limit(borrow):
+    _, puppet = borrow(256, "--disk-limit", "32M")
+    assert limit_of(puppet) == LIMIT + 32 * MIB
+
+
+def test_loans_are_called_when_the_disk_fills(cleanup, host, borrow):
+    disk = host.directory / "small"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128M", "tmpfs", disk], check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+    measure_the_disk(host, disk_directory=str(disk))
+    _, puppet = borrow(128)
+    wait_until(lambda: has_measured(host), "the agent knows the disk")
+    assert "Page-outs will wait" not in host.log.read_text(), "measuring has filled the disk"
+    fill = ["fallocate", "--length=122M", disk / "filler"]
+    wait_until(lambda: subprocess.call(fill) == 0, "no probe is in the way")
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the loan is back", 5)
+    puppet.do("check")
 
 
 def test_containers_share_equally(host, borrow):
@@ -160,6 +196,19 @@ def test_a_loan_goes_back_while_the_agent_is_away(host, borrow):
     wait_until(lambda: limit_of(puppet) == LIMIT, "the loan is back")
     host.restart()
     wait_until(lambda: limit_of(puppet) > 256 * MIB, "it has a loan again")
+    puppet.do("check")
+
+
+@pytest.mark.alone
+def test_a_loan_from_an_earlier_agent_is_back_in_time(cluster, host, borrow):
+    _, puppet = borrow(256)
+    with throttled([donor.pid for donor in cluster[1:]], host.directory, 8 * MIB):
+        measure_the_disk(host)
+        began = time.monotonic()
+        wait_until(lambda: host.status()["local_lent_bytes"] or limit_of(puppet) == LIMIT,
+                   "the agent knows of the loan")
+        host.reclaim()
+        assert time.monotonic() - began < DEADLINE and limit_of(puppet) == LIMIT
     puppet.do("check")
 
 
