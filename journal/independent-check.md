@@ -461,3 +461,50 @@ into: they were paging, two logged a slow page-out, and all ended well.
 **As a new user.** Sizes, `--name`, both limits, a missing `--`, the closing line, `reload` and `doctor --cgroup` did what the documents say.
 Under `--pager-cpus 0.25`, a pager used 4.9 s in 20.4. Under `attach`, a process that had a ring was named by `doctor` and the log, and was killed
 about 15 s after it had filled the limit, with the remedy in the last message. The documents said only that it is not paged, and now say that it is killed.
+
+## Totals and local loans
+
+A reviewer who had written none of it checked 7d7fd8b against [the sizes](../docs/sizes.md), on local clusters, by the cgroups' limits
+and by programs that check their own memory. **No page was wrong, or lost within the model, and nothing was killed for a loan.** Reading found no
+way to either. **But the 2 s were missed:** in four ways that are now mended, and on a saturated disk, which is open.
+
+| promise | seen |
+|---|---|
+| The JVM, Node.js, DuckDB and Dask read the total, under `run` and the hook. Past it the status is 137, with a message. | Yes. The kill also comes on a loan. On v2, only with a test program. |
+| Each container gets what it asks for, or an equal share. | Of 384 MiB, three got 128 each. A fourth asked for 32, and they kept 117 each. |
+| A stopped pager keeps its loan, and no page is lost. | `reclaim` failed after 10 s and named it. Its neighbour was back in 0.6 s, and it was 1.4 s after it ran again. |
+| Called pages move on from the disk. Loans show in `status`, the metrics and the report. | Yes, within 11 s. |
+| A host without a disk makes no loans. | **No,** if `loan_return_rate` was set: it lent with `disk_limit = 0`, and on a full disk. |
+| Loans are kept to the disk's room. | **No:** that was read only by a probe, up to 2 minutes apart. It is now read five times a second. |
+| No more is lent than can come back. | **No:** a container with `--disk-limit 0` got a loan. |
+| `reclaim` takes 2 s, also after the agent has restarted. | **No:** the pager was never told of the new deadline, and waited for slow donors. Now 0.4 and 0.5 s. |
+| The probe finds the disk's speed. | **Not on a small disk,** which it filled, and then took for slow. It now stops at half of the room for loans. |
+
+In the first four of those failures, with the pool full or slow, the loan was still out after 10 s. Each fix has a test that fails on 7d7fd8b.
+
+`make bench-loans`, beside other tests, had 0.8 to 1.9 GiB of one container back in 0.65 to 1.46 s. 25 containers were lent 1.0 to 1.5 GiB, used at most 0.7, and gave it back
+in 0.4 s or less. So **2 GiB comes back in time only because a slower disk is lent less.** Forced to lend them 3 GiB (`--return-rate 8G --mib 3072`), it took 5.0 and 5.6 s.
+The speed of programs on a loan was not measured again.
+
+**The audit's loan trials,** each run once, two at a time on 7d7fd8b: **two of four kept every promise.** Of 4.7 million pages none was wrong.
+
+| seed | what else used the disk | verdict |
+|---|---|---|
+| 45 | About 40 processes of other clusters, and this reviewer's ten small ones. It was always busy, at a load of up to 115. | **P3:** loans of 70 and 52 MiB took 2.79 and 2.39 s. Four programs took 218 to 298 s. |
+| 46 | The same. | **One program took 223 s.** No reclaim took over 1.62 s. |
+| 47, 48 | Shorter tests, on and off. | Kept. No reclaim took over 1.62 s. |
+
+In 45 the probes had found 35 to 81 MiB/s, and the two loans left at 25 and 22. Beside a steady competitor under one throttle, eight calls took at most 1.24 s. So the cause
+is probably that the disk's speed changed, for which there is a margin of only 30%. That is **open,** and the documents now say so. The slow programs are [as before](#after-the-pager-was-rebuilt).
+
+| changed test | as strict? |
+|---|---|
+| The audit's first 40 trials. | Yes. Their limits, programs and draws are those of dbff8e0. The loan trials only follow them, and `on_loan` on even seeds is stricter. |
+| The fixture and `cgroup_v2.sh` set `loan_return_rate`. | Yes: it allows 784 and 717 MiB where the old default gave 768, and the guest lends only 64. |
+| A unit test expects 1400 MiB, not 1500. | Yes: it is still exact, and the bound is tighter. |
+| The audit's short test uses `--loan-trials=1`. | The same seed, program and episode. But **it passed with a pager that ignores calls,** since its program ends within 2 s. A second test, whose program runs on, catches that. |
+| The test of a loan under load measures the disk. | **No:** the loan might be tiny. It now waits until all is resident. |
+| The new test of a slow disk. | **It passed with an agent that lends four times too much.** Its containers now grow into all that is offered, and it fails: 6.4 s. |
+| `bench/loans.py` spares the lender, and does not wait until all is resident. | The first is stricter. The second let it pass with no loan in use, which now fails; with `--return-rate` it waits again. At the largest loans donors get no pages, so "donor dies" tests little. |
+
+A gauge that never falls, and a volume that is never hurried, each failed tests as they stood.
