@@ -503,7 +503,7 @@ is probably that the disk's speed changed, for which there is a margin of only 3
 | The fixture and `cgroup_v2.sh` set `loan_return_rate`. | Yes: it allows 784 and 717 MiB where the old default gave 768, and the guest lends only 64. |
 | A unit test expects 1400 MiB, not 1500. | Yes: it is still exact, and the bound is tighter. |
 | The audit's short test uses `--loan-trials=1`. | The same seed, program and episode. But **it passed with a pager that ignores calls,** since its program ends within 2 s. A second test, whose program runs on, catches that. |
-| The test of a loan under load measures the disk. | **No:** the loan might be tiny. It now waits until all is resident. |
+| The test of a loan under load measures the disk. | **No:** on a busy disk the loan was small, so pages were on the donors before it paused them all, and it hung. It now waits for the whole loan first. On a saturated disk it fails for want of one; with a set rate of 560M it took 4.5 to 9.4 s there. |
 | The new test of a slow disk. | **It passed with an agent that lends four times too much.** Its containers now grow into all that is offered, and it fails: 6.4 s. |
 | `bench/loans.py` spares the lender, and does not wait until all is resident. | The first is stricter. The second let it pass with no loan in use, which now fails; with `--return-rate` it waits again. At the largest loans donors get no pages, so "donor dies" tests little. |
 

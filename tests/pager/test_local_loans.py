@@ -74,10 +74,15 @@ def test_a_loan_spares_the_faults_and_shows(host, borrow):
 
 @pytest.mark.alone
 @pytest.mark.parametrize("trouble", ["none", "full pool", "dying donor", "silent donors"])
-def test_a_loan_is_back_in_time_under_load(cluster, host, borrow, trouble):
+def test_a_loan_is_back_in_time_under_load(cluster, host, contain, trouble):
     measure_the_disk(host)
-    _, puppet = borrow(256)
-    wait_until(lambda: puppet.ask("check") == "ok" and puppet.bytes_out() == 0, "all is resident")
+    puppet = Puppet(contain(LIMIT, PUPPET).pager)
+    puppet.do("grow 80")
+    # With less, pages would be on the donors before the trouble, and wait for the silent ones.
+    wait_until(lambda: limit_of(puppet) > LIMIT and host.status()["local_offer_bytes"] >= 256 * MIB,
+               "the disk is quick enough for the whole loan")
+    puppet.do("grow 176", "check")
+    assert limit_of(puppet) > 256 * MIB
     for donor in cluster[1:] if trouble == "full pool" else []:
         donor.lend(0)
     for donor in cluster[1:] if trouble == "silent donors" else []:
