@@ -88,6 +88,8 @@ the unconstrained run never waits for. Beside a benchmark that saturated the sam
   `SIGBUS`. Stopping the process made that 4 of 16. The rest were events that arrived after the questions, and now
   none is read until it has been seen to be queued: 0 of 35.
 
+A reader who had written none of it [then found more](independent-check.md#shared-memory).
+
 ## Whether the tests can fail
 
 Each safeguard was taken out in turn, and its hazard run three times.

@@ -30,9 +30,10 @@ def seccomp_profile():
 
 def make_root(root):
     """A root file system with busybox and the self-checking programs."""
-    for name in ("bin", "dev", "proc", "sys/fs/cgroup", "tmp"):
+    for name in ("bin", "dev", "proc", "sys/fs/cgroup", "tmp", "var"):
         (root / name).mkdir(parents=True)
     (root / "tmp").chmod(0o1777)
+    (root / "var/tmp").symlink_to("../tmp")
     shutil.copy(shutil.which("busybox"), root / "bin")
     for name in ("puppet", "hazards"):
         shutil.copy(PROGRAMS / f"{name}_static", root / "bin" / name)

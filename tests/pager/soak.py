@@ -25,22 +25,27 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 HUNG_AFTER_SECONDS = 180
 MAY_LOSE_PAGES = ("forks_race_each_other_and_remaps", "fork_during_mremap_dontunmap",
                   "fail_to_map_then_merge", "fail_to_map_while_another_thread_moves",
-                  "moves_under_a_debugger")
+                  "moves_under_a_debugger",
+                  "cold_shared_pages_never_come_back_after_a_removal_by_pidfd",
+                  "cold_shared_pages_are_removed_in_place_of_a_fault",
+                  "cold_shared_pages_are_removed_by_a_child_at_once")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
-                      "ignored_signals_do_not_shorten_writes", "calls_stopped_twice_over_are_whole")
+                      "ignored_signals_do_not_shorten_writes", "calls_stopped_twice_over_are_whole",
+                      "cold_shared_pages_carry_futexes_and_robust_mutexes")
 
 
-def pick_command(limit_mib):
-    kind = random.choices(["model", "hazard", "tool"], [3, 12, 1])[0]
+def pick_command(limit_mib, only):
+    kind = "hazard" if only else random.choices(["model", "hazard", "tool"], [3, 12, 1])[0]
     linkage = random.choice(["", "", "_static"])
     if kind == "model":
         threads = random.choice([1, 2, 4, 4, 8])
         return kind, [PROGRAMS / f"model{linkage}", random.randrange(10**9), 3 * limit_mib, threads,
                       6000 // threads]
     if kind == "hazard":
-        return kind, [PROGRAMS / f"hazards{linkage}", random.choice(hazard_names()), limit_mib]
+        names = [name for name in hazard_names() if only in name]
+        return kind, [PROGRAMS / f"hazards{linkage}", random.choice(names), limit_mib]
     return kind, f"{WITHOUT_LOCKING} {random.choice(list(TOOLS.values()))}".split()
 
 
@@ -102,13 +107,13 @@ def run_once(cluster, limit_mib, command):
     return done, None
 
 
-def run_lane(until, keep):
+def run_lane(until, keep, only):
     random.seed()
     totals = collections.Counter()
     with Cluster(hosts=5, lend="1G", slab="4M") as cluster:
         while time.time() < until:
             limit_mib = random.choice([48, 64])
-            kind, command = pick_command(limit_mib)
+            kind, command = pick_command(limit_mib, only)
             harms, trouble = run_once(cluster, limit_mib, command)
             totals += harms + collections.Counter({f"{kind} runs": 1, "failures": bool(trouble)})
             if trouble:
@@ -124,11 +129,13 @@ def main():
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--lanes", type=int, default=2, help="runs at once, each on its own cluster")
     parser.add_argument("--keep", type=Path, required=True, help="a folder for the failures' logs")
+    parser.add_argument("--only", default="", help="run only the hazards with this in their names")
     options = parser.parse_args()
     options.keep.mkdir(parents=True, exist_ok=True)
     until = time.time() + 60 * options.minutes
     with ProcessPoolExecutor(options.lanes) as pool:
-        lanes = [pool.submit(run_lane, until, options.keep) for _ in range(options.lanes)]
+        lanes = [pool.submit(run_lane, until, options.keep, options.only)
+                 for _ in range(options.lanes)]
     totals = sum((lane.result() for lane in lanes), collections.Counter())
     print(dict(sorted(totals.items())))
     return 1 if totals["failures"] else 0

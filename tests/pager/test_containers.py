@@ -15,7 +15,8 @@ LIMIT = 96 * MIB
 ENABLED = {"spillway.enable": "true"}
 KILLED = 128 + signal.SIGKILL
 HAZARDS = ["fork_and_both_write", "exec_forgets_pages", "thread_stacks", "flood_by_stores",
-           "mremap_grow_and_shrink", "signal_frames_on_cold_pages", "guard_over_cold_pages"]
+           "mremap_grow_and_shrink", "signal_frames_on_cold_pages", "guard_over_cold_pages",
+           "cold_shared_pages_match_a_model_in_several_processes"]
 
 
 @pytest.fixture

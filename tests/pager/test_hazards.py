@@ -23,7 +23,10 @@ COSTLY_SHARED_HAZARDS = ["lose_no_write_of_processes_that_come_and_go",
                          "that_were_only_read_take_writes_through_any_mapping",
                          "survive_discards_among_those_of_other_threads", "take_direct_reads",
                          "survive_a_discard_but_not_a_removal", "outlive_the_child_that_wrote_them",
-                         "were_huge_pages", "take_the_id_of_a_new_child"]
+                         "were_huge_pages", "take_the_id_of_a_new_child",
+                         "stay_in_use_after_a_second_mapping_has_gone",
+                         "stay_in_use_after_a_mapping_that_grew_has_gone",
+                         "are_removed_in_place_of_a_fault", "are_removed_by_a_child_at_once"]
 
 
 def model_seed():
@@ -122,6 +125,18 @@ def test_what_an_unmapping_did_is_not_guessed_though_the_pager_stalls(contain, h
 def test_shared_pages_are_right_though_the_pager_stalls(contain, hazard):
     command = (PROGRAMS / "hazards", f"cold_shared_pages_{hazard}", LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_reading")))
+
+
+def test_a_removal_that_takes_the_place_of_a_fault_lets_no_shared_page_back(contain, tmp_path):
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    command = (PROGRAMS / "hazards", "cold_shared_pages_are_removed_in_place_of_a_fault", LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
+
+
+@pytest.mark.repeats
+def test_a_removal_by_a_child_that_is_not_known_yet_lets_no_shared_page_back(contain):
+    command = (PROGRAMS / "hazards", "cold_shared_pages_are_removed_by_a_child_at_once", LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_naming")))
 
 
 def test_a_mapping_that_grows_again_loses_nothing_though_its_shrinking_was_a_surprise(contain):

@@ -8,6 +8,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
 from harness.puppet import PUPPET, Puppet
@@ -91,6 +93,18 @@ def test_it_stays_while_a_process_outside_the_container_maps_it(cluster, cleanup
     wait_until(lambda: cluster[0].status()["borrowers"], "the agent lists the pager")
     outsider.communicate("\n", timeout=60)
     assert outsider.returncode == 0
+
+
+@pytest.mark.repeats
+def test_it_stays_where_a_device_could_pin_it_only_to_read(contain):
+    script = 'mount -t tmpfs none /dev && touch /dev/vhost-vdpa-0 && exec "$0"'
+    container = contain(LIMIT, "unshare", "--mount", "sh", "-c", script, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("share 16", "grow 96")
+    wait_until(lambda: "/dev/vhost-vdpa" in container.log(), "the log says why it stays")
+    puppet.send("share 96")
+    outcome = container.finish(seconds=60)
+    assert outcome.status != 0 and "shared memory" in outcome.log
 
 
 def test_a_memfd_beyond_the_limit_is_explained(contain):

@@ -23,6 +23,7 @@ struct PoisonArguments {
 };
 constexpr uint32_t kPoisonIoctl = _IOWR(UFFDIO, 8, PoisonArguments);
 constexpr uint64_t kPoisonQuietly = 1;
+constexpr uint64_t kContinueProtected = 2;
 
 uffdio_range to_kernel(Range range) {
   return {range.start, range.bytes()};
@@ -115,12 +116,11 @@ std::optional<Userfaultfd::Message> Userfaultfd::read(
       if ((detail.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0) {
         const Range page = Range::of_pages(round_down(detail.pagefault.address, kPageSize), 1);
         if (const Range allowed = to_unprotect ? to_unprotect(page.start) : page;
-            !allowed.empty()) {
-          allow_writes(allowed);
-        } else {
-          wake(page);
+            !allowed.empty() && try_to_allow_writes(allowed)) {
+          return std::nullopt;
         }
-        return std::nullopt;
+        // An event may be waiting. If the thread were woken now it would fault again, and faults
+        // are read first, so the event might never be.
       }
       return Fault{round_down(detail.pagefault.address, kPageSize),
                    static_cast<pid_t>(detail.pagefault.feat.ptid),
@@ -183,8 +183,10 @@ bool Userfaultfd::is_registered_shared(uintptr_t page) const {
   return error == 0 || error == EEXIST || error == EFAULT || error == ENOMEM;
 }
 
+// A shared page that this maps must not lose its write protection, so it gets that in any case.
 int Userfaultfd::try_to_continue(Range range) const {
-  uffdio_continue arguments{.range = to_kernel(range), .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
+  uffdio_continue arguments{.range = to_kernel(range),
+                            .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | kContinueProtected};
   return ::ioctl(fd_.get(), UFFDIO_CONTINUE, &arguments) < 0 ? errno : 0;
 }
 
@@ -209,9 +211,13 @@ bool Userfaultfd::write_protect(Range range) const {
   return ::ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &arguments) == 0;
 }
 
-void Userfaultfd::allow_writes(Range range) const {
+bool Userfaultfd::try_to_allow_writes(Range range) const {
   uffdio_writeprotect arguments{.range = to_kernel(range)};
-  if (::ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &arguments) < 0) {
+  return ::ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &arguments) == 0;
+}
+
+void Userfaultfd::allow_writes(Range range) const {
+  if (!try_to_allow_writes(range)) {
     wake(range);  // The layout is changing. The writer will fault again.
   }
 }

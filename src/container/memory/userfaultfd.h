@@ -94,7 +94,8 @@ class Userfaultfd {
   // Whether any thread is waiting for a page, be its fault read or not.
   bool has_waiters() const;
   // It deals with a write to a protected page itself, by allowing writes to that page, or to the
-  // range that `to_unprotect` gives for it. If that is empty, the thread faults again.
+  // range that `to_unprotect` gives for it. If that is empty, or the kernel refuses, it gives the
+  // write as a Fault, whose thread must be woken like any other.
   std::optional<Message> read(const std::function<Range(uintptr_t page)>& to_unprotect = {}) const;
 
   // The range may have holes, but every mapping in it must be anonymous, private or shared.
@@ -121,6 +122,7 @@ class Userfaultfd {
  private:
   Status register_range(Range range, uint64_t mode) const;
   int try_to_continue(Range range) const;
+  bool try_to_allow_writes(Range range) const;
 
   Fd fd_;
 };

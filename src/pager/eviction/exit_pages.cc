@@ -14,12 +14,12 @@ constexpr Duration kForgetAfter = 10s;
 // does its rseq area: if the kernel cannot write to that, as at the limit, it raises SIGSEGV.
 constexpr uintptr_t kReach = 2 * kKiB;
 
-void add_held_mutexes(const Fd& memory, uintptr_t head, std::vector<uintptr_t>& mutexes) {
+// `read_word` replaces an address with the word at it, and returns false if it cannot.
+void add_held_mutexes(const auto& read_word, uintptr_t head, std::vector<uintptr_t>& mutexes) {
   constexpr uintptr_t kInheritsPriority = 1;
   uintptr_t entry = head;
   for (int count = 0; count < ROBUST_LIST_LIMIT; ++count) {
-    if (::pread(memory.get(), &entry, sizeof entry, static_cast<off_t>(entry)) != sizeof entry ||
-        (entry &= ~kInheritsPriority) == head) {
+    if (!read_word(entry) || (entry &= ~kInheritsPriority) == head) {
       return;
     }
     mutexes.push_back(entry);
@@ -31,6 +31,28 @@ Range pages_near(uintptr_t address) {
 }
 
 }  // namespace
+
+std::vector<Range> find_exit_pages(pid_t process, const MemoryView& view) {
+  const auto read_word = [&](uintptr_t& word) {
+    return static_cast<bool>(view.peek(std::array{Range{word, word + sizeof word}},
+                                       reinterpret_cast<std::byte*>(&word)));
+  };
+  std::vector<uintptr_t> addresses;
+  for (const pid_t thread : threads_of(process)) {
+    if (const auto record = thread_record_of(thread)) {
+      addresses.push_back(*record);
+      // A mutex that is being locked is not on the list yet.
+      if (uintptr_t pending = *record + offsetof(robust_list_head, list_op_pending);
+          read_word(pending) && pending != 0) {
+        addresses.push_back(pending);
+      }
+      add_held_mutexes(read_word, *record, addresses);
+    }
+  }
+  std::vector<Range> pages;
+  std::ranges::transform(addresses, std::back_inserter(pages), pages_near);
+  return pages;
+}
 
 PageSet ExitPages::in_region(pid_t process, const Helper& helper, uintptr_t base) {
   const std::lock_guard lock(mutex_);
@@ -98,9 +120,12 @@ void ExitPages::bring_up_to_date(pid_t process, const Helper& helper, Threads& t
   if (stale || threads.uses_robust_mutexes) {
     threads.mutexes.clear();
     const auto memory = open_file(proc_path(helper.id(), "mem"), O_RDONLY);
+    const auto read_word = [&](uintptr_t& word) {
+      return ::pread(memory->get(), &word, sizeof word, static_cast<off_t>(word)) == sizeof word;
+    };
     for (const auto& [thread, record] : threads.records) {
       if (memory && record) {
-        add_held_mutexes(*memory, *record, threads.mutexes);
+        add_held_mutexes(read_word, *record, threads.mutexes);
       }
     }
     threads.uses_robust_mutexes |= !threads.mutexes.empty();

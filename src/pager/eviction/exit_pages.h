@@ -5,9 +5,14 @@
 
 #include "base/clock.h"
 #include "container/helper/helper.h"
+#include "container/memory/memory_view.h"
 #include "pager/pages/page_set.h"
 
 namespace spillway::pager {
+
+// The records and robust mutexes of the class below, for a process that need not have a helper.
+// Nothing is remembered between calls, so each asks every thread.
+std::vector<Range> find_exit_pages(pid_t process, const MemoryView& view);
 
 // The pages that the kernel writes to when a thread exits: its record in the C library, to wake
 // whoever has joined it, and the robust mutexes that it holds. Those writes do not wait for a

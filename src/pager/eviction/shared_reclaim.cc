@@ -51,8 +51,12 @@ Status SharedReclaim::evict() {
                            std::bind_front(&SharedReclaim::protect_in, this))) {
       return failure("a process could not be reached");
     }
-    held = file.find_free_to_go(chosen_, some_process_pins_ ? chosen_ : writable_);
-    held -= writable_.empty() ? PageSet() : pages_needed_at_exit();
+    // Whoever locks a mutex from now on writes to its page, and so keeps it. An exiting thread
+    // cannot write to a protected page, so those of mutexes that are held are released at once.
+    const PageSet needed = writable_.empty() ? PageSet() : pages_needed_at_exit() & chosen_;
+    unprotect(needed);
+    const PageSet leaving = chosen_ - needed - staying_;
+    held = file.find_free_to_go(leaving, some_process_pins_ ? leaving : leaving & writable_);
     left_behind_ |= chosen_ - held;
     return file.hold(held);
   }();
@@ -87,39 +91,50 @@ void SharedReclaim::choose(FileRegion& file) {
 
 std::vector<SharedMapping> SharedReclaim::mappings_in(const MemoryView& view) const {
   std::vector<SharedMapping> mappings = objects_.mappings_in(view);
-  std::erase_if(mappings, [&](const SharedMapping& mapping) {
-    return mapping.object.get() != &object_ || !mapping.positions().overlaps(region_range(base_));
-  });
+  std::erase_if(mappings,
+                [&](const SharedMapping& mapping) { return mapping.object.get() != &object_; });
   return mappings;
 }
 
 PageSet SharedReclaim::pages_needed_at_exit() const {
   PageSet needed;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
-    const auto injected = space->process().injected();
-    for (const SharedMapping& mapping :
-         injected ? mappings_in(injected->view) : std::vector<SharedMapping>()) {
-      const Range addresses = mapping.addresses_of(region_range(base_));
-      for (uintptr_t at = region_of(addresses.start); at < addresses.end; at += kRegionBytes) {
-        path_.exit_pages.in_region(space->process().pid(), *injected->helper, at)
-            .for_each_run(at, [&](Range run) {
-              needed |= PageSet::within(base_, mapping.positions_of(run));
-            });
+    const auto view = space->process().lasting_view();
+    const auto mappings = view ? mappings_in(*view) : std::vector<SharedMapping>();
+    for (const Range pages :
+         mappings.empty() ? std::vector<Range>() : find_exit_pages(space->process().pid(), *view)) {
+      for (const SharedMapping& mapping : mappings) {
+        needed |= PageSet::within(base_, mapping.positions_of(pages));
       }
     }
   }
   return needed;
 }
 
-// A mapping that mremap() has made or extended begins without protection, so that of the read-only
-// pages is checked.
+// mremap() can extend a mapping in place at any moment, without an event and without protection.
+// Only the process's next mapping of the object is sure to stop it, as that cannot go unnoticed.
+PageSet SharedReclaim::within_reach_of_growth(std::span<const SharedMapping> mappings) const {
+  PageSet pages;
+  for (size_t i = 0; i < mappings.size(); ++i) {
+    const SharedMapping& mapping = mappings[i];
+    const uintptr_t next = i + 1 < mappings.size() ? mappings[i + 1].addresses.start : UINTPTR_MAX;
+    const uintptr_t end = std::min(mapping.fully_grown().end, next);
+    pages |= PageSet::within(base_, {mapping.positions().end, mapping.position_of(end)});
+  }
+  return pages;
+}
+
+// The protection of the read-only pages is checked, so that no byte depends on having seen every
+// way in which a mapping can come to lack it.
 bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
   bool complete = false;
   PageSet unprotected;
   with_steady_layout(space, [&] {
     complete = true;
     unprotected = {};
-    for (const SharedMapping& mapping : mappings_in(view)) {
+    const std::vector<SharedMapping> mappings = mappings_in(view);
+    staying_ |= within_reach_of_growth(mappings);
+    for (const SharedMapping& mapping : mappings) {
       const PageSet mapped = PageSet::within(base_, mapping.positions());
       (writable_ & mapped).for_each_run(base_, [&](Range run) {
         complete &= space.process().uffd().write_protect(mapping.addresses_of(run));
@@ -160,6 +175,7 @@ void SharedReclaim::unprotect(const PageSet& pages) const {
 // With the region locked, no write is let through and no copy begins. A fault on a page that has
 // just been punched out waits for the lock too, and then finds the page out.
 void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
+  const std::shared_lock no_event(objects_.event_lock);
   const std::lock_guard lock(region_);
   const PageSet read_only = object_.read_only(base_);
   const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0;

@@ -25,8 +25,9 @@ class SharedReclaim {
  private:
   Status evict();
   void choose(FileRegion& file);
-  std::vector<SharedMapping> mappings_in(const MemoryView& view) const;
+  std::vector<SharedMapping> mappings_in(const MemoryView& view) const;  // Those of the object.
   PageSet pages_needed_at_exit() const;
+  PageSet within_reach_of_growth(std::span<const SharedMapping> mappings) const;
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;
   void commit(FileRegion& file, const PageSet& held);
@@ -43,6 +44,7 @@ class SharedReclaim {
 
   PageSet chosen_;
   PageSet writable_;  // Those of them that were not read-only.
+  PageSet staying_;   // Those that are protected, but must stay after all.
   bool some_process_pins_ = false;
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.
   PageSet punched_;

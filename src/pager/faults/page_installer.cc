@@ -207,7 +207,7 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
     pages = {};
     return 0;
   }
-  const auto no_removal = transfer.shared ? std::shared_lock(path_.shared.removal_lock)
+  const auto no_removal = transfer.shared ? std::shared_lock(path_.shared.event_lock)
                                           : std::shared_lock<std::shared_mutex>();
   std::unique_lock lock(*region);
   if ((pages &= still_wanted(transfer, *region)).empty()) {
@@ -220,8 +220,8 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
   const Range run =
       Range::of_pages(address_of(transfer, first), std::min((~pages).next(first) - first, longest));
   const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
-  const auto [copied, error] =
-      copy_pages(transfer, run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+  const auto [copied, error] = copy_pages(
+      path_.shared, transfer, run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
   if (ioctl != nullptr) {
     ioctl->done();
   }

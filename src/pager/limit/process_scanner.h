@@ -117,7 +117,7 @@ class ProcessScanner {
   // Only the scanner's own thread touches these.
   std::map<pid_t, Member> members_;
   MappingSlack slack_;
-  SharedRegistrar shared_registrar_{path_.shared, path_.spaces, path_.budget};
+  SharedRegistrar shared_registrar_{path_.cgroup, path_.shared, path_.spaces, path_.budget};
   bool pressing_ = false;
   Instant new_memory_at_{};  // When it last gave the evictor something new to look at.
 

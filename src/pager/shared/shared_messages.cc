@@ -79,6 +79,15 @@ std::optional<WaitingCalls> find_waiting_calls(ProcessHandle& process,
   return std::nullopt;
 }
 
+void doubt(SharedObject& object, Range positions, uintptr_t address, pid_t process) {
+  if (const size_t lost = object.doubt(positions); lost > 0) {
+    spdlog::error(
+        "{} shared pages are lost: the pager cannot tell whether process {} removed them, with its "
+        "advice on {:#x} (see docs/shared-memory.md)",
+        lost, process, address);
+  }
+}
+
 void apply_advice(Range advised, const WaitingCalls& calls, std::span<const SharedMapping> mappings,
                   pid_t process) {
   const auto covers = [&](Range range) { return range.covers(advised); };
@@ -91,14 +100,25 @@ void apply_advice(Range advised, const WaitingCalls& calls, std::span<const Shar
     if (std::ranges::any_of(calls.removals, covers)) {
       mapping.object->remove(positions);
     } else if (!calls.complete || std::ranges::none_of(calls.other_advice, covers)) {
-      if (const size_t lost = mapping.object->doubt(positions); lost > 0) {
-        spdlog::error(
-            "{} shared pages from {:#x} of process {} are lost: the pager cannot tell whether "
-            "they were to be removed (see docs/limits.md)",
-            lost, advised.start, process);
-      }
+      doubt(*mapping.object, positions, advised.start, process);
     }
   }
+}
+
+// A mapping that mremap() makes or extends has no write protection, and nor has one that
+// MREMAP_DONTUNMAP leaves behind. Extending one in place sends no event. But it must be short of
+// its object's end for that, which it becomes by an unmapping, or by a fork that leaves out a part.
+// `mapping` may be as it was before the event or after.
+bool may_lift_protection(const Userfaultfd::Message& event, const SharedMapping& mapping) {
+  const Range reach = mapping.fully_grown();
+  if (const auto* move = std::get_if<Userfaultfd::Remapped>(&event)) {
+    return reach.contains(move->from.start) || reach.overlaps(move->from) ||
+           reach.contains(move->to);
+  }
+  if (const auto* unmapping = std::get_if<Userfaultfd::Unmapped>(&event)) {
+    return reach.overlaps(unmapping->range);
+  }
+  return std::holds_alternative<Userfaultfd::Forked>(event) && reach != mapping.addresses;
 }
 
 Range allow_write(const SharedObjects& objects, const MemoryView& view, uintptr_t page) {
@@ -122,30 +142,76 @@ std::optional<Userfaultfd::Message> SharedMessageReader::operator()(ProcessHandl
     return std::nullopt;
   }
   const auto view = process.lasting_view();
-  const auto list = [&] {
-    return view ? objects_.mappings_in(*view) : std::vector<SharedMapping>();
-  };
   std::optional<Tracer::PtraceStop> stop;
   if (!calls_ || !calls_->any) {
-    mappings_ = process.layout_is_changing() ? list() : std::vector<SharedMapping>();
-    calls_ = mappings_.empty() ? WaitingCalls{.complete = false}
-                               : find_waiting_calls(process, mappings_, stop);
+    const bool event_expected = process.layout_is_changing();
+    if (event_expected || listed_with_ != objects_.ever_added()) {
+      list_mappings(view.get());
+    }
+    calls_ = event_expected && !mappings_.empty() ? find_waiting_calls(process, mappings_, stop)
+                                                  : WaitingCalls{.complete = false};
+    surprised_ = !event_expected;
   }
   if (!calls_) {
     return std::nullopt;
   }
-  const auto removing = mappings_.empty() ? std::unique_lock<std::shared_mutex>()
-                                          : std::unique_lock(objects_.removal_lock);
+  // Even a read that is meant for a fault needs it: the fault can be withdrawn, and an event come
+  // in its place.
+  const std::lock_guard lock(objects_.event_lock);
   auto message = process.uffd().read(
       [&](uintptr_t page) { return view ? allow_write(objects_, *view, page) : Range(); });
-  if (!message || std::holds_alternative<Userfaultfd::Fault>(*message)) {
-    return message;
+  if (message && !std::holds_alternative<Userfaultfd::Fault>(*message)) {
+    listed_with_ ? apply(*message, process.pid()) : apply_unlisted(*message, process);
+    calls_.reset();
+    listed_with_.reset();
   }
-  if (const auto* removal = std::get_if<Userfaultfd::Removed>(&*message)) {
-    apply_advice(removal->range, *calls_, mappings_.empty() ? list() : mappings_, process.pid());
-  }
-  calls_.reset();
   return message;
+}
+
+void SharedMessageReader::list_mappings(const MemoryView* view) {
+  listed_with_ = view != nullptr ? std::optional(objects_.ever_added()) : std::nullopt;
+  mappings_ = view != nullptr ? objects_.mappings_in(*view) : std::vector<SharedMapping>();
+}
+
+// The list is from before the read, since the thread may unmap the memory or exit straight after.
+void SharedMessageReader::apply(const Userfaultfd::Message& event, pid_t process) {
+  for (SharedMapping& mapping : mappings_) {
+    if (may_lift_protection(event, mapping)) {
+      mapping.object->note_all_writable();
+    }
+    if (surprised_) {
+      mapping.addresses = mapping.fully_grown();  // The list may be old.
+    }
+  }
+  if (const auto* removal = std::get_if<Userfaultfd::Removed>(&event)) {
+    apply_advice(removal->range, *calls_, mappings_, process);
+  }
+}
+
+// A child is found by a name in its memory, which cannot be put there while an event is unread. If
+// it is quick enough to have one by then, its mappings can only be listed afterwards.
+void SharedMessageReader::apply_unlisted(const Userfaultfd::Message& event,
+                                         ProcessHandle& process) {
+  const auto* removal = std::get_if<Userfaultfd::Removed>(&event);
+  if (removal == nullptr) {
+    for (const SharedObjects::Pointer& object : objects_.all()) {
+      object->note_all_writable();
+    }
+    return;
+  }
+  const uintptr_t first = removal->range.start;
+  if (process.uffd().state_of(Range::of_pages(first, 1)) == Userfaultfd::State::kRegistered) {
+    return;  // The memory is private.
+  }
+  list_mappings(process.lasting_view().get());
+  if (std::ranges::any_of(mappings_,
+                          [&](const auto& one) { return one.addresses.contains(first); })) {
+    apply_advice(removal->range, *calls_, mappings_, process.pid());
+    return;
+  }
+  for (const SharedObjects::Pointer& object : objects_.all()) {
+    doubt(*object, object->positions(), first, process.pid());
+  }
 }
 
 }  // namespace spillway::pager

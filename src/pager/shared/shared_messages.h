@@ -5,7 +5,8 @@
 namespace spillway::pager {
 
 // Reads the messages of one process's userfaultfd, and tells the shared objects what they mean for
-// them: a write to a protected page, or a removal. Each ProcessHandle has a copy.
+// them: a write to a protected page, a removal, or a mapping that may lack protection. Each
+// ProcessHandle has a copy.
 //
 // MADV_REMOVE empties shared pages and MADV_DONTNEED leaves them as they are, yet both send the
 // same event. So the threads are asked for their advice before it is read. If no thread accounts
@@ -27,10 +28,17 @@ class SharedMessageReader {
   std::optional<Userfaultfd::Message> operator()(ProcessHandle& process);
 
  private:
+  void list_mappings(const MemoryView* view);
+  void apply(const Userfaultfd::Message& event, pid_t process);
+  void apply_unlisted(const Userfaultfd::Message& event, ProcessHandle& process);
+
   SharedObjects& objects_;
   // Faults are read before events, and any number may come first. These are kept meanwhile.
   std::optional<WaitingCalls> calls_;
+  bool surprised_ = false;  // No event was on its way, so no thread was asked.
   std::vector<SharedMapping> mappings_;
+  // How many objects had been added when those were listed, if that was since the last event.
+  std::optional<uint64_t> listed_with_;
 };
 
 }  // namespace spillway::pager

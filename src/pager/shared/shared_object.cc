@@ -30,6 +30,11 @@ void SharedObject::note_writable(uintptr_t base, const PageSet& pages) {
   }
 }
 
+void SharedObject::note_all_writable() {
+  const std::lock_guard lock(mutex_);
+  read_only_.clear();
+}
+
 PageSet SharedObject::begin_eviction(uintptr_t base, const PageSet& pages) {
   const std::lock_guard lock(mutex_);
   CHECK(being_evicted_.insert(base).second);

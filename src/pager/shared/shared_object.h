@@ -38,6 +38,8 @@ class SharedObject {
   // the region must be locked, or count the caller among its copies in flight.
   PageSet read_only(uintptr_t base);
   void note_writable(uintptr_t base, const PageSet& pages);
+  // The same for all pages. It needs the `event_lock` exclusively instead.
+  void note_all_writable();
   // From begin_eviction() on, `pages` count as read-only, and the caller must see to it that they
   // are. It returns those that were not until now.
   PageSet begin_eviction(uintptr_t base, const PageSet& pages);
@@ -90,6 +92,8 @@ struct SharedMapping {
   Range positions_of(Range range) const;
   Range addresses_of(Range range) const;
   Range positions() const { return positions_of(addresses); }
+  // Its addresses, if mremap() extended it in place to the end of the object.
+  Range fully_grown() const { return {addresses.start, address_of(object->positions().end)}; }
   // Puts its pages on a copy of the process's page map, as if they were private.
   void copy_into(PageMap& map) const;
 

@@ -52,6 +52,7 @@ Result<SharedObjects::Pointer> SharedObjects::add(const Fd& file) {
   const std::unique_lock lock(mutex_);
   CHECK(by_inode_.emplace(status.st_ino, object).second);
   count_ = by_inode_.size();
+  ++ever_added_;
   return object;
 }
 

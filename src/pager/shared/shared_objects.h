@@ -16,6 +16,7 @@ class SharedObjects {
 
   // Nothing else need be asked while this holds, and it costs one load.
   bool empty() const { return count_ == 0; }
+  uint64_t ever_added() const { return ever_added_; }
   std::vector<Pointer> all() const;
   Pointer find(uint64_t inode) const;
   uint64_t pages_out() const;
@@ -29,9 +30,10 @@ class SharedObjects {
   std::optional<SharedMapping> resolve(const Mapping& mapping) const;
   std::vector<SharedMapping> mappings_in(const MemoryView& view) const;
 
-  // Exclusive from before an event that may be a removal is read until it has been applied, since
-  // the kernel carries it out meanwhile. Shared while a page is copied into an object.
-  std::shared_mutex removal_lock;
+  // Exclusive from before a message is read until it has been applied, since an event's thread goes
+  // on meanwhile: to carry out a removal, or to use a new mapping. Shared while a page is copied
+  // into an object or punched out of one.
+  mutable std::shared_mutex event_lock;
   // No shared page is evicted while this is above zero.
   std::atomic<int> dumps_under_way = 0;
 
@@ -43,6 +45,7 @@ class SharedObjects {
   mutable std::shared_mutex mutex_;
   std::map<uint64_t, Pointer> by_inode_;
   std::atomic<size_t> count_ = 0;
+  std::atomic<uint64_t> ever_added_ = 0;
 };
 
 }  // namespace spillway::pager

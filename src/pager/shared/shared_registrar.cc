@@ -1,5 +1,6 @@
 #include "pager/shared/shared_registrar.h"
 
+#include <glob.h>
 #include <spdlog/spdlog.h>
 
 #include "container/procfs.h"
@@ -18,6 +19,19 @@ constexpr Duration kShortestRetry = 2ms;
 constexpr Duration kLongestRetry = 1s;
 constexpr int kRetriesPerAge = 4;
 constexpr Duration kReportFailureAfter = 2s;
+
+// These can pin a page only to read it, for as long as they like, and must see later writes to it.
+// Write protection does not stop that, so a page could be pinned just before it is punched out.
+constexpr std::array kDevicesThatPinToRead{"infiniband/uverbs*", "vfio/[0-9]*", "vfio/devices/*",
+                                           "vhost-vdpa-*", "nvidiactl"};
+
+bool has_device(pid_t thread, const char* pattern) {
+  glob_t found{};
+  const bool any =
+      ::glob((proc_path(thread, "root/dev") / pattern).c_str(), 0, nullptr, &found) == 0;
+  ::globfree(&found);
+  return any;
+}
 
 // Visits every process on the host, also one whose parent forks it and exits during the search.
 // False if new ones kept coming.
@@ -137,23 +151,47 @@ void SharedRegistrar::note_failure(uint64_t inode, const Error& error) {
   }
 }
 
+Status SharedRegistrar::check_sharer(pid_t process, pid_t thread) const {
+  if (!spaces_.identify(thread)) {
+    return failure("process {} maps it too, and is outside the container or cannot be attached to",
+                   process);
+  }
+  for (const char* device : kDevicesThatPinToRead) {
+    if (has_device(thread, device)) {
+      return failure("process {} maps it and has /dev/{}, which could pin its pages unseen",
+                     process, device);
+    }
+  }
+  return {};
+}
+
 void SharedRegistrar::leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes) {
+  const auto leave_out_all = [&](const Error& error) {
+    for (const uint64_t inode : std::exchange(inodes, {})) {
+      note_failure(inode, error);
+    }
+  };
   const bool complete = visit_every_process([&](pid_t process) {
     const pid_t thread = inodes.empty() ? 0 : live_thread_of(process).value_or(0);
     const auto view = MemoryView::open(thread);
+    // A security module may hide some of the host's processes for good.
+    if (!view && thread != 0 && live_thread_of(process) &&
+        ((view.error().code != EACCES && view.error().code != EPERM) ||
+         std::ranges::count(cgroup_.processes(), process) > 0)) {
+      leave_out_all(failure("process {} may map it too: {}", process, view.error().message));
+    }
     for (const Mapping& mapping :
          view ? view->anonymous_shared_mappings() : std::vector<Mapping>()) {
-      if (inodes.contains(mapping.shared_inode) && !spaces_.identify(thread)) {
+      if (const Status safe =
+              inodes.contains(mapping.shared_inode) ? check_sharer(process, thread) : Status();
+          !safe) {
         inodes.erase(mapping.shared_inode);
-        note_failure(mapping.shared_inode,
-                     failure("process {} maps it too, and is outside the container or cannot be "
-                             "attached to",
-                             process));
+        note_failure(mapping.shared_inode, safe.error());
       }
     }
   });
-  for (const uint64_t inode : complete ? std::set<uint64_t>() : std::exchange(inodes, {})) {
-    note_failure(inode, failure("the host starts processes faster than they can be examined"));
+  if (!complete) {
+    leave_out_all(failure("the host starts processes faster than they can be examined"));
   }
 }
 

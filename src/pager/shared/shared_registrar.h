@@ -19,8 +19,9 @@ namespace spillway::pager {
 // container that has shared memory. One thread may call it.
 class SharedRegistrar {
  public:
-  SharedRegistrar(SharedObjects& objects, const SpaceRegistry& spaces, MemoryBudget& budget)
-      : objects_(objects), spaces_(spaces), budget_(budget) {}
+  SharedRegistrar(const Cgroup& cgroup, SharedObjects& objects, const SpaceRegistry& spaces,
+                  MemoryBudget& budget)
+      : cgroup_(cgroup), objects_(objects), spaces_(spaces), budget_(budget) {}
   ~SharedRegistrar();
 
   // Call it after each scan of the processes. It waits for nothing.
@@ -38,9 +39,11 @@ class SharedRegistrar {
   void register_new_objects();
   std::set<uint64_t> due_candidates();
   void note_failure(uint64_t inode, const Error& error);
+  Status check_sharer(pid_t process, pid_t thread) const;
   void leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes);
   bool register_in(PagedSpace& space, const MemoryView& view, const std::set<uint64_t>& inodes);
 
+  const Cgroup& cgroup_;
   SharedObjects& objects_;
   const SpaceRegistry& spaces_;
   MemoryBudget& budget_;

@@ -23,12 +23,36 @@ bool is_still_mapped(const Transfer& transfer, uintptr_t address) {
              transfer.shared->position_of(address);
 }
 
+// Zeros can be claimed for private memory that is not registered. That can be unmapped without an
+// event, and a shared mapping can grow over its place without one. The zeros would then fill a page
+// that is out. Returns the error with which to refuse them, if any.
+int check_zeros_miss_objects(const SharedObjects& objects, ProcessHandle& process, uintptr_t page) {
+  switch (process.uffd().state_of(Range::of_pages(page, 1))) {
+    case Userfaultfd::State::kRegistered:
+      return 0;
+    case Userfaultfd::State::kChanging:
+      return EAGAIN;
+    case Userfaultfd::State::kGone:
+      return ESRCH;
+    case Userfaultfd::State::kUnregistered:
+      break;
+  }
+  // Other shared memory may have been registered by accident, and its faults have to be served.
+  const auto view = process.uffd().is_registered_shared(page) ? process.lasting_view() : nullptr;
+  const auto mapping = view ? view->mapping_from(page) : std::nullopt;
+  return mapping && !objects.resolve(*mapping) ? 0 : ENOENT;
+}
+
 }  // namespace
 
-Userfaultfd::Progress copy_pages(const Transfer& transfer, Range to, const std::byte* from) {
+Userfaultfd::Progress copy_pages(const SharedObjects& objects, const Transfer& transfer, Range to,
+                                 const std::byte* from) {
   const Userfaultfd& uffd = transfer.space->process().uffd();
   if (!transfer.shared) {
-    return uffd.copy(to, from);
+    const int error = transfer.zeros() && !objects.empty()
+                          ? check_zeros_miss_objects(objects, transfer.space->process(), to.start)
+                          : 0;
+    return error == 0 ? uffd.copy(to, from) : Userfaultfd::Progress{.error = error};
   }
   if (!is_still_mapped(transfer, to.start)) {
     return {.error = transfer.space->process().gone() ? ESRCH : ENOENT};

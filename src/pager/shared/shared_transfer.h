@@ -24,7 +24,8 @@ inline size_t demanded_page(const Transfer& transfer) {
 
 // Userfaultfd::copy(), for a run of the transfer's pages. It fails with ENOENT unless they are
 // still mapped. The region's `copies_in_flight` must count it.
-Userfaultfd::Progress copy_pages(const Transfer& transfer, Range to, const std::byte* from);
+Userfaultfd::Progress copy_pages(const SharedObjects& objects, const Transfer& transfer, Range to,
+                                 const std::byte* from);
 
 // Userfaultfd::poison(), in the same way. It needs the LayoutLock exclusively.
 bool poison_demanded_page(const Transfer& transfer);

@@ -20,8 +20,6 @@ namespace {
 
 constexpr int kCollapse = 25;  // Advice that Debian 12's headers predate.
 constexpr size_t kSharedRegionPages = 2 * kPagesPerMiB;
-// From a process's first robust mutex on: see docs/shared-memory.md.
-constexpr std::chrono::milliseconds kUntilMutexesAreFollowed{20};
 
 void* map_shared(size_t pages) {
   return SYS(mmap(nullptr, pages * kPage, kReadWrite, kAnonymousShared, -1, 0));
@@ -51,15 +49,6 @@ pthread_mutex_t* robust_mutex_at(void* place) {
   auto* const mutex = static_cast<pthread_mutex_t*>(place);
   pthread_mutex_init(mutex, &kind);
   return mutex;
-}
-
-// Gives the pager every reason to evict whatever else there is.
-void press_on_memory() {
-  for (int round = 0; round < 2; ++round) {
-    const Pages pressure = spilled_shared();
-    pressure.check_all();
-    SYS(munmap(pressure.at(0), pressure.bytes()));
-  }
 }
 
 HAZARD(cold_shared_pages_outlive_the_child_that_wrote_them) {
@@ -329,9 +318,7 @@ HAZARD(cold_shared_pages_carry_futexes_and_robust_mutexes) {
   }
   const Pipe locked;
   const pid_t owner = in_child([&] {
-    pthread_mutex_lock(robust_mutex_at(Pages::map(1).at(0)));
     in_threads(regions, [&](size_t region) {
-      std::this_thread::sleep_for(kUntilMutexesAreFollowed);
       pthread_mutex_lock(mutexes[region]);
       locked.post();
       for (char* const word = pages.at(futex_page(region)); std::atomic_ref(*word) == 0;) {

@@ -26,6 +26,9 @@ Pages spilled(std::source_location where = std::source_location::current());
 // The same, but anonymous and shared.
 Pages spilled_shared(std::source_location where = std::source_location::current());
 
+// Gives the pager every reason to evict whatever else there is.
+void press_on_memory();
+
 // Writes these mapped pages, and then others until all of these are out, or failing that, half.
 Pages wholly_cold(void* base, size_t count);
 

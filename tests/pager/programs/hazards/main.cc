@@ -54,6 +54,14 @@ Pages spilled_shared(std::source_location where) {
   return pages;
 }
 
+void press_on_memory() {
+  for (int round = 0; round < 2; ++round) {
+    const Pages pressure = spilled_shared();
+    pressure.check_all();
+    SYS(munmap(pressure.at(0), pressure.bytes()));
+  }
+}
+
 Pages wholly_cold(void* base, size_t count) {
   Pages pages(base, count);
   pages.write_all();
