@@ -508,3 +508,45 @@ is probably that the disk's speed changed, for which there is a margin of only 3
 | `bench/loans.py` spares the lender, and does not wait until all is resident. | The first is stricter. The second let it pass with no loan in use, which now fails; with `--return-rate` it waits again. At the largest loans donors get no pages, so "donor dies" tests little. |
 
 A gauge that never falls, and a volume that is never hurried, each failed tests as they stood.
+
+## Shared memory
+
+A reviewer who had written none of it read [the paging of shared memory](shared-memory.md) as of 51b998b. **It had a hang, and could give stale bytes.**
+Each hazard below is named `cold_shared_pages_...`, and failed before its fix.
+
+| found | now | hazard |
+|---|---|---|
+| **A hang.** While an event is unread the kernel lifts no write protection, so a writer was woken, faulted again, and was read before the event for ever. 3 runs of 4 hung. | The writer waits like any other fault. | `that_were_only_read_take_writes_while_other_threads_discard` |
+| **Stale bytes,** in 2 runs of 3 with a stalling pager. A `MADV_REMOVE` was read in place of a withdrawn fault, and another process had the page back before it was applied. | Every read excludes copies and punches. The page raises `SIGBUS`. | `are_removed_in_place_of_a_fault` |
+| **Stale bytes,** in 4 of 4. A `MADV_REMOVE` by a child that the pager had not found yet was ignored. | `SIGBUS` | `are_removed_by_a_child_at_once` |
+| **A lost direct read,** and not only within a millisecond as documented: a second mapping could come and go between two evictions. | Such events void the record of protection. | `stay_in_use_after_a_second_mapping_has_gone`, `stay_in_use_after_a_mapping_that_grew_has_gone` |
+| The same by extending a mapping in place, which sends no event. | Pages within its reach stay. | `are_none_of_those_that_a_mapping_could_grow_over` |
+| A device could pin a page for reading just before the punch. | The memory stays where such a device is present. | In `test_shared_memory.py`, with a stand-in for the device. |
+
+Four more were found by reading, and have no test that fails without the fix. Held mutexes were known only 10 ms late, and not at all
+in a child without a helper. Asking whether a shared page is registered took its protection away. Zeros that were claimed for private
+memory could land in a shared mapping that had grown over its place. And a process of the container that could not be examined was taken not to map the object.
+The sorting of private pages, which moved into `EvictedPages`, does what it did.
+
+**What can still go unnoticed** is in [the limits](../docs/shared-memory.md#what-a-program-can-notice). A pipe after `vmsplice`, and a mutex whose owner dies just as it locks it, fare
+no better with private memory. `map_files` and a device that is handed in later take a privileged tool. Drivers that are not on the list remain, since no call keeps a reader from
+pinning a page. So does a `MADV_REMOVE` whose range another thread unmaps during the call: the event names only addresses, and by then they mean nothing.
+
+**The lock** on every read was weighed against noticing the race afterwards and killing the container, which would have let a stale byte be read first. PostgreSQL took 37.7 and 35.4 s
+before, 38.1 and 38.0 with the kill, and 37.6 with the lock. One more run with the lock took 56.8 s, at a load average near 80 on 32 cores.
+
+| changed test | as strict? |
+|---|---|
+| `test_shared_memory_beyond_the_limit_is_paged_or_explained` became `..._is_paged` and `test_a_memfd_beyond_the_limit_is_explained`. | Stricter: each accepts one of the two outcomes. The first fails if nothing is registered. |
+| Three hazards were rewritten before they were committed, because they had depended on timing. | Their first forms are not in the history, so they could not be compared. The hazards of pages in use, huge pages, mutexes and unpaged processes each failed 3 runs of 3 without its safeguard. The one of mutexes slept through the 10 ms above, and no longer does. Doing so found the hang. |
+
+| run after the fixes | |
+|---|---|
+| The 40 tests of shared memory, ten times, at load averages of 76 to 90 | All passed. |
+| `soak.py --only cold_shared`, which includes the model in several processes: 315 runs, 303 donors killed, 7,443 pauses | No failure in 12.7 million page-ins. |
+| `bench/engines/postgres 77 20` under 448 MiB, four times, each with a donor killed and about 200 to 350 pauses of donors and the pager | The right digest, and no lost page. |
+| Under the hook, with and without a user namespace (before the last fix) | 18 of 23 hazards passed. The rest could not set their scene: the profile denies `vmsplice`, and limits `mlockall`. |
+| 30 of those tests under ASan and UBSan, and under TSan (likewise) | The first were silent. TSan reported only the inside of GCC 12's `std::atomic<std::shared_ptr>`, which fails 17 of them by the exit status. |
+
+The soak no longer stops the program in the hazard of futexes, as it already did not in the one for private memory. Each stop restarts the waits, which brings their pages
+back, and one run before the fixes therefore found none of them out.
