@@ -545,6 +545,7 @@ before, 38.1 and 38.0 with the kill, and 37.6 with the lock. One more run with t
 | The 40 tests of shared memory, ten times, at load averages of 76 to 90 | All passed. |
 | `soak.py --only cold_shared`, which includes the model in several processes: 315 runs, 303 donors killed, 7,443 pauses | No failure in 12.7 million page-ins. |
 | `bench/engines/postgres 77 20` under 448 MiB, four times, each with a donor killed and about 200 to 350 pauses of donors and the pager | The right digest, and no lost page. |
+| `make bench OPTIONS="postgres --kill-donor"`, on the busy machine | Right outputs. The slowdown was 1.37, and 1.55 with a donor killed. An earlier run, begun at a load average of 77, had 1.73. |
 | Under the hook, with and without a user namespace (before the last fix) | 18 of 23 hazards passed. The rest could not set their scene: the profile denies `vmsplice`, and limits `mlockall`. |
 | 30 of those tests under ASan and UBSan, and under TSan (likewise) | The first were silent. TSan reported only the inside of GCC 12's `std::atomic<std::shared_ptr>`, which fails 17 of them by the exit status. |
 
