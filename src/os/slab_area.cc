@@ -4,8 +4,26 @@
 
 #include "os/direct_io.h"
 
+#ifdef __SANITIZE_THREAD__
+extern "C" void AnnotateIgnoreReadsBegin(const char* file, int line);
+extern "C" void AnnotateIgnoreReadsEnd(const char* file, int line);
+#endif
+
 namespace spillway {
 namespace {
+
+// The event loop may write to a slab while it is being saved, and that part is then saved again.
+// ThreadSanitizer is told so here: it would take minutes to suppress the race address by address.
+std::byte* copy_from_slab(const std::byte* from, size_t size, std::byte* to) {
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsBegin(__FILE__, __LINE__);
+#endif
+  std::byte* const end = std::copy_n(from, size, to);
+#ifdef __SANITIZE_THREAD__
+  AnnotateIgnoreReadsEnd(__FILE__, __LINE__);
+#endif
+  return end;
+}
 
 static_assert(SlotMap::kSegmentSlots * kPageSize == kDiskBufferSize);
 
@@ -69,7 +87,7 @@ Status SlabArea::save_in_place(Extents extents, Bytes memory,
     for (size_t at = run.front().offset; at < run.back().end() && wanted; at += kDiskBufferSize) {
       const MutableBytes copy =
           disk_buffer().first(std::min(kDiskBufferSize, run.back().end() - at));
-      std::copy_n(&memory[at], copy.size(), copy.data());
+      copy_from_slab(&memory[at], copy.size(), copy.data());
       if (wanted) {
         TRY(write_at(place_.file, place_.position + at, copy));
       }
@@ -87,7 +105,7 @@ Status SlabArea::save_gathered(Extents extents, Bytes memory, const std::atomic<
     std::byte* next = disk_buffer().data();
     for (const uint32_t page : write.pages) {
       next = page == SlotMap::kNoPage ? std::fill_n(next, kPageSize, std::byte{0})
-                                      : std::copy_n(&memory[page * kPageSize], kPageSize, next);
+                                      : copy_from_slab(&memory[page * kPageSize], kPageSize, next);
     }
     if (wanted) {
       TRY(write_at(place_.file, position_of_slot(write.first_slot), {disk_buffer().data(), next}));
