@@ -2,29 +2,29 @@
 
 [The benchmark](engine-benchmark.md) showed where commit aa5b859 stood. The pager's [data path](data-path.md), [read-ahead](read-ahead.md) and
 [choice of victims](victims.md) were then rebuilt. This is the result. Every run has two copies, sealing, 10 µs and no local loan, is paired with
-an unconstrained run just before it, and has its output checked. **It is faster and cheaper, and most aims are still missed.**
+an unconstrained run just before it, and has its output checked. **It is faster and cheaper, and most aims are missed.**
 
 ## Against aa5b859
 
-The two builds in turn, three times, on a 32-core EPYC virtual machine (Linux 6.18) that ran nothing else. Slowdowns are of each run; the rest are medians, old → new.
-`make bench OPTIONS="engine --repeats 3 --seed 4111 --against aa5b859"` repeats it.
+The two builds in turn, three times, on a 32-core EPYC virtual machine (Linux 6.18) that ran nothing else. Slowdowns are of each run; the rest are medians, old → new. The last
+row sums the bytes, and takes the geometric mean of all else. `make bench OPTIONS="engine --repeats 3 --seed 8209 --against aa5b859"` repeats it.
 
-| at 20% over | aa5b859 | 77a4a9b | CPU: pager | donors | GiB in | out | donors' disks | µs p50 | p99 |
+| at 20% over | aa5b859 | 51b998b | CPU: pager | donors | GiB in | out | donors' disks | µs p50 | p99 |
 |---|---|---|---|---|---|---|---|---|---|
-| duckdb | 1.95 2.03 1.99 | 1.51 1.51 2.17 | 69% → 25% | 20% → 6% | 9.2 → 5.4 | 9.5 → 2.2 | 12.7 → 3.8 | 139 → 229 | 6,685 → 1,737 |
-| lucene | 1.64 1.53 1.85 | 1.49 1.47 1.18 | 37% → 11% | 15% → 5% | 9.0 → 4.4 | 9.4 → 3.2 | 10.9 → 5.5 | 147 → 262 | 4,588 → 1,409 |
-| polars | 1.40 1.30 1.31 | 1.22 1.12 1.20 | 27% → 21% | 9% → 5% | 4.2 → 4.7 | 4.3 → 1.7 | 6.5 → 3.1 | 229 → 385 | 8,913 → 2,621 |
-| dask | 1.65 1.65 1.87 | 1.55 1.38 1.37 | 48% → 34% | 11% → 5% | 4.9 → 4.5 | 4.8 → 1.4 | 8.4 → 2.7 | 193 → 250 | 4,981 → 2,621 |
-| xgboost | 1.23 1.17 1.23 | 1.14 1.16 1.13 | 8% → 7% | 3% → 3% | 1.9 → 1.6 | 1.5 → 1.3 | 2.4 → 2.6 | 209 → 311 | 12,321 → 4,325 |
-| h2 | 1.89 2.04 1.92 | 1.78 1.52 1.48 | 73% → 37% | 27% → 17% | 12.0 → 9.7 | 12.3 → 7.0 | 17.9 → 13.1 | 84 → 164 | 2,818 → 1,081 |
-| memcached | 1.63 1.62 1.60 | 1.53 1.79 1.79 | 78% → 85% | 42% → 31% | 3.7 → 3.4 | 4.5 → 3.5 | 7.6 → 6.9 | 65 → 113 | 434 → 500 |
-| **geometric mean, or sum** | 1.61 1.59 1.65 | **1.45 1.41 1.44** | 40% → 24% | 14% → 7% | 44.9 → 33.6 | 46.3 → 20.4 | 66.5 → 37.6 | 140 → 229 | 4,131 → 1,690 |
+| duckdb | 2.08 2.19 1.84 | 1.53 1.45 1.46 | 72% → 24% | 22% → 5% | 9.6 → 5.3 | 9.9 → 2.1 | 13.6 → 3.8 | 152 → 250 | 7,078 → 1,769 |
+| lucene | 2.40 2.06 2.22 | 1.89 1.77 1.73 | 85% → 32% | 32% → 13% | 20.7 → 15.8 | 20.9 → 8.7 | 27.9 → 15.5 | 156 → 279 | 6,160 → 1,409 |
+| polars | 1.31 1.35 1.37 | 1.20 1.17 1.15 | 31% → 21% | 10% → 6% | 4.3 → 5.2 | 4.5 → 1.9 | 7.0 → 3.4 | 221 → 369 | 8,258 → 2,294 |
+| dask | 1.73 1.70 1.65 | 1.22 1.27 1.13 | 47% → 19% | 10% → 5% | 4.8 → 5.1 | 4.6 → 1.8 | 7.9 → 3.0 | 176 → 242 | 5,243 → 2,687 |
+| xgboost | 1.16 1.21 1.14 | 1.09 1.11 1.13 | 8% → 7% | 3% → 3% | 2.0 → 1.7 | 1.6 → 1.4 | 2.6 → 2.4 | 197 → 311 | 11,534 → 3,211 |
+| h2 | 1.90 1.92 2.11 | 2.03 1.70 1.61 | 75% → 37% | 27% → 17% | 12.2 → 8.8 | 12.5 → 6.4 | 17.8 → 12.2 | 82 → 111 | 2,621 → 950 |
+| memcached | 1.76 1.89 1.64 | 1.80 2.02 1.74 | 82% → 85% | 45% → 31% | 3.8 → 2.9 | 4.6 → 3.4 | 8.0 → 6.7 | 66 → 100 | 442 → 475 |
+| **geometric mean, or sum** | 1.72 1.73 1.67 | **1.50 1.47 1.40** | 46% → 25% | 16% → 8% | 57.4 → 44.8 | 58.7 → 25.6 | 84.8 → 47.1 | 139 → 215 | 4,254 → 1,558 |
 
-During the new build's third run the machine was short of its host's cores, which probably explains both its 2.17 and its 1.18. Since 77a4a9b, `dask`'s
-[temporaries are left to the kernel](first-touches.md#mappings-that-live-for-a-moment), and [scans look less far](read-ahead.md#how-far-a-scan-looks).
+An earlier comparison, of 77a4a9b, had 1.61 1.59 1.65 → 1.45 1.41 1.44. Its `lucene` peaked at only 3.7 GiB. That has been enlarged since, and now allocates its way through the whole
+heap every second or so while it searches, which makes it much harder for both builds. On the other six, the geometric mean of the medians went from 1.41 to 1.39, and aa5b859's from 1.59 to 1.63.
+So the changes between the two comparisons gained little on this machine, except for `dask`.
 
-**`memcached` got slower,** with as many faults: its median wait rose from 65 to 113 µs. We blamed [less polling](polling.md#programs-with-many-threads). That
-explains the wait, but only about 2% of the time, so the rest is **not explained.**
+SECOND
 
 ## Confined to the job's cores
 
@@ -43,33 +43,35 @@ explains the wait, but only about 2% of the time, so the rest is **not explained
 
 ## The two that were kept aside
 
-Three runs of each build in turn, before either engine had been looked at. `faiss` had an 8-core EPYC shared with its donors, and `rocksdb` the Xeon's other 16 cores.
-
-| | slowdown | on aa5b859 | pager's CPU | on aa5b859 | GiB in | on aa5b859 |
-|---|---|---|---|---|---|---|
-| faiss | 1.27, 1.30, 1.59 | 2.27, 2.39, 2.71 | 27% | 73% | 15.4 | 21.7 |
-| rocksdb | 1.23, 1.32, 1.55 | 1.48, 1.33, 1.19 | 26% | 38% | 3.1 | 3.6 |
-
-`rocksdb` is no faster: it moves less, and faults 30% more often. It spent only 35% of this seed's run above the limit.
+Before either had been looked at, three runs of each build in turn gave `faiss` 1.27, 1.30 and 1.59 against aa5b859's 2.27, 2.39 and 2.71, and `rocksdb` 1.23, 1.32 and 1.55 against 1.48, 1.33
+and 1.19. Both have been used in tuning since. Their latest figures are [with the small programs](#the-small-programs).
 
 ## Slower links, twice the limit, and rivals
 
 These had 8-core EPYC virtual machines, shared by job, pager and donors. **They were very noisy:** an engine's unconstrained time differed up to threefold on one
-machine, so only large differences mean anything. The first two columns, taken in turn, are from a build between ec9ec75 and 71eb181. The others are single runs of 77a4a9b,
-except `h2` at twice the limit, which is the later build's.
+machine, so only large differences mean anything. The first three columns are of 0044762, the first two taken in turn. The others are single runs of 77a4a9b, with the smaller `lucene`.
 
 | | no link modelled | 25 Gbit/s | twice the limit | beside the rivals | swap to disk | zram | zswap |
 |---|---|---|---|---|---|---|---|
-| duckdb | 1.56, 1.69 | 1.64, 1.69 | 2.75 | 1.42 | 1.83 | 1.25 | 1.05 |
-| lucene | 1.46, 1.49 | 1.47, 1.51 | 3.06 | 1.45 | 1.49 | 1.45 | 1.68 |
-| polars | 1.02, 1.06 | 1.11, 1.17 | 1.49 | 1.10 | 2.04 | 1.76 | 1.60 |
-| dask | 1.34, 1.29 | 1.45, 1.28 | 2.06 | 1.63 | 1.92 | 1.06 | 1.15 |
-| xgboost | 1.13, 1.02 | 1.01, 1.31 | 1.14 | 1.14 | 1.52 | 1.27 | 1.34 |
-| h2 | 1.95, 1.82 | 1.94, 2.85 | 6.27, 6.78 | 2.26 | 2.60 | 1.67 | OOM-killed |
-| memcached | 1.49, 2.02 | 1.73, 2.00 | 6.44 | 2.82 | 2.78 | 2.48 | 1.23 |
-| **geometric mean** | 1.42 | 1.53 | 2.8 | | | | |
+| duckdb | 1.52 1.48 1.48 | 1.26 1.64 1.56 | 3.11 3.50 | 1.42 | 1.83 | 1.25 | 1.05 |
+| lucene | 1.84 1.74 2.00 | 1.72 1.67 1.31 | 4.00 4.07 | 1.45 | 1.49 | 1.45 | 1.68 |
+| polars | 0.98 1.12 1.20 | 1.11 1.13 1.26 | 1.75 1.69 | 1.10 | 2.04 | 1.76 | 1.60 |
+| dask | 1.14 1.19 1.12 | 1.32 1.40 1.42 | 1.92 1.67 | 1.63 | 1.92 | 1.06 | 1.15 |
+| xgboost | 0.98 1.07 1.10 | 1.17 1.12 1.05 | 1.34 1.47 | 1.14 | 1.52 | 1.27 | 1.34 |
+| h2 | 1.71 1.91 1.67 | 1.77 1.97 1.83 | 5.38 7.18 | 2.26 | 2.60 | 1.67 | OOM-killed |
+| memcached | 2.06 1.77 1.65 | 1.45 1.76 1.83 | 4.67 6.25 | 2.82 | 2.78 | 2.48 | 1.23 |
+| **geometric mean of the medians** | 1.41 | 1.47 | 2.96 | | | | |
 
-At twice the limit `h2` had 10.71 and 9.16 on aa5b859, and on 77a4a9b it was once cut off at 10. DuckDB left to its own spilling had 1.17 here, and 1.64 on the Xeon.
+DuckDB left to its own spilling had 1.17 here, and 1.64 on the Xeon.
+
+Three changes were each tried at twice the limit. Seconds / GiB in, in single runs, with the smaller `lucene`:
+
+| | aa5b859 | 945d8b4, with slabs leased ahead | and [the cost of making room](read-ahead.md#what-making-room-costs) | and a learned reach | or [compression](compressing-page-outs.md) while page-outs wait |
+|---|---|---|---|---|---|
+| duckdb | cut off at 150 | 72 / 31.4 | 56 / 29.6 | 59 / 28.2 | 61 / 30.1 |
+| lucene | cut off at 150 | 117 / 55.0 | 116 / 51.5 | 126 / 50.5 | 119 / 53.1 |
+
+In the middle column DuckDB's threads were blocked for 142 s, by 301,000 faults, and only 16 s of that was waiting for room. So it is the number of faults that costs.
 
 ## Bulk work
 
@@ -90,63 +92,81 @@ One thread gets 19,000 random faults a second, and eight get 4.2 times that.
 | page in, and page out as much | 15.0, 313 | 17.8, 180 | 23.0, 123 |
 | random faults, eight threads | 72, 69 | 87, 66 | 94, 64 |
 
+**The donors' one shared disk is what makes dirty pages slow, and slower in a large container.** The same with the disks turned off (`--set park_limit=0`), on 2eec528 and 14 cores:
+
+| | GiB/s | share of the bare workers' | the pager's µs a page: 1 GiB | 8 GiB | 32 GiB |
+|---|---|---|---|---|---|
+| fill with zeros, later discard | 5.6 | 73% | | | |
+| page in, and evict as much unchanged | 2.9 | 84% | 9.4 | 9.0 | 9.2 |
+| page in, and page out as much | 1.7 | 82% | 13.8 | 14.6 | 13.2 |
+| random faults, eight threads | | | 70 | 69 | 82 |
+
+That is a control, not the aim: the bare workers save nothing, but Spillway must.
+
 ## The small programs
 
-Three runs of each build in turn, on the noisy 8-core machines, with seed 6173. The last column is the ratio of the median times under the limit.
+Three runs of 501e645 and of aa5b859 in turn, on the noisy 8-core machines, with seed 5303 (`strings`: 51b998b, seed 7207). The last column is the ratio of the median times under the limit.
 
 | at 20% over | slowdown | on aa5b859 | time, new over old |
 |---|---|---|---|
-| sort | 1.30 0.96 1.08 | 1.14 1.17 1.16 | 0.99 |
-| pandas | 1.01 1.17 1.03 | 1.08 1.10 1.16 | 1.01 |
-| sqlite | 0.64 1.18 1.26 | 1.12 1.18 1.21 | 0.97 |
-| matmul | 1.92 1.94 2.16 | 1.91 2.05 2.36 | 1.04 |
-| redis | 1.26 1.01 1.60 | 1.82 1.57 1.46 | 0.78 |
-| **the gentle five** | **1.26** | 1.37 | |
-| jvm | 3.14 3.01 3.54 | 3.24 2.97 3.17 | 1.06 |
-| go | 1.90 1.89 1.84 | 1.51 1.59 1.51 | 1.24 |
-| graph | 1.66 1.46 1.41 | 1.24 1.32 1.49 | 1.08 |
-| hashjoin | 2.29 2.35 2.55 | 2.34 2.34 2.76 | 1.00 |
-| columns | 1.17 1.34 1.33 | 1.75 1.89 1.69 | 0.92 |
-| hotset | 3.48 5.72 5.09 | 3.11 5.14 3.08 | 1.62 |
-| pipeline | 1.39 1.54 1.64 | 1.63 1.45 1.30 | 1.13 |
-| **the hard seven** | **2.15** | 1.97 | |
-| pool | 1.29 1.29 1.35 | 1.44 1.50 1.51 | 0.89 |
-| bgsave | 1.58 1.57 1.50 | 1.14 1.29 1.52 | 1.18 |
-| node | 4.30 4.12 4.84 | 4.56 4.73 4.65 | 0.96 |
-| ledger | 2.26 2.43 2.59 | 3.06 2.62 2.77 | 0.82 |
-| fft | 3.72 3.33 4.27 | 3.86 4.83 5.05 | 0.81 |
-| backprop | 1.15 1.14 1.17 | 1.19 1.10 1.12 | 0.98 |
-| merge | 1.20 1.26 1.96 | 1.20 1.15 1.22 | 1.05 |
-| records | 2.43 1.68 3.77 | 3.15 2.25 1.91 | 1.05 |
-| strings | 8.03 9.47 10.01 | 11.63 10.85 12.04 | 0.92 |
-| **those nine** | **2.40** | 2.53 | |
+| sort | 1.33 1.13 1.21 | 1.13 1.31 1.19 | 0.87 |
+| pandas | 1.07 0.86 1.34 | 1.32 1.23 0.96 | 0.70 |
+| sqlite | 1.22 1.25 1.52 | 1.20 1.11 1.22 | 1.02 |
+| matmul | 1.82 2.20 2.42 | 2.02 2.11 2.50 | 1.09 |
+| redis | 1.63 1.06 1.38 | 1.25 1.86 1.25 | 1.11 |
+| **the gentle five** | **1.37** | 1.36 | |
+| jvm | 2.90 2.96 2.76 | 3.31 2.99 3.07 | 0.94 |
+| go | 1.75 1.54 1.58 | 1.62 1.66 1.78 | 1.15 |
+| graph | 1.03 1.71 2.08 | 1.58 1.70 1.91 | 1.04 |
+| hashjoin | 2.98 2.35 3.04 | 2.29 2.90 3.02 | 1.03 |
+| columns | 1.25 1.50 0.94 | 1.70 1.65 1.36 | 1.01 |
+| hotset | 2.93 3.40 3.42 | 2.97 3.32 2.80 | 1.05 |
+| pipeline | 1.22 1.29 1.33 | 1.42 1.37 1.47 | 0.97 |
+| **the hard seven** | **2.00** | 2.09 | |
+| pool | 1.09 1.43 1.15 | 1.45 1.53 1.45 | 0.93 |
+| bgsave | 1.36 1.36 1.26 | 1.17 1.21 1.20 | 1.07 |
+| node | 3.53 4.00 3.47 | 3.75 6.13 3.19 | 1.23 |
+| ledger | 2.09 2.18 2.50 | 2.62 3.03 3.07 | 0.85 |
+| fft | 3.47 3.61 3.56 | 4.32 4.42 4.26 | 0.81 |
+| backprop | 1.26 1.38 1.83 | 1.38 1.52 1.32 | 1.01 |
+| merge | 1.19 1.54 1.22 | 1.21 1.18 1.22 | 0.99 |
+| records | 2.50 2.86 2.85 | 2.66 3.43 2.90 | 1.05 |
+| strings | 8.81 8.64 10.34 | 8.71 10.07 8.77 | 1.01 |
+| **those nine** | **2.30** | 2.49 | |
+| faiss | 1.35 1.45 1.46 | 2.14 2.06 2.04 | 0.74 |
+| rocksdb | 1.47 1.47 1.51 | 1.50 1.45 1.84 | 0.97 |
 
-Those that got slower fault more: `go` 130,000 to 144,000 times for 69,000 to 87,000, and `bgsave` 23,000 to 31,000 for 11,000 to 16,000. `pipeline` pages in a fifth more.
-`hotset` takes about 400,000 faults in some runs and 750,000 in others, with either build, and the new one drew the second twice.
+- **`go` is slower,** here and in two earlier rounds (1.24 and 1.25). It pages in less, and takes about a fifth more faults. A dozen variants of the policy did not cure that.
+- `node` and `redis` take no more than 5% more faults than before. With seed 7207 their ratios were 0.96 and 1.09.
+- `pipeline` had been slower too, until [the lengths of runs](read-ahead.md#run-lengths) and [polling](polling.md#programs-with-many-threads) were mended.
+- `hotset` takes about 350,000 faults in some runs and 750,000 in others, with either build and under eight variants of the policy. With seed 7207 the new build drew the second three
+  times and the old one never, for a ratio of 1.48. We have not found what decides it.
 
 ## The aims
 
-| aim | | what stands in the way, and what was tried |
-|---|---|---|
-| 1.15 at 20% over, and 1.35 at worst | **Missed:** 1.44, and 1.79 | The engines page in about five times their overrun. Tried: [the data path](data-path.md), [six versions of read-ahead](read-ahead.md), [four of the choice of victims](victims.md), writing out ahead, thread priorities, [huge pages](huge-pages.md). `memcached` misses at random, so only a quicker fault helps it. |
-| Within 0.05 of that at 25 Gbit/s | **Not shown:** 1.53 for 1.42 | Within the noise of those machines. Without one run of `h2` it is 1.46. |
-| 1.8 at twice the limit | **Missed:** 2.8 | `h2` pages in 72 GiB, and `memcached` takes 2.4 million faults. Nothing was tried for this alone. |
-| Beat DuckDB's own spilling, and all swap | **Missed** | It beat swap to disk on six engines. zram and zswap each beat it on at least three. |
-| Pager's CPU 15%, donors' 10% | **Missed:** 24%. **Met:** 7% | The confined runs had 17% and 12%. A page costs 10 µs, and a random fault 70 or more: [see the profile](data-path.md#what-limits-it-now). |
-| 1.35 when confined | **Met:** 1.31 | Single runs, on another machine than the 1.44. |
-| p99 under 1 ms | **Missed** on six: 1.1 to 4.3 ms | Tried: faults first for room, taking over queued batches, short time slices. |
-| Half the bytes paged in | **Missed:** 75% | As for the slowdown. |
-| A third of the bytes to donors' disks | **Missed:** 57% | Page-outs fell to 44%, but [nearly both copies of each are still saved](slow-disks.md). |
-| Bulk rates within 20% | **Missed:** 67 to 80%, 65 to 77%, and 31% | The last is the shared disk's pace. |
-| Five times one thread's faults | **Missed:** 4.2 | Faults are still [read under one lock](data-path.md#what-a-read-of-the-userfaultfd-still-waits-for). |
-| A page's cost does not grow | **Met** for clean pages only | Dirty pages cost half as much again at 32 GiB, and random faults 30% more. We have not found out why. |
-| Small programs: 1.15 and 1.6 | **Missed:** 1.26 and 2.15 | |
-| None over 10% slower | **Missed** on four | `hotset`, `go`, `bgsave` and `pipeline`. Six variants of the policy did not cure `go`. |
-| A smaller `src/pager` | **Missed:** 12,250 lines for 10,200 | It also gained stall reports, totals and local loans. |
+[The profile](first-burst.md#where-duckdbs-threads-wait-now) and [the bound](bound.md#the-engines-at-full-size) behind most rows say the same. With accessed bits, the engines would page in a third
+as much. Without them, the pager finds cold pages by evicting warm ones, and each mistake holds a thread for 100 to 400 µs.
+
+| aim | | what stands in the way | attacks measured |
+|---|---|---|---|
+| 1.15 at 20% over, and 1.35 at worst | **Missed:** 1.47, and 1.80 | As above. `polars`, `dask` and `xgboost` are within 1.35. `memcached`'s 450,000 lone faults would add 3.6 s to each of its four threads even at the floor of 32 µs. | [The data path](data-path.md), [read-ahead](read-ahead.md), [victims](victims.md), writing out ahead, [huge pages](huge-pages.md), [leasing ahead](first-burst.md), [compression](compressing-page-outs.md), [polling](polling.md). |
+| Within 0.05 of that at 25 Gbit/s | **Missed,** within noise: 0.06 | Only `dask` was slower in every run. Its 5 GiB in need the link for 1.7 s, and come in bursts. | Fewer bytes: run lengths, the reach of scans, the cost of making room. |
+| 1.8 at twice the limit | **Missed:** 2.96 | Even LRU leaves `memcached` two million lone misses. | [Three](#slower-links-twice-the-limit-and-rivals). |
+| Beat DuckDB's own spilling, and all swap | **Missed** | It beat swap to disk on six engines; zram and zswap each beat it on at least three. The kernel has accessed bits and no round trip, and these pages [halve under LZ4](compressing-page-outs.md#how-well-they-do). | As for the slowdown. The rivals were not run again. |
+| Pager's CPU 15%, donors' 10% | **Missed:** 25%. **Met:** 8%, before donors polled for longer | A page costs 9 to 14 µs, and a random fault 70. Copying pages in is a quarter of it, and waking threads a fifth. | The data path, huge pages, [mapping slack](first-touches.md#mappings-that-live-for-a-moment), filling further ahead, no pinned handlers (no gain). |
+| 1.35 when confined | **Met:** 1.31 | Single runs of 945d8b4, with the smaller `lucene`, on another machine than the 1.47. | |
+| p99 under 1 ms | **Missed** on five: 1.4 to 3.2 ms | On DuckDB page-ins wait for room only 0.04 s in all. One fault in 40 is on a page that read-ahead has under way, in a window that is 5 ms of work; we take those for the tail. | Faults first for room, taking over queued batches, short time slices, spinning for the turn to read. |
+| Half the bytes paged in | **Missed:** 78% | The bound above. | [Read-ahead](read-ahead.md), [victims](victims.md#at-full-size), a smaller reserve. |
+| A third of the bytes to donors' disks | **Missed:** 56% | Page-outs fell to 44%, and [both copies of each must be saved](slow-disks.md#engines-what-is-saved-is-what-is-stored). | Preferring clean victims, telling donors of freed pages, shorter spells of saving, compression (a third less, and removed). |
+| Bulk rates within 20% | **Missed:** 67 to 80%, 65 to 84%, and 31% | The last is the shared disk's pace: 82% without it. Fills pay for `UFFDIO_COPY` of 32 pages at a time, so that faults can be read between. | The data path, huge pages for first touches, leasing ahead. |
+| Five times one thread's faults | **Missed:** 2.8 to 4.3 | Faults are [read under one lock](data-path.md#what-a-read-of-the-userfaultfd-still-waits-for). Eight threads get 70,000 to 100,000 a second, against 49,000 before. | A mutex for each region, waking no second server, spinning for the turn to read. |
+| A page's cost does not grow | **Met** by the pager, but for random faults (+17% at 32 GiB) | With the shared disk on, dirty pages cost half as much again at 32 GiB. | |
+| Small programs: 1.15 and 1.6 | **Missed:** 1.37 and 2.00 | Under LRU and with a free mechanism, [`hotset` would still have 2.13](bound.md#figures). | As for the slowdown, and [sixty small changes](small-changes.md). |
+| None over 10% slower | **Missed:** `go`; `node`, `redis` and `hotset` in some rounds | [See above](#the-small-programs). | |
+| A smaller `src/pager` | **Missed:** 14,300 lines for 10,200 | It also gained stall reports, totals, local loans, a cap on its CPU and shared memory. | |
 
 ## What we would try next
 
-- **Victims.** [In replays](bound.md), DuckDB's choice of victims costs more than its wasted read-ahead, and random eviction would page in less.
-- **A learned reach for scans.** The shortest [saves a fifth to a half](read-ahead.md#how-far-a-scan-looks) of the bytes on three engines.
-- **Clean victims that need not be moved first,** or more than one helper for a process. Every eviction passes through that one thread.
+- **Accessed bits,** as soon as the kernels that users run offer them to a pager. Nothing else that we measured comes near their factor of three.
 - **A quiet machine with a disk for each donor.** All figures with page-outs in them are partly those of one shared disk.
+- **Discards without events,** by leaving a marker in the page table of each evicted page. No read of the userfaultfd would then stop the copies for an allocator's `madvise`.

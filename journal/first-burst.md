@@ -36,6 +36,7 @@ DuckDB at 20% over, on 14 cores of a Xeon virtual machine whose other cores and 
 | after | 11 | 37 | 27.4 |
 
 What is left of the stretch is the disk: the donors wrote 0.4 to 1.2 GB/s in it. When other work had that disk, the same stretch took 10 s.
+On a machine whose host leaves it its memory there is less to gain: [DuckDB went from 1.51 to 1.46](engines.md#against-aa5b859), which is within its noise.
 
 ## Where DuckDB's threads wait now
 

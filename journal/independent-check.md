@@ -551,3 +551,12 @@ before, 38.1 and 38.0 with the kill, and 37.6 with the lock. One more run with t
 
 The soak no longer stops the program in the hazard of futexes, as it already did not in the one for private memory. Each stop restarts the waits, which brings their pages
 back, and one run before the fixes therefore found none of them out.
+
+## The checkers' own changes to tests
+
+Each was read by somebody who had not written it.
+
+- The vandal in `test_hostile_container.py` runs with `--trust-io-uring`, or it could no longer steal the helper's descriptors. It fails if it cannot, so it attacks as before.
+- The loan tests now grow into all that is offered, and wait for the whole loan before the trouble starts. Their deadlines are unchanged. `idle_on_loan` is an addition.
+- The robust-mutex hazard lost a sleep, which makes it stricter. The soak no longer stops it, as with `futex_on_cold_pages`, and allows lost pages in the three hazards whose right outcome is `SIGBUS`.
+- One filter in `test_attach.py` accepts the level `critical`, at which a kill is now logged. What it asserts is the same.

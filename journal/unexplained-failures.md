@@ -167,3 +167,9 @@ One way to get just that has been found and mended. A forked child is adopted ho
 inherited a userfaultfd. If it called `exec` between that decision and its stop, the new program was adopted in its place, and so
 stayed banned. Under emulation an `exec` takes long enough for that. Adoption now looks again once the process has stopped.
 A new test in `test_attach.py` forces the timing, and failed before. The old failure printed too little to prove that it was this one.
+
+## Agents that fell silent under ThreadSanitizer
+
+A test of the block device failed because two agents answered nothing for 20 s, and four more runs took 36 to 256 s instead of about 25. It looked like a deadlock among the donor's new
+workers. `perf` showed half of all time in the sanitizer's `FindRacyAddress`. The one intended race, between saving a slab and writing to it, was suppressed by name, and the sanitizer
+searches a list of every address at which it has met one. That copy is now hidden from it, and there is no file of suppressions any more. Two runs then took 16 and 17 s.
