@@ -24,7 +24,17 @@ An earlier comparison, of 77a4a9b, had 1.61 1.59 1.65 → 1.45 1.41 1.44. Its `l
 heap every second or so while it searches, which makes it much harder for both builds. On the other six, the geometric mean of the medians went from 1.41 to 1.39, and aa5b859's from 1.59 to 1.63.
 So the changes between the two comparisons gained little on this machine, except for `dask`.
 
-SECOND
+**`memcached` was no faster, and its median wait was longer.** The cause was [less polling](polling.md#programs-with-many-threads), which was mended after that commit. Another such machine
+then compared 06b5737, which also pages shared memory and restricts rings. Its host was short of cores during the first pair.
+
+| | aa5b859 | 06b5737 | seconds under the limit: old | new | µs p50 | donors' CPU |
+|---|---|---|---|---|---|---|
+| duckdb | 1.92 2.03 2.02 | 1.77 1.70 1.49 | 45.8 37.7 39.9 | 34.6 29.5 29.6 | 143 → 188 | 20% → 9% |
+| memcached | 1.40 1.71 1.75 | 1.28 1.79 1.79 | 43.2 44.7 44.3 | 44.8 46.7 52.2 | 65 → 68 | 43% → 57% |
+| postgres | not run | 1.86 1.51 1.35 | | 49.4 40.8 42.7 | 295 | 11% |
+
+So the wait is back to what it was, but `memcached` still takes about 5% longer than on aa5b859, with 7% more faults. Five engines had the same or less time under the limit with shared memory
+and rings as without, in three runs each on the 8-core machines; `dask` took 8% longer, and `memcached`'s machine was too unsteady to tell.
 
 ## Confined to the job's cores
 

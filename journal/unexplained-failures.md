@@ -173,3 +173,13 @@ A new test in `test_attach.py` forces the timing, and failed before. The old fai
 A test of the block device failed because two agents answered nothing for 20 s, and four more runs took 36 to 256 s instead of about 25. It looked like a deadlock among the donor's new
 workers. `perf` showed half of all time in the sanitizer's `FindRacyAddress`. The one intended race, between saving a slab and writing to it, was suppressed by name, and the sanitizer
 searches a list of every address at which it has met one. That copy is now hidden from it, and there is no file of suppressions any more. Two runs then took 16 and 17 s.
+
+## The random model lost pages
+
+**Open.** `test_random_steps_match_the_model[model-8]` ended with `SIGBUS` on b33699f, with seed 856360051. Running `model SEED 144 8 625` under 48 MiB in 8 and then 20 loops at once, on 32
+cores that had other work, gave it twice more in five minutes: with that seed, and with 931383340. No byte was wrong.
+
+The log did not say why a page was lost, so four places that give pages up now warn. The third failure came with `cannot tell whether 0x2000052fe000-0x200005300000 was unmapped`, from
+`RaceEvidence::really_unmapped`: an unmapping was reported, its range was registered again when the pager looked, and no stopped thread showed the call. How it came to that is not known.
+
+In the same run, `test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile` saw 16 more pages leave. It passed 64 runs afterwards, 16 at a time, and the cause is not known.

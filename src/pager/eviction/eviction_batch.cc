@@ -183,6 +183,10 @@ void EvictionBatch::read_staging() {
     left -= lot;
     std::byte* data = evicted_.free_space();
     if (!injected_.read(lot.runs(staging_.start), data)) {
+      if (!space_.process().gone() && !space_.process().is_being_torn_down()) {
+        spdlog::warn("cannot read evicted pages of process {}, so they are lost",
+                     space_.process().pid());
+      }
       return;
     }
     lot.for_each(

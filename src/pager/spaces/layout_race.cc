@@ -1,5 +1,7 @@
 #include "pager/spaces/layout_race.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace spillway::pager {
@@ -126,6 +128,9 @@ void LayoutRace::apply_for_child(PageMap& map, const Layout& child) const {
   }
   for (auto& [range, pages] : arrivals) {
     map.paste(range, std::move(pages));
+  }
+  if (!doubtful.empty() || !ambiguous_.empty()) {
+    spdlog::warn("cannot tell in which order threads moved memory, so some cold pages are lost");
   }
   map.lose(doubtful);
   lose_ambiguous(map);

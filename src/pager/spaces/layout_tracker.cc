@@ -148,6 +148,11 @@ void LayoutTracker::apply_race(RaceEvidence& race, std::vector<Child> children) 
     add_child(std::move(child), std::move(map));
   }
   outcome.apply_to(map_);
+  if (!unknown.empty()) {
+    spdlog::warn(
+        "cannot tell in which order process {} changed its mappings, so {} cold pages are lost",
+        process_.pid(), unknown.size());
+  }
   map_.lose(unknown);
   if (const auto first_move = race.first_move()) {
     trace(*first_move);

@@ -121,7 +121,8 @@ std::vector<Range> RaceEvidence::really_unmapped(Range reported, PageMap& map) {
   for (const Range range : stayed) {
     gone = without(std::move(gone), range);
     if (!after->put_back) {
-      spdlog::debug("cannot tell whether {:#x}-{:#x} was unmapped", range.start, range.end);
+      spdlog::warn("cannot tell whether {:#x}-{:#x} was unmapped, so its cold pages are lost",
+                   range.start, range.end);
       map.lose(map.pages_out(range));
     }
   }
