@@ -560,3 +560,8 @@ Each was read by somebody who had not written it.
 - The loan tests now grow into all that is offered, and wait for the whole loan before the trouble starts. Their deadlines are unchanged. `idle_on_loan` is an addition.
 - The robust-mutex hazard lost a sleep, which makes it stricter. The soak no longer stops it, as with `futex_on_cold_pages`, and allows lost pages in the three hazards whose right outcome is `SIGBUS`.
 - One filter in `test_attach.py` accepts the level `critical`, at which a kill is now logged. What it asserts is the same.
+
+## The audit's loan trials on separate disks
+
+Seeds 41 to 48 on d0d166c, once each, every trial on an 8-core virtual machine of its own. **Seven kept every promise,** 45 and 46 among them: no reclaim took over 1.63 s, and no program over 126 s.
+Seed 41 proves nothing: its one violation was that a program could not be started, for lack of a file on that machine. That does not undo the two failures on a saturated disk.

@@ -182,4 +182,5 @@ cores that had other work, gave it twice more in five minutes: with that seed, a
 The log did not say why a page was lost, so four places that give pages up now warn. The third failure came with `cannot tell whether 0x2000052fe000-0x200005300000 was unmapped`, from
 `RaceEvidence::really_unmapped`: an unmapping was reported, its range was registered again when the pager looked, and no stopped thread showed the call. How it came to that is not known.
 
-In the same run, `test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile` saw 16 more pages leave. It passed 64 runs afterwards, 16 at a time, and the cause is not known.
+In the same run, `test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile` saw 16 more pages leave, and it did so again in the next. It passed 64 runs by itself, 16 at a time.
+A reclaim could still evict after waiting for a slow page-out, in its second batch or behind the lock for thorough reclaim. Both now look at the budget first. That this was the cause is not proved.

@@ -33,7 +33,8 @@ RegionReclaim::RegionReclaim(const PageOutPath& path, const Victim& victim,
       kept_(path.exit_pages.in_region(space_.process().pid(), *injected.helper, base_)) {}
 
 RegionReclaim::Outcome RegionReclaim::run() {
-  if (!look()) {
+  // The caller may have waited behind a slow page-out, and there may be room by now.
+  if (path_.budget.plentiful() || !look()) {
     return {};
   }
   look_at_mappings();
@@ -170,8 +171,8 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   if (!(left - shared_).empty()) {
     left -= evict_batch(left - shared_, EvictionBatch::Grain::kRuns);
   }
-  if (left.empty()) {
-    return pages;
+  if (left.empty() || path_.budget.plentiful()) {
+    return pages - left;
   }
   // A page that has been through a fork cannot move until it has been written to. Whatever still
   // refuses after that is locked, or pinned for I/O.
