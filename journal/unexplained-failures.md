@@ -182,5 +182,8 @@ cores that had other work, gave it twice more in five minutes: with that seed, a
 The log did not say why a page was lost, so four places that give pages up now warn. The third failure came with `cannot tell whether 0x2000052fe000-0x200005300000 was unmapped`, from
 `RaceEvidence::really_unmapped`: an unmapping was reported, its range was registered again when the pager looked, and no stopped thread showed the call. How it came to that is not known.
 
+It may be new. In 28 loops at once on 32 cores, taken in turn, dbff8e0 failed none of 230 runs, and d0d166c two of 254, with those two seeds and that warning. That is too few to be sure. Between those
+commits, shared memory changed how the userfaultfd is read and asked, and first touches began to be filled further ahead.
+
 In the same run, `test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile` saw 16 more pages leave, and it did so again in the next. It passed 64 runs by itself, 16 at a time.
 A reclaim could still evict after waiting for a slow page-out, in its second batch or behind the lock for thorough reclaim. Both now look at the budget first. That this was the cause is not proved.
