@@ -58,7 +58,7 @@ inline constexpr std::array kVolumeFigures = {
     FIGURE(degraded_bytes, kGauge, "Pages with a copy that is gone, damaged, parked or in doubt."),
     FIGURE(makeshift_bytes, kGauge, "Pages placed otherwise than their protection asks."),
     FIGURE(lost_bytes, kGauge, "Pages with too few copies left to be read."),
-    FIGURE(unreachable_bytes, kGauge, "Pages that cannot be read until a silent donor answers."),
+    FIGURE(unreachable_bytes, kGauge, "Pages that cannot be read until an absent donor answers."),
     FIGURE(leased_bytes, kGauge, "Slabs leased from donors."),
     FIGURE(metadata_bytes, kGauge, "Memory for the page table and the maps of the slabs."),
     FIGURE(donors, kGauge, "Donors that hold slabs of this volume."),

@@ -92,6 +92,7 @@ class DonorLink final : private Call::Caller {
   void note_heard();
   void note_answer();
   void note_hang_up();
+  void end_refusal();
   void deliver(DelayLine::Frame frame);
   void finish(const Header& reply, Bytes contents);
   void apply(SlabReport report);

@@ -14,6 +14,8 @@ constexpr Duration kRenewal = 2s;
 constexpr Duration kCallPatience = 4s;
 // A donor that keeps talking is never silent, and could otherwise sit on a request for ever.
 constexpr Duration kRequestPatience = 20s;
+// A call that has not been refused by then has met silence instead.
+constexpr Duration kTimeToRefuse = 1s;
 constexpr unsigned kLongestBackoff = 4;  // In ticks.
 // A call that lasts no longer than this may have been ended by what was asked on it. After a few,
 // asking again at once is of no use.
@@ -60,8 +62,11 @@ void DonorLink::tick() {
     if (awaited_for_) {
       *awaited_for_ += kTick;
     }
+    if (call_ && call_silence_ >= kTimeToRefuse) {
+      end_refusal();
+    }
     suspicion_ = Reach::kStalled;
-    if (reach() == Reach::kSilent && before != Reach::kSilent && !members_.empty()) {
+    if (reach() == Reach::kSilent && before < Reach::kSilent && !members_.empty()) {
       spdlog::warn("{} is silent; protecting its pages elsewhere. Check that host and the network",
                    describe());
     }
@@ -107,12 +112,21 @@ void DonorLink::on_end(const Channel::Ending& ending) {
   } else if (call_->is_welcome()) {
     note_hang_up();
   }
-  if (ending.state == StreamState::kRefused && !std::exchange(refused_, true) &&
-      !members_.empty()) {
+  if (ending.state != StreamState::kRefused) {
+    end_refusal();
+  } else if (!std::exchange(refused_, true) && !members_.empty()) {
     spdlog::warn("{} refuses connections; protecting its pages elsewhere. Is its agent running?",
                  describe());
   }
   disconnect();
+}
+
+// It is no nearer for that, so its repair goes on.
+void DonorLink::end_refusal() {
+  if (std::exchange(refused_, false)) {
+    awaited_for_.reset();
+    silence_ = std::max(silence_, context_.options.repair_after);
+  }
 }
 
 void DonorLink::note_hang_up() {

@@ -262,7 +262,7 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
     const MemberMask remote = stripe.members_where([](Member& one) { return one.link(); });
     const MemberMask local = stripe.members_where([](Member& one) { return !one.link(); });
-    const MemberMask present = stripe.members_where(std::not_fn(&Member::is_gone));
+    const MemberMask left = stripe.members_left();
     const MemberMask answering =
         stripe.members_where([](Member& one) { return one.reach() < Reach::kSilent; });
     stats.stored_bytes += bytes;
@@ -272,9 +272,9 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
         stripe.is_degraded() || stripe.members_where(is_in_doubt) != 0 ? bytes : 0;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =
-        stripe.is_enough(present) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
+        stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;
     stats.lost_bytes += lost;
-    stats.unreachable_bytes += stripe.is_enough(present & answering) ? 0 : bytes - lost;
+    stats.unreachable_bytes += stripe.is_enough(left & answering) ? 0 : bytes - lost;
     stats.metadata_bytes += stripe.memory_bytes();
   });
 }

@@ -38,11 +38,14 @@ struct VolumeOptions {
 
   // A donor that is silent for this long has its share of the pages rebuilt elsewhere.
   Duration repair_after = 3s;
-  // How long a page-in waits for copies that are unreachable but not known to be gone.
-  Duration read_deadline = 10min;
-  // How long page-ins wait for a donor that refuses connections. It has most likely died, but a
-  // firewall looks the same.
-  Duration refusal_grace = 5s;
+  // How long a page-in waits for copies that are unreachable but not known to be gone. Without end
+  // by default: a limit spares a program from hanging on donors that will never return, but kills
+  // it if they were only late. Set one where a failure is better than a wait
+  // (journal/bug-10-safe-pages-given-up.md).
+  Duration read_deadline = Duration::max();
+  // The same for a donor that refuses connections. Its agent is probably down, but may come back
+  // with its slabs, and a firewall looks the same.
+  Duration refusal_grace = Duration::max();
 
   // Called, from the event loop, whenever donors() has changed.
   std::function<void()> on_donors_changed;

@@ -110,6 +110,7 @@ void PageIns::hedge(Batch& batch, Instant now) {
   for (const unsigned i : SetBits(batch.wanted)) {
     Page& page = batch.pages[i];
     if (batch.waited >= context_.options.read_deadline) {
+      note_failure(page, batch.client);
       give_up(batch, i, "no copy could be reached before the deadline");
     } else if (page.asked != 0 && layout_.pages().is_current(page.number, page.write_number)) {
       const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
@@ -167,13 +168,17 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
       add_request(stripe, member, index, location.cell.row);
     }
   } else if (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed))) {
-    note_failure(page, location);
-    give_up(batch, index, "every copy is gone, damaged, or on a donor that refuses connections");
+    note_failure(page, batch.client);
+    give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
   }
 }
 
 // The mover also gives up on pages that are merely out of reach, and those are not noted.
-void PageIns::note_failure(const Page& page, const Layout::Location& location) {
+void PageIns::note_failure(const Page& page, Client client) {
+  if (!layout_.pages().is_current(page.number, page.write_number)) {
+    return;
+  }
+  const Layout::Location location = layout_.find(layout_.pages().find(page.number)->place);
   Stripe& stripe = location.stripe;
   const auto would_do = [&](MemberMask members) {
     return can_read(page, location, members | page.gathered);
@@ -181,8 +186,10 @@ void PageIns::note_failure(const Page& page, const Layout::Location& location) {
   const MemberMask left = stripe.members_left();
   if (left != 0 && !would_do(left & (~page.failed | page.erred))) {
     stripe.note_unreadable(location.cell, Stripe::Outlook::kLost);
-  } else if (!would_do(stripe.members_where(std::not_fn(&Member::is_gone)) & ~page.failed)) {
+  } else if (!would_do(left & ~page.failed)) {
     stripe.note_unreadable(location.cell, Stripe::Outlook::kMayPass);
+  } else if (client == Client::kCaller) {
+    stripe.note_unreadable(location.cell, Stripe::Outlook::kOverdue);
   }
 }
 

@@ -71,7 +71,7 @@ class PageIns {
   void hedge(Batch& batch, Instant now);
   void plan(Batch& batch);
   void plan_page(Batch& batch, unsigned index);
-  static void note_failure(const Page& page, const Layout::Location& location);
+  void note_failure(const Page& page, Client client);
   static bool can_read(const Page& page, const Layout::Location& location, MemberMask from);
   MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable);
   void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row);

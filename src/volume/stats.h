@@ -14,8 +14,8 @@ struct VolumeStats {
   uint64_t disk_bytes = 0;       // With a copy on local disk.
   uint64_t degraded_bytes = 0;   // With a copy that is gone, damaged, parked or not known to exist.
   uint64_t makeshift_bytes = 0;  // Placed otherwise than asked, for lack of hosts, racks or room.
-  uint64_t lost_bytes = 0;       // With too few copies left to be read, unless a donor returns.
-  uint64_t unreachable_bytes = 0;  // Not lost, but too many of their donors have long been silent.
+  uint64_t lost_bytes = 0;       // With too few copies left, or out of reach past a deadline.
+  uint64_t unreachable_bytes = 0;  // Not lost, but too many of their donors are silent or refuse.
 
   uint64_t leased_bytes = 0;    // Of slabs on donors.
   uint64_t metadata_bytes = 0;  // The page table and the maps of the slabs.

@@ -128,6 +128,14 @@ void Stripe::vacate(Cell cell) {
   settle(cell.row);
 }
 
+uint32_t Stripe::unreadable_pages() const {
+  const MemberMask away = members_where([](Member& one) { return one.reach() >= Reach::kStalled; });
+  const bool all_are_back = (away & members_left()) == 0;
+  return std::ranges::count_if(unreadable_, [all_are_back](const auto& entry) {
+    return entry.second != Outlook::kOverdue || !all_are_back;
+  });
+}
+
 bool Stripe::are_all_pages_lost() const {
   const auto is_lost = [](const auto& entry) { return entry.second == Outlook::kLost; };
   return unreadable_.size() == live_pages_ && std::ranges::all_of(unreadable_, is_lost);

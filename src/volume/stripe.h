@@ -90,12 +90,13 @@ class Stripe {
 
   // Why a live cell could not be read.
   enum class Outlook : uint8_t {
-    kMayPass,  // A member that it needs answers with errors, or refuses connections.
+    kOverdue,  // A page-in has failed at its deadline, for want of a member that may return.
+    kMayPass,  // A member that it needs answers with errors.
     kLost,     // Every member that is left has been read, and none has what it should hold.
   };
   void note_unreadable(Cell cell, Outlook outlook) { unreadable_[position_of(cell)] = outlook; }
   void note_read(Cell cell) { unreadable_.erase(position_of(cell)); }
-  uint32_t unreadable_pages() const { return unreadable_.size(); }
+  uint32_t unreadable_pages() const;
   bool are_all_pages_lost() const;
 
   // The page in the first live cell from `cursor` on, moving the cursor past it. It goes row by

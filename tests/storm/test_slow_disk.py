@@ -27,7 +27,8 @@ OVERHEAD = 10 * MIB
     (SLOW, "stays", "paused"), (HUNG, "stays", "paused"),
     (HUNG, "crashes", "answer"), (SLOW, "crashes", "paused")])
 def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
-    all_unsaved = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor="2G", overtime_seconds=0)
+    all_unsaved = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor="2G", overtime_seconds=0,
+                          refusal_grace_seconds=5)
     with Cgroup.create() as cgroup, all_unsaved as cluster:
         borrower, donor, other, *spares = cluster.hosts
         donor.restart(cgroup.wrap([]))

@@ -80,6 +80,7 @@ TEST_F(LastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
   volume_.machine().pause();
   EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
   volume_.machine().resume();
+  cluster_.start(0);  // Until it is back without its copies, they are waited for.
   EXPECT_FALSE(volume_.read_all());
   EXPECT_EQ(volume_.lost_pages(), kPages);
 }

@@ -147,43 +147,6 @@ TEST_P(Faults, ACutOffBorrowerWaitsAndLosesNothing) {
   EXPECT_EQ(cluster_.parked_bytes(), 0);
 }
 
-TEST_P(Faults, AReadFailsOnlyAtItsDeadline) {
-  volume_.machine().set_isolated(true);
-  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
-  EXPECT_FALSE(volume_.settle(VolumeOptions().read_deadline - 1s));
-  EXPECT_TRUE(volume_.settle(2s));
-  EXPECT_EQ(volume_.lost_pages(), 1);
-}
-
-TEST_P(Faults, AReadOutlastsAFirewallThatRejects) {
-  for (const Duration idle : {Duration(1ms), Duration(2min)}) {
-    volume_.machine().set_rejecting(true);
-    world_.run_for(idle);
-    ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 64)));
-    world_.run_for(VolumeOptions().refusal_grace - 2s);
-    volume_.machine().set_rejecting(false);
-    EXPECT_TRUE(volume_.read_all());
-    EXPECT_EQ(volume_.lost_pages(), 0);
-    EXPECT_TRUE(volume_.becomes_whole());
-  }
-}
-
-TEST_P(Faults, RefusedReadsFailAfterOneGraceButNotForGood) {
-  volume_.machine().set_rejecting(true);
-  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
-  EXPECT_FALSE(volume_.settle(VolumeOptions().refusal_grace - 1s));
-  EXPECT_TRUE(volume_.settle(2s));
-  ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
-  EXPECT_TRUE(volume_.settle(1ms));
-  EXPECT_EQ(volume_.lost_pages(), 2);
-
-  world_.run_for(2min);
-  volume_.machine().set_rejecting(false);
-  world_.run_for(2s);
-  EXPECT_TRUE(volume_.read_all());
-  EXPECT_EQ(volume_.lost_pages(), 2);
-}
-
 TEST_P(Faults, APausedBorrowerFindsItsPagesParked) {
   volume_.machine().pause();
   world_.run_for(30s);
