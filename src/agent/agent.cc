@@ -63,8 +63,10 @@ Status Agent::start_discovery() {
 }
 
 Status Agent::start_serving() {
-  roster_.emplace(loop_, system_->environment(), local_loans_,
-                  Path(config_.socket) += ".borrowers");
+  TRY_ASSIGN(records_, BorrowerRecords::open(config_.socket, config_.terms.system.disk_directory,
+                                             fmt::format("{} at {}", config_.donor.site.host,
+                                                         config_.donor.listen.to_string())));
+  roster_.emplace(system_->environment(), local_loans_, *records_);
   membership_.emplace(loop_, config_.membership,
                       Candidate{donor_->address(), config_.donor.site.rack},
                       [this] { publish_terms(); });

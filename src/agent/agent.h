@@ -48,6 +48,7 @@ class Agent {
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Donor> donor_;
   std::optional<OfferKeeper> offer_;
+  std::unique_ptr<BorrowerRecords> records_;
   std::optional<Roster> roster_;
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;

@@ -2,45 +2,84 @@
 
 #include <spdlog/spdlog.h>
 
-#include "os/pidfd.h"
-
 namespace spillway {
 namespace {
 
-// After either of these, the leases see to it.
-constexpr Duration kExitPatience = 30s;
-constexpr Duration kReleaseMessagePatience = 5min;
+constexpr Duration kMessagePatience = 5s;
+constexpr Duration kRestAfterFailure = 2s;
+// A donor that stays away for longer deletes the slabs when it needs their room.
+constexpr Duration kLongestBacklog = 7 * 24h;
+constexpr size_t kMaxBacklog = 4096;
+constexpr size_t kMaxCalls = 128;
 
 }  // namespace
 
-void Reaper::watch_for_exit(pid_t pid, Enrolment enrolment, ClusterSecrets secrets) {
-  Result<Fd> process = open_pidfd(pid);
-  const bool is_gone = !process && process.error().code == ESRCH;
-  if (enrolment.donors.empty() || (!process && !is_gone)) {
-    return;
+Reaper::Reaper(const Environment& env, BorrowerRecords& records, const ClusterSecrets& secrets)
+    : env_(env),
+      records_(records),
+      secrets_(secrets),
+      timer_(env.clock.new_timer([this] { send_some(); })) {}
+
+void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead) {
+  if (dead.donors.empty()) {
+    return records_.remove(key);
   }
-  const auto entry = departed_.insert(departed_.end(), {std::move(enrolment), std::move(secrets)});
-  if (is_gone) {
-    return release_slabs(entry);
+  spdlog::info("borrower {} has exited; telling its {} donors", dead.name, dead.donors.size());
+  const auto volume = std::make_shared<DeadVolume>(
+      DeadVolume{key, dead.credential, env_.clock.now() + kLongestBacklog, dead.donors.size()});
+  for (const Address& donor : dead.donors) {
+    Backlog& backlog = backlogs_[donor];
+    if (backlog.volumes.empty()) {
+      ready_.push_back(donor);
+    }
+    backlog.volumes.push_back(volume);
   }
-  entry->process = *std::move(process);
-  entry->give_up = loop_.new_timer([this, entry] { departed_.erase(entry); });
-  entry->give_up->set(loop_.now() + kExitPatience);
-  if (auto watch = loop_.watch(entry->process.get(), EPOLLIN,
-                               [this, entry](uint32_t) { release_slabs(entry); })) {
-    entry->exit = *std::move(watch);
+  timer_->set_soon();
+}
+
+void Reaper::send_some() {
+  for (; !resting_.empty() && resting_.front().first <= env_.clock.now(); resting_.pop_front()) {
+    ready_.push_back(resting_.front().second);
+  }
+  while (!ready_.empty() && backlogs_.size() - ready_.size() - resting_.size() < kMaxCalls) {
+    const Address donor = ready_.front();
+    ready_.pop_front();
+    Backlog& backlog = backlogs_.at(donor);
+    backlog.message =
+        ReleaseMessage::send(env_, secrets_, backlog.volumes.front()->credential, {donor},
+                             kMessagePatience, [this, donor] { on_message_ended(donor); });
+  }
+  if (!resting_.empty()) {
+    timer_->set_no_later_than(resting_.front().first);
   }
 }
 
-void Reaper::release_slabs(std::list<Departed>::iterator dead) {
-  dead->exit.reset();
-  dead->process.reset();
-  dead->give_up.reset();
-  const Enrolment& volume = dead->enrolment;
-  spdlog::info("borrower {} has exited; telling its {} donors", volume.name, volume.donors.size());
-  dead->release_message =
-      ReleaseMessage::send(env_, dead->secrets, volume.credential, volume.donors,
-                           kReleaseMessagePatience, [this, dead] { departed_.erase(dead); });
+void Reaper::on_message_ended(Address donor) {
+  Backlog& backlog = backlogs_.at(donor);
+  const Instant now = env_.clock.now();
+  const bool confirmed = std::exchange(backlog.message, nullptr)->is_confirmed();
+  if (confirmed) {
+    drop_first(backlog);
+  }
+  while (!confirmed && !backlog.volumes.empty() &&
+         (backlog.volumes.size() > kMaxBacklog || now > backlog.volumes.front()->give_up_at)) {
+    drop_first(backlog);
+  }
+  if (backlog.volumes.empty()) {
+    backlogs_.erase(donor);
+  } else if (confirmed) {
+    ready_.push_back(donor);
+  } else {
+    resting_.emplace_back(now + kRestAfterFailure, donor);
+  }
+  timer_->set_soon();
+}
+
+void Reaper::drop_first(Backlog& backlog) {
+  if (DeadVolume& volume = *backlog.volumes.front(); --volume.donors_left == 0) {
+    records_.remove(volume.key);
+  }
+  backlog.volumes.pop_front();
 }
 
 }  // namespace spillway

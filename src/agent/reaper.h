@@ -1,37 +1,51 @@
 #pragma once
 
-#include <list>
+#include <deque>
+#include <map>
 #include <memory>
 
-#include "control/messages.h"
+#include "agent/borrower_records.h"
 #include "volume/release_message.h"
 
 namespace spillway {
 
-// Has the slabs of this host's dead borrowers deleted at once, instead of parked.
+// Has the slabs of this host's dead borrowers deleted. It repeats each release message until the
+// donor has confirmed it: one that refuses connections may be behind a firewall, or come back with
+// the slabs on its disk.
 class Reaper {
  public:
-  Reaper(EventLoop& loop, const Environment& env) : loop_(loop), env_(env) {}
+  // `secrets` are read anew for each message.
+  Reaper(const Environment& env, BorrowerRecords& records, const ClusterSecrets& secrets);
 
-  // The borrower has hung up. That alone proves nothing, and a release message for a living volume
-  // would destroy its pages, so one is sent only if the process is then seen to exit.
-  void watch_for_exit(pid_t pid, Enrolment enrolment, ClusterSecrets secrets);
+  // The borrower must be certainly dead. Its record is removed when all its donors have been told.
+  void release(const BorrowerRecords::Key& key, const Enrolment& dead);
 
  private:
-  struct Departed {
-    Enrolment enrolment;
-    ClusterSecrets secrets;
-    Fd process;
-    std::unique_ptr<EventLoop::Watch> exit;
-    std::unique_ptr<Timer> give_up;
-    std::unique_ptr<ReleaseMessage> release_message;
+  struct DeadVolume {
+    BorrowerRecords::Key key;
+    VolumeCredential credential;
+    Instant give_up_at;
+    size_t donors_left;
   };
 
-  void release_slabs(std::list<Departed>::iterator dead);
+  // What one donor has yet to be told, one message at a time.
+  struct Backlog {
+    std::deque<std::shared_ptr<DeadVolume>> volumes;
+    std::unique_ptr<ReleaseMessage> message;
+  };
 
-  EventLoop& loop_;
+  void send_some();
+  void on_message_ended(Address donor);
+  void drop_first(Backlog& backlog);
+
   Environment env_;
-  std::list<Departed> departed_;
+  BorrowerRecords& records_;
+  const ClusterSecrets& secrets_;
+  // Each of these donors is ready, resting or being called.
+  std::map<Address, Backlog> backlogs_;
+  std::deque<Address> ready_;
+  std::deque<std::pair<Instant, Address>> resting_;
+  std::unique_ptr<Timer> timer_;
 };
 
 }  // namespace spillway

@@ -1,61 +1,50 @@
 #include "agent/roster.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <sstream>
 
 #include "control/figures.h"
 
 namespace spillway {
 namespace {
 
-// A borrower waits for most of this for a donor that has just gone silent.
+// A borrower waits for most of this for a donor that has just gone silent. One that has lost
+// its agent calls again four times a second.
 constexpr Duration kSurveyPatience = 1s;
-// Borrowers that have lost their agent call again four times a second.
-constexpr Duration kTimeToReturn = 1s;
+constexpr Duration kAbsenceCheckInterval = 50ms;
 // Borrowers come and degrade in crowds; one round of shares serves a whole crowd.
 constexpr Duration kReshareDelay = 50ms;
 
+// Returns whether any was new.
+bool add_donors(std::vector<Address>& donors, const std::vector<Address>& more) {
+  const size_t before = donors.size();
+  donors.insert(donors.end(), more.begin(), more.end());
+  std::ranges::sort(donors);
+  donors.erase(std::unique(donors.begin(), donors.end()), donors.end());
+  return donors.size() != before;
+}
+
 }  // namespace
 
-Roster::Roster(EventLoop& loop, const Environment& env, LocalLoans& loans, Path count_file)
-    : clock_(loop),
+Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records)
+    : clock_(env.clock),
       loans_(loans),
-      count_file_(std::move(count_file)),
-      reaper_(loop, env),
-      reshare_(loop.new_timer([this] { share_repair(); })),
-      survey_end_(loop.new_timer([this] { finish_survey(); })),
-      return_deadline_(loop.new_timer([this] { stop_expecting(); })) {
-  if (const Result<std::string> text = read_file(count_file_)) {
-    std::istringstream(*text) >> expected_;
+      random_(env.random),
+      records_(records),
+      reaper_(env, records, terms_.secrets),
+      reshare_(clock_.new_timer([this] { share_repair(); })),
+      survey_end_(clock_.new_timer([this] { finish_survey(); })),
+      absence_check_(clock_.new_timer([this] { check_absent(); })) {
+  for (const auto& [key, record] : records.load()) {
+    const auto member = members_.insert(
+        members_.end(),
+        {.key = key, .record = record, .id = LocalLoans::Id{admitted_++}, .inherited = true});
+    if (record.loan_bytes != 0 && !record.process.has_exited()) {
+      note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
+    }
   }
-  if (expected_ > 0) {
-    return_deadline_->set(clock_.now() + kTimeToReturn);
-  }
-}
-
-void Roster::note_count() {
-  const size_t count =
-      std::ranges::count_if(members_, [](const Member& member) { return !!member.enrolment; });
-  if (count < expected_) {
-    return;
-  }
-  expected_ = 0;
-  return_deadline_->cancel();
-  // In place, because truncating or replacing a file may wait for the disk.
-  const std::string text = fmt::format("{:<10}\n", count);
-  if (const Result<Fd> file = open_file(count_file_, O_WRONLY | O_CREAT | O_NOFOLLOW)) {
-    std::ignore = ::write(file->get(), text.data(), text.size());
-  }
-  start_survey();
-}
-
-void Roster::stop_expecting() {
-  expected_ = 0;
-  note_count();
+  absence_check_->set_soon();
 }
 
 void Roster::set_terms(Terms terms) {
@@ -69,14 +58,21 @@ void Roster::set_terms(Terms terms) {
 
 // Until it has enrolled, a borrower is blocked on one answer and must hear nothing else.
 void Roster::send_new_terms(Member& member) {
-  if (member.enrolment && std::exchange(member.terms_version, terms_version_) != terms_version_) {
+  if (member.channel && member.record.enrolled &&
+      std::exchange(member.terms_version, terms_version_) != terms_version_) {
     member.channel->send_line(encoded_terms_);
   }
 }
 
 void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
   const auto member = members_.insert(
-      members_.end(), {std::move(channel), pid, terms_version_, LocalLoans::Id{admitted_++}});
+      members_.end(), {.channel = std::move(channel),
+                       .key = fmt::format("{}-{:016x}", pid, random_.draw<uint64_t>()),
+                       .record = {.process = ProcessIdentity::of(pid)},
+                       .id = LocalLoans::Id{admitted_++},
+                       .terms_version = terms_version_});
+  // With the terms it can page out, whether or not this agent lives to hear its enrolment.
+  records_.save_until_reboot(member->key, member->record);
   member->channel->set_receiver(
       [this, member](Result<Message> message) { receive(member, std::move(message)); });
   member->channel->send_line(encoded_terms_);
@@ -86,48 +82,143 @@ void Roster::receive(Members::iterator member, Result<Message> message) {
   if (!message) {
     dismiss(member, message.error());
   } else if (auto* enrolment = std::get_if<Enrolment>(&*message)) {
-    const bool is_new = !std::exchange(member->enrolment, std::move(*enrolment));
-    send_new_terms(*member);
-    if (is_new) {
-      note_count();
-    }
-    reshare_->set_no_later_than(clock_.now() + kReshareDelay);
+    enrol(member, std::move(*enrolment));
   } else if (const auto* stats = std::get_if<VolumeStats>(&*message)) {
     count(*member, *stats);
     settle_question(*member);
-  } else if (const auto* loan = std::get_if<LocalLoan>(&*message); loan && member->enrolment) {
-    member->loan = *loan;
-    loans_.note(member->id, fmt::format("{} (process {})", member->enrolment->name, member->pid),
-                *loan, [member](const LoanGrant& grant) { member->channel->send(grant); });
+  } else if (const auto* loan = std::get_if<LocalLoan>(&*message);
+             loan && member->record.enrolled) {
+    note_loan(member, *loan);
   } else {
     dismiss(member, failure("unexpected message"));
   }
 }
 
+void Roster::enrol(Members::iterator member, Enrolment enrolment) {
+  BorrowerRecord& record = member->record;
+  const bool is_new = !std::exchange(record.enrolled, true);
+  const bool has_new_donors = add_donors(record.enrolment.donors, enrolment.donors);
+  enrolment.donors = std::move(record.enrolment.donors);
+  record.enrolment = std::move(enrolment);
+  if (is_new || has_new_donors) {
+    records_.save(member->key, record);
+  }
+  for (auto next = members_.begin(); is_new && next != members_.end();) {
+    const auto other = next++;
+    const BorrowerRecord& known = other->record;
+    if (other != member &&
+        (known.enrolled ? known.enrolment.credential == record.enrolment.credential
+                        : !other->channel && known.process == record.process)) {
+      take_over(member, other);
+    }
+  }
+  send_new_terms(*member);
+  reshare_->set_no_later_than(clock_.now() + kReshareDelay);
+}
+
+void Roster::take_over(Members::iterator member, Members::iterator absent) {
+  if (absent->loan.held != 0) {
+    note_loan(member, absent->loan);
+  }
+  if (add_donors(member->record.enrolment.donors, absent->record.enrolment.donors)) {
+    records_.save(member->key, member->record);
+  }
+  if (absent->question == Question::kAsked) {
+    member->question = std::exchange(absent->question, Question::kNone);
+    member->channel->send(StatsRequest{});
+  }
+  records_.remove(absent->key);
+  remove(absent);
+}
+
+void Roster::note_loan(Members::iterator member, const LocalLoan& loan) {
+  member->loan = loan;
+  record_loan(*member);
+  const BorrowerRecord& record = member->record;
+  loans_.note(member->id, fmt::format("{} (process {})", record.enrolment.name, record.process.pid),
+              loan, [this, member](const LoanGrant& grant) {
+                if (member->channel) {
+                  // It may have taken the last grant without having said so yet.
+                  member->loan.held = std::max(member->loan.held, member->granted);
+                  member->granted = grant.bytes;
+                  record_loan(*member);
+                  member->channel->send(grant);
+                }
+              });
+}
+
+void Roster::record_loan(Member& member) {
+  const uint64_t most = std::max(member.loan.held, member.granted);
+  if (std::exchange(member.record.loan_bytes, most) != most) {
+    records_.save_until_reboot(member.key, member.record);
+  }
+}
+
 // A pager's own log goes wherever its job's does, which the host's operator may never see.
 void Roster::count(Member& member, const VolumeStats& stats) {
-  if (member.enrolment) {
+  if (member.record.enrolled) {
     add_growth(totals_, member.stats, stats);
     if (member.stats.pages_lost == 0 && stats.pages_lost != 0) {
       spdlog::error(
           "borrower {} (process {}) needed pages that were lost, so its job has probably failed "
           "and must be run again; its own log names the donors that failed",
-          member.enrolment->name, member.pid);
+          member.record.enrolment.name, member.record.process.pid);
     }
   }
   member.stats = stats;
 }
 
+// Hanging up proves nothing, and a release message for a living volume would destroy its pages.
 void Roster::dismiss(Members::iterator member, const Error& why) {
   if (why.code != ECONNRESET) {
-    spdlog::warn("dropping the borrower with process id {}: {}", member->pid, why.message);
-  } else if (member->enrolment) {
-    reaper_.watch_for_exit(member->pid, *std::move(member->enrolment), terms_.secrets);
+    spdlog::warn("dropping the borrower with process id {}: {}", member->record.process.pid,
+                 why.message);
   }
+  if (!member->record.enrolled) {
+    records_.remove(member->key);
+    return remove(member);
+  }
+  member->channel.reset();
+  if (const uint64_t held = member->record.loan_bytes; member->loan != LocalLoan() || held != 0) {
+    member->granted = 0;
+    note_loan(member, {.held = held, .used = member->loan.used});
+  }
+  absence_check_->set_soon();
+  reshare_->set_no_later_than(clock_.now() + kReshareDelay);
+}
+
+void Roster::check_absent() {
+  for (auto next = members_.begin(); next != members_.end();) {
+    const auto member = next++;
+    if (member->channel) {
+      continue;
+    }
+    if (member->record.process.has_exited()) {
+      reap(member);
+    } else {
+      absence_check_->set_no_later_than(clock_.now() + kAbsenceCheckInterval);
+    }
+  }
+}
+
+void Roster::reap(Members::iterator dead) {
+  BorrowerRecord& record = dead->record;
+  if (record.enrolled && !std::exchange(record.exited, true)) {
+    if (dead->inherited) {
+      std::vector<Address> peers(terms_.candidates.size());
+      std::ranges::transform(terms_.candidates, peers.begin(), &Candidate::address);
+      add_donors(record.enrolment.donors, peers);
+    }
+    records_.save_until_reboot(dead->key, record);
+  }
+  reaper_.release(dead->key, record.enrolment);
+  remove(dead);
+}
+
+void Roster::remove(Members::iterator member) {
   settle_question(*member);
   loans_.forget(member->id);
   members_.erase(member);
-  note_count();
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
 }
 
@@ -135,14 +226,14 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
 // at once, as they do when a rack dies.
 void Roster::share_repair() {
   const uint64_t repairing = std::ranges::count_if(members_, [](const Member& member) {
-    return member.enrolment && member.enrolment->repairing;
+    return member.channel && member.record.enrolment.repairing;
   });
   for (Member& member : members_) {
-    if (!member.enrolment) {
+    if (!member.channel || !member.record.enrolled) {
       continue;
     }
     const uint64_t share =
-        terms_.repair_rate / (member.enrolment->repairing ? repairing : members_.size());
+        terms_.repair_rate / (member.record.enrolment.repairing ? repairing : members_.size());
     if (std::exchange(member.repair_share, share) != share) {
       member.channel->send(RepairShare{share});
     }
@@ -155,15 +246,17 @@ void Roster::survey(Surveyed done) {
 }
 
 void Roster::start_survey() {
-  if (expected_ > 0 || survey_end_->is_set() || awaiting_next_survey_.empty()) {
+  if (survey_end_->is_set() || awaiting_next_survey_.empty()) {
     return;
   }
   awaiting_this_survey_ = std::exchange(awaiting_next_survey_, {});
   for (Member& member : members_) {
-    if (member.enrolment && member.question == Question::kNone) {
+    if (member.is_listed() && member.question == Question::kNone) {
       member.question = Question::kAsked;
-      member.channel->send(StatsRequest{});
       ++unanswered_;
+      if (member.channel) {
+        member.channel->send(StatsRequest{});
+      }
     }
   }
   survey_end_->set(clock_.now() + (unanswered_ == 0 ? 0s : kSurveyPatience));
@@ -176,21 +269,24 @@ void Roster::settle_question(Member& member) {
 }
 
 void Roster::finish_survey() {
+  check_absent();
+  survey_end_->cancel();
   std::vector<BorrowerStatus> borrowers;
   for (Member& member : members_) {
     if (member.question == Question::kAsked) {
       member.question = Question::kOverdue;
     }
-    if (member.enrolment) {
-      borrowers.push_back({.pid = member.pid,
-                           .name = member.enrolment->name,
-                           .pod = member.enrolment->pod,
-                           .protection = member.enrolment->protection.to_string(),
-                           .responsive = member.question == Question::kNone,
+    if (member.is_listed()) {
+      const Enrolment& enrolment = member.record.enrolment;
+      borrowers.push_back({.pid = member.record.process.pid,
+                           .name = enrolment.name,
+                           .pod = enrolment.pod,
+                           .protection = enrolment.protection.to_string(),
+                           .responsive = member.channel && member.question == Question::kNone,
                            .volume = member.stats,
                            .loan = member.loan});
       // Nobody knows then whether its copies are still there, nor even how many pages it has.
-      if (!borrowers.back().responsive && !member.enrolment->donors.empty()) {
+      if (!borrowers.back().responsive && (!member.channel || !enrolment.donors.empty())) {
         borrowers.back().volume.degraded_bytes = std::max(member.stats.remote_bytes, kPageSize);
       }
     }

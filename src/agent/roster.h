@@ -14,13 +14,15 @@ namespace spillway {
 
 // This host's own borrowers. It keeps them supplied with the terms, shares the host's repair
 // bandwidth among them, and asks them for their figures when somebody wants to know.
+//
+// A borrower stays on it until its process is seen to have exited, also if it hangs up, or has yet
+// to return from an earlier agent. Meanwhile it is absent: it counts as degraded, and as holding
+// its local loan.
 class Roster {
  public:
   using Surveyed = std::function<void(const std::vector<BorrowerStatus>&)>;
 
-  // `count_file` tells the next agent how many borrowers there were. Its first survey waits a
-  // moment for them, since a host that showed none would seem to have nothing degraded.
-  Roster(EventLoop& loop, const Environment& env, LocalLoans& loans, Path count_file);
+  Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records);
 
   // Must come before the first admit().
   void set_terms(Terms terms);
@@ -39,24 +41,33 @@ class Roster {
   enum class Question : uint8_t { kNone, kAsked, kOverdue };
 
   struct Member {
-    std::unique_ptr<ControlChannel> channel;
-    pid_t pid;
-    uint64_t terms_version;
+    std::unique_ptr<ControlChannel> channel;  // None while it is absent.
+    BorrowerRecords::Key key;
+    BorrowerRecord record;
     LocalLoans::Id id;
-    std::optional<Enrolment> enrolment;
+    uint64_t terms_version = 0;
+    bool inherited = false;  // It may have found donors since its record was written.
+    uint64_t granted = 0;
     VolumeStats stats;
     LocalLoan loan;
     Question question = Question::kNone;
     uint64_t repair_share = 0;
+
+    bool is_listed() const { return record.enrolled || !channel; }
   };
   using Members = std::list<Member>;
 
   void receive(Members::iterator member, Result<Message> message);
+  void enrol(Members::iterator member, Enrolment enrolment);
+  void take_over(Members::iterator member, Members::iterator absent);
+  void note_loan(Members::iterator member, const LocalLoan& loan);
+  void record_loan(Member& member);
   void count(Member& member, const VolumeStats& stats);
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
-  void note_count();
-  void stop_expecting();
+  void check_absent();
+  void reap(Members::iterator dead);
+  void remove(Members::iterator member);
   void share_repair();
   void start_survey();
   void settle_question(Member& member);
@@ -64,9 +75,10 @@ class Roster {
 
   Clock& clock_;
   LocalLoans& loans_;
-  Path count_file_;
-  Reaper reaper_;
+  Random& random_;
+  BorrowerRecords& records_;
   Terms terms_;
+  Reaper reaper_;
   std::string encoded_terms_;
   uint64_t terms_version_ = 0;
   Members members_;
@@ -78,9 +90,7 @@ class Roster {
   std::vector<Surveyed> awaiting_next_survey_;
   size_t unanswered_ = 0;
   std::unique_ptr<Timer> survey_end_;
-
-  size_t expected_ = 0;  // Borrowers of the last agent, until they are back or overdue.
-  std::unique_ptr<Timer> return_deadline_;
+  std::unique_ptr<Timer> absence_check_;
 };
 
 }  // namespace spillway

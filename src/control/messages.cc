@@ -168,6 +168,18 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("repairing", enrolment.repairing);
 }
 
+void describe(BorrowerRecord& record, auto&& field) {
+  field("host", record.host);
+  field("boot", record.process.boot);
+  field("namespaces", record.process.namespaces);
+  field("pid", record.process.pid);
+  field("started", record.process.started);
+  field("enrolled", record.enrolled);
+  describe(record.enrolment, field);
+  field("loan_bytes", record.loan_bytes);
+  field("exited", record.exited);
+}
+
 struct AnyField {
   void operator()(const char* /*name*/, auto& /*member*/) const {}
 };
@@ -284,6 +296,20 @@ Result<Message> decode_message(std::string_view line) {
     return message;
   } catch (const std::exception& error) {
     return failure("bad message: {}", error.what());
+  }
+}
+
+std::string encode_record(const BorrowerRecord& record) {
+  return dump(write(record), -1);
+}
+
+Result<BorrowerRecord> decode_record(std::string_view line) {
+  try {
+    BorrowerRecord record;
+    read(Json::parse(line), record);
+    return record;
+  } catch (const std::exception& error) {
+    return failure("bad record: {}", error.what());
   }
 }
 

@@ -10,6 +10,7 @@
 #include "base/local_loan.h"
 #include "base/pod_container.h"
 #include "donor/donor.h"
+#include "os/process_identity.h"
 #include "os/system_environment.h"
 #include "volume/volume.h"
 
@@ -146,6 +147,20 @@ using Message =
 // One line, with its newline.
 std::string encode_message(const Message& message);
 Result<Message> decode_message(std::string_view line);
+
+// What an agent keeps in a file about one borrower of its host.
+struct BorrowerRecord {
+  std::string host;
+  ProcessIdentity process;
+  bool enrolled = false;
+  Enrolment enrolment;      // With every donor that it has ever had.
+  uint64_t loan_bytes = 0;  // The most that it may be holding of a local loan.
+  bool exited = false;      // If so, its list of donors is complete.
+};
+
+// One line, with its newline.
+std::string encode_record(const BorrowerRecord& record);
+Result<BorrowerRecord> decode_record(std::string_view line);
 
 // For `spillway status --json`.
 std::string to_indented_json(const HostStatus& status);

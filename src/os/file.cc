@@ -2,10 +2,20 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <array>
 
 namespace spillway {
+namespace {
+
+bool is_private_directory(const Path& path) {
+  struct stat found {};
+  return ::lstat(path.c_str(), &found) == 0 && S_ISDIR(found.st_mode) &&
+         found.st_uid == ::geteuid() && (found.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+}  // namespace
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
   Fd file(::open(path.c_str(), flags | O_CLOEXEC, mode));
@@ -66,6 +76,33 @@ Status make_directories(const Path& path) {
     return error_from_errno(problem.value(), fmt::format("create {}", path.string()));
   }
   return {};
+}
+
+Status make_private_directory(const Path& path) {
+  if (is_private_directory(path)) {
+    return {};
+  }
+  TRY(make_directories(std::filesystem::absolute(path).parent_path()));
+  if (::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    return errno_failure("create {}", path.string());
+  }
+  if (!is_private_directory(path)) {
+    return failure("{} is not a directory that only this user can write; remove it", path.string());
+  }
+  return {};
+}
+
+std::vector<Path> files_in_private_directory(const Path& path) {
+  std::vector<Path> files;
+  if (!is_private_directory(path)) {
+    return files;
+  }
+  std::error_code problem;
+  for (std::filesystem::directory_iterator next(path, problem);
+       !problem && next != std::filesystem::directory_iterator(); next.increment(problem)) {
+    files.push_back(next->path());
+  }
+  return files;
 }
 
 Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {

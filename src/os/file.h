@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "os/fd.h"
@@ -31,6 +32,12 @@ Status replace_file(const Path& path, std::string_view contents);
 
 // Creates a directory and its missing parents; one that exists is fine.
 Status make_directories(const Path& path);
+
+// Creates a directory for this user alone. It fails if another user could write to what is there.
+Status make_private_directory(const Path& path);
+
+// None if the directory is missing, or if another user could have put them there.
+std::vector<Path> files_in_private_directory(const Path& path);
 
 // Maps a file of `size` bytes, made of zeros if need be, that other processes map too.
 Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size);

@@ -13,13 +13,16 @@ namespace spillway {
 // parking them. Send one only when the volume's process is known to have exited.
 class ReleaseMessage {
  public:
-  // Keeps trying each donor until it confirms or proves to be gone. Calls `done`, later, when all
+  // Keeps trying each donor until it confirms or refuses the call. Calls `done`, later, when all
   // have or after `patience`; `done` may destroy the message. Destroying it gives up.
   static std::unique_ptr<ReleaseMessage> send(const Environment& env, const ClusterSecrets& secrets,
                                               const VolumeCredential& credential,
                                               const std::vector<Address>& donors, Duration patience,
                                               std::function<void()> done);
   virtual ~ReleaseMessage() = default;
+
+  // Whether every donor has confirmed it.
+  virtual bool is_confirmed() const = 0;
 };
 
 }  // namespace spillway

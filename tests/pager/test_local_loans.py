@@ -250,3 +250,19 @@ def test_an_attached_cgroup_never_keeps_a_loan(cleanup, host):
     puppet.do("check")
     os.kill(pager.pid, signal.SIGKILL)
     wait_until(lambda: limit_of(puppet) == LIMIT, "the watchdog has put the limit back")
+
+
+def test_a_stopped_pagers_loan_is_still_owed_to_the_next_agent(cleanup, host, borrow):
+    container, puppet = borrow(200)
+    os.kill(container.pager.pid, signal.SIGSTOP)
+    cleanup.callback(container.pager.send_signal, signal.SIGCONT)
+    host.restart()
+    assert host.status()["local_lent_bytes"] >= limit_of(puppet) - LIMIT > 0
+    reclaim = subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"])
+    with pytest.raises(subprocess.TimeoutExpired):
+        reclaim.wait(1)
+    container.pager.send_signal(signal.SIGCONT)
+    reclaim.wait(30)
+    wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan is back")
+    assert limit_of(puppet) == LIMIT
+    puppet.do("check")

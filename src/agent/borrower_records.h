@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "control/messages.h"
+#include "os/worker.h"
+
+namespace spillway {
+
+// Keeps a file for each of this host's borrowers, from its first word until its donors have
+// confirmed its death, so that the next agent knows all that this one did.
+//
+// Each is kept twice. The copy beside the control socket is written before anything is done that
+// depends on it, and outlasts the agent. The copy on the disk outlasts a reboot too; a worker
+// writes it, since that disk may hang.
+class BorrowerRecords {
+ public:
+  using Key = std::string;
+
+  // `host` must tell this agent from any other whose disk this could be, or be a copy of.
+  static Result<std::unique_ptr<BorrowerRecords>> open(const Path& socket,
+                                                       const Path& disk_directory,
+                                                       std::string host);
+
+  // What earlier agents of this host have left.
+  std::map<Key, BorrowerRecord> load() const;
+
+  // Failures are logged.
+  void save(const Key& key, BorrowerRecord record);
+  // For a change that does not matter after a reboot.
+  void save_until_reboot(const Key& key, BorrowerRecord record);
+  void remove(const Key& key);
+
+ private:
+  BorrowerRecords(Path runtime, Path durable, std::string host)
+      : runtime_(std::move(runtime)), durable_(std::move(durable)), host_(std::move(host)) {}
+
+  void change_on_disk(const Key& key, std::optional<std::string> text);
+  void write_next_to_disk();
+
+  const Path runtime_;
+  const Path durable_;
+  const std::string host_;
+  bool runtime_fails_ = false;
+  bool disk_fails_ = false;  // The worker's.
+
+  std::mutex mutex_;
+  std::map<Key, std::optional<std::string>> for_disk_;  // No text means removal.
+  Worker worker_{"records"};
+};
+
+}  // namespace spillway

@@ -1,0 +1,72 @@
+#include "os/process_identity.h"
+
+#include <poll.h>
+
+#include <sstream>
+
+#include "os/file.h"
+#include "os/pidfd.h"
+
+namespace spillway {
+namespace {
+
+constexpr int kFieldsBeforeStartTime = 19;  // In /proc/PID/stat, after the command's name.
+
+std::string link_target(const Path& link) {
+  std::error_code absent;
+  return std::filesystem::read_symlink(link, absent);
+}
+
+const ProcessIdentity& own_point_of_view() {
+  static const ProcessIdentity view{
+      .boot = read_file("/proc/sys/kernel/random/boot_id").value_or(""),
+      .namespaces = link_target("/proc/self/ns/pid") + link_target("/proc/self/ns/time")};
+  return view;
+}
+
+uint64_t start_time_of(pid_t pid) {
+  if (link_target("/proc/self") != std::to_string(::getpid())) {
+    return 0;  // This /proc is another PID namespace's.
+  }
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
+  std::string skipped;
+  for (int i = 0; i < kFieldsBeforeStartTime; ++i) {
+    fields >> skipped;
+  }
+  uint64_t started = 0;
+  fields >> started;
+  return started;
+}
+
+}  // namespace
+
+ProcessIdentity ProcessIdentity::of(pid_t pid) {
+  const ProcessIdentity& view = own_point_of_view();
+  return {view.boot, view.namespaces, pid, start_time_of(pid)};
+}
+
+bool ProcessIdentity::is_from_earlier_boot() const {
+  const std::string& this_boot = own_point_of_view().boot;
+  return !boot.empty() && !this_boot.empty() && boot != this_boot;
+}
+
+bool ProcessIdentity::has_exited() const {
+  if (is_from_earlier_boot()) {
+    return true;
+  }
+  if (namespaces != own_point_of_view().namespaces || pid <= 0) {
+    return false;
+  }
+  const Result<Fd> process = open_pidfd(pid);
+  if (!process && process.error().code == ESRCH) {
+    return true;
+  }
+  if (pollfd exit{process ? process->get() : -1, POLLIN, 0}; ::poll(&exit, 1, 0) == 1) {
+    return true;
+  }
+  const uint64_t start_now = start_time_of(pid);
+  return started != 0 && start_now != 0 && start_now != started;
+}
+
+}  // namespace spillway

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string>
+
+namespace spillway {
+
+// Names one process for good, also to a later program and after a reboot.
+struct ProcessIdentity {
+  std::string boot;
+  std::string namespaces;  // The PID and time namespaces in which the next two were read.
+  pid_t pid = 0;
+  uint64_t started = 0;  // In ticks since the boot. Zero if it could not be read.
+
+  static ProcessIdentity of(pid_t pid);
+
+  bool is_from_earlier_boot() const;
+  // True only if that is certain.
+  bool has_exited() const;
+
+  bool operator==(const ProcessIdentity&) const = default;
+};
+
+}  // namespace spillway

@@ -1,0 +1,103 @@
+"""A restarted agent knows all that the last one did about its host's borrowers."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import assert_same
+
+SIZE = 8 * MIB
+SOON = 12  # Seconds, and less than a lease.
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=3, lend="64M", slab="4M")
+
+
+def held_bytes(cluster):
+    return sum(status["lent_bytes"] + status["parked_bytes"]
+               for status in (host.status() for host in cluster.serving()))
+
+
+def records_on_disk(host):
+    return [path for path in (host.directory / "disk" / "enrolments").glob("*") if not path.suffix]
+
+
+def reboot_records(host, **changes):
+    """Leaves of the records what a reboot would."""
+    wait_until(lambda: any(len(json.loads(path.read_text())["donors"]) == 2
+                           for path in records_on_disk(host)), "the record is on the disk")
+    host.kill()
+    shutil.rmtree(host.directory / "agent.sock.enrolments")
+    for path in records_on_disk(host):
+        path.write_text(json.dumps({**json.loads(path.read_text()), "boot": "earlier", **changes}))
+
+
+def test_a_paused_borrower_counts_as_degraded_until_it_returns(cleanup, cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    for _ in range(2):
+        cluster[0].restart()
+        [entry] = cluster[0].status()["borrowers"]
+        assert (entry["pid"], entry["responsive"]) == (device.process.pid, False)
+        assert entry["degraded_bytes"] > 0
+    device.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole")
+    assert len(cluster[0].status()["borrowers"]) == 1
+    assert_same(device.read(), data)
+
+
+@pytest.mark.parametrize("donors_found", ["before", "meanwhile"])
+def test_slabs_are_freed_if_their_borrower_dies_while_the_agent_is_away(cluster, start_device,
+                                                                        donors_found):
+    device = start_device(cluster[0], SIZE)
+    if donors_found == "meanwhile":
+        cluster[0].kill()
+    device.fill()
+    cluster[0].kill()
+    device.kill()
+    assert held_bytes(cluster) > 0
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+    assert cluster[0].status()["borrowers"] == []
+    wait_until(lambda: not records_on_disk(cluster[0]), "the record is gone")
+
+
+def test_slabs_are_freed_after_a_reboot(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    reboot_records(cluster[0])
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
+def test_a_copy_of_another_hosts_disk_frees_nothing(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    reboot_records(cluster[0])
+    shutil.copytree(cluster[0].directory / "disk" / "enrolments",
+                    cluster[1].directory / "disk" / "enrolments")
+    cluster[1].restart()
+    assert cluster[1].status()["borrowers"] == []
+    assert "has exited" not in cluster[1].log.read_text()
+    assert_same(device.read(), data)
+
+
+def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cluster[1].pause()
+    device.kill()
+    wait_until(lambda: cluster[2].lent_bytes() == 0, "the other donor has been told")
+    cluster[0].kill()
+    cluster[1].resume()
+    assert cluster[1].lent_bytes() > 0
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
