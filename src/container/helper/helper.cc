@@ -115,19 +115,33 @@ Status Helper::advise(std::span<const Range> ranges, int advice) {
   return {};
 }
 
-Status Helper::empty_staging(size_t lane) {
-  // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
-  // One is a single page, which needs no full TLB flush.
+// All but the code and the list.
+Range Helper::spare_range() const {
+  return {own_range_.start + helper_code::kListOffset + helper_code::kListBytes, own_range_.end};
+}
+
+Status Helper::begin_staging(size_t lane) {
   const Range all = staging(lane);
   List list(*this);
-  list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED}});
-  list.add({SYS_madvise, {all.start + kPageSize, all.bytes() - kPageSize, MADV_DONTNEED}});
+  list.add({SYS_munlock, {all.start, all.bytes()}});
+  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_READ | PROT_WRITE}});
   return run(list);
 }
 
-Status Helper::unlock_staging() {
-  TRY(run_one({SYS_munlock, {own_range_.start, own_range_.bytes()}}));
-  return {};
+Status Helper::end_staging(size_t lane) {
+  const Range all = staging(lane);
+  List list(*this);
+  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_NONE}});
+  // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
+  // One is a single page, which needs no full TLB flush.
+  list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED_LOCKED}});
+  list.add({SYS_madvise, {all.start + kPageSize, all.bytes() - kPageSize, MADV_DONTNEED_LOCKED}});
+  return run(list);
+}
+
+bool Helper::staging_is_locked(size_t lane) {
+  const auto advised = run_one({SYS_madvise, {staging(lane).start, kPageSize, MADV_COLD}});
+  return !advised && advised.error().code == EINVAL;
 }
 
 Status Helper::protect(Range range, int protection) {
@@ -147,9 +161,8 @@ bool Helper::alive() const {
 
 void Helper::dismiss(int exit_code) {
   // The code and the list have to stay: a thread cannot unmap what it is running.
-  const uintptr_t spare = own_range_.start + helper_code::kListOffset + helper_code::kListBytes;
   List list(*this);
-  list.add({SYS_munmap, {spare, own_range_.end - spare}});
+  list.add({SYS_munmap, {spare_range().start, spare_range().bytes()}});
   list.add({SYS_exit, {static_cast<uint64_t>(exit_code)}});
   (void)run(list);
 }

@@ -40,7 +40,8 @@ class Helper {
   uintptr_t exit_word() const { return exit_word_; }
   // All the memory that it added to the process. Forked children do not inherit it.
   Range own_range() const { return own_range_; }
-  // An empty, aligned 2 MiB of that, into which pages are moved on their way out.
+  // An aligned 2 MiB of that, and a mapping of its own, into which pages are moved on their way
+  // out.
   Range staging(size_t lane) const;
 
   // For setting up. Call them in this order.
@@ -60,9 +61,12 @@ class Helper {
   // These succeed if the helper was there to try; look at the memory to see what happened.
   Status move(std::span<const Move> moves);
   Status advise(std::span<const Range> ranges, int advice);
-  Status empty_staging(size_t lane);
-  // Undoes what mlockall() did to it.
-  Status unlock_staging();
+  // A lane can be reached only from the one call to the other, or mlockall() would fill it. The
+  // first unlocks it: the kernel would move locked pages into a locked mapping. The second empties
+  // it, and must not be called while it is registered.
+  Status begin_staging(size_t lane);
+  Status end_staging(size_t lane);
+  bool staging_is_locked(size_t lane);
 
   Status protect(Range range, int protection);
   Status unmap(Range range);
@@ -91,6 +95,7 @@ class Helper {
   Result<uint64_t> run_one(List& list, const SystemCall& call);
   Result<uint64_t> run_one(const SystemCall& call);
   Status await_done();
+  Range spare_range() const;
 
   pid_t id_ = 0;
   pid_t inner_id_ = 0;

@@ -164,11 +164,17 @@ Status Helper::start(Tracee& thread) {
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_DONTFORK}});
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_NOHUGEPAGE}});
   first.add({SYS_munlock, {own_range_.start, own_range_.bytes()}});
+  // After mlockall(MCL_FUTURE), it has been filled.
+  first.add({SYS_madvise, {spare_range().start, spare_range().bytes(), MADV_DONTNEED}});
   for (size_t lane = 0; lane < kStagingLanes; ++lane) {
+    // Or else registering it would split a mapping, which fails at vm.max_map_count.
+    const uint64_t unlike_its_neighbours = lane % 2 == 0 ? MADV_RANDOM : MADV_SEQUENTIAL;
+    first.add({SYS_madvise, {staging(lane).start, staging(lane).bytes(), unlike_its_neighbours}});
     // Leaves a page table behind, which at the limit there would be no memory for.
     first.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_POPULATE_WRITE}});
     first.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_DONTNEED}});
   }
+  first.add({SYS_mprotect, {spare_range().start, spare_range().bytes(), PROT_NONE}});
   return run(first);
 }
 

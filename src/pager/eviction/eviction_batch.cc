@@ -15,14 +15,14 @@ constexpr size_t kPagesReadAtOnce = 32;
 
 PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
   move_to_staging(pages, grain);
-  if (moved_.empty() && !reference_check_) {
-    return {};
-  }
-  if (!reference_check_) {
+  if (!moved_.empty() && !reference_check_) {
     read_staging();
     publish();
   }
-  (void)injected_.helper->empty_staging(lane_);
+  (void)injected_.helper->end_staging(lane_);
+  if (moved_.empty() && !reference_check_) {
+    return {};
+  }
   path_.budget.measure();
   page_out();
   return moved_;
@@ -31,16 +31,23 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
 void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   const std::lock_guard reservation(*injected_.helper);
   const PageSet kept = path_.exit_pages.in_region(space_.process().pid(), *injected_.helper, base_);
-  const bool staging_is_empty = look_at_staging() && moved_.empty();
-  moved_ = {};
-  // A move's destination must be registered. It is unregistered again before it is emptied, since
-  // that would raise an event.
-  registered_ = staging_is_empty && space_.process().uffd().register_missing_only(staging_);
-  if (registered_ && (may_be_held_by_plain_references(space_.process().pid()) ||
-                      !try_beside_faults(pages - kept, grain))) {
+  if (open_staging() && (may_be_held_by_plain_references(space_.process().pid()) ||
+                         !try_beside_faults(pages - kept, grain))) {
     move_exclusively(pages - kept, grain);
   }
   end_move();
+  took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);
+}
+
+// A move's destination must be registered. Since the pager serves no fault there, nothing but a
+// move can then put a page in, so it is looked at only afterwards. It is unregistered again before
+// it is emptied, since that would raise an event.
+bool EvictionBatch::open_staging() {
+  registered_ = injected_.helper->begin_staging(lane_) &&
+                space_.process().uffd().register_missing_only(staging_);
+  const bool empty = registered_ && look_at_staging() && moved_.empty();
+  moved_ = {};
+  return empty;
 }
 
 // False if the layout is changing, which only an exclusive lock can wait out.

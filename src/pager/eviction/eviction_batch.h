@@ -37,10 +37,13 @@ class EvictionBatch {
 
   // Evicts what it can of `pages`, and returns those. Takes the locks that it needs. Call it once.
   PageSet run(const PageSet& pages, Grain grain);
+  // Whether mlockall() came just as the pages were moving, so that they must be fetched back.
+  bool took_locked_pages() const { return took_locked_pages_; }
 
  private:
   // The first step: the pages leave the program's reach, and the page map records that.
   void move_to_staging(const PageSet& pages, Grain grain);
+  bool open_staging();
   bool try_beside_faults(const PageSet& pages, Grain grain);
   void move_exclusively(const PageSet& pages, Grain grain);
   std::vector<Range> safe_to_move(const Region& region, const PageSet& pages) const;
@@ -66,6 +69,7 @@ class EvictionBatch {
 
   bool registered_ = false;  // Whether the staging area is registered.
   PageSet moved_;
+  bool took_locked_pages_ = false;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
   EvictedPages evicted_{path_, buffer_};
 };

@@ -98,6 +98,7 @@ RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane
       victim.thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
   const auto injected = victim.space->process().injected();
   const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
+  fetch_back(page_in_, victim.space, victim.base, outcome.locked);
   fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected->helper);
   return outcome;
 }

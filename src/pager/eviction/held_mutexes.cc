@@ -3,6 +3,27 @@
 #include "pager/faults/page_installer.h"
 
 namespace spillway::pager {
+namespace {
+
+void install_at_once(const PageInPath& path, std::span<Transfer> transfers) {
+  PageInstaller installer(path);
+  for (Transfer& transfer : transfers) {
+    transfer.holds_up_eviction = true;
+    installer.install(transfer, 0s);
+    PageInstaller::wake(transfer);
+  }
+}
+
+}  // namespace
+
+void fetch_back(const PageInPath& path, const SpaceRegistry::Pointer& space, uintptr_t base,
+                const PageSet& pages) {
+  if (!pages.empty()) {
+    std::vector<Transfer> transfers;
+    claim_pages_out(space, base, pages, path.backing.slots(), transfers);
+    install_at_once(path, transfers);
+  }
+}
 
 void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
                         const SpaceRegistry::Pointer& space, const Helper& helper) {
@@ -16,13 +37,10 @@ void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
     if (transfers.empty()) {
       return;
     }
-    PageInstaller installer(path);
-    for (Transfer& transfer : transfers) {
+    for (const Transfer& transfer : transfers) {
       tried[transfer.base] |= transfer.pages;
-      transfer.holds_up_eviction = true;
-      installer.install(transfer, 0s);
-      PageInstaller::wake(transfer);
     }
+    install_at_once(path, transfers);
   }
 }
 

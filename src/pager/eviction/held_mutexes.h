@@ -6,6 +6,11 @@
 
 namespace spillway::pager {
 
+// Pages in those of `pages` that are out, whether or not there is room. Call it without the
+// LayoutLock.
+void fetch_back(const PageInPath& path, const SpaceRegistry::Pointer& space, uintptr_t base,
+                const PageSet& pages);
+
 // Pages in the robust mutexes that the process holds (see ExitPages). None is evicted knowingly,
 // but a thread can lock one just before its page is moved. Call it after each RegionReclaim,
 // without the LayoutLock.

@@ -69,7 +69,7 @@ RegionReclaim::Outcome RegionReclaim::run() {
       resident_.size(), shared_.size(), (unwritable_ & resident_).size(), discard_pending_.size(),
       chosen.size(), evicted.size());
   remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
-  return {evicted.size(), !(evicted & shared_).empty()};
+  return {evicted.size(), !(evicted & shared_).empty(), locked_};
 }
 
 // Brings the region's hints up to date. False if there is nothing to evict.
@@ -165,7 +165,10 @@ PageSet RegionReclaim::choose() {
 
 PageSet RegionReclaim::evict(const PageSet& pages) {
   const auto evict_batch = [&](const PageSet& some, EvictionBatch::Grain grain) {
-    return EvictionBatch(path_, space_, injected_, base_, lane_).run(some, grain);
+    EvictionBatch batch(path_, space_, injected_, base_, lane_);
+    const PageSet evicted = batch.run(some, grain);
+    locked_ |= batch.took_locked_pages() ? evicted : PageSet();
+    return evicted;
   };
   PageSet left = pages;
   if (!(left - shared_).empty()) {
@@ -177,8 +180,6 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   // A page that has been through a fork cannot move until it has been written to. Whatever still
   // refuses after that is locked, or pinned for I/O.
   const PageSet unmoved = left & (look() ? resident_ - discard_pending_ : PageSet());
-  (void)injected_.helper->unlock_staging();
-  (void)injected_.helper->empty_staging(lane_.number);
   (void)injected_.helper->advise(unmoved.runs(base_), MADV_POPULATE_WRITE);
   for (const auto grain : {EvictionBatch::Grain::kRuns, EvictionBatch::Grain::kSinglePages}) {
     if (!(left & unmoved).empty()) {

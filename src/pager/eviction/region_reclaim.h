@@ -12,6 +12,7 @@ class RegionReclaim {
   struct Outcome {
     size_t evicted = 0;
     bool some_were_shared = false;
+    PageSet locked;  // Evicted just as the program locked them. The caller must fetch them back.
   };
 
   RegionReclaim(const PageOutPath& path, const Victim& victim, const InjectedContext& injected,
@@ -39,6 +40,7 @@ class RegionReclaim {
   PageSet resident_;  // The same without the zero page.
   PageSet kept_;      // Never to be evicted.
   PageSet shared_;    // With another process, since a fork.
+  PageSet locked_;
   PageSet discard_pending_;
   PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
   std::vector<Mapping> unwritable_mappings_;

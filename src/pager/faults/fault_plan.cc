@@ -162,6 +162,12 @@ std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space
                                         const Userfaultfd::Fault& fault,
                                         const std::optional<FetchPolicy::Conditions>& conditions,
                                         Slots& slots, const SharedObjects& objects) {
+  // A page that was put into a staging area would be taken for an evicted one. The thread, which
+  // may be in mlockall(), is woken when the move has ended.
+  if (const auto injected = space->process().injected();
+      injected && injected->helper->own_range().contains(fault.page)) {
+    return std::nullopt;
+  }
   const std::shared_lock layout(space->layout_lock());
   auto shared = objects.empty() ? nullptr : route_fault(objects, space, fault.page);
   if (!shared) {

@@ -1,0 +1,65 @@
+// mlockall() reaches every mapping of a process, the pager's own among them.
+
+#include <poll.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <random>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+HAZARD(all_is_locked_during_evictions) {
+  const Pipe go;
+  const pid_t rival = in_child([&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    Pages pages = Pages::map(limit_pages());
+    for (pollfd done{go.reading_end(), POLLIN}; poll(&done, 1, 0) == 0;) {
+      pages.write_all();
+    }
+  });
+  Pages pages = Pages::map(limit_pages() / 4);
+  size_t were_out = 0;
+  std::minstd_rand random(fresh_tag());
+  for (const auto until = Clock::now() + std::chrono::seconds(8); Clock::now() < until;) {
+    pages.write_all();
+    while (pages.pages_out() < pages.count() / 2 && Clock::now() < until) {
+      usleep(1000);
+    }
+    // So that regions which are partly out are being evicted from.
+    for (size_t visit = 0; visit < pages.count() / 16; ++visit) {
+      pages.check(random() % pages.count());
+    }
+    usleep(random() % 20'000);
+    were_out += pages.pages_out();
+    SYS(mlockall(MCL_CURRENT));
+    pages.check_all();
+    SYS(munlockall());
+  }
+  go.post();
+  join_child(rival);
+  expect_were_out(were_out, 1);
+}
+
+HAZARD(pages_that_are_locked_on_fault_stay) {
+  Pages locked = Pages::map(limit_pages() / 8);
+  locked.write_all();
+  press_on_memory();
+  SYS(mlockall(MCL_CURRENT | MCL_ONFAULT));
+  locked.write_all();
+  Pages pages = spilled();
+  for (int round = 0; round < 3; ++round) {
+    spill(pages);
+  }
+  EXPECT(locked.pages_out() == 0, "{} locked pages were taken away", locked.pages_out());
+  locked.check_all();
+}
+
+}  // namespace
+}  // namespace programs
