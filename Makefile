@@ -6,8 +6,8 @@ IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb image test-package \
-	test-kubernetes audit demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks bench-loans \
-	bench-storms sim-chaos sim-fleet format clean
+	test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
+	bench-loans bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -46,6 +46,10 @@ audit: all
 	@$(INSTALL) workloads test
 	@ninja -C build model puppet hazards
 	@$(PYTHON) -m audit $(OPTIONS)
+
+promises: all
+	@$(INSTALL) test promises
+	@$(PYTHON) -m promises $(OPTIONS)
 
 deb:
 	@$(INSTALL) build deb

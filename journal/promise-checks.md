@@ -1,0 +1,88 @@
+# Checks of the promises
+
+Every run of `make promises`, failed ones too, against [the list](../docs/promises.md). The checker and
+the list were written by people who wrote none of Spillway's code. The numbers in brackets are bugs.
+
+## Before the checker was part of the project
+
+Five whole runs on b583d3d, whose seeds were not recorded here, broke these:
+
+| in | promises |
+|---|---|
+| all five | B1, B2, B3, B5, B6, B7, S3, F1, F2, F3, F9, G2, G4, L2 |
+| four | L1 |
+| one | S1 and F5, in a storm on busy cores; G1, after a reset and a partition |
+
+## b583d3d, seed 6101
+
+The first 25 scenarios, on four cores that other runs shared, at loads of 22 to 79. The judge caught its
+18 planted errors. **34 promises held and 16 were broken.**
+
+| broken | by |
+|---|---|
+| B1, G2 | `SIGBUS` after a failed `MAP_FIXED`, in a fork beside `MREMAP_DONTUNMAP`, and under a debugger (7, 25) |
+| B1, G4 | `SIGBUS` in shared memory after `process_madvise` (9) |
+| B1, F1 | `EIO` after a reset and then a partition (10) |
+| B2, G4 | Zeros through `map_files` (29) |
+| B3 | Two reclaims of a storm took 2.01 and 2.36 s, on busy cores (20) |
+| B3, L2 | Loans were late with a stopped pager, and on a disk that had turned slow (58) |
+| B5 | Slabs stayed whenever the release message was missed (57) |
+| B6 | A reclaim, and then one crash (12) |
+| B7 | `/proc/PID/mem`, `mremap` of a mended mapping, a memfd, io_uring under `attach` (59, 62) |
+| S3, F2, F3 | Both copies in one rack, at 0 degraded (6) |
+| F3 | A paused borrower and a new agent (5), but see below |
+| F9 | Reclaims on disks that had just turned slow (21) |
+| F11 | The check's own fault: see below |
+| L1 | 499 pages left before the loan came (58) |
+
+### Checks that were wrong
+
+Each was replaced by one at least as strict, after that run.
+
+| check | what was wrong | now |
+|---|---|---|
+| S2 and F8 (bytes on disk), F3 (a new agent) | They read the status's `totals`, which has only counters. The first two could not fail, and the third could not pass. | They add up the host's borrowers. |
+| F11 | It asked before the broken disk had been written to. The first failed save did set `disk_unfit`. | A volume writes there first. |
+| `lost_bytes` | It was excused for 15 s after a reset, which was bug 10. | It is never excused. `known_gone` demands that reads end once every copy is known to be gone. |
+| `beyond`, `figures` | They took a restart for the loss of what a donor had on disk, which was bug 23. | The donor comes back with an empty disk. |
+| A call that fails | It counted against B7 alone. | Also against the promise that its program tests. |
+
+## b583d3d, seed 6102
+
+The 19 scenarios that were added for the known bugs' triggers, to see that they can fail. **12 held and 21
+were broken;** the rest were not exercised.
+
+| broken | by |
+|---|---|
+| B2, G14 | Wrong bytes in a child that left the cgroup (3) |
+| B2, B7 | Stale bytes in a pipe after `vmsplice` (27) |
+| B1, G2 | `SIGBUS` in `realloc` beside discards (7) |
+| B1, F1, G1 | A firewall that rejects, and a long silence (10, 22) |
+| B1, B6, F2 | Bytes altered in flight (19) |
+| B1, F1, F5, F9 | Reclaims on a donor that stalls, or whose disk others use (20) |
+| B3, F16 | Logs that nobody reads (11) |
+| B3, X5 | A lingering socket (17) |
+| B3, S1 | A donor with no descriptor to spare (46) |
+| B4 | A hung local disk (47) |
+| B7 | Locked pages left (2); `pagemap` (28); a hardened service (38); the cache of file names (41); futexes (43); an exit word (50); a fork that must fail (53); a short `recvmsg` and a user namespace (59) |
+| S3, F2, F5 | One rack and the local disk full (6) |
+| F14 | A limit on the size of files (24) |
+| M6 | A rolling restart beside a paused borrower (5) |
+| N3 | 64 departed clients (55) |
+| L3 | A loan across a restart of the agent (31) |
+
+Not every trigger showed its bug in that run: those of 1, 4, 34, 37, 39, 40, 42, 48 and 61 did not, nor did the zeros
+of 2. Most are races. The checker has no trigger for a hostile container (13 to 16, 18, 32, 33, 35, 36), for another kernel or cgroup
+version (8, 54), or for 30, 44, 45, 51, 52, 56 and 60. Only their own tests show those.
+
+## Searching for more
+
+Scenarios run singly, with seeds 1, 2 and 7. The first four are now part of the checker.
+
+| commit | scenario | result |
+|---|---|---|
+| b583d3d | `full_copy_on_write_disks` | F1 and F9 broken in 2 runs of 2, and B3 in one (71). On ext4 and XFS they held. |
+| b583d3d | `damage_then_reclaim` | F2 and B6 broken in 2 of 2 (72). |
+| b583d3d | `no_threads` | F14 broken in 2 of 2 (73). |
+| 1bad410 | `rest_goes_on` | F4 broken (81). It held on b583d3d, before reads waited without a deadline. |
+| b583d3d | Ten clusters with odd slabs, codes, leases and quotas, under the faults of `disturb` and a loss | All held. |

@@ -1,0 +1,447 @@
+"""Holds one scenario's record against the promises. It reads only files, and never runs Spillway."""
+import json
+import math
+import operator
+from collections import Counter, defaultdict
+
+import numpy
+
+M, CELL, SIGBUS, EFAULT = 1 << 20, 16, 7, 14
+RELATIONS = {
+    "==": operator.eq,
+    "!=": operator.ne,
+    "in": lambda a, b: a in b,
+    ">": lambda a, b: a is not None and a > b,
+    "<=": lambda a, b: a is not None and a <= b,
+}
+SURVIVES = {
+    "2": (1, 2),
+    "3": (2, 2),
+    "4+2": (2, 3),
+}  # Any so many donors; or a rack, of at least so many.
+
+
+class Record:
+    def __init__(self, folder):
+        lines = lambda path: path.read_text(errors="replace").splitlines()
+        self.name = folder.name
+        self.events = sorted(map(json.loads, lines(folder / "events")), key=lambda e: e["t"])
+        self.requests = {path.stem: lines(path) for path in folder.glob("*.nbd")}
+        self.outputs = {
+            path.stem: [json.loads(line) for line in lines(path)] for path in folder.glob("*.out")
+        }
+        self.reports = {
+            path.stem: json.loads(path.read_text() or "{}") for path in folder.glob("*.report")
+        }
+        self.logs = {path.stem: lines(path) for path in folder.glob("*.log")}
+
+    def of(self, *kinds, **fields):
+        return [
+            e
+            for e in self.events
+            if e["e"] in kinds and all(e.get(k) == v for k, v in fields.items())
+        ]
+
+
+class Verdicts:
+    def __init__(self):
+        self.checks, self.breaches, self.scenario = Counter(), defaultdict(list), None
+
+    def add(self, promises, held, breach="", count=1):
+        for promise in promises:
+            self.checks[promise] += count
+            if not held:
+                self.breaches[promise].append((self.scenario, breach))
+
+
+def in_force(record, borrower, figures):
+    """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so.
+
+    Faults add up until a status that was asked for after them has said that the volume is whole.
+    """
+    racks = {e["host"]: e["rack"] for e in record.of("host")}
+    (most, racks_needed), name = SURVIVES[borrower["protection"]], borrower["name"]
+    allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
+    lost, reclaimed, drained, slow, last_fault = set(), set(), set(), set(), 0
+    wholes = [
+        {"e": "whole", "t": status["done"], "asked": status["t"]}
+        for status, own in figures
+        if own["responsive"] and not own["degraded_bytes"]
+    ]
+    timeline = [(0, {"B1"})]
+    for e in sorted(
+        record.of(
+            "loss",
+            "reclaim",
+            "raw reclaim",
+            "drain",
+            "offer",
+            "fault",
+            "over",
+            "storm",
+            "full",
+            "missed",
+            "let go",
+            "rewritten",
+        )
+        + wholes,
+        key=lambda e: e["t"],
+    ):
+        kind, hosts = e["e"], set()
+        if e["t"] < borrower["t"]:
+            continue
+        if kind == "whole" and e["asked"] > last_fault:
+            lost, reclaimed = set(), set()
+        elif kind == "let go" and e["name"] == name:
+            return timeline + [(e["t"], {"G8"})]
+        elif kind == "rewritten" and name in e["names"]:
+            return timeline + [(e["t"], {"F4"})]
+        elif kind == "drain" and not e["status"]:
+            drained.add(e["host"])
+        elif kind == "offer":
+            drained.discard(e["host"])
+        elif kind in ("fault", "over") and e["kind"] == "slow disk":
+            (slow.add if kind == "fault" else slow.discard)(e["who"])
+        elif kind == "fault" and e["kind"] not in ("loss", "crowded cores"):
+            tried.add("F1")
+        elif kind in ("reclaim", "raw reclaim") and e["host"] != borrower["host"]:
+            reclaimed.add(e["host"])
+            tried.add("F9")
+            last_fault = max(last_fault, e["t"] + e["seconds"])
+            if e["host"] in slow:  # The documents count that as a loss.
+                allowed -= {"F1", "F2"}
+        elif kind == "loss":
+            tried |= {"M2"} if drained & set(e["hosts"]) else set()
+            hosts = set(e["hosts"]) - drained - {borrower["host"]}
+        tried |= {"storm": {"S1"}, "full": {"B4"}, "missed": {"M4"}}.get(kind, set())
+        if hosts:
+            lost |= hosts
+            last_fault = max(last_fault, e["done"])
+            tried |= {"F2", "B6"} | (
+                {"S3"} if len(lost) > 1 and len({racks[h] for h in lost}) == 1 else set()
+            )
+            allowed -= {"F1", "F9"} | ({"B6"} if len(lost) > 1 else set())
+            gone = lost | reclaimed
+            if len(gone) > most and not (
+                len({racks[h] for h in gone}) == 1 and borrower["racks"] >= racks_needed
+            ):
+                allowed -= {"F2", "S3", "M2", "M4", "B4", "S1"}
+        if len(lost | reclaimed) > 1:
+            allowed.discard("B1")
+        timeline.append((e["t"], allowed & tried))
+    return timeline
+
+
+class Client:
+    """What is common to devices and programs."""
+
+    def __init__(self, record, verdicts, borrower, figures, calms):
+        self.record, self.verdicts, self.borrower, self.name = (
+            record,
+            verdicts,
+            borrower,
+            borrower["name"],
+        )
+        self.timeline, self.calms = in_force(record, borrower, figures), calms
+        self.times = numpy.array([t for t, _ in self.timeline])
+        self.end = next(iter(record.of("end", name=self.name)), None)
+        self.label = f"{self.name} ({borrower['protection']})"
+        for status, own in figures:
+            if own["lost_bytes"]:
+                verdicts.add(self.promises(status["done"]), False, f"{self.label} shows lost_bytes")
+
+    def promises(self, t):
+        return self.timeline[self.times.searchsorted(t, "right") - 1][1]
+
+    def waited(self, began, ended):
+        if ended - began > 10:
+            stuck = max((min(ended, to) - max(began, since) for since, to in self.calms), default=0)
+            self.verdicts.add(
+                ["F5"], stuck <= 10, f"{self.label} is stuck for {stuck:.0f} s with no fault"
+            )
+
+
+class DeviceClient(Client):
+    def judge(self):
+        """A write W is stale at a cell if another took effect there that began after W was answered.
+
+        Time is the line number. `floor` has, for each cell, when the latest such write began, and
+        `zeroed` when the last trim was answered.
+        """
+        floor = numpy.zeros(self.borrower["size"] // CELL, numpy.int32)
+        zeroed, writes, pending, errors = floor.copy(), {}, {}, []
+        for line, text in enumerate(self.record.requests.get(self.name, []), 1):
+            sign, number, t, *rest = text.split()
+            number, t = int(number), float(t)
+            if sign == "!":
+                self.verdicts.add(
+                    ["F14"], bool(self.record.of("death", name=self.name)), f"{self.label} hangs up"
+                )
+            elif sign == ">":
+                cells = slice(int(rest[1]) // CELL, (int(rest[1]) + int(rest[2])) // CELL)
+                pending[number] = (
+                    rest[0],
+                    cells,
+                    line,
+                    t,
+                    floor[cells].copy() if rest[0] == "R" else None,
+                )
+                if rest[0] == "W":
+                    writes[number] = [line, math.inf, cells]
+            else:
+                kind, cells, began, sent, floor_then = pending.pop(number)
+                self.waited(sent, t)
+                error = int(rest[0])
+                errors += [t] if error else []
+                self.verdicts.add(
+                    self.promises(t), not error, f"{self.label} answers errno {error}"
+                )
+                if kind == "W":
+                    writes[number][1] = line
+                elif kind == "T":
+                    zeroed[cells] = line
+                if kind != "R" and not error:
+                    numpy.maximum(floor[cells], began, out=floor[cells])
+                elif not error:
+                    wrong = self.wrong(
+                        rest[1:], cells.start, floor_then, floor, zeroed, writes, pending
+                    )
+                    self.verdicts.add(
+                        ["B2"], not wrong, f"{self.label} reads {wrong} in line {line}"
+                    )
+        for _, _, _, sent, _ in pending.values() if self.end else ():
+            self.verdicts.add(
+                self.promises(sent) | {"F5"}, False, f"{self.label} never answers a request"
+            )
+        for swept in self.record.of("swept", name=self.name):
+            if any(swept["t"] - 1 < t < swept["t"] for t in errors):
+                self.verdicts.add(
+                    ["F6"],
+                    swept["lost_bytes"] > 0,
+                    f"{self.label} fails reads but shows no lost_bytes",
+                )
+        if self.end:
+            self.verdicts.add(
+                ["F14"], self.end["status"] is None, f"{self.label} ends with {self.end['status']}"
+            )
+
+    @staticmethod
+    def wrong(runs, first, floor_then, floor, zeroed, writes, pending):
+        at = first
+        for run in runs:
+            count, writer = map(int, run.split(":"))
+            cells, then = slice(at, at + count), floor_then[at - first : at - first + count]
+            if writer == 0:
+                stale = zeroed[cells] < then
+                for kind, trim, *_ in pending.values():
+                    if kind == "T":
+                        stale[max(trim.start - at, 0) : max(trim.stop - at, 0)] = False
+                if stale.any():
+                    return "zeros"
+            elif (
+                writer not in writes
+                or not writes[writer][2].start <= at <= writes[writer][2].stop - count
+            ):
+                return "foreign bytes"
+            elif writes[writer][1] < then.max():
+                return "a stale write"
+            else:
+                numpy.maximum(floor[cells], writes[writer][0], out=floor[cells])
+            at += count
+        return None
+
+
+class ProgramClient(Client):
+    def judge(self):
+        add, own, label = self.verdicts.add, {self.borrower["promise"]}, self.label
+        events, report = self.record.outputs[self.name], self.record.reports.get(self.name, {})
+        last, failed = {}, False
+        for e in events:
+            promises = self.promises(e["t"])
+            if e["e"] == "checked":
+                before = last.get(e["worker"], {"t": e["t"], "pages": 0})
+                self.waited(before["t"], e["t"])
+                if report.get("paged_in_bytes", 1):
+                    add(promises | own | {"B2", "B7"}, True, count=e["pages"] - before["pages"])
+                last[e["worker"]] = e
+            elif e["e"] == "wrong":
+                add(
+                    {"B2"} | own, False, f"{label} reads {e['got']} for {e['want']} in {e['doing']}"
+                )
+            elif (
+                e["e"] == "signal"
+                and e["number"] == SIGBUS
+                or e.get("errno") == EFAULT
+                and report.get("lost_pages")
+            ):
+                add(
+                    promises and promises | own,
+                    False,
+                    f"{label} gets {'EFAULT' if 'errno' in e else 'SIGBUS'} in {e['doing']}",
+                )
+                if report and "errno" not in e:
+                    add(
+                        ["G12"],
+                        report["lost_pages"] > 0,
+                        f"{label} got SIGBUS, but lost_pages is 0",
+                    )
+            elif e["e"] in ("signal", "refused"):
+                what = (
+                    f"errno {e['errno']} from {e['call']}"
+                    if "errno" in e
+                    else f"signal {e['number']}"
+                )
+                paused = any(f["t"] < e["t"] for f in self.record.of("fault", who=self.name))
+                add(
+                    own | {"B7"},
+                    False,
+                    f"{label} gets {what} in {e['doing']}"
+                    + (", its pager having been paused" if paused else ""),
+                )
+            failed |= e["e"] in ("wrong", "signal", "refused")
+        if not self.end:
+            return
+        status = self.end["status"]
+        if not failed and status in (-SIGBUS, 128 + SIGBUS):
+            promises = self.promises(self.end["t"])
+            add(promises and promises | own, False, f"{label} dies of SIGBUS")
+        elif not failed:
+            why = next(
+                (
+                    line.split(": ", 1)[-1]
+                    for line in self.record.logs[self.name]
+                    if "killing" in line
+                ),
+                "",
+            )
+            add(
+                own | {"B7"},
+                status == 0,
+                f"{label} hangs" if status is None else f"{label} ends with {status}. {why[:120]}",
+            )
+        if report and status is not None:
+            add(
+                ["G12"],
+                report["exit_status"] == (128 - status if status < 0 else status),
+                f"{label} ended with {status}, not as reported",
+            )
+        limit = max(
+            [self.borrower["limit"]] + [e["bytes"] for e in self.record.of("limit", name=self.name)]
+        )
+        if self.end["peak"] and not self.record.of("loans"):
+            add(
+                ["G6"],
+                self.end["peak"] <= limit + 8 * M,
+                f"{label} had {self.end['peak'] / M:.0f} MiB resident",
+            )
+
+
+def judge_reclaims(record, add):
+    for e in record.of("reclaim"):
+        before, after = e["before"], e["after"]
+        if not before["lent_bytes"] + before["local_lent_bytes"]:
+            continue
+        left = (
+            after["lent_bytes"] + after["local_lent_bytes"]
+            if e["all"]
+            else after["lent_bytes"] - after["offer_bytes"]
+        )
+        add(
+            ["B3"]
+            + ["L2"] * bool(before["local_lent_bytes"])
+            + ["S1"] * (before["volumes"] >= 500),
+            e["seconds"] <= 2 and not e["status"] and left <= 0,
+            f"{e['host']} takes {e['seconds']:.2f} s and is {max(left, 0) // M} MiB short, at load {e['load']:.0f}: {e['said'].strip()[:120]}",
+        )
+        add(
+            ["F10"],
+            e["resident"] <= after["lent_bytes"] + 64 * M,
+            f"{e['host']} still has {e['resident'] // M} MiB resident",
+        )
+
+
+def judge_statuses(record, add):
+    settings = {e["host"]: e["settings"] for e in record.of("host")}
+    homes = {e["name"]: e["host"] for e in record.of("borrower")}
+    unsound = {e["who"] for e in record.of("fault") if e["kind"] in ("slow disk", "broken disk")}
+    offers, held = Counter(), defaultdict(set)
+    deaths = {e["name"]: e for e in record.of("death")}
+    for e in record.of("status", "offer"):
+        host = e["host"]
+        if e["e"] == "offer":
+            offers[host] = max(offers[host], e["bytes"])
+            continue
+        own = settings[host]
+        add(["F13"], e["lent_bytes"] <= offers[host], f"{host} lends more than it ever offered")
+        add(
+            ["F13"],
+            all(homes.get(t["name"]) != host for t in e["tenants"]),
+            f"{host} lends to its own borrower",
+        )
+        add(
+            ["F13"],
+            all(b["disk_bytes"] <= own.get("disk_limit", math.inf) for b in e["borrowers"]),
+            f"{host} is past disk_limit",
+        )
+        if e["reclaims"] and host not in unsound:
+            add(["F9"], not e["dropped_bytes"], f"{host} has dropped slabs, with a sound disk")
+        if "lend_locally" in own:
+            add(
+                ["L1"], e["local_lent_bytes"] <= own["lend_locally"], f"{host} is past lend_locally"
+            )
+        tenants = {t["name"]: t for t in e["tenants"]}
+        held[host] |= set(tenants)
+        for name in deaths if held[host] else ():
+            if e["t"] > deaths[name]["t"] + 30:
+                lent, parked = (
+                    tenants.get(name, {}).get(key, 0) // M for key in ("lent_bytes", "parked_bytes")
+                )
+                disk = (
+                    "failed"
+                    if host in unsound
+                    else "no"
+                    if own.get("park_limit") == 0
+                    else "a sound"
+                )
+                add(
+                    ["B5"],
+                    not lent + parked,
+                    f"{deaths[name]['how']}: a donor with {disk} disk keeps {lent} MiB in memory and {parked} on disk",
+                )
+
+
+def judge(record, verdicts):
+    verdicts.scenario, add = record.name, verdicts.add
+    faults, finish = [e["t"] for e in record.of("fault")], record.events[-1]["t"]
+    calms = [(e["t"], min([t for t in faults if t > e["t"]] + [finish])) for e in record.of("calm")]
+    figures = defaultdict(list)
+    for status in record.of("status"):
+        for own in status["borrowers"]:
+            figures[own["name"]].append((status, own))
+    for borrower in record.of("borrower"):
+        name = borrower["name"]
+        client = (DeviceClient if "size" in borrower else ProgramClient)(
+            record, verdicts, borrower, figures[name], calms
+        )
+        client.judge()
+        for since, to in calms[1:]:
+            seen = [
+                (s["t"] - since, own["degraded_bytes"])
+                for s, own in figures[name]
+                if since < s["t"] < to
+            ]
+            if seen and client.promises(since):
+                first = next((t for t, degraded in seen if not degraded), seen[-1][0])
+                add(["F5"], first <= 30, f"{client.label} is still degraded after {first:.0f} s")
+    judge_reclaims(record, add)
+    judge_statuses(record, add)
+    for e in record.of("drain", status=0):
+        add(["M1"], not e["holds"], f"{e['host']} holds {e['holds']} bytes after its drain")
+    for e in record.of("agent"):
+        add(["F14"], e["status"] is None, f"the agent of {e['host']} ends with {e['status']}")
+    for e in record.of("saw"):
+        add(
+            [e["promise"]],
+            RELATIONS[e["relation"]](e["got"], e["want"]),
+            f"{e['what']}: {e['got']!r}, which should be {e['relation']} {e['want']!r}",
+        )

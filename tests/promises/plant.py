@@ -1,0 +1,122 @@
+"""Proves that the judge can fail: each error, planted in the record of `smoke`, must break its promise."""
+import copy
+
+from .judge import M, Record, Verdicts, judge
+
+
+def requests(record):
+    return max(record.requests.values(), key=len)
+
+
+def answer_last_sweep(record, how):
+    """Replaces the reply to the last sweep's first read, of pages that have been rewritten many times."""
+    lines = requests(record)
+    at = max(i for i, line in enumerate(lines) if line.endswith(f" R 0 {M // 4}")) + 1
+    lines[at] = " ".join(lines[at].split()[:3] + [how])
+
+
+def program_says(record, **event):
+    events = next(iter(record.outputs.values()))
+    events.append({"t": events[-1]["t"], "doing": "touch", **event})
+
+
+def forget_a_write(record):
+    """The very first write is acknowledged, and then a read that follows at once gets zeros."""
+    requests(record)[2:2] = ["> 1 1.0 R 0 16", "< 1 1.0 0 1:0"]
+
+
+def read_new_then_old(record):
+    """While a write is under way, one read sees it, and a later one does not."""
+    old = requests(record)[0].split()[1]
+    requests(record)[2:2] = [
+        "> 1 1.0 W 0 16",
+        "> 2 1.0 R 0 16",
+        "< 2 1.0 0 1:1",
+        "> 3 1.0 R 0 16",
+        f"< 3 1.0 0 1:{old}",
+        "< 1 1.0 0",
+    ]
+
+
+def keep_dead_slabs(record):
+    death = record.of("death")[0]
+    status = next(
+        e for e in record.of("status") if any(t["name"] == death["name"] for t in e["tenants"])
+    )
+    record.events.append({**status, "t": death["t"] + 31})
+
+
+def never_repair(record):
+    status = copy.deepcopy(record.of("status", host="host0")[-1])
+    status["borrowers"][0]["degraded_bytes"] = M
+    t = record.events[-1]["t"]
+    record.events += [
+        {"e": "calm", "t": t + 1},
+        {**status, "t": t + 33},
+        {"e": "finished", "t": t + 34},
+    ]
+
+
+PLANTS = [
+    (
+        "B2",
+        "a stale write",
+        lambda r: answer_last_sweep(r, f"0 {M // 64}:{requests(r)[0].split()[1]}"),
+    ),
+    (
+        "B2",
+        "a misplaced write",
+        lambda r: answer_last_sweep(r, f"0 {M // 64}:{requests(r)[2].split()[1]}"),
+    ),
+    ("B2", "foreign bytes", lambda r: answer_last_sweep(r, f"0 {M // 64}:-1")),
+    ("B2", "a forgotten write", forget_a_write),
+    ("B2", "new, then old", read_new_then_old),
+    ("B2", "a program's wrong word", lambda r: program_says(r, e="wrong", got="0", want="1")),
+    ("B1", "EIO", lambda r: answer_last_sweep(r, "5")),
+    ("F2", "SIGBUS", lambda r: program_says(r, e="signal", number=7)),
+    (
+        "B7",
+        "a program that is killed",
+        lambda r: r.of("end", name=next(iter(r.outputs)))[0].update(status=137),
+    ),
+    ("B3", "a late reclaim", lambda r: r.of("reclaim")[0].update(seconds=2.1)),
+    ("B3", "a short reclaim", lambda r: r.of("reclaim")[0]["after"].update(lent_bytes=M)),
+    ("F10", "memory that is not given back", lambda r: r.of("reclaim")[0].update(resident=99 * M)),
+    ("B5", "slabs that stay", keep_dead_slabs),
+    ("F5", "no repair", never_repair),
+    ("F5", "a request that hangs", lambda r: requests(r).pop()),
+    ("F14", "an agent's crash", lambda r: r.of("agent")[0].update(status=-11)),
+    ("M1", "an early drain", lambda r: r.of("drain")[0].update(status=0, holds=M)),
+    (
+        "F3",
+        "a figure that lies",
+        lambda r: r.events.append(
+            {
+                "e": "saw",
+                "t": r.events[-1]["t"],
+                "promise": "F3",
+                "what": "",
+                "got": 0,
+                "relation": ">",
+                "want": 0,
+            }
+        ),
+    ),
+]
+
+
+def missed(folder):
+    """The planted errors that the judge does not catch."""
+
+    def breaches(change):
+        record, verdicts = Record(folder), Verdicts()
+        change(record)
+        judge(record, verdicts)
+        return verdicts.breaches
+
+    sound = breaches(lambda record: None)
+    return [
+        name
+        for promise, name, change in PLANTS
+        if len(breaches(change)[promise]) <= len(sound[promise])
+    ]

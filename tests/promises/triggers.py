@@ -1,0 +1,367 @@
+"""The requests and faults behind bugs that Spillway has had, which random mixes seldom meet."""
+import contextlib
+import os
+import struct
+from subprocess import DEVNULL
+from time import sleep
+
+from .nbd_rules import READ, TRIM, WRITE, Connection
+from .rig import M, Device, Host, Program, own_cgroup, shell, together, until, within
+from .scenarios import hold, in_all, lend_at_home
+
+
+def calls(rig):
+    """Calls that have met bugs in the pager. No host fails."""
+    rig.cluster([0, 1, 2, 3])
+    rig.log("fault", kind="crowded cores")
+    os.environ["OUTER_CGROUP_PROCS"] = str(own_cgroup("memory") / "cgroup.procs")
+    for name, promise in map(str.split, shell(rig.tools / "calls").stdout.splitlines()):
+        command = [rig.tools / "calls", name, rig.seed]
+        shell(*command)  # The control.
+        options = ["--total", "128M"] if name.endswith("within_total") else []
+        Program(rig, name, command=command, promise=promise, options=options)
+        if len(rig.borrowers) % 4 == 0:
+            together(Program.finish, rig.borrowers[-4:])
+
+
+def paused_pager(rig):
+    """A pager is paused again and again while its program moves cold memory."""
+    rig.cluster([0, 1, 2, 3])
+    command = [rig.tools / "calls", "realloc_in_threads", rig.seed]
+    program = Program(rig, "realloc", command=command, promise="G2")
+    sleep(2)
+    for _ in range(10):
+        hold(0.2, program.paused())
+        sleep(0.1)
+
+
+def rolling_restart(rig):
+    """Each agent restarts, with no drain, once all show 0 degraded. One borrower is paused."""
+    home, _ = rig.cluster([0, 1, 2])
+    disk = Device(rig, 16 * M).do("fill")
+    whole = lambda: not any(in_all(h.status(), "degraded_bytes") for h in rig.hosts)
+    with disk.paused():
+        for host in rig.hosts:
+            host.restart(empty_disk=host is not home)
+            if not until(whole, 3):
+                break
+    replies = Connection(disk).pipeline([(READ, at * M, M, b"") for at in range(16)])
+    rig.saw("M6", "reads that fail afterwards", sum(bool(error) for error, _ in replies), "==", 0)
+
+
+def full_rack(rig):
+    """One of two racks is full, and so is the borrower's disk. The other rack dies."""
+    _, donors = rig.cluster([0, 1, 1, 2, 2], disk_limit=0)
+    together(lambda h: h.lend(0), donors[2:])
+    disk = Device(rig, 16 * M).begin("fill")
+    until(lambda: disk.client.poll() is not None, 8)
+    disk.figures()
+    rig.lose(donors[:2])
+    together(lambda h: h.start(empty_disk=True), donors[:2])
+    rig.settle()
+
+
+def rejected(rig):
+    """A firewall rejects every connection to both holders for 12 s."""
+    _, donors = rig.cluster([0, 1, 2])
+    disk = Device(rig, 8 * M).do("fill").begin("mix")
+    Program(rig, "heap")
+    with donors[0].cut("resetting"), donors[1].cut("resetting"):
+        sleep(12)
+        disk.figures()
+    rig.settle()
+
+
+def known_gone(rig):
+    """Both holders die, and come back empty after 8 s. Reads that waited must then end, and fail."""
+    _, donors = rig.cluster([0, 1, 2])
+    disk = Device(rig, 8 * M).do("fill")
+    rig.lose(donors)
+    disk.begin("sweep")
+    sleep(8)
+    together(lambda h: h.start(empty_disk=True), donors)
+    ended = until(lambda: disk.client.poll() is not None, 10)
+    rig.saw(
+        "F4", "a sweep ends within 10 s of all copies being known to be gone", ended, "==", True
+    )
+    rig.log("swept", name=disk.name, lost_bytes=disk.wait().do("sweep").figures()["lost_bytes"])
+    disk.do("fill")
+    rig.log("rewritten", names=[disk.name])
+
+
+def rest_goes_on(rig):
+    """Both holders of some pages die for good, and a client that has asked for those leaves."""
+    _, donors = rig.cluster([0, 1, 2, 3, 4], slab=2 * M)
+    together(lambda h: h.lend(0), donors[2:])
+    disk = Device(rig, 8 * M)
+    client = Connection(disk)
+    client.pipeline([(WRITE, 0, 4 * M, b"a" * 4 * M)])
+    together(Host.lend, donors[2:])
+    rig.lose(donors[:2])
+    client.pipeline([(WRITE, 4 * M, 4 * M, b"b" * 4 * M)])
+    for page in range(64):
+        client.send(page, READ, page * 4096, 4096)
+    sleep(7)
+    client.close()
+    for what, request in [
+        ("a read of a page with both copies", (READ, 5 * M, 4096, b"")),
+        ("a write over a whole page that has none", (WRITE, 0, 4096, b"c" * 4096)),
+    ]:
+        newcomer, error = Connection(disk), None
+        newcomer.socket.settimeout(10)
+        with contextlib.suppress(TimeoutError):
+            ((error, _),) = newcomer.pipeline([request])
+        rig.saw("F4", f"the errno of {what}", error, "==", 0)
+
+
+def damage_then_reclaim(rig):
+    """One holder's memory is spoiled, and before any read has shown that, the other reclaims."""
+    rig.cluster([0, 1, 2, 3], slab=8 * M)
+    disk = Device(rig, 8 * M).do("fill")
+    rig.whole()
+    spoiled, sound = rig.holders(disk)[:2]
+    spoiled.damage({})
+    sound.reclaim()
+    sleep(3)
+
+
+def full_copy_on_write_disks(rig):
+    """Both holders' disks, on btrfs, are filled by others. Then both reclaim."""
+    _, donors = rig.cluster([0, 1, 2], slab=32 * M)
+    for host in donors:
+        shell("truncate", "--size=400M", host.folder / "image")
+        shell("mkfs.btrfs", host.folder / "image")
+        shell("mount", "-o", "loop", host.folder / "image", host.disk)
+        host.restart()
+    disk = Device(rig, 64 * M).do("fill").do("fill").begin("mix")
+    sleep(0.3)
+    disk.wait()
+    rig.whole()
+    rig.log("fault", kind="full disk")
+    for host in donors:
+        shell("sh", "-c", "! dd if=/dev/zero of=junk bs=64k oflag=direct", cwd=host.disk)
+    with disk.paused():
+        together(Host.reclaim, donors)
+    together(Host.lend, donors)
+
+
+def no_threads(rig):
+    """A device may start no more threads by the time that it first needs its disk."""
+    _, donors = rig.cluster([0, 1, 2])
+    pids = own_cgroup("pids") / "device"
+    pids.mkdir()
+    Device(rig, 16 * M, under=within(pids)).do("fill")
+    (pids / "pids.max").write_text((pids / "pids.current").read_text())
+    together(Host.reclaim, donors)
+    sleep(2)
+
+
+def fast_clock(rig):
+    return ["env", f"LD_PRELOAD={rig.tools / 'fast_clock'}", "CLOCK_FACTOR=100"]
+
+
+def long_silence(rig):
+    """By clocks that run 100 times as fast, a partition lasts 20 minutes and a pause 70."""
+    _, donors = rig.cluster([0, 1, 2])
+    disk = Device(rig, 4 * M, under=fast_clock(rig)).do("fill")
+    with donors[0].cut("inbound", "outbound"), donors[1].cut("inbound", "outbound"):
+        disk.begin("sweep")
+        sleep(12)
+    rig.finish()
+    _, donors = rig.cluster([0, 1, 2])
+    for host in donors:
+        host.under = fast_clock(rig)
+        host.restart()
+    hold(42, Device(rig, 4 * M).do("fill").paused())
+
+
+def garbled(rig):
+    """Bytes change on their way to both holders, in a way that TCP does not notice."""
+    _, donors = rig.cluster([0, 1, 2])
+    disk = Device(rig, 32 * M)
+    with donors[0].cut("garbling"), donors[1].cut("garbling"):
+        disk.begin("fill")
+        until(lambda: disk.client.poll() is not None, 10)
+    disk.wait()
+    if rig.whole():
+        donors[0].restart(empty_disk=True)
+
+
+def flapping(rig):
+    """A holder's connections are reset twice a second. The others must take its place."""
+    rig.cluster([0, 1, 2, 3])
+    disk = Device(rig, 16 * M).do("fill").begin("mix")
+    holder = rig.holders(disk)[0]
+    for _ in range(30):
+        hold(0.1, holder.cut("resetting"))
+        sleep(0.4)
+    rig.settle()
+
+
+def stalls(rig):
+    """Both holders reclaim in turn. The second stands still twice, for less than a second."""
+    _, (first, second) = rig.cluster([0, 1, 2], ext4=(1, 2), slab=32 * M)
+    Device(rig, 192 * M).do("fill")
+    rig.whole()
+    first.reclaim()
+
+    def stand_still():
+        sleep(0.01)
+        for _ in range(2):
+            hold(0.85, second.paused())
+            sleep(0.002)
+
+    # Not timed: the 2 s count only while the donor runs.
+    together(lambda act: act(), [second.raw_reclaim, stand_still])
+    rig.settle()
+
+
+def busy_disks(rig):
+    """Both holders reclaim while their hosts' own jobs write to the same disks."""
+    _, donors = rig.cluster([0, 1, 2], ext4=(1, 2))
+    together(lambda h: h.throttle(64 * M), donors)
+    disk = Device(rig, 96 * M).do("fill")
+    script = "while :; do dd if=/dev/zero of=$0 bs=4M count=8 oflag=direct conv=notrunc; done"
+    jobs = [
+        rig.spawn("jobs", *within(host.blkio), "sh", "-c", script, host.disk / f"job{i}")
+        for host in donors
+        for i in range(4)
+    ]
+    with disk.paused():
+        together(Host.reclaim, donors)
+    for job in jobs:
+        job.kill()
+    together(lambda h: h.throttle(0), donors)
+    rig.settle()
+
+
+def hung_local_disk(rig):
+    """The pool is full and the borrower's disk hangs. Then donors have room again."""
+    home, donors = rig.cluster([0, 1, 2, 3], ext4=(0,))
+    together(lambda h: h.lend(0), donors)
+    Device(rig, 8 * M).do("fill")
+    disk = Device(rig, 32 * M)
+    with home.disk_hung():
+        disk.begin("fill")
+        sleep(1)
+        together(Host.lend, donors)
+        ended = until(lambda: disk.client.poll() is not None, 15)
+        rig.saw("B4", "writes end once donors have room, with the disk hung", ended, "==", True)
+    rig.settle()
+
+
+@contextlib.contextmanager
+def stalled_log(rig):
+    """Yields the end of a pipe to log to, and a function that fills it. Nothing reads meanwhile."""
+    reader, writer = os.pipe()
+
+    def fill():
+        rig.log("fault", kind="unread log")
+        second = os.open(f"/proc/self/fd/{writer}", os.O_WRONLY | os.O_NONBLOCK)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(second, b"\n")
+
+    yield writer, fill
+    rig.spawn("logs", "cat", stdin=reader, stdout=DEVNULL)
+
+
+def unread_logs(rig):
+    """Nobody reads the logs of a donor and a device, which both have things to say."""
+    _, (donor, other, _) = rig.cluster([0, 1, 2, 3])
+    with stalled_log(rig) as (log, fill):
+        disk = Device(rig, 16 * M, stderr=log).do("fill")
+        fill()
+        rig.holders(disk)[0].restart(empty_disk=True)
+        disk.begin("sweep")
+        ended = until(lambda: disk.client.poll() is not None, 10)
+        rig.saw("F16", "a device whose log is not read answers", ended, "==", True)
+    rig.settle()
+    with stalled_log(rig) as (log, fill):
+        donor.restart(stderr=log)
+        rig.settle()
+        other.lend(0)
+        Device(rig, 16 * M).do("fill")
+        fill()
+        reclaims_in_time(rig, donor, "F16", "its log not read")
+    rig.settle()
+
+
+def reclaims_in_time(rig, donor, promise, trouble):
+    seconds = donor.raw_reclaim()
+    for each in promise, "B3":
+        rig.saw(each, f"seconds that a reclaim takes with {trouble}", seconds, "<=", 2)
+
+
+def resource_limits(rig):
+    """A device may write no file over 1 GiB, and a donor has fewer descriptors than borrowers."""
+    _, donors = rig.cluster([0, 1, 2], slab=M)
+    together(lambda h: h.lend(0), donors)
+    Device(rig, 8 * M, under=["prlimit", f"--fsize={1024 * M}"]).do("fill")
+    donors[0].under = ["prlimit", "--nofile=64"]
+    donors[0].restart()
+    donors[1].lend()
+    crowd = together(lambda _: Device(rig, M).begin("fill"), range(70))
+    sleep(5)
+    reclaims_in_time(rig, donors[0], "S1", "no descriptor to spare")
+    for disk in crowd:
+        disk.wait().finish()
+        disk.process.terminate()
+
+
+def departed_clients(rig):
+    """With no room anywhere, 64 clients give up on a write. Another comes to make room."""
+    rig.cluster([0, 1, 2], lend=8 * M, slab=2 * M, disk_limit=0)
+    disk = Device(rig, 64 * M)
+    client = Connection(disk)
+    client.pipeline([(WRITE, 0, 8 * M, b"a" * 8 * M)])
+    client.close()
+    for i in range(64):
+        with contextlib.suppress(OSError):
+            client = Connection(disk)
+            client.send(0, WRITE, 32 * M + i * 4096, 4096, b"b" * 4096)
+            sleep(0.02)
+            client.close()
+    sleep(1)
+    replies = None
+    with contextlib.suppress(OSError, struct.error):
+        replies = Connection(disk).pipeline([(READ, 0, 4, b""), (TRIM, 0, 8 * M, b"")])
+    rig.saw("N3", "a newcomer is served", replies == [(0, b"aaaa"), (0, b"")], "==", True)
+
+
+def loan_and_restart(rig):
+    """An agent restarts while a paused pager holds a loan, and is then asked to reclaim."""
+    home, _ = rig.cluster([0, 1, 2], special={0: {"lend_locally": 1024 * M}})
+    (program,) = lend_at_home(rig, ["hold"])
+    if home.status()["local_used_bytes"]:
+        with program.paused():
+            home.restart()
+            status = home.command("reclaim", "1T").returncode
+            held = int((program.cgroup() / "memory.usage_in_bytes").read_text()) > 72 * M
+            rig.saw(
+                "L3", "reclaim succeeds while the loan is held", held and not status, "==", False
+            )
+
+
+ALL = [
+    calls,
+    paused_pager,
+    rolling_restart,
+    full_rack,
+    rejected,
+    known_gone,
+    rest_goes_on,
+    damage_then_reclaim,
+    full_copy_on_write_disks,
+    no_threads,
+    long_silence,
+    garbled,
+    flapping,
+    stalls,
+    busy_disks,
+    hung_local_disk,
+    unread_logs,
+    resource_limits,
+    departed_clients,
+    loan_and_restart,
+]
