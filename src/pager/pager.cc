@@ -45,7 +45,7 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
       budget_(cgroup, limit),
       backing_(loop, store),
       shared_(backing_.slots()),
-      spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_)),
+      spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_, cgroup)),
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   raise_descriptor_limit();

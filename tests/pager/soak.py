@@ -25,10 +25,7 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 HUNG_AFTER_SECONDS = 180
 MAY_LOSE_PAGES = ("forks_race_each_other_and_remaps", "fork_during_mremap_dontunmap",
                   "fail_to_map_then_merge", "fail_to_map_while_another_thread_moves",
-                  "moves_under_a_debugger",
-                  "cold_shared_pages_never_come_back_after_a_removal_by_pidfd",
-                  "cold_shared_pages_are_removed_in_place_of_a_fault",
-                  "cold_shared_pages_are_removed_by_a_child_at_once")
+                  "moves_under_a_debugger")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",

@@ -16,7 +16,8 @@ CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
 HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink",
                      "threads_make_bare_forks_at_once",
                      "unregister_what_was_never_registered",
-                     "cold_shared_pages_outlive_the_child_that_wrote_them"],
+                     "cold_shared_pages_outlive_the_child_that_wrote_them",
+                     "cold_shared_pages_follow_advice_by_a_ring"],
                     ["flood_by_read", "shrink_while_moving_next_to_cold_pages", "one_large_populate",
                      "one_large_read"]]
 

@@ -58,5 +58,35 @@ TEST(MemoryView, SeesPagesWhileTheyMigrate) {
   }
 }
 
+// A piece that the list misses is neither registered nor write-protected.
+TEST(MemoryView, ListsAllOfASharedMappingWhileItIsSplitAndMerged) {
+  constexpr int kLists = 20'000;
+  constexpr uint64_t kBytes = 4 * kPageSize;
+  if (const Status supported = MemoryView::check_support(); !supported) {
+    GTEST_SKIP() << supported.error().message;
+  }
+  const auto view = MemoryView::open(::getpid());
+  ASSERT_TRUE(view);
+  auto* const shared = static_cast<char*>(
+      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  ASSERT_NE(shared, MAP_FAILED);
+  const uintptr_t last = reinterpret_cast<uintptr_t>(shared) + kBytes - 1;
+  int short_lists = 0;
+  {
+    const std::jthread splitter([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        ::mprotect(shared + kPageSize, kPageSize, PROT_NONE);
+        ::mprotect(shared + kPageSize, kPageSize, PROT_READ | PROT_WRITE);
+      }
+    });
+    for (int lists = 0; lists < kLists; ++lists) {
+      const auto has_last = [&](const Mapping& piece) { return piece.range.contains(last); };
+      short_lists += std::ranges::none_of(view->anonymous_shared_mappings(), has_last) ? 1 : 0;
+    }
+  }
+  ::munmap(shared, kBytes);
+  EXPECT_EQ(short_lists, 0);
+}
+
 }  // namespace
 }  // namespace spillway

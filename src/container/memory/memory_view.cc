@@ -115,11 +115,24 @@ Result<MemoryView> MemoryView::open(pid_t thread) {
 }
 
 std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
+  return find_mapping(address, 0);
+}
+
+std::optional<Mapping> MemoryView::find_mapping(uintptr_t address, uint64_t required_flags) const {
   std::array<char, PATH_MAX> name;
   name[0] = '\0';
-  MapQuery query{.address = address, .name_size = name.size(), .name = name.data()};
-  if (::ioctl(maps_.get(), kMapQueryIoctl, &query) < 0) {
-    return std::nullopt;
+  MapQuery query{.flags = MapQuery::kCoveringOrNext | required_flags,
+                 .address = address,
+                 .name_size = name.size(),
+                 .name = name.data()};
+  // Only ENOENT and ESRCH say that there is none.
+  while (::ioctl(maps_.get(), kMapQueryIoctl, &query) < 0) {
+    if ((errno == ENAMETOOLONG || errno == E2BIG) && query.name != nullptr) {
+      query.name = nullptr;
+      query.name_size = 0;
+    } else if (errno != ENOMEM) {
+      return std::nullopt;
+    }
   }
   const std::string_view text(name.data());
   const bool kernels = text.starts_with("[v") || text == "[uprobes]";
@@ -141,18 +154,14 @@ std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
 
 std::vector<Mapping> MemoryView::anonymous_shared_mappings() const {
   std::vector<Mapping> mappings;
-  for (uintptr_t next = 0; true;) {
-    MapQuery query{.flags = MapQuery::kCoveringOrNext | MapQuery::kShared, .address = next};
-    if (::ioctl(maps_.get(), kMapQueryIoctl, &query) < 0) {
-      return mappings;
-    }
-    next = query.found.end;
-    const auto mapping =
-        is_on_anonymous_shared_device(query) ? mapping_from(query.found.start) : std::nullopt;
-    if (mapping && mapping->shared_inode != 0) {
+  // One question for each, since another thread may split or merge it between two.
+  for (auto mapping = find_mapping(0, MapQuery::kShared); mapping;
+       mapping = find_mapping(mapping->range.end, MapQuery::kShared)) {
+    if (mapping->shared_inode != 0) {
       mappings.push_back(*mapping);
     }
   }
+  return mappings;
 }
 
 bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& found) const {

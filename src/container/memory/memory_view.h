@@ -65,6 +65,7 @@ class MemoryView {
   MemoryView(Fd maps, Fd pagemap, Fd memory)
       : maps_(std::move(maps)), pagemap_(std::move(pagemap)), memory_(std::move(memory)) {}
 
+  std::optional<Mapping> find_mapping(uintptr_t address, uint64_t required_flags) const;
   void find_entries(Range range, uint64_t mask, uint64_t value,
                     const std::function<void(uintptr_t)>& found) const;
 

@@ -206,6 +206,14 @@ Userfaultfd::Progress Userfaultfd::poison(uintptr_t page) const {
   return progress(result, arguments.done);
 }
 
+Status Userfaultfd::map_zero_page(Range range) const {
+  uffdio_zeropage arguments{.range = to_kernel(range), .mode = UFFDIO_ZEROPAGE_MODE_DONTWAKE};
+  if (::ioctl(fd_.get(), UFFDIO_ZEROPAGE, &arguments) < 0) {
+    return errno_failure("map the zero page at {:#x}", range.start);
+  }
+  return {};
+}
+
 bool Userfaultfd::write_protect(Range range) const {
   uffdio_writeprotect arguments{.range = to_kernel(range), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
   return ::ioctl(fd_.get(), UFFDIO_WRITEPROTECT, &arguments) == 0;

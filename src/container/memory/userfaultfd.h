@@ -111,6 +111,8 @@ class Userfaultfd {
   enum class Access : uint8_t { kWritable, kProtected };
   Progress copy(Range to, const std::byte* from, Access access = Access::kWritable) const;
   Progress poison(uintptr_t page) const;
+  // Points all of these missing pages, which are private, at the kernel's page of zeros.
+  Status map_zero_page(Range range) const;
 
   // A write to a protected page waits until that is allowed, or until read() comes upon it.
   bool write_protect(Range range) const;

@@ -116,6 +116,7 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, const SharedO
   lock.unlock();
   if (const auto view = space.process().lasting_view()) {
     for (const SharedMapping& mapping : shared.mappings_in(*view)) {
+      (void)mapping.object->forget_removed();
       mapping.copy_into(map);
     }
   }

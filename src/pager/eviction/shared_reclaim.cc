@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "container/procfs.h"
 
 namespace spillway::pager {
@@ -18,6 +20,7 @@ SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& space
       spaces_(spaces),
       objects_(objects),
       object_(*victim.object),
+      detector_(object_.detector()),
       base_(victim.base),
       region_(*object_.map().find(base_)),
       sample_(victim.extent == Extent::kSample),
@@ -39,7 +42,10 @@ size_t SharedReclaim::run() {
 }
 
 Status SharedReclaim::evict() {
-  TRY_ASSIGN(const Fd opened, open_shared_file(spaces_, object_.inode()));
+  if (!detector_) {
+    return failure("no process maps it");
+  }
+  TRY_ASSIGN(const Fd opened, detector_->open());
   TRY_ASSIGN(FileRegion file, FileRegion::map(opened, base_ - SharedObject::kOrigin));
   choose(file);
   if (chosen_.empty()) {
@@ -58,6 +64,8 @@ Status SharedReclaim::evict() {
     const PageSet leaving = chosen_ - needed - staying_;
     held = file.find_free_to_go(leaving, some_process_pins_ ? leaving : leaving & writable_);
     left_behind_ |= chosen_ - held;
+    // So that arming them all, once they have left, needs no memory.
+    TRY(detector_->arm(base_ - SharedObject::kOrigin, held.first(1)));
     return file.hold(held);
   }();
   commit(file, ready ? held : PageSet());
@@ -78,10 +86,10 @@ void SharedReclaim::choose(FileRegion& file) {
       (resident - object_.read_only(base_)).empty() ? PageSet() : pages_needed_at_exit();
   const PageSet walked = object_.policies.being_walked(base_, now);
   const std::lock_guard lock(region_);
-  // A page that has arrived since `resident` was read must stay on the map.
-  const PageSet there = (resident | region_.resident()) - region_.out();
-  region_.note_mapped(there);
-  const PageSet costly = kept | region_.discard_pending() | (there - resident);
+  // Pages may have arrived since the first look, or have been removed without the map's hearing.
+  const PageSet there = file.resident() - region_.out();
+  region_.set_mapped(there);
+  const PageSet costly = kept | (there - resident);
   const PageSet idle = there - costly - region_.arriving() - walked;
   chosen_ = sample_ ? region_.heat.sample(idle, region_.out(), now)
                     : region_.heat.evict(idle, region_.out(), now);
@@ -180,6 +188,10 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
   const PageSet read_only = object_.read_only(base_);
   const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0;
   punched_ = postponed ? PageSet() : file.punch((held & read_only) - region_.arriving());
+  // An unarmed page that is out counts as removed.
+  while (!detector_->arm(base_ - SharedObject::kOrigin, punched_)) {
+    std::this_thread::sleep_for(1ms);
+  }
   left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
   object_.note_writable(base_, chosen_ - punched_);
   object_.end_eviction(base_);

@@ -37,6 +37,7 @@ class SharedReclaim {
   const SpaceRegistry& spaces_;
   const SharedObjects& objects_;
   SharedObject& object_;
+  const SharedObject::Detector detector_;
   const uintptr_t base_;
   Region& region_;
   const bool sample_;

@@ -210,6 +210,9 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
   const auto no_removal = transfer.shared ? std::shared_lock(path_.shared.event_lock)
                                           : std::shared_lock<std::shared_mutex>();
   std::unique_lock lock(*region);
+  if (transfer.shared && !transfer.shared->object->forget_removed(transfer.base, *region)) {
+    return ENOMEM;
+  }
   if ((pages &= still_wanted(transfer, *region)).empty()) {
     return 0;
   }

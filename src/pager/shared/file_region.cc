@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "os/file.h"
+#include "pager/shared/punch_detector.h"
 
 namespace spillway::pager {
 namespace {
@@ -52,7 +53,12 @@ Status try_every_step() {
         "the pager cannot migrate pages, which needs CAP_SYS_ADMIN, CAP_SYS_NICE and a kernel "
         "with CONFIG_NUMA");
   }
-  return region.hold(pages);
+  TRY(region.hold(pages));
+  TRY_ASSIGN(const auto detector, PunchDetector::create(file, kRegionBytes));
+  TRY(detector->arm(0, ~PageSet()));
+  region.punch(pages);
+  TRY_ASSIGN(const PageSet punched, detector->unarmed(0, ~PageSet()));
+  return punched == pages ? Status() : failure("this kernel does not show what is removed from it");
 }
 
 }  // namespace
@@ -172,10 +178,19 @@ Status FileRegion::hold(const PageSet& pages) {
   }
   // The references keep the pages as they are from now on. Until then, the kernel could have merged
   // them into a huge page.
+  return unchanged() == pages ? Status() : failure("the kernel has replaced the pages meanwhile");
+}
+
+// The held pages that are still the file's. One that the program has removed is not.
+PageSet FileRegion::unchanged() const {
   const Frames now = frames();
-  bool same = true;
-  pages.for_each([&](size_t page) { same &= now[page] == frames_[page]; });
-  return same ? Status() : failure("the kernel has replaced the pages meanwhile");
+  PageSet same;
+  held_.for_each([&](size_t page) {
+    if (now[page] == frames_[page]) {
+      same.add(page);
+    }
+  });
+  return same;
 }
 
 // The kernel would clear part of a large folio, and could then not take that part away.
@@ -194,7 +209,7 @@ PageSet FileRegion::whole_folios(const PageSet& pages) const {
 
 PageSet FileRegion::punch(const PageSet& pages) {
   PageSet punched;
-  whole_folios(pages & held_).for_each_run(base_, [&](Range run) {
+  whole_folios(pages & unchanged()).for_each_run(base_, [&](Range run) {
     if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                     static_cast<off_t>(run.start), static_cast<off_t>(run.bytes())) == 0) {
       punched |= PageSet::within(base_, run);

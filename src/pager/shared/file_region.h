@@ -30,8 +30,9 @@ class FileRegion {
   PageSet find_free_to_go(const PageSet& pages, const PageSet& suspects);
   // Puts references to some of those into pipes, where they outlive the punching.
   Status hold(const PageSet& pages);
-  // Punches out those of the held pages that are named here and do not share a large folio with
-  // one that is not. Returns those. Every mapping loses them, so the pipes have their last state.
+  // Punches out those of the held pages that are named here, are still in the file, and do not
+  // share a large folio with one that is not. Returns those. Every mapping loses them, so the pipes
+  // have their last state.
   PageSet punch(const PageSet& pages);
   // Copies each held page to its own place in `buffer`, which is as large as a region.
   Status read(std::byte* buffer);
@@ -52,6 +53,7 @@ class FileRegion {
   void populate(const PageSet& pages) const;
   void migrate(const PageSet& pages) const;
   Frames frames() const;
+  PageSet unchanged() const;
   PageSet whole_folios(const PageSet& pages) const;
   std::vector<Range> held_runs(size_t pipe) const;
 

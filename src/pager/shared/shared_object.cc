@@ -1,5 +1,7 @@
 #include "pager/shared/shared_object.h"
 
+#include <thread>
+
 namespace spillway::pager {
 
 void SharedObject::for_each(Range positions, const std::function<void(uintptr_t, Region&)>& visit) {
@@ -14,6 +16,16 @@ void SharedObject::for_each(Range positions, const std::function<void(uintptr_t,
     }
     positions.start = regions.empty() ? positions.end : regions.back().first + kRegionBytes;
   }
+}
+
+SharedObject::Detector SharedObject::detector() {
+  const std::lock_guard lock(mutex_);
+  return detector_;
+}
+
+void SharedObject::set_detector(Detector detector) {
+  const std::lock_guard lock(mutex_);
+  detector_.swap(detector);  // Freeing the file takes too long to do it under the lock.
 }
 
 PageSet SharedObject::read_only(uintptr_t base) {
@@ -60,26 +72,43 @@ Range SharedObject::allow_write(uint64_t position) {
   return allowed;
 }
 
-void SharedObject::remove(Range positions) {
-  ++removals_;
-  for_each(positions, [&](uintptr_t base, Region& region) {
-    note_writable(base, PageSet::within(base, positions));
-    region.discard(PageSet::within(base, positions));
-  });
+Status SharedObject::forget_removed(uintptr_t base, Region& region) {
+  if (const Detector armed = region.out().empty() ? nullptr : detector()) {
+    TRY_ASSIGN(const PageSet removed, armed->unarmed(base - kOrigin, region.out()));
+    if (!removed.empty()) {
+      region.forget(removed);
+    }
+  }
+  return {};
 }
 
-size_t SharedObject::doubt(Range positions) {
-  ++removals_;
-  size_t lost = 0;
-  for_each(positions, [&](uintptr_t base, Region& region) {
-    const PageSet pages = PageSet::within(base, positions);
-    const PageSet out = pages & region.out();
-    note_writable(base, pages);
-    region.discard(pages - out);
-    region.lose(out);
-    lost += out.size();
+Status SharedObject::forget_removed() {
+  Status outcome;
+  for_each(positions(), [&](uintptr_t base, Region& region) {
+    outcome = outcome ? forget_removed(base, region) : outcome;
   });
-  return lost;
+  return outcome;
+}
+
+void SharedObject::settle_removal(Range advised) {
+  const Detector armed = detector();
+  if (!armed) {
+    return;
+  }
+  Result<Fd> file = armed->open();
+  for (; !file; file = armed->open()) {
+    std::this_thread::sleep_for(1ms);  // The pager is short of descriptors or of memory.
+  }
+  // A seek takes the file's lock, which a punch holds throughout.
+  const uint64_t from = advised.empty() ? bytes_ : advised.start - kOrigin;
+  const off_t data = ::lseek(file->get(), static_cast<off_t>(from), SEEK_DATA);
+  const bool all_holes = data < 0 ? errno == ENXIO : kOrigin + data >= advised.end;
+  for_each(advised, [&](uintptr_t base, Region& region) {
+    (void)forget_removed(base, region);  // Each page-in asks again.
+    if (all_holes) {
+      region.forget(PageSet::within(base, advised) - region.out() - region.arriving());
+    }
+  });
 }
 
 void SharedObject::add_waiter(const std::shared_ptr<PagedSpace>& space, uintptr_t address,

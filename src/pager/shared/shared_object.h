@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "pager/shared/punch_detector.h"
 #include "pager/spaces/paged_space.h"
 
 namespace spillway::pager {
@@ -28,9 +29,13 @@ class SharedObject {
   // Visits (base, region) in order, with the region locked.
   void for_each(Range positions, const std::function<void(uintptr_t, Region&)>& visit);
 
-  // Set once every mapping of it is registered. All later ones inherit that.
-  bool is_evictable() const { return evictable_; }
-  void make_evictable() { evictable_ = true; }
+  // Set once every mapping of it is registered. All later ones inherit that. Each page that is out
+  // is armed in the detector. That keeps the file, so it must be taken away once no process maps
+  // it.
+  using Detector = std::shared_ptr<const PunchDetector>;
+  Detector detector();
+  void set_detector(Detector detector);
+  bool is_evictable() { return detector() != nullptr; }
 
   // A page is *read-only* while every mapping has it write-protected, so that no I/O into it can
   // begin. An eviction makes its pages so, and may take only those that still are when it commits.
@@ -48,19 +53,20 @@ class SharedObject {
   // It locks the region itself.
   Range allow_write(uint64_t position);
 
-  // MADV_REMOVE has been called on these pages, so they read as zeros.
-  void remove(Range positions);
-  // It may have been, so those that are out count as lost. Returns how many those are.
-  size_t doubt(Range positions);
-  // How often either has happened.
-  uint64_t removals() const { return removals_; }
+  // Forgets the pages that have been removed while they were out, so that they read as zeros. No
+  // page that is out may be used without it. The region must be locked.
+  Status forget_removed(uintptr_t base, Region& region);
+  // The same for all regions, which it locks itself.
+  Status forget_removed();
+  // Waits for any removal that has begun, and forgets these pages if it has taken them all. It
+  // needs the `event_lock` exclusively.
+  void settle_removal(Range advised);
 
   // The transfer that brings a page in may be another process's, so it has to be told who waits.
   void add_waiter(const std::shared_ptr<PagedSpace>& space, uintptr_t address, uint64_t position);
   void wake_waiters(uintptr_t base, const PageSet& pages);
 
   ThreadPolicies policies;
-  std::atomic<bool> has_had_advice = false;  // Of a kind that sends an event.
 
  private:
   struct Waiter {
@@ -71,10 +77,9 @@ class SharedObject {
   const uint64_t inode_;
   const uint64_t bytes_;
   PageMap map_;
-  std::atomic<bool> evictable_ = false;
-  std::atomic<uint64_t> removals_ = 0;
 
-  SpinMutex mutex_;                         // Guards what is below.
+  SpinMutex mutex_;  // Guards what is below.
+  Detector detector_;
   std::map<uintptr_t, PageSet> read_only_;  // By region, as is the next.
   std::set<uintptr_t> being_evicted_;
   std::multimap<uint64_t, Waiter> waiters_;  // By position.

@@ -6,8 +6,8 @@
 
 namespace spillway::pager {
 
-// The shared objects of a container that the pager has taken on. It keeps none of their files open,
-// so the kernel frees each with its last mapping, and then says so. Thread-safe.
+// The shared objects of a container that the pager has taken on. The kernel frees each file with
+// its last mapping, which may be its PunchDetector, and then says so. Thread-safe.
 class SharedObjects {
  public:
   using Pointer = std::shared_ptr<SharedObject>;
@@ -34,6 +34,8 @@ class SharedObjects {
   // on meanwhile: to carry out a removal, or to use a new mapping. Shared while a page is copied
   // into an object or punched out of one.
   mutable std::shared_mutex event_lock;
+  // Set after advice that could not be placed, so that the slots of what it removed are freed.
+  std::atomic<bool> may_have_removed_pages = false;
   // No shared page is evicted while this is above zero.
   std::atomic<int> dumps_under_way = 0;
 

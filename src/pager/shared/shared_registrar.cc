@@ -106,7 +106,13 @@ void SharedRegistrar::work() {
     review_wanted_ = false;
     const bool needed = memory_is_short_;
     lock.unlock();
+    release_unmapped_objects();
     objects_.drop_gone();
+    if (objects_.may_have_removed_pages.exchange(false)) {
+      for (const SharedObjects::Pointer& object : objects_.all()) {
+        (void)object->forget_removed();
+      }
+    }
     if (needed) {
       register_new_objects();
     }
@@ -115,6 +121,33 @@ void SharedRegistrar::work() {
       evictable += object->is_evictable() ? object->bytes() : 0;
     }
     budget_.set_evictable_shared(static_cast<int64_t>(evictable));
+  }
+}
+
+// A first look holds nothing up, but can miss a mapping that is being moved or forked. The second
+// cannot, and a process that has no mapping of an object never gets one.
+void SharedRegistrar::release_unmapped_objects() {
+  std::set<SharedObjects::Pointer> unseen;
+  std::ranges::copy_if(objects_.all(), std::inserter(unseen, unseen.end()),
+                       &SharedObject::is_evictable);
+  const auto cross_off = [&](const MemoryView& view) {
+    for (const SharedMapping& mapping : objects_.mappings_in(view)) {
+      unseen.erase(mapping.object);
+    }
+  };
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    if (const auto view = unseen.empty() ? nullptr : space->process().lasting_view()) {
+      cross_off(*view);
+    }
+  }
+  const auto look_again = [&](PagedSpace& space, const MemoryView& view) {
+    with_steady_layout(space, [&] { cross_off(view); });
+    return true;
+  };
+  if (!unseen.empty() && visit_every_space(spaces_, kQuietWithin, look_again)) {
+    for (const SharedObjects::Pointer& object : unseen) {
+      object->set_detector(nullptr);
+    }
   }
 }
 
@@ -215,7 +248,7 @@ void SharedRegistrar::register_new_objects() {
   if (!inodes.empty()) {
     leave_out_those_shared_with_strangers(inodes);
   }
-  std::map<SharedObjects::Pointer, uint64_t> removals_before;
+  std::vector<SharedObjects::Pointer> added;
   std::erase_if(inodes, [&](uint64_t inode) {
     const auto add = [&]() -> Result<SharedObjects::Pointer> {
       TRY(FileRegion::check_support());
@@ -224,7 +257,7 @@ void SharedRegistrar::register_new_objects() {
     };
     const auto object = add();
     if (object) {
-      removals_before[*object] = (*object)->removals();
+      added.push_back(*object);
     } else {
       note_failure(inode, object.error());
     }
@@ -235,18 +268,23 @@ void SharedRegistrar::register_new_objects() {
       visit_every_space(spaces_, kRegistrationPatience, [&](auto& space, const auto& view) {
         return register_in(space, view, inodes);
       });
-  for (const auto& [object, removals] : removals_before) {
-    const Status ready = [&, &object = object, removals = removals]() -> Status {
+  for (const SharedObjects::Pointer& object : added) {
+    const Status ready = [&]() -> Status {
       if (!registered) {
         return failure("a process could not be stopped to register it");
       }
       TRY_ASSIGN(const Fd file, open_shared_file(spaces_, object->inode()));
       TRY(note_resident_pages(*object, file));
-      // A removal could not mark regions that were not on the map yet, and may still be under way.
-      return object->removals() == removals ? Status() : failure("its pages keep being removed");
+      TRY_ASSIGN(SharedObject::Detector detector, PunchDetector::create(file, object->bytes()));
+      Status armed;
+      object->for_each(object->positions(), [&](uintptr_t base, const Region& region) {
+        armed = armed ? detector->arm(base - SharedObject::kOrigin, region.out()) : armed;
+      });
+      TRY(armed);
+      object->set_detector(std::move(detector));
+      return {};
     }();
     if (ready) {
-      object->make_evictable();
       spdlog::debug("{} of shared memory can now be paged", format_size(object->bytes()));
     } else {
       note_failure(object->inode(), ready.error());

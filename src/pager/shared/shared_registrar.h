@@ -36,6 +36,7 @@ class SharedRegistrar {
   };
 
   void work();
+  void release_unmapped_objects();
   void register_new_objects();
   std::set<uint64_t> due_candidates();
   void note_failure(uint64_t inode, const Error& error);

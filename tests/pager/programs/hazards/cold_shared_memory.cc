@@ -211,14 +211,13 @@ HAZARD(cold_shared_pages_survive_discards_among_those_of_other_threads) {
   pages.check_all();
 }
 
-// The pager cannot see this call's advice. Older kernels do not take it.
+// Older kernels do not take this advice through a pidfd.
 HAZARD(cold_shared_pages_never_come_back_after_a_removal_by_pidfd) {
   Pages pages = spilled_shared();
   const iovec all{pages.at(0), pages.bytes()};
   const long self = SYS(syscall(SYS_pidfd_open, getpid(), 0));
   if (syscall(SYS_process_madvise, self, &all, 1, MADV_REMOVE, 0) > 0) {
     pages.now_zeros();
-    accept_sigbus();
   }
   pages.check_all();
 }

@@ -123,7 +123,6 @@ HAZARD(cold_shared_pages_are_removed_by_a_child_at_once) {
     _exit(0);
   }));
   pages.now_zeros();
-  accept_sigbus();
   pages.check_all();
 }
 
@@ -139,7 +138,6 @@ HAZARD(cold_shared_pages_are_removed_in_place_of_a_fault) {
     ++cold;
   }
   pages.now_holds(cold, kZeros);
-  accept_sigbus();
   const Pipe ready;
   const pid_t child = in_child([&] {
     (void)mlockall(MCL_CURRENT | MCL_ONFAULT);  // Its other faults would only slow it down.
