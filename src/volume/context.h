@@ -9,6 +9,7 @@
 #include "volume/hurry.h"
 #include "volume/options.h"
 #include "volume/page_store.h"
+#include "volume/racks.h"
 #include "volume/stats.h"
 
 namespace spillway {
@@ -55,6 +56,7 @@ class Context {
   const Environment env;
   VolumeOptions options;
   const VolumeCredential credential;
+  Racks racks{options};
   VolumeStats totals;
 
   bool changed = false;

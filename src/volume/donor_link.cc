@@ -148,6 +148,7 @@ void DonorLink::note_heard() {
 // release, or whose grant, was lost with an earlier connection.
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   site_ = std::move(donor);
+  context_.changed |= context_.racks.note(address_, site_);
   refused_ = owes_releases_ = false;
   awaited_for_.reset();
   note_heard();

@@ -193,13 +193,14 @@ Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
 
 void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
+    stripe.exposed = context_.racks.suffice() && stripe.depends_on_one_rack();
     note_disks(stripe);
     recount(stripe);
     publish(stripe);
     const auto is_unfit = [](const Member& member) {
       return member.standing != Standing::kLent || member.is_impaired();
     };
-    if (stripe.members_where(is_unfit) != 0) {
+    if (stripe.exposed || stripe.members_where(is_unfit) != 0) {
       free_if_empty(stripe);
     }
   });

@@ -136,7 +136,7 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
   if (stripe.members_where([](Member& member) { return member.kept && !member.is_gone(); }) != 0) {
     return Job{&stripe, Reason::kRescue, kAnyGrade, -margin};
   }
-  if (impaired != 0) {
+  if (stripe.is_degraded()) {
     return Job{&stripe, Reason::kRepair, kAnyGrade, -margin};
   }
   const auto is_possible = [this](Grade floor) {

@@ -39,8 +39,6 @@ constexpr Duration kHurriedSearchAgain = 10ms;
 
 const char* describe(Grade grade) {
   switch (grade) {
-    case Grade::kOneRack:
-      return "only one rack has room, and local disk has none: that rack's loss would lose pages";
     case Grade::kLocal:
       return "no donor has room, so pages go to local disk";
     case Grade::kFewCopies:
@@ -50,7 +48,7 @@ const char* describe(Grade grade) {
     case Grade::kUncoded:
       return "too few donors have room for the code, so pages are stored as copies";
     case Grade::kFewRacks:
-      return "the donors that answer are in too few racks: one rack's loss would lose pages";
+      return "the cluster has too few racks: one rack's loss would lose pages";
     case Grade::kCrowded:
       return "too few racks have room, so a page's places are on distinct hosts but share racks";
     case Grade::kWhole:
@@ -143,9 +141,9 @@ void Placer::advance(Grade floor, bool only_quick) {
     }
     history_.in_need = true;
     scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
-    plan = planner.makeshift(true);
+    plan = planner.makeshift();
     if (plan->needs_disk() && plan->grade >= floor && !reserve_disk()) {
-      plan = planner.makeshift(false);
+      plan.reset();
     }
   }
   if (plan && plan->grade >= floor && layout_.can_add()) {
@@ -230,7 +228,8 @@ void Placer::fail(Grade floor) {
   }
   if (floor == kAnyGrade && !std::exchange(stuck_, true)) {
     spdlog::warn(
-        "{}: too few donors have room, and local disk has none ({}). Page-outs will wait: lend "
+        "{}: too few donors or racks have room, and local disk has none ({}). Page-outs will wait: "
+        "lend "
         "more memory, or allow more disk",
         context_.options.name, disk_problem_);
   }

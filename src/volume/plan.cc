@@ -111,24 +111,17 @@ std::optional<Plan> Planner::ideal() const {
   return all_remote(shape_, fair_share(shape_));
 }
 
-std::optional<Plan> Planner::makeshift(bool disk_has_room) const {
+Plan Planner::makeshift() const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     if (auto plan = all_remote(shape, std::max<size_t>(fair_share(shape), shape.spare))) {
-      return plan;
+      return *std::move(plan);
     }
   }
-  if (disk_has_room) {
-    std::vector<Offer*> donors = pick(copies.spare, 1);
-    const Protection shape{1, static_cast<unsigned>(donors.size())};
-    const Grade grade = shape == copies ? Grade::kPartlyLocal : Grade::kFewCopies;
-    return Plan{shape, donors.empty() ? Grade::kLocal : grade, std::move(donors)};
-  }
-  std::optional<Plan> plan = all_remote(copies, copies.width());
-  if (plan) {
-    plan->grade = Grade::kOneRack;
-  }
-  return plan;
+  std::vector<Offer*> donors = pick(copies.spare, 1);
+  const Protection shape{1, static_cast<unsigned>(donors.size())};
+  const Grade grade = shape == copies ? Grade::kPartlyLocal : Grade::kFewCopies;
+  return Plan{shape, donors.empty() ? Grade::kLocal : grade, std::move(donors)};
 }
 
 // Up to `count` of the best, on distinct hosts.

@@ -29,8 +29,8 @@ class Planner {
   // The protection that was asked for, spread as evenly as the cluster's racks allow.
   std::optional<Plan> ideal() const;
   // The best that is left. It keeps the pages safe from the loss of a rack, with the disk's help,
-  // unless the cluster has too few racks or the disk no room.
-  std::optional<Plan> makeshift(bool disk_has_room) const;
+  // unless the cluster has too few racks.
+  Plan makeshift() const;
 
  private:
   std::vector<Offer*> pick(size_t count, size_t per_rack) const;

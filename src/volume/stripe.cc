@@ -57,7 +57,7 @@ unsigned Stripe::best_to_read(MemberMask among) const {
 }
 
 bool Stripe::is_sound() const {
-  return std::ranges::all_of(members_, [](const auto& member) {
+  return !exposed && std::ranges::all_of(members_, [](const auto& member) {
     return member->standing == Standing::kLent && !member->damaged &&
            member->reach() < Reach::kStalled;
   });
@@ -68,7 +68,17 @@ bool Stripe::has_slow_disk() const {
 }
 
 bool Stripe::is_degraded() const {
-  return std::ranges::any_of(members_, &Member::is_impaired);
+  return exposed || std::ranges::any_of(members_, &Member::is_impaired);
+}
+
+// The borrower's own disk is lost only with the borrower.
+bool Stripe::depends_on_one_rack() const {
+  return std::ranges::any_of(members_, [this](const auto& member) {
+    const DonorLink* link = member->link();
+    return link != nullptr && !is_enough(members_where([link](const Member& other) {
+             return other.link() == nullptr || other.link()->site().rack != link->site().rack;
+           }));
+  });
 }
 
 bool Stripe::is_enough(MemberMask members) const {

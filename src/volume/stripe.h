@@ -12,7 +12,6 @@ namespace spillway {
 
 // How well a stripe is placed, from worst to best. Pages move up when there is room.
 enum class Grade : uint8_t {
-  kOneRack,      // On donors that one rack's loss would take, because the disk is full too.
   kLocal,        // On local disk alone.
   kFewCopies,    // On local disk and on donors, but in fewer copies than were asked for.
   kPartlyLocal,  // Local disk holds one of the copies.
@@ -21,7 +20,7 @@ enum class Grade : uint8_t {
   kCrowded,      // As asked. Some members share a rack, but no more than it can lose.
   kWhole,
 };
-constexpr Grade kAnyGrade = Grade::kOneRack;
+constexpr Grade kAnyGrade = Grade::kLocal;
 constexpr size_t kGrades = static_cast<size_t>(Grade::kWhole) + 1;
 
 // Bit i stands for a stripe's i-th member.
@@ -72,6 +71,7 @@ class Stripe {
   bool is_sound() const;  // Every member would take a write now.
   bool has_slow_disk() const;
   bool is_degraded() const;
+  bool depends_on_one_rack() const;
   bool is_enough(MemberMask members) const;  // To read every page.
 
   uint32_t capacity() const { return rows_ * shape_.data; }
@@ -107,7 +107,8 @@ class Stripe {
 
   // For the Layout.
   uint32_t offered_pages = 0;
-  bool slow = false;  // As has_slow_disk() was at the last review.
+  bool slow = false;     // As has_slow_disk() was at the last review.
+  bool exposed = false;  // It depends on one rack, though the cluster has enough.
   unsigned idle_ticks = 0;
   // For UrgentWrites.
   bool takes_urgent_writes = false;

@@ -39,7 +39,6 @@ Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, s
       width_(context.options.protection.width()),
       started_(context.now()),
       last_wave_(started_) {
-  note_listed_racks();
   for (const Address& address : history.last_donors) {
     if (max_probes_ > 0 && std::ranges::count(*candidates_, address, &Candidate::address) > 0) {
       add_offer(address);
@@ -48,32 +47,9 @@ Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, s
   probe(width_ + kExtraProbes - offers_.size());
 }
 
-void Survey::note_listed_racks() {
-  for (const Candidate& candidate : *candidates_) {
-    if (listed_racks_.size() == width_) {
-      return;
-    }
-    if (candidate.rack.empty()) {
-      some_racks_unlisted_ = true;
-    } else if (candidate.address != history_.own_address) {
-      listed_racks_.insert(candidate.rack);
-    }
-  }
-}
-
 size_t Survey::rack_count() const {
-  if (some_racks_unlisted_ && (!is_exhausted() || count_awaited(kProbePatience) > 0)) {
-    return width_;
-  }
-  const size_t known = std::max(listed_racks_.size(), history_.racks.size());
-  // A host that was never heard may be in a rack of its own. That is assumed as far as it keeps a
-  // stripe from depending on one rack.
-  const size_t unheard = std::ranges::count_if(offers_, [this](const auto& offer) {
-    return some_racks_unlisted_ && offer->link->site().host.empty();
-  });
-  const size_t spare = std::max(context_.options.protection.spare, 1U);
-  const size_t enough = (width_ + spare - 1) / spare;
-  return std::clamp<size_t>(std::max(known, std::min(known + unheard, enough)), 1, width_);
+  const bool may_learn_more = !is_exhausted() || count_awaited(kProbePatience) > 0;
+  return may_learn_more && !context_.racks.are_all_listed() ? width_ : context_.racks.count();
 }
 
 bool Survey::is_exhausted() const {
@@ -98,7 +74,7 @@ void Survey::probe(size_t count) {
   for (const size_t goal = offers_.size() + count; offers_.size() < goal && !is_exhausted();) {
     const Candidate& candidate = draw();
     probed_racks_.insert(candidate.rack);
-    if (candidate.address != history_.own_address) {
+    if (!context_.racks.is_own(candidate.address)) {
       add_offer(candidate.address);
     }
   }
@@ -173,13 +149,7 @@ bool Survey::is_fit(Offer& offer) {
     return true;
   }
   if (link.site().host == Name::from(options.site.host).printable()) {
-    history_.own_address = link.address();
-    listed_racks_.clear();
-    note_listed_racks();
     return false;
-  }
-  if (history_.racks.size() < width_) {
-    history_.racks.insert(link.site().rack);
   }
   if (offer.stage != Stage::kOpen) {
     return true;

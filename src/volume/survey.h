@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -14,9 +13,7 @@ namespace spillway {
 // and stale figures are what make a herd.
 struct PlacementHistory {
   std::vector<Address> last_donors;  // The first is the volume's primary, which serves its reads.
-  std::set<std::string> racks;  // As donors have named them, up to as many as a stripe can use.
-  std::optional<Address> own_address;
-  bool in_need = false;  // The last search had to settle for less than it wanted.
+  bool in_need = false;              // The last search had to settle for less than it wanted.
   bool slab_size_warned = false;
 };
 
@@ -60,7 +57,6 @@ class Survey {
   void lease(Offer& offer);
 
  private:
-  void note_listed_racks();
   void probe(size_t count);
   const Candidate& draw();
   void add_offer(const Address& address);
@@ -78,8 +74,6 @@ class Survey {
   std::set<size_t> drawn_;
   std::set<Address> probed_;
   std::set<std::string> probed_racks_;
-  std::set<std::string> listed_racks_;
-  bool some_racks_unlisted_ = false;
 
   std::vector<std::shared_ptr<Offer>> offers_;
   Instant started_;

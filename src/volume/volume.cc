@@ -92,6 +92,10 @@ class StripedVolume final : public Volume {
   void set_candidates(Candidates candidates) override {
     CHECK(candidates != nullptr);
     context_.options.candidates = std::move(candidates);
+    context_.racks.recount();
+    if (parts_ && !parts_->layout.empty()) {
+      context_.note_change();
+    }
   }
 
   void set_secrets(ClusterSecrets secrets) override {

@@ -1,0 +1,51 @@
+#include "volume/racks.h"
+
+#include <algorithm>
+
+#include "protocol/messages.h"
+
+namespace spillway {
+
+bool Racks::note(const Address& address, const Site& site) {
+  bool is_news = false;
+  if (site.host == Name::from(options_.site.host).printable()) {
+    is_news = own_addresses_.insert(address).second;
+  } else if (heard_racks_.size() < options_.protection.width()) {
+    is_news = heard_racks_.insert(site.rack).second;
+    is_news |= heard_hosts_.insert(address).second;
+  }
+  const size_t before = count_;
+  if (is_news) {
+    recount();
+  }
+  return count_ != before;
+}
+
+void Racks::recount() {
+  const size_t width = options_.protection.width();
+  std::set<std::string_view> known(heard_racks_.begin(), heard_racks_.end());
+  size_t unknown = 0;
+  all_listed_ = true;
+  for (const Candidate& candidate : *options_.candidates) {
+    if (known.size() == width) {
+      break;
+    }
+    all_listed_ &= !candidate.rack.empty();
+    if (is_own(candidate.address) || heard_hosts_.contains(candidate.address)) {
+      continue;
+    }
+    if (candidate.rack.empty()) {
+      ++unknown;
+    } else {
+      known.insert(candidate.rack);
+    }
+  }
+  count_ = std::max({known.size(), std::min(known.size() + unknown, needed()), size_t{1}});
+}
+
+size_t Racks::needed() const {
+  const Protection protection = options_.protection;
+  return (protection.width() + protection.spare - 1) / protection.spare;
+}
+
+}  // namespace spillway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "volume/options.h"
+
+namespace spillway {
+
+// What a volume knows of the racks of the other hosts. A host whose rack nobody has named may be in
+// one of its own, whether it is silent, refuses or has not been asked. That is assumed as far as it
+// keeps a stripe from depending on one rack.
+class Racks {
+ public:
+  // `options` must outlive it.
+  explicit Racks(const VolumeOptions& options) : options_(options) { recount(); }
+
+  // A host has said where it is. Returns whether count() has changed.
+  bool note(const Address& address, const Site& site);
+  // Call it when the candidates have changed.
+  void recount();
+
+  // How many racks to spread a stripe over: from one to its width.
+  size_t count() const { return count_; }
+  // Whether those are enough for every stripe to survive the loss of one.
+  bool suffice() const { return count_ >= needed(); }
+  bool are_all_listed() const { return all_listed_; }
+  // Whether this candidate has turned out to be the borrower's own host.
+  bool is_own(const Address& address) const { return own_addresses_.contains(address); }
+
+ private:
+  size_t needed() const;
+
+  const VolumeOptions& options_;
+  std::set<Address> own_addresses_;
+  std::set<std::string> heard_racks_;  // Up to as many as a stripe can use.
+  std::set<Address> heard_hosts_;      // Only until there are so many.
+  size_t count_ = 1;
+  bool all_listed_ = true;
+};
+
+}  // namespace spillway
