@@ -116,7 +116,7 @@ Reclaimer::Triage Reclaimer::triage(Instant now) {
         continue;
       }
       if (slab.kept) {
-        found.kept.push_back(&slab);
+        (slab.spare ? found.spare : found.kept).push_back(&slab);
       } else if (silent) {
         found.silent.push_back(&slab);
       } else if (is_unanswered(slab)) {
@@ -133,7 +133,7 @@ void Reclaimer::advance(Instant now) {
   Triage found = triage(now);
   const uint64_t size = ledger_.options().slab_size;
   const uint64_t excess = ledger_.stats().lent_bytes - requests_.back().target;
-  const size_t unasked = minus_or_zero(excess / size, found.awaited.size());
+  const size_t unasked = minus_or_zero(excess / size, found.awaited.size() + found.spare.size());
   size_t needed = minus_or_zero(unasked, ledger_.parking_bytes() / size);
 
   const size_t to_ask =
@@ -148,12 +148,16 @@ void Reclaimer::advance(Instant now) {
 
   park_some(std::move(found.kept), needed, now);
   park_some(std::move(found.silent), needed, now);
+  size_t uncovered =
+      minus_or_zero(ledger_.stats().lent_bytes, requests_.back().target + ledger_.parking_bytes()) /
+      size;
+  park_some(std::move(found.spare), uncovered, now);
   if (found.askable.empty()) {
     park_ahead(found.awaited, now);
   }
 }
 
-// `unasked` slabs must go beyond those whose answer is awaited; `needed` are not being parked yet.
+// `unasked` slabs must go beyond the spare and the awaited; `needed` are not being parked yet.
 size_t Reclaimer::how_many_to_ask(const Triage& found, size_t unasked, size_t needed,
                                   Instant now) const {
   if (now >= requests_.front().deadline - kLastCall || ledger_.disk_is_failing()) {
@@ -165,7 +169,7 @@ size_t Reclaimer::how_many_to_ask(const Triage& found, size_t unasked, size_t ne
   return needed;
 }
 
-// In random order: when both holders of a stripe reclaim, whichever parks it spares the other.
+// In random order: when both holders of a stripe reclaim, one of them has soon parked it.
 void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now) {
   // These give the most memory for the disk's time.
   const auto is_mostly_saved = [this](const Slab* slab) {
@@ -211,15 +215,18 @@ void Reclaimer::drop_excess(Request& request) {
   });
   // What is saved costs nothing, and what is not known to be a last copy seldom does.
   std::ranges::stable_sort(slabs, std::less(), [](const Slab* slab) {
-    return std::tuple(slab->unsaved_bytes != 0, slab->kept, slab->unsaved_bytes);
+    return std::tuple(slab->unsaved_bytes != 0, !slab->spare, slab->kept, slab->unsaved_bytes);
   });
   for (size_t i = 0; ledger_.stats().lent_bytes > request.target; ++i) {
     Slab& slab = *slabs[i];
-    if (slab.kept && slab.unsaved_bytes != 0) {
-      spdlog::error("a reclaim dropped pages of {} that may have been the last copy",
-                    slab.tenant.name);
+    const uint64_t dropped = slab.spare ? 0 : slab.unsaved_bytes;
+    if (slab.kept && dropped != 0) {
+      spdlog::error(
+          "a reclaim dropped pages of {}, which had not confirmed another copy; its `lost_bytes` "
+          "says whether it had one",
+          slab.tenant.name);
     }
-    request.report.dropped_bytes += std::min(slab.unsaved_bytes, ledger_.options().slab_size);
+    request.report.dropped_bytes += std::min(dropped, ledger_.options().slab_size);
     ledger_.seize(slab);
   }
 }
@@ -258,7 +265,7 @@ void Reclaimer::review_standings() {
       if (!slab.tenant.expired) {
         ledger_.stop_parking(slab);
       }
-      slab.kept = false;
+      slab.kept = slab.spare = false;
       ledger_.set_standing(slab, leave ? Standing::kLeaving : Standing::kLent);
     }
   });

@@ -46,6 +46,7 @@ class Reclaimer {
   struct Triage {
     std::vector<Slab*> askable;
     std::vector<Slab*> kept;
+    std::vector<Slab*> spare;  // Kept too, but known not to be last copies.
     std::vector<Slab*> silent;
     std::vector<Slab*> awaited;
   };

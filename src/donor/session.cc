@@ -160,6 +160,7 @@ Status Session::serve_owner(const Header& request, Bytes body) {
     case Kind::kKeep:
       if (slab != nullptr) {
         slab->kept = slab->standing == Standing::kRecalled;
+        slab->spare = slab->kept && (request.flags & kFlagSpare) != 0;
       }
       break;
     case Kind::kFarewell:

@@ -39,7 +39,8 @@ struct Slab {
 
   // For the Reclaimer.
   Instant recalled_at{};
-  bool kept = false;  // The volume answered the recall: it may be a last copy.
+  bool kept = false;   // The volume answered the recall: it holds pages.
+  bool spare = false;  // And they have enough other copies.
   // For FairShare: how long since it was asked to leave.
   std::optional<Duration> ousted_for;
 

@@ -26,7 +26,7 @@ enum class Kind : uint8_t {
   kPing = 1,  // Renews the lease. The reply has a Load.
   kLease,     // Has LeaseTerms. The reply has a Load.
   kRelease,
-  kKeep,      // Answers a recall: this may be a last copy.
+  kKeep,      // Answers a recall: the slab holds pages, so park it.
   kWrite,     // Has Extents, and their bytes as payload.
   kRead,      // Has Extents. The reply's payload is their bytes.
   kFarewell,  // Releases every slab.
@@ -51,7 +51,7 @@ enum class Outcome : uint8_t {
 enum class Standing : uint32_t {
   kLent,
   kLeaving,   // Move its pages away, in your own time.
-  kRecalled,  // Release it now if you can lose it. It may go at any moment.
+  kRecalled,  // Release it or say that it holds pages. It may go at any moment.
   kParked,    // On the donor's disk, readable only.
   kTorn,      // The same, but it lacks some of its latest writes.
   kGone,
@@ -72,6 +72,7 @@ constexpr uint16_t kFlagNeed = 2;       // This ping is from a volume that finds
 constexpr uint16_t kFlagRepair = 4;     // This write restores protection, and has a deadline.
 constexpr uint16_t kFlagSlowDisk = 8;   // On a notice: page-outs would do better elsewhere.
 constexpr uint16_t kFlagThreaded = 16;  // On a demand: the program has other threads at work.
+constexpr uint16_t kFlagSpare = 32;     // On a keep: its pages have enough other copies.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;

@@ -156,7 +156,7 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   std::map<SlabId, Member*> missing = members_;
   for (const SlabReport& report : slabs) {
     if (missing.erase(report.slab) > 0) {
-      members_.at(report.slab)->kept = false;
+      members_.at(report.slab)->answer = RecallAnswer::kNone;
       apply(report);
     } else {
       send_release(report.slab);
@@ -247,7 +247,7 @@ void DonorLink::apply(SlabReport report) {
   Member& member = *found->second;
   member.standing = report.standing;
   member.recalled_at = context_.now();
-  member.kept = false;
+  member.answer = RecallAnswer::kNone;
   member.damaged |= report.standing == Standing::kTorn;
   if (report.standing == Standing::kGone) {
     members_.erase(found);

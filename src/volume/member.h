@@ -23,6 +23,9 @@ enum class Reach : uint8_t {
 // Where a donor's disk holds writes up, those that restore protection go first.
 enum class Precedence : uint8_t { kOrdinary, kRepair };
 
+// What a donor has been told of a slab that it has recalled.
+enum class RecallAnswer : uint8_t { kNone, kSpare, kLastCopy };
+
 // One slab of a stripe, on a donor or on local disk. Destroying it frees the slab.
 //
 // Requests take effect in order, even those that end unanswered. So a cell can be reused at once:
@@ -51,14 +54,14 @@ class Member {
   bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kRefused; }
   // Whether its stripe is less protected than it was made to be.
   bool is_impaired() const {
-    return damaged || standing >= Standing::kParked || reach() >= Reach::kSilent;
+    return damaged || standing >= Standing::kRecalled || reach() >= Reach::kSilent;
   }
 
   Standing standing = Standing::kLent;
   bool damaged = false;  // It has returned a bad page or failed a request, or is torn.
 
   Instant recalled_at{};
-  bool kept = false;  // The donor has been told, for this recall, that it may be a last copy.
+  RecallAnswer answer = RecallAnswer::kNone;
 };
 
 }  // namespace spillway

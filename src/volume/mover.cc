@@ -132,8 +132,11 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
                ? std::optional(Job{&stripe, Reason::kRepair, kAnyGrade, -margin})
                : std::nullopt;
   }
-  // A recalled member that the volume can do without is simply released, and repaired later.
-  if (stripe.members_where([](Member& member) { return member.kept && !member.is_gone(); }) != 0) {
+  // Its donor may be unable to park it.
+  const auto is_awaiting_parking = [](const Member& member) {
+    return member.answer != RecallAnswer::kNone && !member.is_gone();
+  };
+  if (stripe.members_where(is_awaiting_parking) != 0) {
     return Job{&stripe, Reason::kRescue, kAnyGrade, -margin};
   }
   if (stripe.is_degraded()) {

@@ -39,26 +39,40 @@ void Recalls::answer(Stripe& stripe, Member& recalled, Instant now) {
   if (!link.is_up()) {
     return;
   }
+  if (stripe.live_pages() == 0) {
+    link.release(recalled);
+    context_.note_change();
+    return;
+  }
   const auto is_staying = [](const Member& member) {
-    return !member.is_gone() && !member.damaged && member.standing != Standing::kRecalled;
+    return member.standing != Standing::kRecalled && !member.is_gone() && !member.damaged &&
+           member.reach() < Reach::kSilent;
   };
+  const bool others_stay = stripe.is_enough(stripe.members_where(is_staying));
+  if (others_stay && recalled.answer == RecallAnswer::kSpare) {
+    return;
+  }
   const Instant since = std::max(recalled.recalled_at, now - kFreshness);
-  const MemberMask staying = stripe.members_where(is_staying);
   const MemberMask confirmed = stripe.members_where([&](const Member& member) {
     return is_staying(member) && (member.link() == nullptr || member.link()->confirm(since));
   });
   if (stripe.is_enough(confirmed)) {
-    link.release(recalled);
-    recalled.kept = false;
-    context_.note_change();
-    return;
+    return tell(recalled, RecallAnswer::kSpare);
   }
-  const bool may_yet = stripe.is_enough(staying) && now < recalled.recalled_at + kConfirmationTime;
-  if (!may_yet && !std::exchange(recalled.kept, true)) {
-    link.request({.kind = Kind::kKeep, .slab = recalled.slab()}, {}, {}, 0, [](Outcome, Bytes) {});
-    context_.note_change();
+  const bool may_yet = others_stay && now < recalled.recalled_at + kConfirmationTime;
+  if (!may_yet) {
+    tell(recalled, RecallAnswer::kLastCopy);
   }
   next_look_ = std::min(next_look_, now + (may_yet ? kLookAgain : kLookAgainAtKept));
+}
+
+void Recalls::tell(Member& recalled, RecallAnswer answer) {
+  if (std::exchange(recalled.answer, answer) != answer) {
+    const uint16_t flags = answer == RecallAnswer::kSpare ? kFlagSpare : 0;
+    recalled.link()->request({.kind = Kind::kKeep, .flags = flags, .slab = recalled.slab()}, {}, {},
+                             0, [](Outcome, Bytes) {});
+    context_.note_change();
+  }
 }
 
 }  // namespace spillway

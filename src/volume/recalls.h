@@ -4,9 +4,10 @@
 
 namespace spillway {
 
-// Answers the donors that want slabs back. A member is released only if enough others have just
-// confirmed that they hold theirs and are not recalled too: one of them may have crashed a moment
-// ago, or be reclaiming at the same instant. Otherwise the donor is told that it has a last copy.
+// Answers the donors that want slabs back. A member is released only when it holds no page, so its
+// donor parks it. One that cannot is told which to drop first: a member is spare only if enough
+// others have just confirmed that they hold theirs and are not recalled too. One of them may have
+// crashed a moment ago, or be reclaiming at the same instant.
 class Recalls {
  public:
   Recalls(Context& context, Layout& layout) : context_(context), layout_(layout) {}
@@ -15,6 +16,7 @@ class Recalls {
 
  private:
   void answer(Stripe& stripe, Member& recalled, Instant now);
+  void tell(Member& recalled, RecallAnswer answer);
 
   Context& context_;
   Layout& layout_;

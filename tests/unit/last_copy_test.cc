@@ -42,6 +42,21 @@ TEST_F(LastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_F(LastCopy, IsNotMadeByAReclaim) {
+  volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  cluster_.crash(0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(LastCopy, IsNotMadeByAReclaimThatCannotPark) {
+  volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
+  cluster_.machine(1).disk().set_hung(true);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  cluster_.crash(0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
 TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
   volume_.discard(kAll);
   cluster_.machine(1).pause();
@@ -116,13 +131,18 @@ TEST_F(LastCopy, ThatIsMostlyBlankIsParkedFirst) {
 TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
   cluster_.donor(0).set_offer(0);
   cluster_.donor(3).set_offer(0);
-  CheckedVolume other(cluster_);
+  VolumeOptions options = cluster_.volume_options();
+  options.name = "other";
+  CheckedVolume other(cluster_, options);
   ASSERT_TRUE(other.write(kAll));
   volume_.machine().pause();
   std::optional<ReclaimReport> report;
   cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
+  EXPECT_EQ(report->dropped_bytes, 0);
+  for (const TenantStats& tenant : cluster_.donor(1).tenants()) {
+    EXPECT_TRUE(tenant.name == options.name || tenant.parked_bytes == 0);
+  }
 }
 
 TEST_F(LastCopy, OutlivesItsLeaseWhenItCannotBeParked) {

@@ -178,6 +178,7 @@ TEST_P(Faults, ADeadBorrowersSlabsAreParkedAndThenDeleted) {
 
 TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
   const size_t victim = busiest();
+  cluster_.machine(victim).disk().set_hung(true);
   std::optional<ReclaimReport> report;
   cluster_.reclaim_all(victim, report);
   work_for(20ms);
