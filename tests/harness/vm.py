@@ -108,12 +108,12 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options=""):
     raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
 
 
-def run_in_vm(script, programs=(), seconds=240):
+def run_in_vm(script, programs=(), seconds=240, kernel_options=""):
     """Prints the guest's console as it comes, and returns the script's exit status."""
     fetch_kernel()
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
         disk = _make_disk(Path(folder), script, programs)
-        return boot(KERNEL, disk, "/init", seconds, kernel_options="maxcpus=1")
+        return boot(KERNEL, disk, "/init", seconds, kernel_options=f"maxcpus=1 {kernel_options}")
 
 
 def main():

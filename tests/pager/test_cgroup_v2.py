@@ -37,6 +37,11 @@ def test_run_attach_and_kill():
     assert run_in_vm(CHECKS + checks) == 0
 
 
+def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections():
+    assert run_in_vm(CHECKS + "hazard fork_and_both_write",
+                     kernel_options="proc_mem.force_override=ptrace") == 0
+
+
 @slow
 def test_a_paused_pager_only_costs_time():
     assert run_in_vm(CHECKS + "paused_pager") == 0

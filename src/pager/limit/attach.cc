@@ -1,6 +1,7 @@
 #include "pager/limit/attach.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <set>
 #include <thread>
@@ -63,6 +64,8 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
   TRY(helper.map_empty_file(pages.start, kCoreWarning));
   const uintptr_t name_page = pages.start + kPageSize;
+  // A hardened kernel lets /proc/PID/mem read only what the process itself may.
+  TRY(helper.protect(Range::of_pages(name_page, 1), PROT_READ));
   // A fork tells the userfaultfds in the order of their lowest pages, and the fork barrier must be
   // last.
   TRY(faults.register_range(Range::of_pages(name_page, 1)));
