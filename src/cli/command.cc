@@ -1,8 +1,5 @@
 #include "cli/command.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdlib>
@@ -10,6 +7,7 @@
 #include "base/size.h"
 #include "base/text.h"
 #include "control/messages.h"
+#include "os/log.h"
 
 namespace spillway {
 namespace {
@@ -17,15 +15,6 @@ namespace {
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
 constexpr std::string_view kRestHelp = "After the options: --";
-
-// Standard output belongs to the user's program, so the log goes to stderr.
-void start_logging() {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("spillway"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %n %l: %v", spdlog::pattern_time_type::utc);
-  if (const char* level = std::getenv("SPILLWAY_LOG")) {
-    spdlog::set_level(spdlog::level::from_str(level));
-  }
-}
 
 // CLI11 checks for what is missing before what is unknown, but a misspelling is the better clue.
 std::string best_clue(const CLI::App& app, const CLI::Error& error) {
@@ -68,6 +57,7 @@ int Command::main(int argc, char** argv, const std::string& summary,
     return app.exit(error) == 0 ? 0 : kUsageStatus;
   }
   const Result<int> status = line.chosen();
+  finish_logging();
   if (!status) {
     fmt::print(stderr, "spillway: {}\n", status.error().message);
     return kFailureStatus;

@@ -8,6 +8,7 @@
 #include "cli/unsafe_flags.h"
 #include "container/procfs.h"
 #include "container/supervision/watchdog.h"
+#include "os/log.h"
 #include "pager/report.h"
 
 namespace spillway {
@@ -70,6 +71,7 @@ int end_like(int wait_status) {
     return WEXITSTATUS(wait_status);
   }
   const int signal = WTERMSIG(wait_status);
+  finish_logging();
   ::prctl(PR_SET_DUMPABLE, 0);
   std::signal(signal, SIG_DFL);
   sigset_t none;

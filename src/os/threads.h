@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdint>
 #include <thread>
 #include <utility>
@@ -53,6 +54,21 @@ std::thread start_thread(const char* name, Body body) {
     body();
   });
 }
+
+// While this exists the calling thread takes no signal, nor ever will a thread that it starts.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    ::pthread_sigmask(SIG_SETMASK, &all, &before_);
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { ::pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
 
 // For a thread that others wait for, or with zero the calling one. A short time slice gets it a
 // processor as soon as it wakes, and `favour` lowers its nice value. The kernel may ignore both.

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <csignal>
+#include "os/threads.h"
 
 namespace spillway {
 
@@ -22,12 +22,8 @@ void Worker::add(std::deque<Task>& queue, Task task) {
   queue.push_back(std::move(task));
   changed_.notify_one();
   if (!thread_.joinable()) {
-    sigset_t all;
-    sigset_t usual;
-    sigfillset(&all);
-    pthread_sigmask(SIG_SETMASK, &all, &usual);
+    const SignalsBlocked blocked;
     thread_ = std::thread([this] { run(); });
-    pthread_sigmask(SIG_SETMASK, &usual, nullptr);
   }
 }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+namespace spillway {
+
+// Sends the log to stderr, since standard output belongs to the user's program.
+//
+// No thread that logs ever waits long for stderr. Its reader may have stopped, and a paged program
+// that faults inside write() holds the lock of a file that it shares with its pager. So one thread
+// does the writing, from a bounded queue, and lines that do not fit are counted and dropped.
+void start_logging();
+
+// For a process that is about to end. Waits for the queue to empty, for as long as it shrinks.
+void finish_logging();
+
+}  // namespace spillway
