@@ -1,9 +1,13 @@
 #include "container/cgroups/shown_limit.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <linux/openat2.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
 
 #include <set>
 
@@ -13,37 +17,71 @@
 namespace spillway {
 namespace {
 
-// A read-only mount of one file with these contents, not yet attached anywhere. Before Linux 6.15
-// only an attached mount can be cloned, so a tmpfs covers the directory `scratch` for a moment.
-Result<Fd> detached_file(const Path& scratch, std::string_view contents) {
-  if (::mount("spillway", scratch.c_str(), "tmpfs", MS_NOSUID | MS_NODEV | MS_NOEXEC, "") < 0) {
-    return errno_failure("mount a tmpfs on {}", scratch.string());
+// A container's own volumes may lie along any path in its mount namespace, and it can change them
+// at any moment. So a path is followed once, through no symlink, and must lead into a cgroup file
+// system; all else is done by descriptor. Empty if there is no such folder.
+Result<Fd> open_cgroup_folder(const Path& path) {
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  Fd folder(static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  if (!folder && (errno == ENOENT || errno == ELOOP || errno == ENOTDIR)) {
+    return Fd();
   }
-  const Path file = scratch / "limit";
-  TRY(write_file(file, contents));
-  Fd tree(::open_tree(AT_FDCWD, file.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+  struct statfs kind {};
+  if (!folder || ::fstatfs(folder.get(), &kind) < 0) {
+    return errno_failure("open {}", path.string());
+  }
+  const bool is_cgroup = kind.f_type == CGROUP_SUPER_MAGIC || kind.f_type == CGROUP2_SUPER_MAGIC;
+  return is_cgroup ? std::move(folder) : Fd();
+}
+
+bool mount_on(const Fd& mount, const Fd& target) {
+  constexpr unsigned kByDescriptors = MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH;
+  return ::move_mount(mount.get(), "", target.get(), "", kByDescriptors) == 0;
+}
+
+// umount2() takes no descriptor.
+bool unmount(const Fd& mount) {
+  const Fd before(::open(".", O_PATH | O_DIRECTORY | O_CLOEXEC));
+  return before && ::fchdir(mount.get()) == 0 && ::umount2(".", MNT_DETACH) == 0 &&
+         ::fchdir(before.get()) == 0;
+}
+
+// A read-only mount of one file with these contents, not yet attached anywhere. Before Linux 6.15
+// only an attached mount can be cloned, so a tmpfs covers the folder `scratch` for a moment.
+Result<Fd> detached_file(const Fd& scratch, std::string_view contents) {
+  constexpr const char* kName = "limit";
+  const Fd context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  if (!context || ::fsconfig(context.get(), FSCONFIG_SET_STRING, "source", "spillway", 0) < 0 ||
+      ::fsconfig(context.get(), FSCONFIG_SET_STRING, "mode", "700", 0) < 0 ||
+      ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) < 0) {
+    return errno_failure("make a tmpfs");
+  }
+  const Fd tmpfs(::fsmount(context.get(), FSMOUNT_CLOEXEC,
+                           MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOEXEC));
+  Fd file(tmpfs ? ::openat(tmpfs.get(), kName, O_WRONLY | O_CREAT | O_CLOEXEC, 0) : -1);
+  if (!file || ::fchmod(file.get(), 0444) < 0 ||
+      ::write(file.get(), contents.data(), contents.size()) != std::ssize(contents)) {
+    return errno_failure("write a file in a tmpfs");
+  }
+  file.reset();
+  Fd tree(mount_on(tmpfs, scratch)
+              ? ::open_tree(tmpfs.get(), kName, OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)
+              : -1);
   mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
-  if (!tree || ::chmod(file.c_str(), 0444) < 0 ||
-      ::mount_setattr(tree.get(), "", AT_EMPTY_PATH, &read_only, sizeof read_only) < 0 ||
-      ::umount2(scratch.c_str(), MNT_DETACH) < 0) {
-    return errno_failure("make a file to mount in {}", scratch.string());
+  if (!tree || ::mount_setattr(tree.get(), "", AT_EMPTY_PATH, &read_only, sizeof read_only) < 0 ||
+      !unmount(tmpfs)) {
+    return errno_failure("make a mount of one file");
   }
   return tree;
 }
 
-Status cover_if_present(const Path& mount_point, const Path& file, std::string_view contents) {
-  if (::access(file.c_str(), F_OK) < 0) {
-    return {};
+Status cover_if_present(const Fd& folder, const char* name, std::string_view contents) {
+  const Fd file(::openat(folder.get(), name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (!file) {
+    return errno == ENOENT ? Status() : errno_failure("open the cgroup's {}", name);
   }
-  // Or the new mounts could propagate to the host.
-  if (::mount(nullptr, mount_point.c_str(), nullptr, MS_SLAVE, nullptr) < 0) {
-    return errno_failure("make {} a slave mount", mount_point.string());
-  }
-  TRY_ASSIGN(const Fd tree, detached_file(file.parent_path(), contents));
-  if (::move_mount(tree.get(), "", AT_FDCWD, file.c_str(), MOVE_MOUNT_F_EMPTY_PATH) < 0) {
-    return errno_failure("mount a file over {}", file.string());
-  }
-  return {};
+  TRY_ASSIGN(const Fd cover, detached_file(folder, contents));
+  return mount_on(cover, file) ? Status() : errno_failure("mount a file over {}", name);
 }
 
 // Some runtimes follow /proc/self/cgroup, and some read only the top of the mount. Several take the
@@ -51,10 +89,25 @@ Status cover_if_present(const Path& mount_point, const Path& file, std::string_v
 Status cover_limits(const std::vector<CgroupMount>& mounts, uint64_t bytes) {
   const std::string limit = fmt::format("{}\n", bytes);
   for (const CgroupMount& mount : mounts) {
-    for (const Path& folder : std::set{mount.point / "", mount.cgroup / ""}) {
-      TRY(cover_if_present(mount.point, folder / "memory.limit_in_bytes", limit));
-      TRY(cover_if_present(mount.point, folder / "memory.max", limit));
-      TRY(cover_if_present(mount.point, folder / "memory.high", "max\n"));
+    TRY_ASSIGN(const Fd top, open_cgroup_folder(mount.point));
+    if (!top) {
+      continue;  // Another mount hides it.
+    }
+    // Or the new mounts could propagate to the host. EINVAL: it is hidden by a wider cgroup mount.
+    mount_attr slave{.propagation = MS_SLAVE};
+    if (::mount_setattr(top.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &slave, sizeof slave) < 0) {
+      if (errno == EINVAL) {
+        continue;
+      }
+      return errno_failure("make {} a slave mount", mount.point.string());
+    }
+    for (const Path& path : std::set{mount.point / "", mount.cgroup / ""}) {
+      TRY_ASSIGN(const Fd folder, open_cgroup_folder(path));
+      if (folder) {
+        TRY(cover_if_present(folder, "memory.limit_in_bytes", limit));
+        TRY(cover_if_present(folder, "memory.max", limit));
+        TRY(cover_if_present(folder, "memory.high", "max\n"));
+      }
     }
   }
   return {};
