@@ -64,3 +64,11 @@ def test_pages_survive_the_kernel_compacting_memory():
         spillway run --memory 32M -- rounds 64 150 && wait $other &&
           grep -E 'pgmigrate_success [0-9]{4}' /proc/vmstat
         """) == 0
+
+
+def test_no_program_keeps_its_immunity_from_the_oom_killer():
+    assert run_in_vm("""
+        score=$(spillway run --memory 64M -- keeps_immunity)
+        echo "its score ends as $score"
+        [ "$score" -ge 0 ]
+        """) == 0

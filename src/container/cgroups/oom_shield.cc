@@ -1,14 +1,23 @@
 #include "container/cgroups/oom_shield.h"
 
+#include <set>
+
+#include "base/text.h"
 #include "container/procfs.h"
 
 namespace spillway {
 namespace {
 
-constexpr std::string_view kImmune = "-1000\n";
+constexpr int kImmune = -1000;
+constexpr int kMostRounds = 64;
 
-Path score_file(pid_t process) {
-  return proc_path(process, "oom_score_adj");
+std::optional<int> score_of(pid_t process) {
+  const auto text = read_file(proc_path(process, "oom_score_adj"));
+  return text ? parse_number<int>(text->substr(0, text->find('\n'))) : std::nullopt;
+}
+
+void set_score(pid_t process, int score) {
+  (void)write_file(proc_path(process, "oom_score_adj"), std::to_string(score));
 }
 
 }  // namespace
@@ -17,14 +26,21 @@ OomShield::OomShield(const Cgroup& cgroup) : cgroup_(cgroup) {
   extend();
 }
 
+// A privileged write also sets the floor to which a process may lower its own score. So every
+// process gets one, whatever its score has become.
 OomShield::~OomShield() {
   // A child that is forked meanwhile may inherit the immunity of a parent whose score has yet to be
   // put back.
-  for (int round = 0; round < 2; ++round) {
+  std::set<pid_t> restored;
+  for (int round = 0; round < kMostRounds; ++round) {
+    const size_t known = restored.size();
     for (const pid_t process : cgroup_.processes()) {
-      if (read_file(score_file(process)).value_or("") == kImmune) {
-        (void)write_file(score_file(process), usual_score_of(process));
+      if (restored.insert(process).second) {
+        set_score(process, std::max(score_of(process).value_or(kImmune), usual_score_of(process)));
       }
+    }
+    if (restored.size() == known) {
+      return;
     }
   }
 }
@@ -32,21 +48,21 @@ OomShield::~OomShield() {
 void OomShield::extend() {
   for (const pid_t process : cgroup_.processes()) {
     if (!scores_.contains(process)) {
-      const std::string score = read_file(score_file(process)).value_or("0");
+      const int score = score_of(process).value_or(0);
       scores_[process] = score == kImmune && raised_ ? usual_score_of(process) : score;
-      (void)write_file(score_file(process), kImmune);
+      set_score(process, kImmune);
     }
   }
   raised_ = true;
 }
 
 // An orphan's parent cannot be asked, but the processes of a container seldom differ.
-std::string OomShield::usual_score_of(pid_t process) const {
+int OomShield::usual_score_of(pid_t process) const {
   auto known = scores_.find(process);
   if (const auto stat = known == scores_.end() ? thread_stat(process) : std::nullopt) {
     known = scores_.find(stat->parent);
   }
-  return known != scores_.end() ? known->second : scores_.empty() ? "0" : scores_.begin()->second;
+  return known != scores_.end() ? known->second : scores_.empty() ? 0 : scores_.begin()->second;
 }
 
 }  // namespace spillway

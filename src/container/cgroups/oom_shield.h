@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "container/cgroups/cgroup.h"
 
@@ -21,11 +20,11 @@ class OomShield {
   void extend();
 
  private:
-  std::string usual_score_of(pid_t process) const;
+  int usual_score_of(pid_t process) const;
 
   const Cgroup& cgroup_;
   bool raised_ = false;
-  std::map<pid_t, std::string> scores_;  // As they were, or as they would have been inherited.
+  std::map<pid_t, int> scores_;  // As they were, or as they would have been inherited.
 };
 
 }  // namespace spillway
