@@ -1,5 +1,7 @@
 #include "agent/metrics_server.h"
 
+#include <algorithm>
+
 namespace spillway {
 namespace {
 
@@ -28,13 +30,13 @@ void MetricsServer::accept(std::unique_ptr<Stream> stream) {
   if (scrapes_.size() == kMaxScrapes) {
     scrapes_.pop_front();  // So that idle connections can't lock Prometheus out.
   }
-  const auto entry = scrapes_.insert(scrapes_.end(), std::make_shared<Scrape>());
-  Scrape& scrape = **entry;
+  const auto entry = scrapes_.emplace(scrapes_.end());
+  Scrape& scrape = *entry;
   scrape.expiry = clock_.new_timer([this, entry] { scrapes_.erase(entry); });
   scrape.expiry->set(clock_.now() + kScrapeLifetime);
   scrape.stream = std::move(stream);
   scrape.stream->on_ready([this, entry, &scrape] {
-    const bool stays_open = (scrape.phase == Phase::kReading && read_request(*entry)) ||
+    const bool stays_open = (scrape.phase == Phase::kReading && read_request(scrape)) ||
                             (scrape.phase == Phase::kWriting && write_response(scrape));
     if (!stays_open) {
       scrapes_.erase(entry);
@@ -42,28 +44,47 @@ void MetricsServer::accept(std::unique_ptr<Stream> stream) {
   });
 }
 
-bool MetricsServer::read_request(const std::shared_ptr<Scrape>& scrape) {
+bool MetricsServer::read_request(Scrape& scrape) {
   std::array<char, kMaxRequest> buffer;
   const iovec part{buffer.data(), buffer.size()};
-  const StreamProgress progress = scrape->stream->receive({&part, 1});
-  const std::string& request = scrape->text.append(buffer.data(), progress.bytes);
+  const StreamProgress progress = scrape.stream->receive({&part, 1});
+  const std::string& request = scrape.text.append(buffer.data(), progress.bytes);
   if (request.find("\r\n\r\n") == std::string::npos) {
     return progress.state == StreamState::kOpen && request.size() < kMaxRequest;
   }
   const auto page = pages_.find(path_asked_for(request));
   if (page == pages_.end()) {
-    scrape->respond("404 Not Found", "text/plain", "Try GET /metrics.\n");
+    scrape.respond("404 Not Found", "text/plain", "Try GET /metrics.\n");
     return true;
   }
-  scrape->phase = Phase::kCollecting;
-  scrape->stream->want(/*to_receive=*/false, /*to_send=*/false);
-  page->second.collect(
-      [weak = std::weak_ptr(scrape), type = page->second.content_type](const std::string& text) {
-        if (const auto waiting = weak.lock()) {
-          waiting->respond("200 OK", type, text);
-        }
-      });
+  scrape.phase = Phase::kWaiting;
+  scrape.page = &page->second;
+  scrape.stream->want(/*to_receive=*/false, /*to_send=*/false);
+  collect(page->second);
   return true;
+}
+
+// One collection of a page runs at a time, for all who asked before it began. So a stranger can
+// queue no more work than that, however many requests it sends.
+void MetricsServer::collect(const Page& page) {
+  const auto waits = [&](const Scrape& scrape) {
+    return scrape.page == &page && scrape.phase == Phase::kWaiting;
+  };
+  if (std::ranges::none_of(scrapes_, waits) || !being_collected_.insert(&page).second) {
+    return;
+  }
+  for (Scrape& scrape : scrapes_) {
+    scrape.phase = waits(scrape) ? Phase::kCollecting : scrape.phase;
+  }
+  page.collect([this, &page](const std::string& text) {
+    for (Scrape& scrape : scrapes_) {
+      if (scrape.page == &page && scrape.phase == Phase::kCollecting) {
+        scrape.respond("200 OK", page.content_type, text);
+      }
+    }
+    being_collected_.erase(&page);
+    collect(page);
+  });
 }
 
 void MetricsServer::Scrape::respond(std::string_view status, std::string_view type,

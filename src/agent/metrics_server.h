@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "env/environment.h"
@@ -26,12 +27,13 @@ class MetricsServer {
   Address address() const { return listener_->address(); }
 
  private:
-  enum class Phase : uint8_t { kReading, kCollecting, kWriting };
+  enum class Phase : uint8_t { kReading, kWaiting, kCollecting, kWriting };
 
   struct Scrape {
     std::unique_ptr<Stream> stream;
     std::unique_ptr<Timer> expiry;
     Phase phase = Phase::kReading;
+    const Page* page = nullptr;
     std::string text;  // The request so far, and later what is left of the response.
 
     void respond(std::string_view status, std::string_view type, std::string_view body);
@@ -40,13 +42,15 @@ class MetricsServer {
   MetricsServer(Clock& clock, Pages pages) : clock_(clock), pages_(std::move(pages)) {}
 
   void accept(std::unique_ptr<Stream> stream);
+  void collect(const Page& page);
   // Both return whether the connection should stay open.
-  bool read_request(const std::shared_ptr<Scrape>& scrape);
+  bool read_request(Scrape& scrape);
   static bool write_response(Scrape& scrape);
 
   Clock& clock_;
   Pages pages_;
-  std::list<std::shared_ptr<Scrape>> scrapes_;  // Oldest first. Shared only with weak pointers.
+  std::set<const Page*> being_collected_;
+  std::list<Scrape> scrapes_;  // Oldest first.
   std::unique_ptr<Listener> listener_;
 };
 

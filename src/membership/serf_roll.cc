@@ -14,9 +14,10 @@ SerfRoll SerfRoll::from_text(std::string_view text, Instant now) {
     roll.own_rack_ = json.at("own_rack");
     for (const auto& [name, donor] : json.at("donors").items()) {
       if (const auto address = Address::parse(donor.at("address").get<std::string>())) {
-        roll.donors_[name] = {{*address, donor.at("rack")}, now};
+        roll.note(name, {{*address, donor.at("rack")}, now});
       }
     }
+    roll.trim();
     return roll;
   } catch (const Json::exception&) {
     return {};
@@ -33,12 +34,12 @@ std::string SerfRoll::to_text() const {
 }
 
 void SerfRoll::update(const SerfMember& self, const std::vector<SerfMember>& members, Instant now) {
-  own_rack_ = self.tag(kRackTag);
+  own_rack_ = self.tag(kRackTag).substr(0, kLongestName);
   for (const SerfMember& member : members) {
     if (member.has_left) {
       donors_.erase(member.name);
     } else if (const auto address = Address::parse(member.tag(kDonorAddressTag))) {
-      donors_[member.name] = {{*address, member.tag(kDonorRackTag)}, now};
+      note(member.name, {{*address, member.tag(kDonorRackTag)}, now});
     }
   }
   // A Serf agent that knows only itself has not joined yet, and its ignorance proves nothing.
@@ -49,6 +50,24 @@ void SerfRoll::update(const SerfMember& self, const std::vector<SerfMember>& mem
   }
   std::erase_if(donors_,
                 [now](const auto& donor) { return now - donor.second.last_named > kMemory; });
+  trim();
+}
+
+void SerfRoll::note(const std::string& name, Entry entry) {
+  if (name.size() <= kLongestName && entry.candidate.rack.size() <= kLongestName) {
+    donors_[name] = std::move(entry);
+  }
+}
+
+void SerfRoll::trim() {
+  std::multimap<Instant, decltype(donors_)::iterator> by_age;
+  for (auto donor = donors_.begin(); donors_.size() > kMostDonors && donor != donors_.end();
+       ++donor) {
+    by_age.emplace(donor->second.last_named, donor);
+  }
+  for (auto oldest = by_age.begin(); donors_.size() > kMostDonors; ++oldest) {
+    donors_.erase(oldest->second);
+  }
 }
 
 std::vector<Candidate> SerfRoll::candidates() const {

@@ -25,6 +25,10 @@ class SerfRoll {
   // How long a donor stays once Serf knows it no more, or knows it without its tags, as after a
   // restart of the Serf agent there.
   static constexpr Duration kMemory = 1h;
+  // Whoever listens in Serf's place could otherwise fill the agent's memory and disk. Serf itself
+  // allows 512 bytes for all of a member's tags. Past the count, those named longest ago go.
+  static constexpr size_t kLongestName = 512;
+  static constexpr size_t kMostDonors = 20'000;
 
   // From what to_text() gave. A damaged text gives an empty roll.
   static SerfRoll from_text(std::string_view text, Instant now);
@@ -42,6 +46,9 @@ class SerfRoll {
     Candidate candidate;
     Instant last_named;
   };
+
+  void note(const std::string& name, Entry entry);
+  void trim();
 
   std::map<std::string, Entry> donors_;  // By the name of their member.
   std::string own_rack_;

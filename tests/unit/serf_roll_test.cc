@@ -38,6 +38,19 @@ TEST_F(Roll, StrikesOffAMemberThatHasLeft) {
   EXPECT_THAT(roll_.candidates(), IsEmpty());
 }
 
+TEST_F(Roll, StaysSmallWhateverIsNamed) {
+  for (int round = 0; round < 3; ++round) {
+    std::vector<SerfMember> members = {self_, donor(std::string(1 << 20, 'x'), "10.0.0.2:1")};
+    for (int each = 0; each < 15'000; ++each) {
+      members.push_back(donor(fmt::format("{}-{}", round, each), "10.0.0.3:1"));
+    }
+    members.push_back(donor("a", "10.0.0.1:7460"));
+    hear(members);
+  }
+  EXPECT_LT(roll_.to_text().size(), 2'000'000);
+  EXPECT_THAT(roll_.candidates(), ElementsAre(candidate("10.0.0.1:7460"), candidate("10.0.0.3:1")));
+}
+
 TEST_F(Roll, KeepsAMemberThatHasLostItsTagsForAWhile) {
   hear({self_, {.name = "a"}}, SerfRoll::kMemory - 1s);
   EXPECT_THAT(roll_.candidates(), ElementsAre(candidate("10.0.0.1:7460")));
