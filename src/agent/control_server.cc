@@ -28,7 +28,7 @@ void ControlServer::accept(std::unique_ptr<Stream> stream, const ucred& caller) 
   Session& session = sessions_[id];
   session.pid = caller.pid;
   session.user = caller.uid;
-  session.trusted = caller.uid == 0 || caller.uid == ::geteuid();
+  session.trusted = is_trusted(caller);
   session.channel = std::make_unique<ControlChannel>(
       std::move(stream), std::bind_front(&ControlServer::receive, this, id),
       session.trusted ? ControlChannel::kMaxBuffered : kLongestUntrustedMessage);
@@ -64,19 +64,47 @@ void ControlServer::receive(SessionId id, const Result<Message>& request) {
   if (std::exchange(session.has_asked, true)) {
     return refuse(id, "a connection takes one request");
   }
-  if (!session.trusted && !std::holds_alternative<StatusRequest>(*request)) {
-    return refuse(id, "only root and the agent's own user may do that; try sudo");
+  if (!session.trusted) {
+    if (!std::holds_alternative<StatusRequest>(*request)) {
+      return refuse(id, "only root and the agent's own user may do that; try sudo");
+    }
+    session.awaits_shared_status = true;
+    return share_status();
   }
   if (std::holds_alternative<BorrowRequest>(*request)) {
     handlers_.borrower(std::move(session.channel), session.pid);
     sessions_.erase(id);
     return;
   }
-  handlers_.command(*request, [this, id](const Message& answer) {
-    if (const auto found = sessions_.find(id); found != sessions_.end()) {
-      found->second.channel->send(answer);
+  handlers_.command(*request, std::bind_front(&ControlServer::reply, this, id));
+}
+
+// One status is collected at a time for all untrusted callers who asked before it began. So they
+// can queue no more work than that, however many requests they send.
+void ControlServer::share_status() {
+  if (is_sharing_status_) {
+    return;
+  }
+  std::vector<SessionId> callers;
+  for (auto& [id, session] : sessions_) {
+    if (std::exchange(session.awaits_shared_status, false)) {
+      callers.push_back(id);
     }
-  });
+  }
+  is_sharing_status_ = !callers.empty();
+  if (is_sharing_status_) {
+    handlers_.command(StatusRequest{}, [this, callers](const Message& answer) {
+      std::ranges::for_each(callers, [&](SessionId id) { reply(id, answer); });
+      is_sharing_status_ = false;
+      share_status();
+    });
+  }
+}
+
+void ControlServer::reply(SessionId id, const Message& answer) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    found->second.channel->send(answer);
+  }
 }
 
 void ControlServer::refuse(SessionId id, std::string why) {

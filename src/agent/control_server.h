@@ -36,18 +36,22 @@ class ControlServer {
     uid_t user;
     bool trusted;
     bool has_asked = false;
+    bool awaits_shared_status = false;
     std::unique_ptr<ControlChannel> channel;
     std::unique_ptr<Timer> expiry;
   };
 
   void bound_untrusted();
   void receive(SessionId id, const Result<Message>& request);
+  void share_status();
+  void reply(SessionId id, const Message& answer);
   void refuse(SessionId id, std::string why);
 
   Clock& clock_;
   Handlers handlers_;
   std::map<SessionId, Session> sessions_;
   uint64_t accepted_ = 0;
+  bool is_sharing_status_ = false;
   std::unique_ptr<LocalListener> listener_;
 };
 

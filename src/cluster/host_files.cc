@@ -1,6 +1,7 @@
 #include "cluster/host_files.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
@@ -14,6 +15,7 @@ namespace {
 
 constexpr uint32_t kMaxHosts = 4096;
 constexpr size_t kSecretBytes = 32;
+constexpr int kMostLinks = 8;
 // The files that all the hosts map. A write to a mapped file on a disk can wait for its journal,
 // so these are links into memory where that is possible.
 constexpr std::array kSharedTables = {"disk-board", "links"};
@@ -52,6 +54,57 @@ Status check_plan(const ClusterPlan& plan) {
     return failure("--racks must be at least 1");
   }
   return {};
+}
+
+// Whoever can put a name along the path, or in the folder, chooses which files are overwritten and
+// which processes are stopped. In a place such as /var/tmp, any user can have come first.
+Status check_no_stranger_controls(const Path& directory, int links_left = kMostLinks) {
+  Path reached;
+  mode_t parent_mode = 0;
+  struct stat entry {};
+  for (const Path& name : std::filesystem::absolute(directory)) {
+    const Path parent = std::exchange(reached, reached / name);
+    if (::lstat(reached.c_str(), &entry) != 0) {
+      return errno_failure("look at {}", reached.string());
+    }
+    const bool is_ours = entry.st_uid == 0 || entry.st_uid == ::geteuid();
+    if ((parent_mode & S_IWOTH) != 0 && (!is_ours || (parent_mode & S_ISVTX) == 0)) {
+      return failure("another user can replace {}; choose another --dir", reached.string());
+    }
+    if (S_ISLNK(entry.st_mode)) {
+      std::error_code gone;
+      const Path target = parent / std::filesystem::read_symlink(reached, gone);
+      TRY(links_left > 0 ? check_no_stranger_controls(target, links_left - 1)
+                         : error_from_errno(ELOOP, reached.string()));
+      (void)::stat(reached.c_str(), &entry);
+    }
+    parent_mode = entry.st_mode;
+  }
+  return {};
+}
+
+Status check_is_ours(const Path& directory) {
+  TRY(check_no_stranger_controls(directory));
+  struct stat status {};
+  if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
+      (status.st_mode & S_IWOTH) != 0) {
+    return failure("another user owns {}, or can write there; choose another --dir",
+                   directory.string());
+  }
+  return {};
+}
+
+// Makes each missing folder only once the one above it has been checked, and whatever the umask.
+Status make_own_directory(const Path& directory) {
+  Path reached;
+  for (const Path& name : std::filesystem::absolute(directory)) {
+    reached /= name;
+    if (::mkdir(reached.c_str(), 0755) != 0 && errno != EEXIST) {
+      return errno_failure("create {}", reached.string());
+    }
+    TRY(check_no_stranger_controls(reached));
+  }
+  return check_is_ours(directory);
 }
 
 Status write_secret(const Path& path) {
@@ -133,12 +186,13 @@ HostFiles files_of(const Path& directory, size_t host) {
 
 Result<std::vector<HostFiles>> write_cluster(const ClusterPlan& plan) {
   TRY(check_plan(plan));
+  TRY(make_own_directory(plan.directory));
   const Addresses addresses;
   const std::string shared = shared_settings(plan, addresses);
   std::vector<HostFiles> hosts;
   for (uint32_t host = 0; host < plan.hosts; ++host) {
     HostFiles& files = hosts.emplace_back(files_of(plan.directory, host));
-    TRY(make_directories(files.directory));
+    TRY(make_own_directory(files.directory));
     TRY(write_file(files.config(), own_settings(plan, addresses, host) + shared));
     if (plan.serf) {
       TRY_ASSIGN(files.serf_rpc, Address::parse(addresses.serf_rpc(host)));
@@ -166,6 +220,7 @@ Result<std::vector<HostFiles>> find_hosts(const Path& directory) {
   std::vector<HostFiles> hosts;
   while (::access(files_of(directory, hosts.size()).config().c_str(), F_OK) == 0) {
     hosts.push_back(files_of(directory, hosts.size()));
+    TRY(check_is_ours(hosts.back().directory));
   }
   if (hosts.empty()) {
     return errno_failure("no cluster in {}: host0/agent.toml", directory.string());

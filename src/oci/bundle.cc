@@ -11,13 +11,16 @@ constexpr const char* kKubernetesBundles = "io.containerd.runtime.v2.task/k8s.io
 constexpr const char* kUsualTerminationLog = "/dev/termination-log";
 
 // A pod may choose another path inside the container. The kubelet's own file is always
-// pods/UID/containers/CONTAINER/RANDOM. A file that the container may not write is never taken.
+// pods/UID/containers/CONTAINER/RANDOM. A read-only mount is never taken.
 bool is_termination_log(const nlohmann::json& mount, const std::string& container) {
   const Path folder = Path(mount.value("source", "")).parent_path();
   const bool is_kubelets =
       folder.filename() == container && folder.parent_path().filename() == "containers";
+  const auto is_read_only = [](const std::string& option) {
+    return option == "ro" || option == "rro";
+  };
   return (is_kubelets || mount.value("destination", "") == kUsualTerminationLog) &&
-         std::ranges::count(mount.value("options", std::vector<std::string>()), "ro") == 0;
+         std::ranges::none_of(mount.value("options", std::vector<std::string>()), is_read_only);
 }
 
 }  // namespace

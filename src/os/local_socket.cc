@@ -1,10 +1,14 @@
 #include "os/local_socket.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <future>
+
 #include "os/tcp.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -36,6 +40,70 @@ std::optional<ucred> peer_of(const Fd& socket) {
   const bool known = ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
   return known ? std::optional(peer) : std::nullopt;
 }
+
+// Runs `close`, but leaves the last reference to each file that it closes with a thread that is
+// exiting. Whatever the kernel then waits for keeps only that thread waiting, and an exiting
+// thread never lingers over a socket.
+void close_without_waiting(const std::function<void()>& close) {
+  std::promise<void> holding;
+  std::promise<void> closed;
+  const std::future<void> held = holding.get_future();
+  try {
+    const SignalsBlocked blocked;
+    std::thread([holding = std::move(holding), closed = closed.get_future()]() mutable {
+      ::unshare(CLONE_FILES);
+      holding.set_value();
+      closed.wait();
+    }).detach();
+    held.wait();
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread to close a socket: {}", error.what());
+  }
+  close();
+  closed.set_value();
+}
+
+// A connection from a user who is not trusted. That user can pass a descriptor along, and whoever
+// drops the last reference to it may sleep for as long as the user likes, as over SO_LINGER. So
+// bytes that come with one are never taken, and end the stream.
+class UntrustedStream final : public Stream {
+ public:
+  UntrustedStream(EventLoop& loop, Fd socket)
+      : socket_(socket.get()), stream_(adopt_socket(loop, std::move(socket))) {
+    const int yes = 1;  // Or a read would discard urgent bytes, and what came with them.
+    ::setsockopt(socket_, SOL_SOCKET, SO_OOBINLINE, &yes, sizeof yes);
+  }
+
+  ~UntrustedStream() override {
+    ::shutdown(socket_, SHUT_RD);
+    if (char next = 0; ::recv(socket_, &next, 1, MSG_PEEK | MSG_DONTWAIT) != 0) {
+      close_without_waiting([this] { stream_.reset(); });
+    }
+  }
+
+  void on_ready(std::function<void()> ready) override { stream_->on_ready(std::move(ready)); }
+  void want(bool to_receive, bool to_send) override { stream_->want(to_receive, to_send); }
+  StreamProgress send(std::span<const iovec> parts) override { return stream_->send(parts); }
+  Address peer() const override { return stream_->peer(); }
+
+  StreamProgress receive(std::span<const iovec> parts) override {
+    iovec first = parts.front();
+    msghdr message{.msg_iov = &first, .msg_iovlen = 1};
+    const ssize_t waiting = ::recvmsg(socket_, &message, MSG_PEEK | MSG_DONTWAIT);
+    if (waiting < 0 && (errno == EAGAIN || errno == EINTR)) {
+      return {};
+    }
+    if (waiting <= 0 || (message.msg_flags & MSG_CTRUNC) != 0) {
+      return {0, StreamState::kBroken};
+    }
+    first.iov_len = waiting;
+    return stream_->receive({&first, 1});
+  }
+
+ private:
+  const int socket_;  // The stream owns it.
+  std::unique_ptr<Stream> stream_;
+};
 
 Status check_vacant(const Path& path) {
   struct stat existing {};
@@ -69,6 +137,10 @@ Result<Fd> listen_local(const Path& path, mode_t mode) {
 }
 
 }  // namespace
+
+bool is_trusted(const ucred& caller) {
+  return caller.uid == 0 || caller.uid == ::geteuid();
+}
 
 Result<Fd> connect_local(const Path& path, Duration patience) {
   TRY_ASSIGN(const LocalAddress address, LocalAddress::of(path));
@@ -123,6 +195,10 @@ LocalListener::LocalListener(EventLoop& loop, Path path, Fd socket, Acceptor acc
 
 LocalListener::~LocalListener() {
   ::unlink(path_.c_str());
+  close_without_waiting([this] {  // Connections that were never accepted go with it.
+    watch_.reset();
+    socket_.reset();
+  });
 }
 
 void LocalListener::accept_one() {
@@ -132,7 +208,9 @@ void LocalListener::accept_one() {
     resume_->set(loop_.now() + kAcceptPause);
   }
   if (const std::optional<ucred> caller = peer_of(socket)) {
-    accept_(adopt_socket(loop_, std::move(socket)), *caller);
+    accept_(is_trusted(*caller) ? adopt_socket(loop_, std::move(socket))
+                                : std::make_unique<UntrustedStream>(loop_, std::move(socket)),
+            *caller);
   }
 }
 

@@ -11,6 +11,9 @@
 
 namespace spillway {
 
+// Whether that is root, or this process's own user.
+bool is_trusted(const ucred& caller);
+
 // Connects to a Unix stream socket, waiting up to `patience` if its backlog is full. Sends and
 // receives on the result wait as long; with no patience, nothing ever blocks.
 Result<Fd> connect_local(const Path& path, Duration patience);

@@ -126,7 +126,8 @@ class QueuedSink : public spdlog::sinks::base_sink<std::mutex> {
     formatter_->format(message, line);
     if (queue_.is_ours()) {
       queue_.add({line.data(), line.size()});
-    } else if (pollfd room{STDERR_FILENO, POLLOUT}; ::poll(&room, 1, kLastLinesPatience / 1ms) > 0) {
+    } else if (pollfd room{STDERR_FILENO, POLLOUT};
+               ::poll(&room, 1, kLastLinesPatience / 1ms) > 0) {
       write_to_stderr({line.data(), line.size()});
     }
   }

@@ -30,6 +30,7 @@ def host(cluster):
 @pytest.fixture
 def termination_log(tmp_path):
     (tmp_path / "termination-log").touch()
+    (tmp_path / "termination-log").chmod(0o666)  # As the kubelet makes it.
     return tmp_path / "termination-log"
 
 
@@ -64,10 +65,12 @@ def test_a_container_goes_by_its_pods_names_and_hears_why_it_was_killed(host, st
     assert "its total is 128" in container.log()
 
 
-@pytest.mark.parametrize("access", ["rw", "ro"])
+@pytest.mark.parametrize("access", ["rw", "ro", "rro", "roots-own"])
 def test_a_dead_pager_is_reported_only_in_a_file_that_the_container_may_write(
         host, start, termination_log, access):
-    container = start(ENABLED, access=access)
+    if access == "roots-own":
+        termination_log.chmod(0o644)
+    container = start(ENABLED, access=access.replace("roots-own", "rw"))
     container.puppet()
     os.kill(host.status()["borrowers"][0]["pid"], signal.SIGKILL)
     assert container.runtime.wait(20) == KILLED

@@ -4,6 +4,9 @@ import contextlib
 import json
 import os
 import socket
+import struct
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -118,3 +121,58 @@ def test_half_open_nbd_connections_lock_nobody_out_and_expire(victim, connect):
         while idler.recv(1000):
             pass
     assert client.pread(1, 0)
+
+
+def lingering_socket(cleanup):
+    """Whoever closes it last sleeps for a minute."""
+    server = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    parcel = socket.create_connection(server.getsockname())
+    cleanup.enter_context(server.accept()[0])
+    parcel.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        while parcel.send(bytes(MIB)):
+            pass
+    parcel.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60))
+    return parcel
+
+
+@pytest.mark.parametrize("before, flags", [(b"", 0), (b"x", socket.MSG_OOB), (b"x" * 40000, 0)],
+                         ids=["plainly", "with an urgent byte", "behind a refused request"])
+def test_they_cannot_hang_the_agent_by_passing_it_a_socket(cluster, cleanup, connect, before, flags):
+    host = cluster[0]
+    host.pause()  # So that ours is not the last reference.
+    caller = connect(NOBODY, host.socket)
+    caller.sendall(before)
+    with lingering_socket(cleanup) as parcel:
+        rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", parcel.fileno()))
+        caller.sendmsg([b"{"], [rights], flags)
+    caller.sendall(b"}\n")
+    host.resume()
+    caller.settimeout(10)
+    with contextlib.suppress(ConnectionResetError):
+        caller.makefile().read()
+    for _ in range(3):
+        host.command("status", timeout=10)
+
+
+@pytest.mark.parametrize("trap", ["theirs", "open to all", "their link"])
+def test_cluster_up_writes_into_no_folder_that_they_control(cleanup, trap):
+    public = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+    public.chmod(0o1777)
+    canary = public / "canary"
+    canary.write_text("root's own")
+    folder = public / "cluster"
+    real = public / "real" if trap == "their link" else folder
+    (real / "host0").mkdir(parents=True)
+    (real / "host0/agent.log").symlink_to(canary)
+    if trap == "their link":
+        folder.symlink_to(real)
+    if trap == "open to all":
+        folder.chmod(0o777)
+    else:
+        os.lchown(folder, NOBODY, NOBODY)
+    cleanup.callback(spillway, "cluster", "down", "--dir", folder, check=False)
+    refusal = spillway("cluster", "up", "--dir", folder, "--hosts", 1, "--racks", 1, "--lend", "1M",
+                       check=False)
+    assert canary.read_text() == "root's own"
+    assert refusal.returncode == 1 and "another user" in refusal.stderr

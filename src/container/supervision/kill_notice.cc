@@ -42,9 +42,15 @@ Fd find_standard_error(const Cgroup& container) {
   return {};
 }
 
-Fd find_regular_file(const Path& path) {
+// Only a file that anyone may write will do, as the kubelet's is. Then the container may too,
+// whoever its user is.
+Fd find_public_file(const Path& path) {
   Fd file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  return is_of_type(file, S_IFREG) ? std::move(file) : Fd();
+  constexpr mode_t kWritable = S_IWUSR | S_IWGRP | S_IWOTH;
+  struct stat status {};
+  const bool fit = ::fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                   (status.st_mode & kWritable) == kWritable;
+  return fit ? std::move(file) : Fd();
 }
 
 class KillNoticeSink : public spdlog::sinks::base_sink<std::mutex> {
@@ -83,7 +89,7 @@ class KillNoticeSink : public spdlog::sinks::base_sink<std::mutex> {
 
 void copy_kill_reasons_to(const Cgroup& container, const Path& termination_log) {
   const auto sink = std::make_shared<KillNoticeSink>(
-      std::array{find_regular_file(termination_log), find_standard_error(container)});
+      std::array{find_public_file(termination_log), find_standard_error(container)});
   sink->set_level(spdlog::level::critical);
   spdlog::default_logger()->sinks().push_back(sink);
 }
