@@ -12,11 +12,10 @@
 
 #include "base/size.h"
 #include "base/text.h"
+#include "container/thread_handle.h"
 
 namespace spillway {
 namespace {
-
-constexpr int kPidfdOfThread = O_EXCL;
 
 std::optional<uint64_t> last_status_number(pid_t thread, std::string_view label, int base = 10) {
   const std::string status = read_file(proc_path(thread, "status")).value_or("");
@@ -141,6 +140,10 @@ uid_t file_owner_of(pid_t thread) {
   return last_status_number(thread, "Uid:").value_or(~uid_t{0});
 }
 
+bool has_capability(pid_t thread, int capability) {
+  return (last_status_number(thread, "CapEff:", 16).value_or(0) >> capability & 1) != 0;
+}
+
 bool has_seccomp_filter(pid_t thread) {
   return read_file(proc_path(thread, "status")).value_or("").find("\nSeccomp:\t2") !=
          std::string::npos;
@@ -219,15 +222,8 @@ bool has_descriptor(pid_t thread, std::string_view ending) {
 }
 
 Result<Fd> borrow_descriptor(pid_t thread, int descriptor) {
-  const Fd handle(static_cast<int>(::syscall(SYS_pidfd_open, thread, kPidfdOfThread)));
-  if (!handle) {
-    return errno_failure("open thread {}", thread);
-  }
-  Fd copy(static_cast<int>(::syscall(SYS_pidfd_getfd, handle.get(), descriptor, 0)));
-  if (!copy) {
-    return errno_failure("take descriptor {} from thread {}", descriptor, thread);
-  }
-  return copy;
+  TRY_ASSIGN(const ThreadHandle handle, ThreadHandle::open(thread));
+  return handle.borrow_descriptor(descriptor);
 }
 
 }  // namespace spillway

@@ -33,26 +33,72 @@ bool Helper::List::send(const Fd& socket) const {
   return ::sendmsg(socket.get(), &message, MSG_NOSIGNAL) > 0;
 }
 
+bool Helper::List::has_call_forbidden_by(const SeccompFilters& filters) const {
+  const uintptr_t next_instruction = address_ - helper_code::kListOffset +
+                                     helper_code::syscall_offset() + kSyscallInstructionBytes;
+  return std::ranges::any_of(entries_, [&](const helper_code::ListEntry& entry) {
+    return filters.forbid({entry.number_then_result, std::to_array(entry.arguments)},
+                          next_instruction);
+  });
+}
+
+Status Helper::List::run_in(Tracee& helper) const {
+  TRY(helper.write_code(address_ + sizeof(helper_code::ListHeader), data_));
+  uintptr_t result_address = entries_address();
+  for (const helper_code::ListEntry& entry : entries_) {
+    const auto made = helper.call({entry.number_then_result, std::to_array(entry.arguments)});
+    const int64_t result = made ? static_cast<int64_t>(*made) : -made.error().code;
+    TRY(helper.write_code(result_address, std::as_bytes(std::span(&result, 1))));
+    result_address += sizeof entry;
+  }
+  return {};
+}
+
 Range Helper::staging(size_t lane) const {
   const uintptr_t start =
       round_up(own_range_.start + kHugePageSize / 2, kHugePageSize) + lane * kHugePageSize;
   return {start, start + kHugePageSize};
 }
 
-Status Helper::run(const List& list) {
+Status Helper::run(const List& list, const std::function<void()>& meanwhile) {
   const std::lock_guard lock(mutex_);
+  if (!thread_.lives()) {
+    return Error{ESRCH, fmt::format("the helper {} has gone", id())};
+  }
+  if (list.has_call_forbidden_by(inherited_filters_)) {
+    return run_unfiltered(list, meanwhile);
+  }
   // Handing our own core over and back is ten times faster than waking another twice.
   if (const int cpu = ::sched_getcpu(); cpu != std::exchange(cpu_, cpu)) {
-    pin_to_cpu(id_, cpu);
+    pin_to_cpu(id(), cpu);
   }
   if (!list.send(lists_)) {
-    return errno_failure("reach the helper {}", id_);
+    return errno_failure("reach the helper {}", id());
+  }
+  if (meanwhile) {
+    meanwhile();
   }
   return await_done();
 }
 
+// The program's filter is for its own calls. It can be suspended only under ptrace, which is slow,
+// but which checks each call: the helper's code and its list are in the program's hands.
+Status Helper::run_unfiltered(const List& list, const std::function<void()>& meanwhile) {
+  return with_thread_stopped(thread_, [&]() -> Status {
+    TRY_ASSIGN(Tracee helper, Tracee::take(id(), own_range_.start + helper_code::syscall_offset()));
+    if (meanwhile) {
+      meanwhile();
+    }
+    Status ran = helper.unfiltered() ? list.run_in(helper)
+                                     : failure("its seccomp filter cannot be suspended");
+    TRY(helper.give_back());
+    return ran;
+  });
+}
+
 Status Helper::await_done() {
-  std::array waits = {pollfd{done_.get(), POLLIN}, pollfd{lists_.get(), 0}};
+  std::array waits = {pollfd{done_.get(), POLLIN}, pollfd{lists_.get(), 0},
+                      pollfd{thread_.fd().get(), POLLIN}};
   const auto answered = [&](int milliseconds) {
     return ::poll(waits.data(), waits.size(), milliseconds) > 0;
   };
@@ -62,12 +108,12 @@ Status Helper::await_done() {
   }
   while (!answered(kStopCheckMilliseconds)) {
     // The memory of a stopped process may be just what the others need to go on.
-    if (const auto stat = thread_stat(id_); stat && stat->state == 'T') {
-      run_despite_stop(id_, [&] { return answered(1); });
+    if (const auto stat = thread_stat(id()); stat && stat->state == 'T') {
+      run_despite_stop(thread_, [&] { return answered(1); });
     }
   }
   if (eventfd_t count = 0; ::eventfd_read(done_.get(), &count) < 0) {
-    return Error{ESRCH, fmt::format("the helper {} has gone", id_)};
+    return Error{ESRCH, fmt::format("the helper {} has gone", id())};
   }
   return {};
 }
@@ -77,7 +123,7 @@ Result<uint64_t> Helper::run_one(List& list, const SystemCall& call) {
   list.add(call);
   TRY(run(list));
   int64_t result = 0;
-  TRY(read_memory(id_, list.last_result_address(), std::as_writable_bytes(std::span(&result, 1))));
+  TRY(thread_.read(list.last_result_address(), std::as_writable_bytes(std::span(&result, 1))));
   if (result < 0) {
     return error_from_errno(static_cast<int>(-result),
                             fmt::format("system call {} in the helper", call.number));
@@ -156,7 +202,7 @@ Status Helper::unmap(Range range) {
 
 bool Helper::alive() const {
   pollfd hangup{lists_.get(), 0};
-  return ::poll(&hangup, 1, 0) == 0;
+  return ::poll(&hangup, 1, 0) == 0 && thread_.lives();
 }
 
 void Helper::dismiss(int exit_code) {

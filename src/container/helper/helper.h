@@ -10,6 +10,8 @@
 #include "container/helper/call_listener.h"
 #include "container/helper/fd_keep_alive.h"
 #include "container/range.h"
+#include "container/thread_handle.h"
+#include "container/tracing/seccomp_filters.h"
 #include "container/tracing/tracee.h"
 #include "os/fd.h"
 
@@ -32,7 +34,9 @@ class Helper {
   // Must be called by the tracer of `stopped_thread`, which is left as it was.
   static Result<std::unique_ptr<Helper>> inject(pid_t stopped_thread);
 
-  pid_t id() const { return id_; }
+  // The program can end the helper, and its id may then be reused: read by way of thread().
+  pid_t id() const { return thread_.id(); }
+  const ThreadHandle& thread() const { return thread_; }
   // As faults name it.
   pid_t inner_id() const { return inner_id_; }
   // The word that the kernel clears when the thread that it was made from exits, or zero. Under
@@ -55,7 +59,7 @@ class Helper {
   // `listener` is the container's, or null if it has none.
   Status map_keep_alive(const FdKeepAlive& keep_alive, CallListener* listener);
   Status keep(const Fd& userfaultfd);
-  // Gives up user, groups, capabilities, and every system call but those behind the methods below.
+  // Gives up every system call but those behind the methods below, and its user if it can.
   Status confine();
 
   // These succeed if the helper was there to try; look at the memory to see what happened.
@@ -91,13 +95,16 @@ class Helper {
   Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);
   Status drop_identity();
-  Status run(const List& list);
+  // `meanwhile` is called once the list is sure to be the next thing that the helper does.
+  Status run(const List& list, const std::function<void()>& meanwhile = {});
+  Status run_unfiltered(const List& list, const std::function<void()>& meanwhile);
   Result<uint64_t> run_one(List& list, const SystemCall& call);
   Result<uint64_t> run_one(const SystemCall& call);
   Status await_done();
   Range spare_range() const;
 
-  pid_t id_ = 0;
+  ThreadHandle thread_;
+  SeccompFilters inherited_filters_;
   pid_t inner_id_ = 0;
   uintptr_t exit_word_ = 0;
   Range own_range_;

@@ -1,6 +1,7 @@
 #include "container/helper/helper_code.h"
 
 extern "C" const std::byte spillway_helper_start[];
+extern "C" const std::byte spillway_helper_syscall[];
 extern "C" const std::byte spillway_helper_end[];
 
 asm(R"(
@@ -26,6 +27,7 @@ spillway_helper_start:
   mov r10, [r13 + 32]
   mov r8, [r13 + 40]
   mov r9, [r13 + 48]
+spillway_helper_syscall:
   syscall
   mov [r13], rax
   add r13, 56
@@ -58,6 +60,10 @@ static_assert(kListOffset == 4096 && kListBytes == 8192 && sizeof(ListEntry) == 
 
 std::span<const std::byte> bytes() {
   return {spillway_helper_start, spillway_helper_end};
+}
+
+size_t syscall_offset() {
+  return spillway_helper_syscall - spillway_helper_start;
 }
 
 }  // namespace spillway::helper_code

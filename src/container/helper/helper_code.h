@@ -29,5 +29,7 @@ struct ListEntry {
 };
 
 std::span<const std::byte> bytes();
+// Where in them a `syscall` instruction is.
+size_t syscall_offset();
 
 }  // namespace spillway::helper_code

@@ -36,7 +36,10 @@ class Helper::List {
   bool full() const { return end_address() + 128 > address_ + helper_code::kListBytes; }
   uintptr_t last_result_address() const { return end_address() - sizeof(helper_code::ListEntry); }
 
+  bool has_call_forbidden_by(const SeccompFilters& filters) const;
   bool send(const Fd& socket) const;
+  // Does what the helper's own code would do with the list, and leaves the results where it would.
+  Status run_in(Tracee& helper) const;
 
  private:
   uintptr_t entries_address() const {

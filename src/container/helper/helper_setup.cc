@@ -51,10 +51,19 @@ Error explain_refused_thread(pid_t thread, Error error) {
   return error;
 }
 
+// These two are the only calls that the helper cannot make under ptrace.
+Status check_helper_can_listen(const SeccompFilters& filters) {
+  if (filters.forbid({SYS_read, {helper_code::kListDescriptor, 0, helper_code::kListBytes}}) ||
+      filters.forbid({SYS_write, {helper_code::kDoneDescriptor, 0, sizeof(uint64_t)}})) {
+    return failure("its seccomp filter forbids read or write, which paging needs");
+  }
+  return {};
+}
+
 // The number came through memory that the program can write. A file that only played the part, as
 // one on FUSE could, would name descriptors of the pager's own in the events that it faked.
-Result<Fd> borrow_genuine(pid_t helper, uint64_t descriptor, std::string_view kind) {
-  TRY_ASSIGN(Fd ours, borrow_descriptor(helper, static_cast<int>(descriptor)));
+Result<Fd> borrow_genuine(const ThreadHandle& helper, uint64_t descriptor, std::string_view kind) {
+  TRY_ASSIGN(Fd ours, helper.borrow_descriptor(static_cast<int>(descriptor)));
   std::error_code ignored;
   if (std::filesystem::read_symlink(path_to(ours), ignored) != fmt::format("anon_inode:{}", kind)) {
     return failure("it has put another file in the place of its {}", kind);
@@ -75,11 +84,12 @@ auto seccomp_filter(pid_t own_id) {
   const size_t argument = offsetof(seccomp_data, args);
   // clang-format off
   return std::array{
-      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 29),
+      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 32),
       load(offsetof(seccomp_data, nr)),
       unless(SYS_read, 1), allow,
       unless(SYS_write, 1), allow,
-      unless(SYS_madvise, 1), allow,
+      unless(SYS_madvise, 4), load(argument + 2 * sizeof(uint64_t)),
+          sock_filter BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, MADV_HWPOISON, 1, 0), allow, deny,
       unless(SYS_mprotect, 1), allow,
       unless(SYS_munlock, 1), allow,
       unless(SYS_munmap, 1), allow,
@@ -96,8 +106,10 @@ auto seccomp_filter(pid_t own_id) {
 
 Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
-  TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   std::unique_ptr<Helper> helper(new Helper);
+  helper->inherited_filters_ = SeccompFilters::of(stopped_thread);
+  TRY(check_helper_can_listen(helper->inherited_filters_));
+  TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   const Status cloned = [&]() -> Status {
     TRY_ASSIGN(const uintptr_t start,
                borrowed.call({SYS_mmap,
@@ -126,9 +138,13 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   TRY(cloned);
   TRY(given_back);
 
-  helper->id_ = borrowed.cloned_thread();
-  TRY_ASSIGN(Tracee thread, Tracee::take(helper->id_, instruction));
-  if (const Status started = helper->start(thread); !started) {
+  // Only the thread that we trace can be taken, so the handle that was opened before is of that.
+  Result<ThreadHandle> handle = ThreadHandle::open(borrowed.cloned_thread());
+  TRY_ASSIGN(Tracee thread, Tracee::take(borrowed.cloned_thread(), instruction));
+  if (handle) {
+    helper->thread_ = *std::move(handle);
+  }
+  if (const Status started = handle ? helper->start(thread) : handle.error(); !started) {
     (void)thread.call({SYS_munmap, {helper->own_range_.start, kOwnRangeBytes}});
     (void)thread.call({SYS_exit});
     return started.error();
@@ -146,17 +162,20 @@ Status Helper::remove_remains(pid_t stopped_thread) const {
 
 Status Helper::start(Tracee& thread) {
   const uintptr_t list = own_range_.start + helper_code::kListOffset;
-  TRY(write_memory(id_, list, std::as_bytes(std::span("/"))));
+  TRY(thread.write_code(list, std::as_bytes(std::span("/"))));
   (void)thread.call({SYS_chdir, {list}});  // Or it would keep the program's old directory busy.
   TRY(thread.call({SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}));
   // With no descriptor left, the next ones are 0 and 1, and after the close, 1 again.
   TRY(thread.call({SYS_socketpair, {AF_UNIX, SOCK_SEQPACKET, 0, list}}));
-  TRY_ASSIGN(lists_, borrow_descriptor(id_, 1));
+  TRY_ASSIGN(lists_, thread_.borrow_descriptor(1));
   TRY(thread.call({SYS_close, {1}}));
   // Answering through the socket would allocate memory, which fails at the limit.
   TRY(thread.call({SYS_eventfd2, {0, EFD_NONBLOCK}}));
-  TRY_ASSIGN(done_, borrow_descriptor(id_, helper_code::kDoneDescriptor));
-  TRY(write_memory(id_, list, std::array<std::byte, helper_code::kListBytes>{}));
+  TRY_ASSIGN(done_, thread_.borrow_descriptor(helper_code::kDoneDescriptor));
+  // At the limit there would be no memory for the list's pages.
+  for (uint64_t offset = 0; offset < helper_code::kListBytes; offset += kPageSize) {
+    TRY(thread.write_code(list + offset, std::array<std::byte, 1>{}));
+  }
   TRY(thread.launch(own_range_.start));
 
   List first(*this);
@@ -219,14 +238,15 @@ Result<int> Helper::send_descriptor(const Fd& descriptor) {
   *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
   int number = descriptor.get();
   std::memcpy(CMSG_DATA(header), &number, sizeof number);
-  if (!list.send(lists_) || ::sendmsg(lists_.get(), &message, MSG_NOSIGNAL) < 0) {
-    const Error error = errno_failure("pass a descriptor to the helper");
-    ::send(lists_.get(), &byte, 1, MSG_NOSIGNAL);  // It is waiting for something.
-    TRY(await_done());
-    return error;
-  }
-  TRY(await_done());
-  TRY(read_memory(id_, control_address, control));
+  Status sent;
+  TRY(run(list, [&] {
+    if (::sendmsg(lists_.get(), &message, MSG_NOSIGNAL) < 0) {
+      sent = errno_failure("pass a descriptor to the helper");
+      ::send(lists_.get(), &byte, 1, MSG_NOSIGNAL);  // It is waiting for something.
+    }
+  }));
+  TRY(sent);
+  TRY(thread_.read(control_address, control));
   std::memcpy(&number, CMSG_DATA(header), sizeof number);
   if (header->cmsg_type != SCM_RIGHTS) {
     return failure("the helper did not get a descriptor");
@@ -283,16 +303,16 @@ Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor, CallListener* sh
     const auto call = [this] { return run_one(call_ban::kCallToListener); };
     const Error not_ours{EBADF};
     Result<uint64_t> planted =
-        shared != nullptr ? shared->hand_over(descriptor, id_, call) : not_ours;
+        shared != nullptr ? shared->hand_over(descriptor, id(), call) : not_ours;
     if (!planted && planted.error().code == EBADF) {
       return failure("its seccomp filter already has a listener, and there can be only one");
     }
     return planted;
   }
   TRY(theirs);
-  TRY_ASSIGN(Fd listener, borrow_genuine(id_, *theirs, "seccomp notify"));
+  TRY_ASSIGN(Fd listener, borrow_genuine(thread_, *theirs, "seccomp notify"));
   TRY(run_one({SYS_close, {*theirs}}));
-  return CallListener(std::move(listener)).hand_over(descriptor, id_, [this] {
+  return CallListener(std::move(listener)).hand_over(descriptor, id(), [this] {
     return run_one({SYS_close, {kNoFile}});
   });
 }
@@ -318,7 +338,7 @@ Result<Fd> Helper::new_userfaultfd() {
   } else {
     TRY_ASSIGN(made, run_one({SYS_userfaultfd, {O_NONBLOCK, 0, 0, call_ban::kPassword}}));
   }
-  auto ours = borrow_genuine(id_, made, "[userfaultfd]");
+  auto ours = borrow_genuine(thread_, made, "[userfaultfd]");
   TRY(run_one({SYS_close, {made}}));
   return ours;
 }
@@ -328,8 +348,13 @@ Status Helper::keep(const Fd& userfaultfd) {
   return {};
 }
 
-// A program that is not root has no other user to take, and little to lose.
+// The helper is a way into the program's memory for whoever may trace it. So it must either become
+// a user that nobody is, or keep all its capabilities, which keep out others of the same user.
+// Should the program give those up later, the helper's filter leaves no use for them.
 Status Helper::drop_identity() {
+  if (!has_capability(id(), CAP_SETUID)) {
+    return {};
+  }
   // A change of user makes the whole process undumpable, which the program would notice.
   TRY_ASSIGN(const uint64_t dumpable, run_one({SYS_prctl, {PR_GET_DUMPABLE}}));
   List list(*this);
@@ -337,15 +362,20 @@ Status Helper::drop_identity() {
   list.add({SYS_setresgid, {kUnusedId, kUnusedId, kUnusedId}});
   list.add({SYS_setresuid, {kUnusedId, kUnusedId, kUnusedId}});
   list.add({SYS_prctl, {PR_SET_DUMPABLE, dumpable}});
+  TRY(run(list));
+  if (file_owner_of(id()) != kUnusedId) {
+    return {};  // Its user namespace lacks that id.
+  }
+  List rest(*this);
   const __user_cap_header_struct version{_LINUX_CAPABILITY_VERSION_3};
   const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
-  TRY(run_one(list, {SYS_capset, {list.attach(version), list.attach(none)}}));
+  TRY(run_one(rest, {SYS_capset, {rest.attach(version), rest.attach(none)}}));
   return {};
 }
 
 Status Helper::confine() {
-  run_promptly(id_,
-               0);  // The program can take it over, so it gets no more than that could ask for.
+  // The program can take it over, so it gets no more than that could ask for.
+  run_promptly(id(), 0);
   TRY(drop_identity());
   const auto filter = seccomp_filter(inner_id_);
   List list(*this);

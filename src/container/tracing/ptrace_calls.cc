@@ -34,6 +34,8 @@ Stop poll_stop(pid_t thread) {
       return {Stop::kTrap};
     case PTRACE_EVENT_CLONE:
       return {Stop::kClone};
+    case PTRACE_EVENT_EXEC:
+      return {Stop::kExec};
     default:
       return status == (SIGTRAP | 0x80) ? Stop{Stop::kSystemCall} : Stop{Stop::kSignal, status};
   }
@@ -47,7 +49,12 @@ bool has_exited(pid_t thread) {
 // Polls, because the first thread of a process reports its death only after all the others.
 Stop await_stop(pid_t thread) {
   for (Duration pause = 10us; true; pause = std::min<Duration>(pause * 5 / 4, 2ms)) {
-    if (const Stop stop = poll_stop(thread); stop.kind != Stop::kNone) {
+    const Stop stop = poll_stop(thread);
+    if (stop.kind == Stop::kExec) {  // The thread that was meant has died, and another has its id.
+      trace(PTRACE_DETACH, thread);
+      return {Stop::kGone};
+    }
+    if (stop.kind != Stop::kNone) {
       return stop;
     }
     if (pause > 1ms && has_exited(thread)) {

@@ -9,7 +9,9 @@
 // ptrace and waitid, for the thread that is the tracer.
 namespace spillway {
 
-constexpr long kStopOptions = PTRACE_O_TRACESYSGOOD;
+// A thread that calls exec takes over the first thread's id. With the second option, the kernel
+// refuses every request for that id until the exec has been reported.
+constexpr long kStopOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEEXEC;
 
 template <typename A = long, typename D = long>
 bool trace(int request, pid_t thread, A address = 0, D data = 0) {
@@ -17,7 +19,7 @@ bool trace(int request, pid_t thread, A address = 0, D data = 0) {
 }
 
 struct Stop {
-  enum Kind : uint8_t { kNone, kGone, kTrap, kSystemCall, kClone, kSignal };
+  enum Kind : uint8_t { kNone, kGone, kTrap, kSystemCall, kClone, kExec, kSignal };
   Kind kind = kNone;
   int signal = 0;
 };

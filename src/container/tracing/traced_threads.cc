@@ -54,6 +54,24 @@ StoppedCall ended_call(const Registers& at) {
           failed ? StoppedCall::kFailed : StoppedCall::kSucceeded};
 }
 
+void stop_and_detach(pid_t thread) {
+  trace(PTRACE_INTERRUPT, thread);
+  trace(PTRACE_DETACH, thread, 0, static_cast<long>(await_stop(thread).signal));
+}
+
+Status seize_that_very(const ThreadHandle& thread) {
+  if (thread.lives()) {
+    if (!trace(PTRACE_SEIZE, thread.id(), 0, kStopOptions)) {
+      return errno_failure("trace thread {}", thread.id());
+    }
+    if (thread.lives()) {
+      return {};
+    }
+    stop_and_detach(thread.id());
+  }
+  return Error{ESRCH, fmt::format("thread {} has exited", thread.id())};
+}
+
 }  // namespace
 
 Status TracedThreads::interrupt_all(pid_t spared) {
@@ -68,16 +86,33 @@ Status TracedThreads::interrupt_all(pid_t spared) {
       if (id == spared || threads_.contains(id)) {
         continue;
       }
-      if (trace(PTRACE_SEIZE, id, 0, kStopOptions)) {
-        trace(PTRACE_INTERRUPT, id);
-        threads_.emplace(id, Thread{});
+      if (const Status seized = seize(id)) {
         found_more = true;
-      } else if (const Error error = errno_failure("trace thread {}", id); !has_exited(id)) {
-        outcome = error;
+      } else if (!has_exited(id)) {
+        outcome = seized;
       }
     }
   }
   return outcome;
+}
+
+Status TracedThreads::seize(pid_t id) {
+  being_seized_ = id;
+  const Status seized =
+      trace(PTRACE_SEIZE, id, 0, kStopOptions) ? Status() : errno_failure("trace thread {}", id);
+  // The first thread's id is ours already if one of our threads has called exec.
+  const bool ours = seized || (id == process_ && !has_exited(id));
+  const bool interrupted = ours && trace(PTRACE_INTERRUPT, id);
+  being_seized_ = 0;
+  if (interrupted) {
+    threads_[id] = {};
+  } else if (seized) {
+    // Nobody else can have reaped it, so it has lost its id in an exec, which may never be
+    // reported. What was known of the first thread must not be applied to the new program.
+    trace(PTRACE_INTERRUPT, process_);
+    threads_[process_] = {};
+  }
+  return interrupted ? Status() : seized;
 }
 
 // Returns whether the thread is still ours.
@@ -88,6 +123,12 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
   }
   if (stop.kind == Stop::kGone) {
     return false;
+  }
+  if (stop.kind == Stop::kExec) {  // What was known is of another program, or another thread.
+    thread = {};
+    trace(PTRACE_INTERRUPT, id);
+    trace(PTRACE_CONT, id);
+    return true;
   }
   if (thread.state == State::kEnteringRemainder && stop.kind == Stop::kSystemCall) {
     thread.state = State::kInRemainder;
@@ -128,7 +169,7 @@ void TracedThreads::collect() {
 
 void TracedThreads::reap_killed() const {
   for (const pid_t id : threads_of(process_)) {
-    if (siginfo_t info{}; id != process_ && has_exited(id)) {
+    if (siginfo_t info{}; id != process_ && has_exited(id) && id != being_seized_) {
       ::waitid(P_PID, id, &info, WEXITED | WNOHANG | __WALL);
     }
   }
@@ -224,8 +265,9 @@ std::optional<pid_t> TracedThreads::stopped_thread(bool any_will_do) const {
   return std::nullopt;
 }
 
-void run_despite_stop(pid_t thread, const std::function<bool()>& done) {
-  if (!trace(PTRACE_SEIZE, thread)) {
+void run_despite_stop(const ThreadHandle& handle, const std::function<bool()>& done) {
+  const pid_t thread = handle.id();
+  if (!seize_that_very(handle)) {
     return;
   }
   Stop stop;
@@ -235,9 +277,21 @@ void run_despite_stop(pid_t thread, const std::function<bool()>& done) {
       trace(PTRACE_CONT, thread, 0, static_cast<long>(stop.signal));
     }
   }
-  // Detached, it goes back to being stopped.
-  trace(PTRACE_INTERRUPT, thread);
-  trace(PTRACE_DETACH, thread, 0, static_cast<long>(await_stop(thread).signal));
+  stop_and_detach(thread);  // It goes back to being stopped.
+}
+
+Status with_thread_stopped(const ThreadHandle& thread, const std::function<Status()>& job) {
+  TRY(seize_that_very(thread));
+  trace(PTRACE_INTERRUPT, thread.id());
+  for (Stop stop; (stop = await_stop(thread.id())).kind == Stop::kSignal;) {  // Only SIGSTOP.
+    trace(PTRACE_INTERRUPT, thread.id());
+    trace(PTRACE_CONT, thread.id(), 0, static_cast<long>(stop.signal));
+  }
+  Status done = job();
+  if (!trace(PTRACE_DETACH, thread.id())) {
+    await_stop(thread.id());  // It has been killed, and is ours to reap.
+  }
+  return done;
 }
 
 }  // namespace spillway

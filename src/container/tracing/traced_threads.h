@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <optional>
@@ -10,6 +11,7 @@
 #include "base/clock.h"
 #include "base/result.h"
 #include "container/procfs.h"
+#include "container/thread_handle.h"
 #include "container/tracing/registers.h"
 
 namespace spillway {
@@ -64,14 +66,19 @@ class TracedThreads {
     Registers original{};  // While it runs a remainder.
   };
 
+  Status seize(pid_t id);
   bool advance(pid_t id, Thread& thread);
 
   pid_t process_;
   std::map<pid_t, Thread> threads_;
+  std::atomic<pid_t> being_seized_ = 0;
   bool cut_short_ = false;
 };
 
 // Lets one thread of a process that SIGSTOP has halted run until `done` says so.
-void run_despite_stop(pid_t thread, const std::function<bool()>& done);
+void run_despite_stop(const ThreadHandle& thread, const std::function<bool()>& done);
+
+// Runs `job` as the tracer of one thread that blocks all signals, while that is stopped.
+Status with_thread_stopped(const ThreadHandle& thread, const std::function<Status()>& job);
 
 }  // namespace spillway

@@ -120,11 +120,12 @@ void ExitPages::bring_up_to_date(pid_t process, const Helper& helper, Threads& t
   if (stale || threads.uses_robust_mutexes) {
     threads.mutexes.clear();
     const auto memory = open_file(proc_path(helper.id(), "mem"), O_RDONLY);
+    const bool is_its_own = memory && helper.thread().lives();
     const auto read_word = [&](uintptr_t& word) {
       return ::pread(memory->get(), &word, sizeof word, static_cast<off_t>(word)) == sizeof word;
     };
     for (const auto& [thread, record] : threads.records) {
-      if (memory && record) {
+      if (is_its_own && record) {
         add_held_mutexes(read_word, *record, threads.mutexes);
       }
     }

@@ -33,7 +33,7 @@ struct InjectedContext {
 
   // The memory can outlive the helper: while core is dumped, or in a child made by vfork.
   bool read(std::span<const Range> ranges, std::byte* into) const {
-    return gather_memory(helper->id(), ranges, into) || view.peek(ranges, into);
+    return helper->thread().gather(ranges, into) || view.peek(ranges, into);
   }
 };
 

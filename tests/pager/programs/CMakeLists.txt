@@ -50,3 +50,12 @@ foreach(preload faulty_userfaultfd late_seizing slow_listing slow_naming slow_re
   set_target_properties(${preload} PROPERTIES
                         LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+# Each shows one way in which a program could misuse its pager.
+file(GLOB attacks CONFIGURE_DEPENDS attacks/*.c)
+foreach(source ${attacks})
+  get_filename_component(program ${source} NAME_WE)
+  add_executable(${program} ${source})
+  target_compile_options(${program} PRIVATE -Wno-unused-parameter)
+  target_link_libraries(${program} PRIVATE Threads::Threads -static)
+endforeach()

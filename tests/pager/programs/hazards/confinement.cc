@@ -142,6 +142,20 @@ HAZARD(seccomp_denies_userfaultfd) {
   EXPECT(syscall(SYS_userfaultfd, 0) == -1 && errno == EPERM, "the filter no longer applies");
 }
 
+// As systemd's SystemCallFilter=@system-service ~@privileged does.
+HAZARD(seccomp_kills_on_privileged_calls) {
+  become_nobody();
+  filter_calls({SYS_capset, SYS_setgroups, SYS_setresuid, SYS_seccomp}, SECCOMP_RET_KILL_PROCESS);
+  page_on_and_fork(spilled());
+}
+
+HAZARD(seccomp_kills_on_nearly_all_that_the_helper_calls) {
+  filter_calls({SYS_capset, SYS_setgroups, SYS_setresgid, SYS_setresuid, SYS_seccomp, SYS_prctl,
+                SYS_recvmsg, SYS_munlock, SYS_mprotect},
+               SECCOMP_RET_KILL_PROCESS);
+  page_on_and_fork(spilled());
+}
+
 HAZARD(seccomp_kills_on_userfaultfd) {
   become_nobody();
   filter_calls({SYS_userfaultfd}, SECCOMP_RET_KILL_PROCESS);

@@ -1,0 +1,18 @@
+# Bug 38: a hardened service died of SIGSYS far below its limit
+
+Status: fixed. Found by: an outside review of b583d3d.
+
+**How it showed.** A service with `SystemCallFilter=~@privileged` was killed as soon as the pager attached.
+
+**Cause.** The helper inherits the program's seccomp filter, and made calls under it that the program never makes.
+
+**Fix.** The pager copies the filters when it attaches, and runs each of the helper's calls through them first. A list with a
+call that they forbid is made under ptrace, with the filters suspended and each call checked as it enters the kernel. The
+helper no longer tries to change a user that it may not change (bug 18).
+
+**Cost.** Such lists are slower; not measured. Other processes pay only for the check.
+
+**What is left.** The kernel neither shows nor suspends a filter for a pager that is under one itself, and there the process
+still dies. A filter that forbids `read` or `write`, or under `run` or the hook `ioctl`, leaves the process resident.
+
+**Tests.** The hazards `seccomp_kills_on_privileged_calls` and `seccomp_kills_on_nearly_all_that_the_helper_calls`; both fail on b583d3d.

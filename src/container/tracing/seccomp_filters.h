@@ -1,0 +1,26 @@
+#pragma once
+
+#include <linux/filter.h>
+
+#include <vector>
+
+#include "container/tracing/tracee.h"
+
+namespace spillway {
+
+// A copy of a thread's seccomp filters, which tells what they would do to a call without making it.
+class SeccompFilters {
+ public:
+  // For the tracer of a stopped thread. Empty if it has none, or if the kernel will not show them,
+  // which it refuses in the same cases in which it will not suspend them.
+  static SeccompFilters of(pid_t stopped_thread);
+
+  // Whether the call would fail, raise a signal or kill, instead of running or being referred to a
+  // listener. `next_instruction` is the address after its `syscall`.
+  bool forbid(const SystemCall& call, uintptr_t next_instruction = 0) const;
+
+ private:
+  std::vector<std::vector<sock_filter>> filters_;
+};
+
+}  // namespace spillway

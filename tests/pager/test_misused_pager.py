@@ -1,0 +1,96 @@
+"""The pager and the hook are root, and a program must not be able to borrow that."""
+
+import contextlib
+import os
+import secrets
+import select
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import MIB
+from harness.cgroup import V2, Cgroup
+from harness.oci import USER, OciContainer
+from harness.puppet import PROGRAMS
+
+AS_SOMEBODY = ["setpriv", "--reuid=54321", "--regid=54321", "--clear-groups"]
+OPEN_EACH_THREADS_MEMORY = 'for each in /proc/$0/task/*; do true 2>&- <$each/mem && echo $each; done'
+
+
+@pytest.fixture
+def public(cleanup):
+    folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+    folder.chmod(0o755)
+    return folder
+
+
+def start(cleanup, *command):
+    started = cleanup.enter_context(subprocess.Popen(
+        list(map(str, command)), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    cleanup.callback(started.kill)
+    return started
+
+
+def tell(program, line=""):
+    """The answer; empty if it has ended, or stands still."""
+    with contextlib.suppress(BrokenPipeError):
+        os.write(program.stdin.fileno(), f"{line}\n".encode())
+    return program.stdout.readline().strip() if select.select([program.stdout], [], [], 5)[0] else ""
+
+
+def test_the_hook_follows_no_symlink_in_a_containers_volume(cluster, cleanup, public):
+    """The volume lies over the path to the cgroup, and a sidecar keeps swapping a link in it."""
+    canary = public / "canary"
+    canary.write_text("the host's own")
+    canary.chmod(0o600)
+    volume = public / "volume"
+    for folder in ("plain", "trap"):
+        (volume / folder).mkdir(parents=True)
+        (volume / folder / ("memory.max" if V2 else "memory.limit_in_bytes")).touch()
+    (volume / "trap/limit").symlink_to(canary)
+    link = volume / ("cgroup" if V2 else "cgroup/memory")
+    link.parent.mkdir(exist_ok=True)
+    link.symlink_to(os.path.relpath(volume / "plain", link.parent))
+    link.with_name("other").symlink_to(os.path.relpath(volume / "trap", link.parent))
+    subprocess.run(["chown", "-hR", f"{USER}:{USER}", volume], check=True)
+    start(cleanup, PROGRAMS / "flip_link", link, link.with_name("other"))
+    mounts = [{"destination": f"/sys/fs/{name}", "source": str(volume / name), "options": ["rbind"]}
+              for name in ("", "plain", "trap")]
+    parent = cleanup.enter_context(Cgroup.create())
+    annotations = {"spillway.enable": "true", "spillway.total": "128M"}
+    for _ in range(20):
+        with OciContainer(parent, 64 * MIB, ["busybox", "true"], cluster[0], annotations,
+                          mounts=mounts) as container:
+            assert container.finish() == 0
+    assert (canary.read_text(), canary.stat().st_mode & 0o777) == ("the host's own", 0o600)
+
+
+def test_nothing_is_read_from_whoever_gets_a_dead_helpers_id(contain, cleanup):
+    program, canary = PROGRAMS / "stand_in_for_helper", secrets.token_hex(8)
+    hostile = contain(64 * MIB, program, canary, options=["--trust-io-uring"])
+    assert hostile.pager.stdout.readline() == "paged\n"
+    [helper] = [task.name for task in Path(f"/proc/{hostile.members()[0]}/task").iterdir()
+                if (task / "comm").read_text() == "spillway-helper\n"]
+    assert tell(hostile.pager, helper) in ("0", "")
+    start(cleanup, program, canary, helper).stdout.readline()
+    assert tell(hostile.pager) in ("0", ""), "pages of the neighbour's came back"
+
+
+def test_a_program_started_by_a_second_thread_gets_none_of_the_firsts_registers(contain):
+    program = PROGRAMS / "execs_while_stopped"
+    assert [contain(64 * MIB, program, program).finish().status for _ in range(6)] == [0] * 6
+
+
+def test_the_helper_lets_nobody_into_a_process_with_a_capability(contain, public):
+    program = public / "holder"
+    program.write_bytes((PROGRAMS / "privileged_holder").read_bytes())
+    program.chmod(0o755)
+    service = contain(48 * MIB, *AS_SOMEBODY, "--inh-caps=+net_raw", "--ambient-caps=+net_raw", program)
+    pid = service.pager.stdout.readline().split()[0]
+    assert len(os.listdir(f"/proc/{pid}/task")) == 2
+    neighbour = subprocess.run([*AS_SOMEBODY, "bash", "-c", OPEN_EACH_THREADS_MEMORY, pid],
+                               capture_output=True, text=True)
+    assert neighbour.stdout == ""
+    assert service.finish().status == 0
