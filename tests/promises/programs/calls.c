@@ -102,7 +102,7 @@ static void realloc_beside_discards(void) {
 // Workers lock all their memory while a sibling keeps it going out.
 static void mlockall_of_cold_pages(void) {
   pid_t sibling = fork();
-  for (char* busy = map(BALLAST, PRIVATE); !sibling;) {
+  for (char* busy = sibling ? NULL : map(BALLAST, PRIVATE); busy;) {
     for (long page = 0; page < BALLAST; page++) {
       busy[page * PAGE]++;
     }
