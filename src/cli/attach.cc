@@ -82,7 +82,7 @@ sigset_t block_stop_signals() {
 void serve(Pager& pager, const Cgroup& cgroup, const sigset_t& stop_signals) {
   const timespec interval{.tv_nsec = Duration(250ms).count()};
   for (bool inhabited = false; true;) {
-    const bool empty = cgroup.processes().empty();
+    const bool empty = pager.container_has_ended();
     if (empty && (inhabited || cgroup.removed())) {
       spdlog::info("the container has ended");
       return;
@@ -172,6 +172,7 @@ Result<int> attach(AttachOptions& options) {
     Pager pager(cgroup, *limit, options.size, options.pager_cpus, *loop, borrower->store(),
                 std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe,
                 std::move(listener));
+    pager.introduce_to(watchdog);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);

@@ -53,7 +53,9 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
               options.pager_cpus, loop, borrower.store(),
               std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,
               job.take_listener(), std::move(debug));
-  const Job::Outcome outcome = job.wait();
+  pager.introduce_to(watchdog);
+  const Job::Outcome outcome = job.wait({.have_ended = [&] { return pager.container_has_ended(); },
+                                         .processes = [&] { return pager.processes(); }});
   const Duration wall = monotonic_now() - start;
   if (::isatty(STDERR_FILENO) != 0) {
     const std::string summary = format_summary(pager, wall);

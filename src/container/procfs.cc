@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstdlib>
@@ -29,10 +30,8 @@ std::optional<uint64_t> last_status_number(pid_t thread, std::string_view label,
 
 std::vector<pid_t> numbers_in(const Path& folder) {
   std::vector<pid_t> numbers;
-  std::error_code gone;
-  std::filesystem::directory_iterator entry(folder, gone);
-  for (; !gone && entry != std::filesystem::directory_iterator(); entry.increment(gone)) {
-    if (const auto number = static_cast<pid_t>(to_number(entry->path().filename().native()))) {
+  for (const Path& entry : list_folder(folder).value_or({})) {
+    if (const auto number = static_cast<pid_t>(to_number(entry.filename().native()))) {
       numbers.push_back(number);
     }
   }
@@ -76,7 +75,7 @@ std::optional<TaskStat> read_stat(const Fd& file) {
 }
 
 std::optional<TaskStat> process_stat(pid_t process) {
-  return read_stat(Fd(::open(proc_path(process, "stat").c_str(), O_RDONLY | O_CLOEXEC)));
+  return read_stat(open_or_nothing(proc_path(process, "stat"), O_RDONLY));
 }
 
 std::optional<TaskStat> thread_stat(pid_t thread) {
@@ -84,7 +83,7 @@ std::optional<TaskStat> thread_stat(pid_t thread) {
 }
 
 Fd open_thread_stat(pid_t thread) {
-  return Fd(::open(fmt::format("/proc/{0}/task/{0}/stat", thread).c_str(), O_RDONLY | O_CLOEXEC));
+  return open_or_nothing(fmt::format("/proc/{0}/task/{0}/stat", thread), O_RDONLY);
 }
 
 uint64_t status_number(pid_t thread, std::string_view name) {
@@ -109,7 +108,7 @@ std::vector<pid_t> threads_of(pid_t process) {
 
 // They are listed oldest first, after "." and "..", and the folder has a link for each entry.
 std::optional<pid_t> newest_thread_of(pid_t process) {
-  const Fd folder(::open(proc_path(process, "task").c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd folder = open_or_nothing(proc_path(process, "task"), O_RDONLY);
   struct stat status {};
   dirent64 last{};
   if (::fstat(folder.get(), &status) < 0 ||
@@ -163,7 +162,7 @@ std::optional<SleepingCall> sleeping_call(pid_t thread) {
 }
 
 Fd open_sleeping_call(pid_t thread) {
-  return Fd(::open(proc_path(thread, "syscall").c_str(), O_RDONLY | O_CLOEXEC));
+  return open_or_nothing(proc_path(thread, "syscall"), O_RDONLY);
 }
 
 std::optional<SleepingCall> read_sleeping_call(const Fd& file) {
@@ -211,14 +210,11 @@ bool share_memory(pid_t first, pid_t second) {
 }
 
 bool has_descriptor(pid_t thread, std::string_view ending) {
-  std::error_code gone;
-  std::filesystem::directory_iterator link(proc_path(thread, "fd"), gone);
-  for (; !gone && link != std::filesystem::directory_iterator(); link.increment(gone)) {
-    if (std::error_code closed; read_symlink(link->path(), closed).native().ends_with(ending)) {
-      return true;
-    }
-  }
-  return false;
+  const std::vector<Path> links = list_folder(proc_path(thread, "fd")).value_or({});
+  return std::ranges::any_of(links, [&](const Path& link) {
+    std::error_code closed;
+    return read_symlink(link, closed).native().ends_with(ending);
+  });
 }
 
 Result<Fd> borrow_descriptor(pid_t thread, int descriptor) {

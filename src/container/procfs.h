@@ -10,7 +10,8 @@
 #include "container/range.h"
 #include "os/file.h"
 
-// What /proc says of a process or thread. One that has gone gives nothing, never an error.
+// What /proc says of a process or thread. One that has gone gives nothing, never an error. In a
+// pager, a shortage of descriptors is never the cause of that: see os/descriptors.h.
 namespace spillway {
 
 Path proc_path(pid_t thread, std::string_view file);

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "container/memory/memory_view.h"
+#include "os/descriptors.h"
 
 namespace spillway {
 
@@ -14,7 +15,8 @@ Result<ThreadHandle> ThreadHandle::open(pid_t id) {
   constexpr int kPidfdOfThread = O_EXCL;
   ThreadHandle handle;
   handle.id_ = id;
-  handle.pidfd_.reset(static_cast<int>(::syscall(SYS_pidfd_open, id, kPidfdOfThread)));
+  handle.pidfd_.reset(static_cast<int>(
+      despite_shortage([&] { return ::syscall(SYS_pidfd_open, id, kPidfdOfThread); })));
   if (!handle.pidfd_) {
     return errno_failure("open thread {}", id);
   }
@@ -46,7 +48,8 @@ Status ThreadHandle::gather(std::span<const Range> ranges, std::byte* into) cons
 }
 
 Result<Fd> ThreadHandle::borrow_descriptor(int descriptor) const {
-  Fd copy(static_cast<int>(::syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0)));
+  Fd copy(static_cast<int>(
+      despite_shortage([&] { return ::syscall(SYS_pidfd_getfd, pidfd_.get(), descriptor, 0); })));
   if (!copy) {
     return errno_failure("take descriptor {} from thread {}", descriptor, id_);
   }

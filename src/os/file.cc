@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "os/descriptors.h"
+
 namespace spillway {
 namespace {
 
@@ -17,8 +19,31 @@ bool is_private_directory(const Path& path) {
 
 }  // namespace
 
+Fd open_or_nothing(const Path& path, int flags, mode_t mode) {
+  return Fd(static_cast<int>(
+      despite_shortage([&] { return ::open(path.c_str(), flags | O_CLOEXEC, mode); })));
+}
+
+Result<std::vector<Path>> list_folder(const Path& folder) {
+  std::vector<Path> entries;
+  const long listed = despite_shortage([&] {
+    entries.clear();
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(folder, error);
+         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      entries.push_back(entry->path());
+    }
+    errno = error.value();
+    return error ? -1 : 0;
+  });
+  if (listed < 0) {
+    return errno_failure("list {}", folder.string());
+  }
+  return entries;
+}
+
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
-  Fd file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  Fd file = open_or_nothing(path, flags, mode);
   if (!file) {
     return errno_failure("open {}", path.string());
   }
@@ -34,8 +59,9 @@ Result<std::string> read_file(const Path& path) {
   std::string contents;
   std::array<char, 16384> buffer;
   while (true) {
-    const ssize_t got =
-        ::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(contents.size()));
+    const ssize_t got = despite_shortage([&] {
+      return ::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(contents.size()));
+    });
     if (got == 0) {
       return contents;
     }

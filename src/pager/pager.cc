@@ -1,8 +1,11 @@
 #include "pager/pager.h"
 
 #include <malloc.h>
+#include <spdlog/spdlog.h>
 
-#include "os/limits.h"
+#include <csignal>
+#include <set>
+
 #include "os/threads.h"
 #include "pager/shared/shared_messages.h"
 #include "pager/shared/shared_transfer.h"
@@ -48,7 +51,6 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
       spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_, cgroup)),
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
-  raise_descriptor_limit();
   keep_heap_small();
   if (listener) {
     ring_restrictor_.emplace(std::move(listener), tracer_);
@@ -66,6 +68,13 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
 Pager::~Pager() {
   size_monitor_.reset();
   limit_monitor_.reset();
+  // A process may have entered the cgroup just as that seemed to have ended.
+  if (const Status gone = has_let_go_ || spaces_.have_all_ended() ? Status() : let_go(); !gone) {
+    spdlog::critical("killing the container, which its pager must leave: {}", gone.error().message);
+    for (const pid_t process : processes()) {
+      ::kill(process, SIGKILL);
+    }
+  }
   ring_restrictor_.reset();  // It may be waiting for a page.
   stall_monitor_.stop();
   core_dumps_.reset();
@@ -73,6 +82,20 @@ Pager::~Pager() {
   backing_.abandon();
   evictor_.reset();
   fault_server_.reset();
+}
+
+void Pager::introduce_to(const Watchdog& watchdog) {
+  if (const auto keep_alive = spaces_.keep_alive()) {
+    watchdog.kill_holders_of(**keep_alive);
+  }
+}
+
+std::vector<pid_t> Pager::processes() const {
+  std::set<pid_t> all;
+  for (const std::vector<pid_t>& some : {spaces_.processes(), cgroup_.processes()}) {
+    all.insert(some.begin(), some.end());
+  }
+  return {all.begin(), all.end()};
 }
 
 void Pager::engage() {
@@ -90,6 +113,7 @@ void Pager::engage() {
 }
 
 uint64_t Pager::bytes_out() {
+  const uint64_t heirs = spaces_.forks_with_pages_out();
   uint64_t pages = spaces_.unlisted_children();  // At least.
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     const std::lock_guard lock(space->layout_lock());
@@ -99,7 +123,8 @@ uint64_t Pager::bytes_out() {
                             [&](uintptr_t, const Region& region) { pages += region.out().size(); });
     }
   }
-  return (pages + shared_.pages_out() + spaces_.unlisted_children()) * kPageSize;
+  // A child that has been missed has at least one.
+  return (pages + shared_.pages_out() + spaces_.forks_with_pages_out() - heirs) * kPageSize;
 }
 
 bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installer) {
@@ -133,6 +158,9 @@ bool Pager::page_in(const SpaceRegistry::Pointer& space, PageInstaller& installe
 
 // Without a pager the container has its configured limit: no less, and no loan either.
 Status Pager::await_configured_limit() {
+  if (!limit_monitor_) {
+    return {};
+  }
   const uint64_t round = limit_monitor_->rounds();
   while (limit_monitor_->rounds() < round + 2) {  // The first may have begun too early.
     limit_monitor_->wake();
@@ -186,6 +214,10 @@ Status Pager::let_go() {
   evictor_->retire();
   size_monitor_.reset();
   limit_monitor_.reset();
+  has_let_go_ = true;
+  if (const auto keep_alive = spaces_.keep_alive()) {
+    (*keep_alive)->retire();
+  }
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     if (const auto injected = space->process().injected()) {
       (void)injected->helper->unmap(space->process().warning_page());

@@ -3,9 +3,11 @@
 #include <mutex>
 
 #include "container/helper/ring_restrictor.h"
+#include "container/supervision/watchdog.h"
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
 #include "pager/faults/fault_server.h"
+#include "pager/limit/descriptor_budget.h"
 #include "pager/limit/size_monitor.h"
 #include "pager/options.h"
 #include "pager/stall_monitor.h"
@@ -13,8 +15,8 @@
 namespace spillway::pager {
 
 // Keeps the processes of one cgroup under its limit by paging them to a store. Until they near the
-// limit it only reads the cgroup's counters. Destroy it when they have all exited, or after
-// let_go() has succeeded; at any other time that kills them.
+// limit it only reads the cgroup's counters. Destroy it once container_has_ended(), or after
+// let_go() has succeeded. At any other time, that tries to let go, and kills them if it cannot.
 class Pager {
  public:
   // Whether this host and these privileges will do. The error gives the remedy.
@@ -26,6 +28,14 @@ class Pager {
         PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
         DebugOptions debug = {});
   ~Pager();
+
+  // Lets the watchdog find the paged processes that leave the cgroup.
+  void introduce_to(const Watchdog& watchdog);
+
+  // Whether the cgroup is empty, and no process that has left it needs the pager still.
+  bool container_has_ended() const { return cgroup_.is_empty() && spaces_.have_all_ended(); }
+  // Those of both kinds.
+  std::vector<pid_t> processes() const;
 
   // Pages everything in and leaves the processes as they were found. If they do not fit, it says so
   // and paging goes on.
@@ -64,7 +74,10 @@ class Pager {
   CoreBan core_ban_;
   ExitPages exit_pages_;
 
+  bool has_let_go_ = false;
+
   // The parts that have threads.
+  DescriptorBudget descriptors_{spaces_};
   std::optional<RingRestrictor> ring_restrictor_;
   StallMonitor stall_monitor_;
   std::once_flag engaged_;

@@ -37,11 +37,9 @@ uint64_t read_number(const Fd& file) {
 void for_each_cgroup(const Path& path, const std::function<void(const Path&)>& visit) {
   struct stat status {};
   if (::stat(path.c_str(), &status) == 0 && status.st_nlink > 2) {
-    std::error_code gone;
-    fs::directory_iterator entry(path, gone);
-    for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
-      if (entry->is_directory(gone)) {
-        for_each_cgroup(entry->path(), visit);
+    for (const Path& entry : list_folder(path).value_or({})) {
+      if (std::error_code gone; is_directory(entry, gone)) {
+        for_each_cgroup(entry, visit);
       }
     }
   }
@@ -264,9 +262,20 @@ std::vector<pid_t> Cgroup::processes() const {
   return all;
 }
 
+bool Cgroup::is_empty() const {
+  constexpr int kListings = 5;
+  for (int listing = 1; processes().empty(); ++listing) {
+    if (listing == kListings) {
+      return true;
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return false;
+}
+
 void Cgroup::kill_all() const {
-  for (auto left = processes(); !left.empty(); left = processes()) {
-    for (const pid_t process : left) {
+  while (!is_empty()) {
+    for (const pid_t process : processes()) {
       ::kill(process, SIGKILL);
     }
     std::this_thread::sleep_for(1ms);

@@ -72,7 +72,10 @@ class Cgroup {
 
   // Writing "0" to this moves the writer in.
   Result<Fd> open_entrance() const;
+  // It can leave out one that changes cgroups meanwhile.
   std::vector<pid_t> processes() const;
+  // So this takes several listings to say yes.
+  bool is_empty() const;
 
   // Returns once no process is left.
   void kill_all() const;

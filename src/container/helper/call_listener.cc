@@ -5,15 +5,15 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
+#include "os/descriptors.h"
 #include "os/threads.h"
 
 namespace spillway {
 
 CallListener::CallListener(Fd listener, Handler handler)
     : listener_(std::move(listener)),
-      closing_(::eventfd(0, EFD_CLOEXEC)),
+      closing_(static_cast<int>(despite_shortage([] { return ::eventfd(0, EFD_CLOEXEC); }))),
       handler_(std::move(handler)) {
-  CHECK(closing_.get() >= 0);
   thread_ = start_thread("call-listener", [this] { listen(); });
 }
 

@@ -1,10 +1,17 @@
 #include "container/helper/fd_keep_alive.h"
 
 #include <linux/io_uring.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+
+#include "base/text.h"
+#include "container/memory/memory_view.h"
+#include "container/procfs.h"
+#include "os/descriptors.h"
 
 namespace spillway {
 namespace {
@@ -13,7 +20,9 @@ constexpr rlim_t kMostPlaces = 1 << 17;  // Two for each process.
 constexpr int kVacant = -1;
 
 bool tell(const Fd& ring, unsigned operation, const void* argument, unsigned size) {
-  return ::syscall(SYS_io_uring_register, ring.get(), operation, argument, size) >= 0;
+  return despite_shortage([&] {
+           return ::syscall(SYS_io_uring_register, ring.get(), operation, argument, size);
+         }) >= 0;
 }
 
 }  // namespace
@@ -42,22 +51,57 @@ Result<std::shared_ptr<FdKeepAlive>> FdKeepAlive::create() {
   return std::shared_ptr<FdKeepAlive>(new FdKeepAlive(std::move(ring)));
 }
 
-bool FdKeepAlive::replace(int old_descriptor, int new_descriptor) {
-  const std::lock_guard lock(mutex_);
-  const size_t place = std::ranges::find(held_, old_descriptor) - held_.begin();
-  held_.resize(std::max(held_.size(), place + 1));
-  held_[place] = new_descriptor;
+bool FdKeepAlive::put(size_t place, int descriptor) {
+  held_.resize(std::max(held_.size(), place + 1), kVacant);
+  held_[place] = descriptor;
   const io_uring_files_update update{.offset = static_cast<uint32_t>(place),
-                                     .fds = reinterpret_cast<uintptr_t>(&new_descriptor)};
+                                     .fds = reinterpret_cast<uintptr_t>(&descriptor)};
   return tell(ring_, IORING_REGISTER_FILES_UPDATE, &update, 1);
 }
 
 void FdKeepAlive::add(const Fd& descriptor) {
-  CHECK(replace(kVacant, descriptor.get()));
+  const std::lock_guard lock(mutex_);
+  const size_t place = std::ranges::find(held_, kVacant) - held_.begin();
+  if (!retired_ && !put(place, descriptor.get())) {
+    spdlog::warn("{}; that process now relies on the watchdog alone, should the pager be killed",
+                 errno_failure("cannot keep a userfaultfd open").message);
+  }
 }
 
 void FdKeepAlive::release(const Fd& descriptor) {
-  replace(descriptor.get(), kVacant);
+  const std::lock_guard lock(mutex_);
+  if (const auto found = std::ranges::find(held_, descriptor.get()); found != held_.end()) {
+    put(found - held_.begin(), kVacant);
+  }
+}
+
+void FdKeepAlive::retire() {
+  const std::lock_guard lock(mutex_);
+  retired_ = true;
+  for (size_t place = 0; place < held_.size(); ++place) {
+    put(place, kVacant);
+  }
+}
+
+uint64_t FdKeepAlive::id() const {
+  struct stat status {};
+  ::fstat(ring_.get(), &status);
+  return status.st_ino;
+}
+
+std::vector<pid_t> FdKeepAlive::holders_of(uint64_t id) {
+  const std::string inode = fmt::format(" {} ", id);
+  const auto is_the_ring = [&](std::string_view line) {
+    return line.ends_with(kRingName) && line.find(inode) != line.npos &&
+           line.find('/') == line.npos;
+  };
+  std::vector<pid_t> holders = all_processes();
+  std::erase_if(holders, [&](pid_t process) {
+    const std::string maps =
+        read_file(proc_path(live_thread_of(process).value_or(0), "maps")).value_or("");
+    return std::ranges::none_of(split(maps, '\n'), is_the_ring);
+  });
+  return holders;
 }
 
 }  // namespace spillway

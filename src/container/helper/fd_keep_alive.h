@@ -22,17 +22,24 @@ class FdKeepAlive {
   const Fd& ring() const { return ring_; }
 
   void add(const Fd& descriptor);
-  // Call it before closing the descriptor.
+  // Call it before closing the descriptor, but only once its memory has gone.
   void release(const Fd& descriptor);
+  // Releases all, and any that are added later. For when no page is out, nor ever will be again.
+  void retire();
+
+  uint64_t id() const;
+  // The processes that map the ring with this id, in whatever cgroup. It looks at the whole host.
+  static std::vector<pid_t> holders_of(uint64_t id);
 
  private:
   explicit FdKeepAlive(Fd ring) : ring_(std::move(ring)) {}
 
-  bool replace(int old_descriptor, int new_descriptor);
+  bool put(size_t place, int descriptor);
 
   const Fd ring_;
   std::mutex mutex_;
   std::vector<int> held_;  // As in the ring's table, up to the last place ever used.
+  bool retired_ = false;
 };
 
 }  // namespace spillway

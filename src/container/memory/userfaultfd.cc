@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 
+#include "os/descriptors.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -107,7 +108,9 @@ bool Userfaultfd::has_waiters() const {
 std::optional<Userfaultfd::Message> Userfaultfd::read(
     const std::function<Range(uintptr_t)>& to_unprotect) const {
   uffd_msg message;
-  if (::read(fd_.get(), &message, sizeof message) != sizeof message) {
+  // A fork's event brings a descriptor.
+  if (despite_shortage([&] { return ::read(fd_.get(), &message, sizeof message); }) !=
+      sizeof message) {
     return std::nullopt;
   }
   const auto& detail = message.arg;

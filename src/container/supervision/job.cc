@@ -131,7 +131,7 @@ int Job::next_signal() const {
   return static_cast<int>(info.ssi_signo);
 }
 
-Job::Outcome Job::wait() const {
+Job::Outcome Job::wait(const Remains& remains) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
   for (Instant wary_until{}; waits[0].revents == 0;) {
@@ -147,23 +147,24 @@ Job::Outcome Job::wait() const {
   }
   Outcome outcome;
   ::wait4(process_, &outcome.wait_status, 0, &outcome.usage);
-  wait_for_orphans();
+  wait_for_orphans(remains);
   return outcome;
 }
 
 // They may have pages out, so leaving would mean killing them.
-void Job::wait_for_orphans() const {
+void Job::wait_for_orphans(const Remains& remains) const {
   const Instant start = monotonic_now();
   bool explained = false;
-  for (auto left = cgroup_.processes(); !left.empty(); left = cgroup_.processes()) {
+  while (!remains.have_ended()) {
     const Duration waited = monotonic_now() - start;
     if (waited > 2s && !std::exchange(explained, true)) {
-      spdlog::info("the command has exited; waiting for the {} processes it left", left.size());
+      spdlog::info("the command has exited; waiting for the {} processes it left",
+                   remains.processes().size());
     }
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
     if (const int signal = next_signal(); signal != 0) {
-      for (const pid_t process : cgroup_.processes()) {  // An id in `left` may have been reused.
+      for (const pid_t process : remains.processes()) {
         ::kill(process, signal);
       }
     }

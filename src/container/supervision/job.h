@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,12 @@ class Job {
     rusage usage{};
   };
 
+  // What the command has left, in its cgroup or out of it.
+  struct Remains {
+    std::function<bool()> have_ended;
+    std::function<std::vector<pid_t>()> processes;  // It may miss some.
+  };
+
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
   // that cannot be run exits with 126 or 127, as in a shell. Unless `shown_limit` is zero, the
   // command reads that as its cgroup's limit.
@@ -30,7 +37,7 @@ class Job {
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.
-  Outcome wait() const;
+  Outcome wait(const Remains& remains) const;
 
  private:
   Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd listener)
@@ -42,7 +49,7 @@ class Job {
         listener_(std::move(listener)) {}
 
   int next_signal() const;
-  void wait_for_orphans() const;
+  void wait_for_orphans(const Remains& remains) const;
 
   const Cgroup& cgroup_;
   pid_t process_;

@@ -11,9 +11,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "container/cgroups/freezer_cgroup.h"
 #include "container/procfs.h"
+#include "os/limits.h"
 #include "os/pidfd.h"
 
 namespace spillway {
@@ -53,6 +55,16 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
   }
 }
 
+void kill_strays(const Watchdog::Watched& pager) {
+  uint64_t ring = 0;
+  for (bool found = ::pread(pager.ring.get(), &ring, sizeof ring, 0) > 0;
+       std::exchange(found, false); std::this_thread::sleep_for(1ms)) {
+    for (const pid_t process : FdKeepAlive::holders_of(ring)) {
+      found |= ::kill(process, SIGKILL) == 0;
+    }
+  }
+}
+
 [[noreturn]] void guard(const Cgroup& cgroup, const Watchdog::Watched& pager,
                         Watchdog::Afterwards afterwards) {
   // Whatever kills the pager by its name, group or terminal should miss the watchdog.
@@ -60,6 +72,7 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   ::setsid();
+  raise_descriptor_limit();  // The pager keeps a little below it.
   ::prctl(PR_SET_NAME, "pager-watchdog");
   const sched_param lowest_real_time{.sched_priority = 1};
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
@@ -78,6 +91,7 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
     cgroup.kill_all();  // The command was only just entering.
     (void)cgroup.remove();
   }
+  kill_strays(pager);
   spdlog::critical("the pager has died, so its container has been killed");
   ::_exit(0);
 }
@@ -87,7 +101,7 @@ void thaw_if_left_frozen(const Cgroup& cgroup, const Watchdog::Watched& pager) {
 Result<Watchdog> Watchdog::start(const Cgroup& cgroup, Afterwards afterwards) {
   TRY_ASSIGN(Fd handle, open_pidfd(::getpid()));
   Watched pager{::getpid(), std::move(handle), Fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-                Fd(::memfd_create("limit", MFD_CLOEXEC))};
+                Fd(::memfd_create("limit", MFD_CLOEXEC)), Fd(::memfd_create("ring", MFD_CLOEXEC))};
   const long process = ::syscall(SYS_clone, CLONE_FILES, nullptr, nullptr, nullptr, 0);
   if (process < 0) {
     return errno_failure("start the pager's watchdog");
@@ -100,6 +114,11 @@ Result<Watchdog> Watchdog::start(const Cgroup& cgroup, Afterwards afterwards) {
 
 void Watchdog::restore_limit_to(uint64_t bytes) const {
   (void)!::pwrite(pager_.limit.get(), &bytes, sizeof bytes, 0);
+}
+
+void Watchdog::kill_holders_of(const FdKeepAlive& keep_alive) const {
+  const uint64_t id = keep_alive.id();
+  (void)!::pwrite(pager_.ring.get(), &id, sizeof id, 0);
 }
 
 Watchdog::~Watchdog() {

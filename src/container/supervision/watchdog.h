@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include "container/cgroups/cgroup.h"
+#include "container/helper/fd_keep_alive.h"
 
 namespace spillway {
 
@@ -25,6 +26,7 @@ class Watchdog {
     Fd handle;
     Fd frozen;  // An eventfd, which is set while the container is frozen on this pager's account.
     Fd limit;   // A memfd with what restore_limit_to() was last told.
+    Fd ring;    // The same for kill_holders_of().
   };
 
   // Call it before starting any thread.
@@ -38,6 +40,8 @@ class Watchdog {
 
   // With kRestoreCgroup, the limit that the cgroup gets back should the pager die. Thread-safe.
   void restore_limit_to(uint64_t bytes) const;
+  // Paged processes that have left the cgroup are known by this, and killed with the rest.
+  void kill_holders_of(const FdKeepAlive& keep_alive) const;
 
  private:
   Watchdog(const Cgroup& cgroup, pid_t process, Watched pager)

@@ -5,6 +5,7 @@
 
 #include "os/threads.h"
 #include "pager/limit/attach.h"
+#include "pager/limit/descriptor_budget.h"
 
 namespace spillway::pager {
 namespace {
@@ -242,6 +243,11 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
   }
   // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.
   if (needed || path_.spaces.identify(process)) {
+    if (const Status admitted = DescriptorBudget::admit_helper(path_.budget.starved()); !admitted) {
+      member.refusal = admitted.error().message;
+      member.helper_due.reset();
+      return;
+    }
     ++member.attempts;
     if (!member.helper_due) {
       member.helper_due = now + kAttachPatience;

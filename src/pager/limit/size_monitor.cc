@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "os/threads.h"
 
 namespace spillway::pager {
@@ -138,6 +140,9 @@ Duration SizeMonitor::enforce_total(uint64_t in_use) {
         format_size(in_use), format_size(total));
     path_.counters.killed_past_total = true;
     path_.cgroup.kill_all();
+    for (const pid_t stray : path_.spaces.processes()) {  // Their pages have been counted too.
+      ::kill(stray, SIGKILL);
+    }
     was_past_total_ = false;
   }
   return time_to_grow(minus_or_zero(total, in_use), kPagedGrowthPerMillisecond);

@@ -15,9 +15,12 @@ ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, const Message
   write_name();
 }
 
+// A process that outlived its userfaultfd would read zeros where its pages are out.
 ProcessHandle::~ProcessHandle() {
-  handles_.keep_alive->release(handles_.faults.fd());
-  handles_.keep_alive->release(handles_.fork_barrier.fd());
+  if (gone()) {
+    handles_.keep_alive->release(handles_.faults.fd());
+    handles_.keep_alive->release(handles_.fork_barrier.fd());
+  }
 }
 
 void ProcessHandle::write_name() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "container/procfs.h"
+#include "os/descriptors.h"
 
 namespace spillway::pager {
 namespace {
@@ -20,7 +21,13 @@ constexpr int kMostMisses = 100;
 
 void listen_to(const Fd& epoll, const Fd& source, uint32_t events) {
   epoll_event interest{.events = events, .data = {.fd = source.get()}};
-  CHECK(::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, source.get(), &interest) == 0);
+  const auto add = [&] { return ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, source.get(), &interest); };
+  for (bool warned = false; despite_shortage(add) < 0; std::this_thread::sleep_for(10ms)) {
+    CHECK(errno == ENOSPC || errno == ENOMEM);
+    if (!std::exchange(warned, true)) {
+      spdlog::warn("a process waits until there is room under fs.epoll.max_user_watches");
+    }
+  }
 }
 
 bool name_waits_for_memory(const PagedSpace& space) {
@@ -77,9 +84,10 @@ Result<std::shared_ptr<FdKeepAlive>> SpaceRegistry::keep_alive() {
 }
 
 SpaceRegistry::Pointer SpaceRegistry::make(UffdHandles handles, PageMap map) {
+  await_spare_descriptors(kSpareDescriptors);
   return std::make_shared<PagedSpace>(cgroup_, tracer_, trace_, reader_, std::move(handles),
                                       std::move(map),
-                                      std::bind_front(&SpaceRegistry::add_child, this));
+                                      std::bind_front(&SpaceRegistry::add_and_count_child, this));
 }
 
 SpaceRegistry::Pointer SpaceRegistry::add_new(UffdHandles handles) {
@@ -93,6 +101,14 @@ void SpaceRegistry::add(Pointer space) {
   const Fd& source = space->process().uffd().fd();
   by_descriptor_.emplace(source.get(), std::move(space));
   listen_to(epoll_, source, kNewMessages);
+}
+
+void SpaceRegistry::add_and_count_child(UffdHandles handles, PageMap map,
+                                        std::optional<ChildGate> gate) {
+  const bool has_pages_out = map.has_pages_out(kUserAddresses);
+  add_child(std::move(handles), std::move(map), std::move(gate));
+  forks_with_pages_out_ += has_pages_out ? 1 : 0;
+  ++forks_;
 }
 
 // The rest of the fork may need the pager, so each child is awaited on a thread of its own.
@@ -161,6 +177,23 @@ std::vector<SpaceRegistry::Pointer> SpaceRegistry::all() const {
     spaces.push_back(space);
   }
   return spaces;
+}
+
+bool SpaceRegistry::have_all_ended() const {
+  const uint64_t forks_before = forks_;
+  return unlisted_children() == 0 && std::ranges::all_of(all(), &PagedSpace::has_ended) &&
+         forks_ == forks_before;
+}
+
+std::vector<pid_t> SpaceRegistry::processes() const {
+  std::vector<pid_t> found;
+  for (const Pointer& space : all()) {
+    ProcessHandle& process = space->process();
+    if (!process.gone() && (process.find_pid() || process.find_pid_among(all_processes()))) {
+      found.push_back(process.pid());
+    }
+  }
+  return found;
 }
 
 void SpaceRegistry::drop_gone() {

@@ -17,6 +17,9 @@ class SpaceRegistry {
  public:
   using Pointer = std::shared_ptr<PagedSpace>;
 
+  // A new space waits until this many descriptors are left beside its own.
+  static constexpr int64_t kSpareDescriptors = 32;
+
   SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
                 ProcessHandle::MessageReader reader);
   ~SpaceRegistry();
@@ -28,7 +31,15 @@ class SpaceRegistry {
   Pointer add_new(UffdHandles handles);
   // How many children have evicted pages and are not listed yet.
   size_t unlisted_children() const;
+  // While it is being looked through, a process on this list may hand its memory to a child that is
+  // not, and exit. These counts show that: of all forks, and of those with pages out.
   std::vector<Pointer> all() const;
+  uint64_t forks() const { return forks_; }
+  uint64_t forks_with_pages_out() const { return forks_with_pages_out_; }
+  // Whether no process uses any space, in whatever cgroup. Call it without a LayoutLock.
+  bool have_all_ended() const;
+  // The processes of the spaces, as far as they can be found. It may look at the whole host.
+  std::vector<pid_t> processes() const;
   // Drops the spaces that no process uses any more, which frees their slots. Call this one
   // without a LayoutLock.
   void drop_gone();
@@ -59,6 +70,7 @@ class SpaceRegistry {
   Pointer make(UffdHandles handles, PageMap map);
   void add(Pointer space);
   void add_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate);
+  void add_and_count_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate);
   std::optional<pid_t> await_first_thread(PagedSpace& space, const ChildGate& gate) const;
 
   const Cgroup& cgroup_;
@@ -76,6 +88,8 @@ class SpaceRegistry {
   std::map<int, Pointer> by_descriptor_;
   std::deque<Pointer> wakeup_targets_;
   std::atomic<bool> ending_ = false;
+  std::atomic<uint64_t> forks_ = 0;
+  std::atomic<uint64_t> forks_with_pages_out_ = 0;
   std::atomic<uint64_t> dropped_ = 0;
   std::array<pid_t, 256> last_dropped_{};
 };

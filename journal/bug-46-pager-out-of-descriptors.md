@@ -1,0 +1,28 @@
+# Bug 46: short of descriptors, `fork` hung and the watchdog could not kill
+
+Status: partly fixed. Found by: an outside review of b583d3d.
+
+This is the side of the pager and its watchdog.
+
+**How it showed.** With 1,024 descriptors and 200 forked workers, `fork` hung for good. With a higher hard limit, a watchdog
+whose pager had been killed could open nothing, and so left the container and its cgroup.
+
+**Cause.** A fork's event brings a descriptor, and `EMFILE` was taken for "no message". The watchdog shares the pager's
+descriptors, but had kept the low soft limit.
+
+**Fix.** `DescriptorBudget` shares them out.
+
+- The watchdog raises its own limit, and the pager stays eight below it.
+- A helper, which takes six, is given only while half of all are free, or when nothing can be evicted without it.
+- A new address space waits until 32 are spare beside its own two. Any call that finds none waits too, while a thread closes
+  those of processes that have ended.
+- After ten seconds at its limit, the pager logs the remedy and exits, and the watchdog kills the container.
+
+**What remains.** Each process needs two descriptors for as long as it lives, since the kernel delivers faults through them.
+So a pager with a hard limit of 1,024 still cannot serve more than about 300 processes; the container is then killed with
+a message, where it used to hang. Going further would take a second process with a table of its own, which was not tried.
+
+**Cost.** Under a low limit, children go without a helper for longer, and their pages stay in meanwhile.
+
+**Tests.** The last four of `tests/pager/test_ending.py`, of which one shows what remains and is expected to fail. On the old code
+the watchdog left the cgroup, and the pager that ran out hung.
