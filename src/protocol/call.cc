@@ -65,7 +65,7 @@ Status Call::take_welcome(Bytes body) {
     return failure("it sent a malformed welcome");
   }
   welcome_ = true;
-  return caller_.on_welcome({welcome->host.printable(), welcome->rack.printable()}, slabs);
+  return caller_.on_welcome({welcome->host.escaped(), welcome->rack.escaped()}, slabs);
 }
 
 }  // namespace spillway

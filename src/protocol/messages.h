@@ -85,6 +85,8 @@ struct Name {
   static Name from(std::string_view source);
   // Anything that could upset a terminal or a log becomes '?'.
   std::string printable() const;
+  // As harmless, but different names stay different. Hosts and racks are told apart by this.
+  std::string escaped() const;
 };
 
 struct Welcome {

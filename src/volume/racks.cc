@@ -8,7 +8,7 @@ namespace spillway {
 
 bool Racks::note(const Address& address, const Site& site) {
   bool is_news = false;
-  if (site.host == Name::from(options_.site.host).printable()) {
+  if (site.host == Name::from(options_.site.host).escaped()) {
     is_news = own_addresses_.insert(address).second;
   } else if (heard_racks_.size() < options_.protection.width()) {
     is_news = heard_racks_.insert(site.rack).second;
@@ -23,7 +23,7 @@ bool Racks::note(const Address& address, const Site& site) {
 
 void Racks::recount() {
   const size_t width = options_.protection.width();
-  std::set<std::string_view> known(heard_racks_.begin(), heard_racks_.end());
+  std::set<std::string> known(heard_racks_.begin(), heard_racks_.end());
   size_t unknown = 0;
   all_listed_ = true;
   for (const Candidate& candidate : *options_.candidates) {
@@ -37,7 +37,7 @@ void Racks::recount() {
     if (candidate.rack.empty()) {
       ++unknown;
     } else {
-      known.insert(candidate.rack);
+      known.insert(Name::from(candidate.rack).escaped());
     }
   }
   count_ = std::max({known.size(), std::min(known.size() + unknown, needed()), size_t{1}});

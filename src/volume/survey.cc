@@ -148,7 +148,7 @@ bool Survey::is_fit(Offer& offer) {
   if (!link.is_up()) {
     return true;
   }
-  if (link.site().host == Name::from(options.site.host).printable()) {
+  if (link.site().host == Name::from(options.site.host).escaped()) {
     return false;
   }
   if (offer.stage != Stage::kOpen) {
