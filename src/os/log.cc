@@ -84,13 +84,14 @@ class LogQueue {
   void start_writer() {
     if (!has_writer_) {
       const SignalsBlocked blocked;
-      start_thread("log", [this] { write_for_ever(); }).detach();
+      std::thread([this] { write_for_ever(); }).detach();
       has_writer_ = true;
     }
   }
 
   // A line at a time, so that lines of processes that share a pipe do not mix.
   [[noreturn]] void write_for_ever() {
+    ::pthread_setname_np(::pthread_self(), "log");
     run_promptly(0);
     std::string taken;
     for (std::unique_lock lock(mutex_); true; taken.clear()) {

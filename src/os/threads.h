@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdint>
+#include <future>
+#include <memory>
 #include <thread>
 #include <utility>
 
@@ -46,13 +48,38 @@ inline bool pin_to_cpu(pid_t thread, int cpu) {
   return ::sched_setaffinity(thread, sizeof only, &only) == 0;
 }
 
-// A thread with a name of at most 15 characters, as top and perf show it.
+void wait_for_room_for_a_thread(const char* name);
+
+// A thread with a name of at most 15 characters, as top and perf show it. If the process may have
+// no more threads, this waits until it may, since to fail would lose every page. So an event loop
+// must have started its threads before it serves.
 template <typename Body>
 std::thread start_thread(const char* name, Body body) {
-  return std::thread([name, body = std::move(body)]() mutable {
-    ::pthread_setname_np(::pthread_self(), name);
-    body();
-  });
+  for (const auto shared = std::make_shared<Body>(std::move(body)); true;) {
+    try {
+      return std::thread([name, shared] {
+        ::pthread_setname_np(::pthread_self(), name);
+        (*shared)();
+      });
+    } catch (const std::system_error&) {
+      wait_for_room_for_a_thread(name);
+    }
+  }
+}
+
+// The same for std::async. The future's destructor waits for the thread.
+template <typename Body>
+auto start_task(const char* name, Body body) {
+  for (const auto shared = std::make_shared<Body>(std::move(body)); true;) {
+    try {
+      return std::async(std::launch::async, [name, shared] {
+        ::pthread_setname_np(::pthread_self(), name);
+        return Body(std::move(*shared))();  // What it has captured goes when it returns.
+      });
+    } catch (const std::system_error&) {
+      wait_for_room_for_a_thread(name);
+    }
+  }
 }
 
 // While this exists the calling thread takes no signal, nor ever will a thread that it starts.

@@ -1,10 +1,13 @@
 #include "os/worker.h"
 
-#include <pthread.h>
-
 #include "os/threads.h"
 
 namespace spillway {
+
+Worker::Worker(const char* name) {
+  const SignalsBlocked blocked;
+  thread_ = start_thread(name, [this] { run(); });
+}
 
 Worker::~Worker() {
   {
@@ -12,23 +15,16 @@ Worker::~Worker() {
     stopping_ = true;
   }
   changed_.notify_one();
-  if (thread_.joinable()) {
-    thread_.join();
-  }
+  thread_.join();
 }
 
 void Worker::add(std::deque<Task>& queue, Task task) {
   const std::lock_guard lock(mutex_);
   queue.push_back(std::move(task));
   changed_.notify_one();
-  if (!thread_.joinable()) {
-    const SignalsBlocked blocked;
-    thread_ = std::thread([this] { run(); });
-  }
 }
 
 void Worker::run() {
-  pthread_setname_np(pthread_self(), name_);
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return stopping_ || !tasks_.empty() || !chores_.empty(); });

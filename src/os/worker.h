@@ -8,13 +8,14 @@
 
 namespace spillway {
 
-// A thread for the system calls that would stall an event loop. It starts with its first task and
-// takes no signals. Destroying it waits for the task at hand and drops the rest.
+// A thread for the system calls that would stall an event loop. It starts at once, while a thread
+// can still be had, and takes no signals. Destroying it waits for the task at hand and drops the
+// rest.
 class Worker {
  public:
   using Task = std::function<void()>;
 
-  explicit Worker(const char* name) : name_(name) {}
+  explicit Worker(const char* name);
   ~Worker();
 
   // Tasks run in the order they were added; chores likewise, but only while no task waits.
@@ -25,7 +26,6 @@ class Worker {
   void add(std::deque<Task>& queue, Task task);
   void run();
 
-  const char* name_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Task> tasks_;

@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include "os/threads.h"
+
 namespace spillway {
 
 void RemotePin::Unmap::operator()(void* page) const {
@@ -20,7 +22,7 @@ Result<RemotePin> RemotePin::take(pid_t thread, Range range) {
   pin.destination_.reset(page);
   TRY_ASSIGN(pin.stall_, Userfaultfd::for_own_faults());
   TRY(pin.stall_.register_range(Range::of_pages(reinterpret_cast<uintptr_t>(page), 1)));
-  pin.read_ = std::async(std::launch::async, [=] {
+  pin.read_ = start_task("pin", [=] {
     const iovec local{page, 1};
     const iovec remote{reinterpret_cast<void*>(range.start), range.bytes()};
     ::process_vm_readv(thread, &local, 1, &remote, 1, 0);

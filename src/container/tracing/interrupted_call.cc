@@ -14,6 +14,7 @@
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/tracing/timed_wait.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -100,7 +101,7 @@ bool read_arguments(pid_t thread, uintptr_t address, std::span<std::byte> into) 
     return read_memory(thread, address, bytes) ? bytes : std::vector<std::byte>();
   });
   auto outcome = read.get_future();
-  std::thread(std::move(read)).detach();
+  start_thread("read-arguments", std::move(read)).detach();
   if (outcome.wait_for(kPatience) != std::future_status::ready) {
     return false;
   }

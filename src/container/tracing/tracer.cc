@@ -123,8 +123,7 @@ Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
     entry = std::make_shared<Session>(*this, process);
-    std::thread tracing([this, process, session = entry] {
-      ::prctl(PR_SET_NAME, "tracer");
+    std::thread tracing = start_thread("tracer", [this, process, session = entry] {
       ::prctl(PR_SET_TIMERSLACK, 1000);
       std::unique_lock held(mutex_);
       session->serve(held);

@@ -217,8 +217,8 @@ void CoreDumps::consider(const Notice& notice) {
   } else if (std::ranges::count(cgroup_.processes(), notice.process) > 0) {
     repairs_.remove_if(
         [](const auto& repair) { return repair.wait_for(0s) == std::future_status::ready; });
-    repairs_.push_back(std::async(std::launch::async, &CoreDumps::repair_dump, this, notice.thread,
-                                  notice.process));
+    repairs_.push_back(
+        start_task("core-repair", [this, notice] { repair_dump(notice.thread, notice.process); }));
   }
 }
 

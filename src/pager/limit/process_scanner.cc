@@ -259,17 +259,16 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
                                               : AttachExtent::kIfForkedFromPaged;
     // The ptrace stop begins on this real-time thread, since the new one may have to wait for a
     // core.
-    member.attaching = std::async(
-        std::launch::async,
-        [this, process, extent](Tracer::PtraceStop stop) {
+    member.attaching = start_task(
+        "attach", [this, process, extent,
+                   stop = path_.tracer.begin_stop(process, "until the pager has attached")] {
           auto space = attach(process, stop, path_.spaces, path_.rings, path_.listener, extent);
           if (space) {
             path_.core_ban.admit(process);
           }
           on_attach_ended_();
           return space;
-        },
-        path_.tracer.begin_stop(process, "until the pager has attached"));
+        });
   }
 }
 

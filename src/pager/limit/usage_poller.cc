@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/size.h"
+#include "os/threads.h"
 
 namespace spillway::pager {
 namespace {
@@ -43,7 +44,7 @@ void UsagePoller::arm(const MemoryBudget::Reading& reading) {
   if (armed_.contains(setting) || armed_.size() >= kMostSettings) {
     return;
   }
-  arming_ = std::async(std::launch::async, [this, setting, reading, first = armed_.empty()] {
+  arming_ = start_task("thresholds", [this, setting, reading, first = armed_.empty()] {
     const MemoryBudget::Watermarks& watermarks = reading.usual_watermarks;
     bool armed = !first || cgroup_.notify_of_reclaim(event_);
     for (const int64_t free :
