@@ -33,11 +33,32 @@ Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config)
 }
 
 Status Agent::find_rack() {
-  if (config_.donor.site.rack.empty()) {
-    TRY_ASSIGN(config_.donor.site.rack, rack_from_serf(config_.membership.serf.value()));
-    config_.terms.system.site = config_.donor.site;
+  Site& site = config_.donor.site;
+  if (site.rack.empty()) {
+    TRY_ASSIGN(const RackTag tag, rack_from_serf(config_.membership.serf.value()));
+    site.rack = tag.name;
+    config_.terms.system.site = site;
+    rack_source_ = tag.is_from_earlier_boot ? RackSource::kEarlierBoot : RackSource::kSerf;
+  }
+  for (const std::string& name : {site.host, site.rack}) {
+    if (name.size() > sizeof(Name) || name.find('\0') != std::string::npos) {
+      return failure("the name of a host or a rack can have at most {} bytes, and no zero byte",
+                     sizeof(Name));
+    }
   }
   return {};
+}
+
+// Copies that borrowers believe to be in different racks must be so.
+void Agent::hear_rack(const std::string& rack) {
+  if (rack_source_ == RackSource::kConfiguration) {
+    return;
+  }
+  const RackSource source =
+      rack == config_.donor.site.rack ? RackSource::kSerf : RackSource::kContradicted;
+  if (std::exchange(rack_source_, source) != source) {
+    offer_->set_suspended(source == RackSource::kContradicted);
+  }
 }
 
 Status Agent::start_lending() {
@@ -48,6 +69,11 @@ Status Agent::start_lending() {
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
   offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);
+  if (rack_source_ == RackSource::kEarlierBoot) {
+    spdlog::warn("lending nothing until Serf confirms that this host is still in {}",
+                 config_.donor.site.rack);
+    offer_->set_suspended(true);
+  }
   return {};
 }
 
@@ -67,9 +93,9 @@ Status Agent::start_serving() {
                                              fmt::format("{} at {}", config_.donor.site.host,
                                                          config_.donor.listen.to_string())));
   roster_.emplace(system_->environment(), local_loans_, *records_);
-  membership_.emplace(loop_, config_.membership,
-                      Candidate{donor_->address(), config_.donor.site.rack},
-                      [this] { publish_terms(); });
+  membership_.emplace(
+      loop_, config_.membership, Candidate{donor_->address(), config_.donor.site.rack},
+      [this] { publish_terms(); }, std::bind_front(&Agent::hear_rack, this));
   publish_terms();
   if (config_.metrics) {
     TRY(serve_metrics(*config_.metrics));
@@ -172,6 +198,14 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   report(reply);
 }
 
+std::vector<std::string> Agent::needs_restart() const {
+  std::vector<std::string> settings = needs_restart_;
+  if (rack_source_ == RackSource::kContradicted) {
+    settings.emplace_back("rack");
+  }
+  return settings;
+}
+
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
     done({.site = config_.donor.site,
@@ -184,7 +218,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .peers = roster_->terms().candidates.size(),
           .peers_stale = membership_->is_stale(),
           .draining = offer_->is_draining(),
-          .needs_restart = needs_restart_,
+          .needs_restart = needs_restart(),
           .donor = donor_->stats(),
           .local_loans = local_loans_.stats(),
           .tenants = donor_->tenants(),

@@ -28,21 +28,27 @@ class Agent {
   void announce_stop() const;
 
  private:
+  // Where the rack in use comes from. In the last two cases nothing is lent.
+  enum class RackSource : uint8_t { kConfiguration, kSerf, kEarlierBoot, kContradicted };
+
   Agent(EventLoop& loop, AgentConfig config)
       : loop_(loop), config_(std::move(config)), local_loans_(loop, config_.local_loans) {}
 
   Status find_rack();
+  void hear_rack(const std::string& rack);
   Status start_lending();
   Status start_serving();
   Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
   void obey(const Message& request, const ControlServer::Reply& reply);
+  std::vector<std::string> needs_restart() const;
   void report(std::function<void(const HostStatus&)> done);
 
   EventLoop& loop_;
   AgentConfig config_;
   std::vector<std::string> needs_restart_;
+  RackSource rack_source_ = RackSource::kConfiguration;
   LocalLoans local_loans_;
   Fd pid_file_;
   std::unique_ptr<SystemEnvironment> system_;

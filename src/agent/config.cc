@@ -11,6 +11,7 @@
 namespace spillway {
 namespace {
 
+constexpr Duration kShortestLease = 3s;  // An idle volume speaks every 2 s.
 constexpr uint32_t kMaxOvertimeSeconds = 30;
 constexpr const char* kDefaultDiskDirectory = "/var/lib/spillway";
 constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
@@ -115,6 +116,7 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
                                   format_size(kMaxSlabSize)));
   }
   in.seconds("lease_seconds", donor.lease);
+  donor.lease = std::max(donor.lease, kShortestLease);
   in.seconds("park_grace_seconds", donor.park_grace);
   in.size("park_limit", config.park_limit);
   donor.has_disk = config.park_limit > 0;

@@ -29,7 +29,12 @@ void OfferKeeper::lend(uint64_t bytes) {
   if (bytes != 0) {
     loans_.resume();
   }
-  donor_.set_offer(std::min(allowed_, affordable_));
+  donor_.set_offer(due_offer());
+}
+
+void OfferKeeper::set_suspended(bool suspended) {
+  suspended_ = suspended;
+  suspended ? donor_.drain() : update_offer();
 }
 
 // The donor and the local loans give back in proportion to what they hold, and at the same time.
@@ -135,7 +140,7 @@ void OfferKeeper::start_reclaim(uint64_t bytes, std::function<void(const Reclaim
 }
 
 void OfferKeeper::update_offer() {
-  if (const uint64_t offer = std::min(allowed_, affordable_); offer != donor_.stats().offer_bytes) {
+  if (const uint64_t offer = due_offer(); offer != donor_.stats().offer_bytes) {
     donor_.set_offer(offer);
   }
 }

@@ -25,12 +25,16 @@ class OfferKeeper {
   void reclaim(uint64_t bytes, Reclaimed done);
   void drain();
 
+  // While suspended, the donor lends nothing, whatever is allowed, and its volumes move away.
+  void set_suspended(bool suspended);
+
   bool is_draining() const { return draining_; }
 
  private:
   void check_memory();
   void start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done);
   void share_affordable(uint64_t bytes);
+  uint64_t due_offer() const { return suspended_ ? 0 : std::min(allowed_, affordable_); }
   void update_offer();
 
   Clock& clock_;
@@ -42,6 +46,7 @@ class OfferKeeper {
   uint64_t affordable_ = UINT64_MAX;  // For the donor.
   unsigned reclaims_running_ = 0;
   bool draining_ = false;
+  bool suspended_ = false;
   bool blind_ = false;
   std::unique_ptr<Timer> check_;
 };

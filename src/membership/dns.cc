@@ -6,9 +6,12 @@
 #include <set>
 
 #include "base/text.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
+
+constexpr Duration kStopCheckInterval = 20ms;
 
 Address address_of(const addrinfo& entry, uint16_t port) {
   if (entry.ai_family == AF_INET) {
@@ -36,6 +39,21 @@ PeerSource::Answer resolve(const DnsName& dns) {
   return std::vector(peers.begin(), peers.end());
 }
 
+// A look-up cannot be cancelled, so it has a thread that can be left behind.
+std::future<PeerSource::Answer> begin_resolving(const DnsName& dns) {
+  std::packaged_task<PeerSource::Answer()> task([dns] { return resolve(dns); });
+  std::future<PeerSource::Answer> answer = task.get_future();
+  try {
+    const SignalsBlocked blocked;
+    std::thread(std::move(task)).detach();
+    return answer;
+  } catch (const std::system_error& error) {
+    std::promise<PeerSource::Answer> failed;
+    failed.set_value(failure("the look-up could not start ({})", error.what()));
+    return failed.get_future();
+  }
+}
+
 }  // namespace
 
 Result<DnsName> DnsName::parse(std::string_view text) {
@@ -49,12 +67,25 @@ Result<DnsName> DnsName::parse(std::string_view text) {
 }
 
 std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& options,
+                                       std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change) {
   auto source = std::make_unique<PeerSource>(loop, options.name.name, std::move(on_change));
-  source->accept(resolve(options.name));
-  source->start([options](const PeerSource::Follower& follower) {
-    while (follower.sleep(options.interval)) {
-      follower.tell(resolve(options.name));
+  source->accept(std::move(meanwhile));
+  auto first = begin_resolving(options.name).share();
+  if (first.wait_for(patience) == std::future_status::ready) {
+    source->accept(first.get());
+  }
+  source->start([options, first](const PeerSource::Follower& follower) {
+    for (auto answer = first; true; answer = begin_resolving(options.name).share()) {
+      while (answer.wait_for(kStopCheckInterval) != std::future_status::ready) {
+        if (follower.stop().stop_requested()) {
+          return;
+        }
+      }
+      follower.tell(answer.get());
+      if (!follower.sleep(options.interval)) {
+        return;
+      }
     }
   });
   return source;

@@ -24,8 +24,9 @@ struct DnsOptions {
   bool operator==(const DnsOptions&) const = default;
 };
 
-// Blocks for the first look-up.
+// Blocks for at most `patience`. Until the first look-up has succeeded, the list is `meanwhile`.
 std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& options,
+                                       std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change);
 
 }  // namespace spillway

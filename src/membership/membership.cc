@@ -3,19 +3,28 @@
 #include <set>
 
 namespace spillway {
+namespace {
+
+constexpr Duration kFirstLookUpPatience = 2s;  // Less than the hook waits for an agent.
+
+}  // namespace
 
 Membership::Membership(EventLoop& loop, MembershipOptions options, const Candidate& self,
-                       std::function<void()> on_change)
+                       std::function<void()> on_change, RackListener on_rack)
     : loop_(loop), on_change_(std::move(on_change)) {
   if (options.serf) {
-    serf_ = follow_serf(loop_, *options.serf, self, on_change_);
+    serf_ = follow_serf(loop_, *options.serf, self, on_change_, std::move(on_rack));
   }
-  reconfigure(std::move(options));
+  if (options.dns) {
+    dns_ = follow_dns(loop_, *options.dns, {}, kFirstLookUpPatience, on_change_);
+  }
+  options_ = std::move(options);
 }
 
 void Membership::reconfigure(MembershipOptions options) {
   if (options.dns != options_.dns) {
-    dns_ = options.dns ? follow_dns(loop_, *options.dns, on_change_) : nullptr;
+    const auto known = dns_ ? dns_->candidates() : std::vector<Candidate>();
+    dns_ = options.dns ? follow_dns(loop_, *options.dns, known, 0s, on_change_) : nullptr;
   }
   options_ = std::move(options);
 }

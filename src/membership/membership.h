@@ -20,12 +20,13 @@ struct MembershipOptions {
 // and those in Serf. It says nothing of who is alive, which borrowers find out from their leases.
 class Membership {
  public:
-  // `self` is this host's donor. Blocks for the first answers. `on_change` comes from the loop,
-  // which must outlive this.
+  // `self` is this host's donor. Blocks briefly for the first answers. Both callbacks come from
+  // the loop, which must outlive this.
   Membership(EventLoop& loop, MembershipOptions options, const Candidate& self,
-             std::function<void()> on_change);
+             std::function<void()> on_change, RackListener on_rack);
 
-  // Takes all but Serf from new options. Blocks only if those for DNS have changed.
+  // Takes all but Serf from new options. Never blocks: the old name's peers stand until a new
+  // name has answered.
   void reconfigure(MembershipOptions options);
 
   std::vector<Candidate> candidates() const;

@@ -4,6 +4,8 @@
 
 #include <condition_variable>
 
+#include "os/threads.h"
+
 namespace spillway {
 
 bool PeerSource::Follower::sleep(Duration duration) const {
@@ -13,10 +15,17 @@ bool PeerSource::Follower::sleep(Duration duration) const {
   return !stop_.stop_requested();
 }
 
+void PeerSource::Follower::post(std::function<void()> action) const {
+  source_.loop_.post([stop = stop_, action = std::move(action)] {
+    if (!stop.stop_requested()) {  // Only the source's destructor requests a stop.
+      action();
+    }
+  });
+}
+
 void PeerSource::Follower::tell(Answer answer) const {
-  source_.loop_.post([&source = source_, stop = stop_, answer = std::move(answer)] {
-    // Only the source's destructor requests a stop.
-    if (!stop.stop_requested() && source.accept(answer)) {
+  post([&source = source_, answer = std::move(answer)] {
+    if (source.accept(answer)) {
       source.on_change_();
     }
   });
@@ -41,6 +50,7 @@ bool PeerSource::accept(Answer answer) {
 }
 
 void PeerSource::start(std::function<void(const Follower&)> follow) {
+  const SignalsBlocked blocked;
   thread_ = std::jthread([this, follow = std::move(follow)](std::stop_token stop) {
     follow(Follower(*this, std::move(stop)));
   });

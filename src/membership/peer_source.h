@@ -23,6 +23,8 @@ class PeerSource {
     // False if it was cut short, and the thread should end.
     bool sleep(Duration duration) const;
     void tell(Answer answer) const;
+    // Runs `action` on the loop, unless the source has gone by then.
+    void post(std::function<void()> action) const;
 
    private:
     friend PeerSource;

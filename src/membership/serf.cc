@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "membership/serf_roll.h"
+#include "os/process_identity.h"
 
 namespace spillway {
 namespace {
@@ -20,6 +21,10 @@ constexpr Duration kLongestGap = 10s;
 
 std::string describe(const SerfOptions& options) {
   return fmt::format("Serf at {}", options.access.rpc.to_string());
+}
+
+std::string this_boot() {
+  return ProcessIdentity::of(::getpid()).boot;
 }
 
 // The roll, kept in step with Serf and with its file.
@@ -41,6 +46,7 @@ class RollKeeper {
       return failure("it is leaving the cluster");
     }
     roll_.update(*self, members, monotonic_now());
+    roll_.set_boot(this_boot());
     save();
     return *self;
   }
@@ -85,15 +91,18 @@ Status advertise(SerfClient& serf, RollKeeper& keeper, const SerfMember& member,
 
 // For as long as one connection lasts.
 Status follow(const PeerSource::Follower& follower, const SerfAccess& access, RollKeeper& keeper,
-              const Candidate& self) {
+              const Candidate& self, const RackListener& on_rack) {
   TRY_ASSIGN(SerfClient serf, SerfClient::connect(access, kPatience, follower.stop()));
   TRY(serf.subscribe());
   std::string known_rack = self.rack;
   do {
     TRY_ASSIGN(const SerfMember member, keeper.refresh(serf));
     follower.tell(keeper.roll().candidates());
+    const std::string rack = keeper.roll().own_rack();
+    if (!rack.empty()) {
+      follower.post([on_rack, rack] { on_rack(rack); });
+    }
     TRY(advertise(serf, keeper, member, self));
-    const std::string& rack = keeper.roll().own_rack();
     if (std::exchange(known_rack, rack) != rack && !rack.empty() && rack != self.rack) {
       spdlog::warn(
           "Serf's tag puts this host in rack {}, but it lends as part of {}; if the tag is right, "
@@ -107,7 +116,7 @@ Status follow(const PeerSource::Follower& follower, const SerfAccess& access, Ro
 
 }  // namespace
 
-Result<std::string> rack_from_serf(const SerfOptions& options) {
+Result<RackTag> rack_from_serf(const SerfOptions& options) {
   RollKeeper keeper(options.roll_file);
   const Status asked = keeper.refresh_once(options.access);
   if (keeper.roll().own_rack().empty()) {
@@ -115,11 +124,12 @@ Result<std::string> rack_from_serf(const SerfOptions& options) {
         "cannot learn this host's rack from {}: {}. Run `serf agent -tag rack=NAME`, or set `rack`",
         describe(options), asked ? "it has no such tag" : asked.error().message);
   }
-  return keeper.roll().own_rack();
+  return RackTag{keeper.roll().own_rack(), keeper.roll().boot() != this_boot()};
 }
 
 std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& options,
-                                        const Candidate& self, std::function<void()> on_change) {
+                                        const Candidate& self, std::function<void()> on_change,
+                                        RackListener on_rack) {
   auto source = std::make_unique<PeerSource>(loop, describe(options), std::move(on_change));
   RollKeeper keeper(options.roll_file);
   const Status asked = keeper.refresh_once(options.access);
@@ -127,9 +137,10 @@ std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& opti
   if (!asked) {
     source->accept(asked.error());
   }
-  source->start([access = options.access, keeper, self](const auto& follower) mutable {
+  source->start([access = options.access, keeper, self,
+                 on_rack = std::move(on_rack)](const auto& follower) mutable {
     do {
-      if (const Status followed = follow(follower, access, keeper, self); !followed) {
+      if (const Status followed = follow(follower, access, keeper, self, on_rack); !followed) {
         follower.tell(followed.error());
       }
     } while (follower.sleep(kReconnectInterval));

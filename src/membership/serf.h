@@ -15,12 +15,21 @@ struct SerfOptions {
   Path roll_file;
 };
 
+struct RackTag {
+  std::string name;
+  bool is_from_earlier_boot = false;  // So the host may have been moved since.
+};
+
 // This host's `rack` tag, or the last that it had if Serf is down. Blocks briefly.
-Result<std::string> rack_from_serf(const SerfOptions& options);
+Result<RackTag> rack_from_serf(const SerfOptions& options);
+
+// Hears this host's `rack` tag whenever Serf has given one.
+using RackListener = std::function<void(const std::string& rack)>;
 
 // Keeps `self` advertised in the tags of this host's Serf member, and lists all who are. A
 // wildcard in its address stands for the member's own. Blocks briefly for the first list.
 std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& options,
-                                        const Candidate& self, std::function<void()> on_change);
+                                        const Candidate& self, std::function<void()> on_change,
+                                        RackListener on_rack);
 
 }  // namespace spillway

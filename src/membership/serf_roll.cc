@@ -12,6 +12,7 @@ SerfRoll SerfRoll::from_text(std::string_view text, Instant now) {
     const Json json = Json::parse(text);
     SerfRoll roll;
     roll.own_rack_ = json.at("own_rack");
+    roll.boot_ = json.value("boot", "");
     for (const auto& [name, donor] : json.at("donors").items()) {
       if (const auto address = Address::parse(donor.at("address").get<std::string>())) {
         roll.note(name, {{*address, donor.at("rack")}, now});
@@ -25,7 +26,7 @@ SerfRoll SerfRoll::from_text(std::string_view text, Instant now) {
 }
 
 std::string SerfRoll::to_text() const {
-  Json json = {{"own_rack", own_rack_}, {"donors", Json::object()}};
+  Json json = {{"own_rack", own_rack_}, {"boot", boot_}, {"donors", Json::object()}};
   for (const auto& [name, entry] : donors_) {
     json["donors"][name] = {{"address", entry.candidate.address.to_string()},
                             {"rack", entry.candidate.rack}};

@@ -40,6 +40,9 @@ class SerfRoll {
   std::vector<Candidate> candidates() const;
   // This host's own rack tag; empty if it has none.
   const std::string& own_rack() const { return own_rack_; }
+  // The id of the boot in which Serf last answered.
+  const std::string& boot() const { return boot_; }
+  void set_boot(std::string boot) { boot_ = std::move(boot); }
 
  private:
   struct Entry {
@@ -52,6 +55,7 @@ class SerfRoll {
 
   std::map<std::string, Entry> donors_;  // By the name of their member.
   std::string own_rack_;
+  std::string boot_;
 };
 
 }  // namespace spillway

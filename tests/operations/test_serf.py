@@ -1,5 +1,6 @@
 """Hosts find each other through real Serf agents, and don't need them to go on paging."""
 
+import json
 import os
 import signal
 import subprocess
@@ -100,6 +101,31 @@ def test_a_changed_rack_tag_is_logged_and_taken_at_a_restart(start_cluster):
     assert cluster[1].status()["rack"] == "elsewhere"
     wait_until(lambda: Serf(cluster[0]).tags()["host1"]["spillway_rack"] == "elsewhere",
                "the others are told", GOSSIP_SECONDS, interval=0.2)
+
+
+def test_a_host_stops_lending_when_its_tag_names_another_rack(start_cluster, start_device):
+    cluster = start_cluster(hosts=4, slab="4M", serf=True)
+    device = start_device(cluster[0], 16 * MIB)
+    data = device.fill()
+    moved = cluster.fullest_donor()
+    Serf(moved).command("tags", "-set", "rack=elsewhere")
+    wait_until(lambda: moved.status()["needs_restart"] == ["rack"], "it asks for a restart")
+    wait_until(lambda: moved.lent_bytes() == 0, "its volumes have left")
+    assert moved.status()["offer_bytes"] == 0
+    assert_same(device.read(), data)
+
+
+def test_a_rack_that_is_remembered_from_an_earlier_boot_is_not_lent_from(cleanup, start_cluster):
+    host = start_cluster(hosts=2, serf=True)[1]
+    serf = cleanup.enter_context(Serf(host))
+    serf.kill()
+    host.kill()
+    roll = host.directory / "disk/serf-peers.json"
+    roll.write_text(json.dumps(json.loads(roll.read_text()) | {"boot": "an earlier one"}))
+    host.restart()
+    assert host.status()["offer_bytes"] == 0
+    serf.start()
+    wait_until(lambda: host.status()["offer_bytes"] > 0, "Serf has confirmed the rack")
 
 
 def test_a_first_start_names_what_serf_fails_to_give(cleanup, start_cluster):
