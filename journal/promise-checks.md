@@ -57,7 +57,7 @@ were broken;** the rest were not exercised.
 | B2, G14 | Wrong bytes in a child that left the cgroup (3) |
 | B2, B7 | Stale bytes in a pipe after `vmsplice` (27) |
 | B1, G2 | `SIGBUS` in `realloc` beside discards (7) |
-| B1, F1, G1 | A firewall that rejects, and a long silence (10, 22) |
+| B1, F1, G1 | A firewall that rejects (10), and a long pause (22) |
 | B1, B6, F2 | Bytes altered in flight (19) |
 | B1, F1, F5, F9 | Reclaims on a donor that stalls, or whose disk others use (20) |
 | B3, F16 | Logs that nobody reads (11) |
@@ -72,12 +72,24 @@ were broken;** the rest were not exercised.
 | L3 | A loan across a restart of the agent (31) |
 
 Not every trigger showed its bug in that run: those of 1, 4, 34, 37, 39, 40, 42, 48 and 61 did not, nor did the zeros
-of 2. Most are races. The checker has no trigger for a hostile container (13 to 16, 18, 32, 33, 35, 36), for another kernel or cgroup
+of 2 or the long partition of 10. Most are races. The checker has no trigger for a hostile container (13 to 16, 18, 32, 33, 35, 36), for another kernel or cgroup
 version (8, 54), or for 30, 44, 45, 51, 52, 56 and 60. Only their own tests show those.
+
+## b583d3d, seed 6103
+
+`calls` alone, with a lower total. **4 held and 8 were broken** (B2, B7, G1, G2, G4, G7, G13, G14). Beyond the last run,
+it showed 39 and 42, and a program with 3,000 shared mappings did not end in 90 s (40). `mlockall_of_cold_pages`
+hung by its own fault: it locked more than its limit. Once mended, it read zeros within a second (2).
+
+## 8683b58, seed 6104
+
+Twelve scenarios of volumes and donors, after the fixes of 5, 6, 10 and 12: `losses`, `layouts`, `disturb`, `unknown_racks`,
+`full_rack`, `reclaim_then_loss`, `damage_then_reclaim`, `full`, `figures`, `rolling_restart`, `rejected` and `known_gone`. **30 held and none was broken.**
+`unknown_racks` now asks for `degraded_bytes` only if some page has no copy on local disk: it had assumed bug 6's placement.
 
 ## Searching for more
 
-Scenarios run singly, with seeds 1, 2 and 7. The first four are now part of the checker.
+Scenarios run singly, with seeds 1, 2 and 7. Those that are named are now part of the checker.
 
 | commit | scenario | result |
 |---|---|---|
@@ -85,4 +97,7 @@ Scenarios run singly, with seeds 1, 2 and 7. The first four are now part of the 
 | b583d3d | `damage_then_reclaim` | F2 and B6 broken in 2 of 2 (72). |
 | b583d3d | `no_threads` | F14 broken in 2 of 2 (73). |
 | 1bad410 | `rest_goes_on` | F4 broken (81). It held on b583d3d, before reads waited without a deadline. |
+| b583d3d, 5d377f4 | `herd_on_small_donors` | B1 and F14 broken in 4 of 4: both donors were OOM-killed (88). |
+| 1e9bc7f | An agent in a PID namespace of its own, and a device outside | F5 and M3 broken in 2 of 2 (85). They held on b583d3d. |
+| 1e9bc7f | 12 devices die while 160 or 240 peers are silent | B5 held. |
 | b583d3d | Ten clusters with odd slabs, codes, leases and quotas, under the faults of `disturb` and a loss | All held. |

@@ -2,6 +2,7 @@
 import contextlib
 import os
 import struct
+import tempfile
 from subprocess import DEVNULL
 from time import sleep
 
@@ -154,6 +155,28 @@ def no_threads(rig):
     (pids / "pids.max").write_text((pids / "pids.current").read_text())
     together(Host.reclaim, donors)
     sleep(2)
+
+
+def herd_on_small_donors(rig):
+    """100 volumes take a slab each, at once, from two donors that offer more than they have."""
+    with tempfile.TemporaryDirectory(dir=rig.record) as disks:  # A tmpfs would count as memory.
+        special = {}
+        for number in 1, 2:
+            host = own_cgroup("memory") / f"host{number}"
+            host.mkdir()
+            (host / "memory.limit_in_bytes").write_text(str(1024 * M))
+            special[number] = {"watch_cgroup": str(host), "disk_directory": f"{disks}/{number}"}
+        settings = {"slab": 32 * M, "lend": 2048 * M, "disk_limit": 32 * M}
+        _, donors = rig.cluster([0, 1, 2], special=special, **settings)
+        Device(rig, 4 * M).do("fill")
+        clients = together(lambda _: Connection(Device(rig, M)), range(100))
+        for client in clients:
+            client.send(0, WRITE, 0, 4096, b"a" * 4096)
+        sleep(6)
+        for host in donors:
+            reclaims = host.status()["reclaims"] if host.alive() else host.start() and None
+            rig.saw("F18", f"reclaims on {host.name}, which runs nothing else", reclaims, "==", 0)
+        rig.finish()
 
 
 def fast_clock(rig):
@@ -354,6 +377,7 @@ ALL = [
     damage_then_reclaim,
     full_copy_on_write_disks,
     no_threads,
+    herd_on_small_donors,
     long_silence,
     garbled,
     flapping,
