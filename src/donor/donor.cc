@@ -22,6 +22,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
  public:
   LeasingDonor(const Environment& env, DonorOptions options)
       : clock_(env.clock),
+        key_(env.random.draw<Digest>()),
         ledger_(env, std::move(options), [this] { write_behind_.wake(); }),
         write_behind_(ledger_, *this),
         held_writes_(ledger_, write_behind_),
@@ -101,6 +102,8 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
     strangers_.erase(session);
     sessions_.erase(session);
   }
+
+  const KeyPair& key() const override { return key_; }
 
   void on_admitted(Session& session, Owner* superseded) override {
     strangers_.erase(session.id());
@@ -204,6 +207,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   }
 
   Clock& clock_;
+  KeyPair key_;
   Ledger ledger_;
   WriteBehind write_behind_;
   HeldWrites held_writes_;

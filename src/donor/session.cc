@@ -24,7 +24,7 @@ Session::Session(Ledger& ledger, WriteBehind& write_behind, HeldWrites& held_wri
       held_writes_(held_writes),
       host_(host),
       id_(id),
-      challenge_(new_challenge(ledger.env().random)),
+      challenge_(new_challenge(host.key(), ledger.env().random)),
       channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize, kLargestIdleOutbox}),
       in_place_timer_(ledger.env().clock.new_timer([this] { hang_up_unless_drained(); })) {
   channel_.greet(bytes_of(challenge_));
@@ -60,7 +60,8 @@ bool Session::is_busy() const {
 
 Status Session::on_greeting(Bytes greeting) {
   TRY_ASSIGN(const Admission admission,
-             check_hello(challenge_, decode<Hello>(greeting).value(), ledger_.options().secrets));
+             check_hello(host_.key(), challenge_, decode<Hello>(greeting).value(),
+                         ledger_.options().secrets));
   const Claim& claim = admission.claim;
   Tenant& tenant = ledger_.tenants()[claim.token];
   if (claim.role == Role::kOwner && claim.epoch < tenant.epoch) {
@@ -176,6 +177,9 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 
 void Session::finish_write(const Header& request) {
   ledger_.stats().written_bytes += request.payload_size;
+  if (request.outcome == Outcome::kGarbled) {
+    return reply(request, Outcome::kGarbled);
+  }
   const std::optional<Outcome> outcome =
       write_outcome_ == Outcome::kOk ? held_writes_.submit(*this, *tenant_, request, extents_)
                                      : write_outcome_;

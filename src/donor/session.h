@@ -15,6 +15,7 @@ class Session final : public Owner, private Channel::Receiver, private HeldWrite
  public:
   class Host {
    public:
+    virtual const KeyPair& key() const = 0;
     // The session is now its tenant's; an owner's predecessor must be destroyed.
     virtual void on_admitted(Session& session, Owner* superseded) = 0;
     // Must destroy the session.

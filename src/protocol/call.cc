@@ -15,9 +15,15 @@ Call::Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& clai
       claim_(claim),
       random_(random),
       caller_(caller),
-      channel_(std::move(stream), *this, {sizeof(Challenge), kMaxWelcomeSize}) {}
+      channel_(std::move(stream), *this, {sizeof(Preamble), kMaxWelcomeSize}) {}
 
 Status Call::on_greeting(Bytes greeting) {
+  // The challenge of another version may be shorter, and must not be waited for.
+  if (const auto preamble = decode<Preamble>(greeting)) {
+    TRY(check_preamble(*preamble));
+    channel_.extend_greeting(sizeof(Challenge));
+    return {};
+  }
   TRY_ASSIGN(const Answer answer,
              answer_challenge(decode<Challenge>(greeting).value(), secret_, claim_, random_));
   channel_.greet(bytes_of(answer.hello));

@@ -49,14 +49,30 @@ void Channel::greet(Bytes greeting) {
   flush();
 }
 
+void Channel::extend_greeting(size_t size) {
+  part_ = Part::kGreeting;
+  part_done_ = body_.size();
+  body_.resize(size);
+}
+
 void Channel::secure(const SessionKeys& keys) {
   signer_.emplace(keys.sending);
   checker_.emplace(keys.receiving);
+  if (keys.tag_payloads) {
+    tagger_.emplace(keys.sending);
+    tag_checker_.emplace(keys.receiving);
+  }
 }
 
 size_t Channel::send(Header header, Bytes body, std::span<const iovec> payload, Handover handover) {
-  header.body_size = body.size();
   header.payload_size = size_of(payload);
+  if (tagger_ && header.payload_size > 0) {
+    const PayloadTagger::Tag tag = tagger_->tag(payloads_sent_++, payload);
+    tagged_body_.assign(body.begin(), body.end());
+    tagged_body_.insert(tagged_body_.end(), tag.begin(), tag.end());
+    body = tagged_body_;
+  }
+  header.body_size = body.size();
   enqueue(bytes_of(SignedHeader{header, signer_.value().sign_next(bytes_of(header), body)}));
   enqueue(body);
   if (header.payload_size > kSmallPayload) {
@@ -189,7 +205,8 @@ Status Channel::finish_part() {
       begin(Part::kHeader);
       return receiver_.on_greeting(body_);
     case Part::kHeader:
-      if (header.body_size > limits_.max_body_size || header.payload_size > kMaxPayloadSize) {
+      if (header.body_size > limits_.max_body_size + sizeof incoming_tag_ ||
+          header.payload_size > kMaxPayloadSize) {
         return failure("it sent a frame that is too large");
       }
       body_.resize(header.body_size);
@@ -200,12 +217,38 @@ Status Channel::finish_part() {
         return failure("it sent a frame with a wrong signature");
       }
       begin(Part::kPayload);
-      return header.payload_size > 0 ? receiver_.on_payload(header, body_) : Status();
+      return header.payload_size > 0 ? begin_payload() : Status();
     case Part::kPayload:
+      if (header.payload_size > 0) {
+        check_payload();
+      }
       begin(Part::kHeader);
       return receiver_.on_frame(header, body_);
   }
   return {};
+}
+
+Status Channel::begin_payload() {
+  if (tag_checker_) {
+    if (body_.size() < sizeof incoming_tag_) {
+      return failure("it sent a payload without a tag");
+    }
+    std::ranges::copy(Bytes(body_).last(sizeof incoming_tag_), incoming_tag_.begin());
+    body_.resize(body_.size() - sizeof incoming_tag_);
+  }
+  return receiver_.on_payload(incoming_.header, body_);
+}
+
+// Where it has come to rest, so that the check covers all of the way there.
+void Channel::check_payload() {
+  if (!tag_checker_) {
+    return;
+  }
+  const uint64_t number = payloads_received_++;
+  const std::span<const iovec> payload = receiver_.payload_space();
+  if (size_of(payload) > 0 && !same_secret(incoming_tag_, tag_checker_->tag(number, payload))) {
+    incoming_.header.outcome = Outcome::kGarbled;
+  }
 }
 
 void Channel::begin(Part part) {

@@ -30,13 +30,14 @@ class Channel {
   // An error from any of these ends the channel. Only on_end() may destroy it.
   class Receiver {
    public:
-    // Must call secure() or fail.
+    // Must call secure() or extend_greeting(), or fail.
     virtual Status on_greeting(Bytes greeting) = 0;
     // A frame with a payload has begun; on_frame() follows once the payload is in.
     virtual Status on_payload(const Header& header, Bytes body) = 0;
     // Where the whole payload belongs, or nothing to discard it. Asked again after every pause,
     // since the memory may have gone meanwhile.
     virtual std::span<const iovec> payload_space() = 0;
+    // If the payload was kept and has failed its tag, the header's outcome is kGarbled.
     virtual Status on_frame(const Header& header, Bytes body) = 0;
     virtual void on_end(const Ending& ending) = 0;
     // While true, no new frame is taken in. Call pump() when it may have turned false.
@@ -55,6 +56,8 @@ class Channel {
   Channel(std::unique_ptr<Stream> stream, Receiver& receiver, Limits limits);
 
   void greet(Bytes greeting);
+  // Has on_greeting() called again, with the first `size` bytes.
+  void extend_greeting(size_t size);
   void secure(const SessionKeys& keys);
 
   // Fills in the header's sizes, and is done with all arguments on return, except a payload in
@@ -91,6 +94,8 @@ class Channel {
   size_t part_size() const;
   void store(Bytes bytes);
   Status finish_part();
+  Status begin_payload();
+  void check_payload();
   void begin(Part part);
 
   std::unique_ptr<Stream> stream_;
@@ -99,6 +104,11 @@ class Channel {
   StreamState state_ = StreamState::kOpen;
   std::optional<FrameSigner> signer_;
   std::optional<FrameSigner> checker_;
+  std::optional<PayloadTagger> tagger_;
+  std::optional<PayloadTagger> tag_checker_;
+  uint64_t payloads_sent_ = 0;
+  uint64_t payloads_received_ = 0;
+  std::vector<std::byte> tagged_body_;  // Scratch for send().
 
   std::vector<std::byte> outbox_;
   size_t outbox_sent_ = 0;
@@ -110,6 +120,7 @@ class Channel {
   Part part_ = Part::kGreeting;
   size_t part_done_ = 0;
   SignedHeader incoming_{};
+  PayloadTagger::Tag incoming_tag_{};
   std::vector<std::byte> body_;  // Or the greeting.
 };
 

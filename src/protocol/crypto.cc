@@ -2,6 +2,7 @@
 
 #include <gcrypt.h>
 
+#include <algorithm>
 #include <mutex>
 
 namespace spillway {
@@ -36,6 +37,23 @@ bool same_secret(Bytes a, Bytes b) {
     difference = difference | (a[i] ^ b[i]);
   }
   return difference == std::byte{};
+}
+
+Digest x25519(const Digest& scalar, const Digest& point) {
+  start_crypto();
+  Digest product{};
+  const auto raw = [](const Digest& key) { return reinterpret_cast<const uint8_t*>(key.data()); };
+  const gcry_error_t error = gcry_ecc_mul_point(
+      GCRY_ECC_CURVE25519, reinterpret_cast<uint8_t*>(product.data()), raw(scalar), raw(point));
+  return error == 0 ? product : Digest{};
+}
+
+KeyPair::KeyPair(const Digest& secret)
+    : private_key(secret), public_key(multiply(secret, {std::byte{9}})) {}
+
+std::optional<Digest> KeyPair::agree(const Digest& other) const {
+  const Digest shared = multiply(private_key, other);
+  return same_secret(shared, Digest{}) ? std::nullopt : std::optional(shared);
 }
 
 void Mac::Close::operator()(gcry_mac_hd_t handle) const {
@@ -73,6 +91,21 @@ FrameSigner::Signature FrameSigner::sign_next(Bytes header, Bytes body) {
   Signature signature;
   mac_.finish(signature);
   return signature;
+}
+
+PayloadTagger::PayloadTagger(const Digest& key)
+    : mac_(GCRY_MAC_GMAC_AES, derive(key, "payload", {})) {}
+
+PayloadTagger::Tag PayloadTagger::tag(uint64_t number, std::span<const iovec> payload) {
+  std::array<std::byte, 12> nonce{};
+  std::ranges::copy(bytes_of(number), nonce.begin());
+  mac_.set_nonce(nonce);
+  for (const iovec& part : payload) {
+    mac_.add({static_cast<const std::byte*>(part.iov_base), part.iov_len});
+  }
+  Tag tag;
+  mac_.finish(tag);
+  return tag;
 }
 
 }  // namespace spillway

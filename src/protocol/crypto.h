@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <array>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -21,6 +24,23 @@ Digest derive(Bytes key, std::string_view label, std::initializer_list<Bytes> pa
 
 // Takes the same time wherever the two differ.
 bool same_secret(Bytes a, Bytes b);
+
+// A point of Curve25519 times a scalar, or zero if it is no point.
+Digest x25519(const Digest& scalar, const Digest& point);
+
+// An X25519 key, and its public half.
+struct KeyPair {
+  explicit KeyPair(const Digest& secret);
+
+  // The secret that only this key and the owner of `other` can work out. None if `other` is no key.
+  std::optional<Digest> agree(const Digest& other) const;
+
+  // Only the simulator changes this: it would spend most of its time there.
+  static inline Digest (*multiply)(const Digest& scalar, const Digest& point) = x25519;
+
+  Digest private_key;
+  Digest public_key;
+};
 
 // One libgcrypt MAC, with its key.
 class Mac {
@@ -54,6 +74,20 @@ class FrameSigner {
  private:
   Mac mac_;
   uint64_t position_ = 0;
+};
+
+// Tags the payloads that go one way over one connection, with AES-GMAC, which is several times
+// faster. No two payloads may be given one number.
+class PayloadTagger {
+ public:
+  using Tag = std::array<std::byte, 16>;
+
+  explicit PayloadTagger(const Digest& key);
+
+  Tag tag(uint64_t number, std::span<const iovec> payload);
+
+ private:
+  Mac mac_;
 };
 
 }  // namespace spillway

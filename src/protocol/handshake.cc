@@ -12,25 +12,20 @@ Digest connection_secret(const std::string& secret, const Challenge& challenge,
                 {bytes_of(challenge), bytes_of(nonce)});
 }
 
-// Its own inverse.
-Claim toggle_mask(const Digest& root, Claim claim) {
-  const Digest mask = derive(root, "mask", {});
-  for (size_t i = 0; i < mask.size(); ++i) {
-    claim.token[i] ^= mask[i];
-  }
-  return claim;
+Proof prove(const Digest& key, const Claim& claim) {
+  return decode<Proof>(Bytes(derive(key, "proof", {bytes_of(claim)})).first(sizeof(Proof))).value();
 }
 
-Digest prove(const Digest& root, const Claim& masked) {
-  return derive(root, "proof", {bytes_of(masked)});
+Digest session_secret(const Digest& root, const Digest& exchanged) {
+  return derive(root, "session", {exchanged});
 }
 
-Digest borrower_key(const Digest& root) {
-  return derive(root, "borrower", {});
+Digest borrower_key(const Digest& session) {
+  return derive(session, "borrower", {});
 }
 
-Digest donor_key(const Digest& root) {
-  return derive(root, "donor", {});
+Digest donor_key(const Digest& session) {
+  return derive(session, "donor", {});
 }
 
 }  // namespace
@@ -39,34 +34,54 @@ Token token_for(Bytes credential, const Address& donor) {
   return derive(credential, "token", {bytes_of(donor)});
 }
 
-Challenge new_challenge(Random& random) {
-  return {kMagic, kProtocolVersion, random.draw<Nonce>()};
+Challenge new_challenge(const KeyPair& donor, Random& random) {
+  return {{kMagic, kProtocolVersion}, random.draw<Nonce>(), donor.public_key};
+}
+
+Status check_preamble(const Preamble& preamble) {
+  if (preamble.magic != kMagic) {
+    return failure("it is not a Spillway donor");
+  }
+  if (preamble.version != kProtocolVersion) {
+    return failure(
+        "it speaks version {} of the protocol and this host version {}: upgrade the older",
+        preamble.version, kProtocolVersion);
+  }
+  return {};
 }
 
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
                                 const Claim& claim, Random& random) {
-  if (challenge.magic != kMagic) {
-    return failure("it is not a Spillway donor");
+  TRY(check_preamble(challenge.preamble));
+  const KeyPair token(claim.token);
+  const std::optional<Digest> exchanged = token.agree(challenge.donor_key);
+  if (!exchanged) {
+    return failure("it sent a key that is not one");
   }
-  if (challenge.version != kProtocolVersion) {
-    return failure(
-        "it speaks version {} of the protocol and this host version {}: upgrade the older",
-        challenge.version, kProtocolVersion);
-  }
+  Claim sent = claim;
+  sent.token = token.public_key;
   const auto nonce = random.draw<Nonce>();
   const Digest root = connection_secret(secret, challenge, nonce);
-  const Claim masked = toggle_mask(root, claim);
-  return Answer{{nonce, masked, prove(root, masked)}, {borrower_key(root), donor_key(root)}};
+  const Digest session = session_secret(root, *exchanged);
+  return Answer{{nonce, sent, prove(root, sent), prove(session, sent)},
+                {borrower_key(session), donor_key(session), claim.role == Role::kOwner}};
 }
 
-Result<Admission> check_hello(const Challenge& challenge, const Hello& hello,
+Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, const Hello& hello,
                               const ClusterSecrets& secrets) {
+  const Claim& claim = hello.claim;
   for (const std::string& secret : secrets) {
     const Digest root = connection_secret(secret, challenge, hello.nonce);
-    if (same_secret(hello.proof, prove(root, hello.claim))) {
-      return Admission{
-          toggle_mask(root, hello.claim), {donor_key(root), borrower_key(root)}, secret};
+    if (!same_secret(hello.proof_of_secret, prove(root, claim))) {
+      continue;
     }
+    const std::optional<Digest> exchanged = donor.agree(claim.token);
+    const Digest session = session_secret(root, exchanged.value_or(Digest{}));
+    if (!exchanged || !same_secret(hello.proof_of_token, prove(session, claim))) {
+      return failure("it does not have the token that it claims");
+    }
+    return Admission{
+        claim, {donor_key(session), borrower_key(session), claim.role == Role::kOwner}, secret};
   }
   return failure("it does not know the cluster secret");
 }

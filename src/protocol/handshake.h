@@ -1,7 +1,9 @@
 #pragma once
 
 // The two greetings that open a connection. The donor sends a Challenge; the borrower's Hello
-// proves that it knows the cluster secret; and the donor's first signed frame proves the same.
+// proves that it knows the cluster secret and its token; and the donor's first signed frame proves
+// that it knows the secret too. The keys of a connection come from an exchange, so that the secret
+// and a view of the traffic do not give them away.
 
 #include <array>
 #include <string>
@@ -15,12 +17,12 @@
 namespace spillway {
 
 // Raise it with any change to what is sent, here or in messages.h.
-constexpr uint32_t kProtocolVersion = 4;
+constexpr uint32_t kProtocolVersion = 5;
 
 using Nonce = std::array<std::byte, 16>;
 
-// Names one volume to one donor, and is the right to its slabs there. A donor learns nothing from
-// it about the volume's token anywhere else.
+// The right to one volume's slabs at one donor. It is a private key, and is never sent: the donor
+// knows the volume by its public half.
 using Token = Digest;
 Token token_for(Bytes credential, const Address& donor);
 
@@ -31,7 +33,7 @@ enum class Role : uint32_t {
 
 // Who the borrower says it is.
 struct Claim {
-  Token token;
+  Token token;  // In a Hello or an Admission, only its public half.
   // An owner's session ends any with a lower epoch, and so fences that one's late writes.
   uint32_t epoch = 0;
   Role role = Role::kOwner;
@@ -39,24 +41,35 @@ struct Claim {
 };
 
 // The same in every version, so that a mismatch can be told from noise.
-struct Challenge {
+struct Preamble {
   std::array<char, 8> magic;
   uint32_t version;
-  Nonce nonce;
 };
+Status check_preamble(const Preamble& preamble);
+
+struct Challenge {
+  Preamble preamble;
+  Nonce nonce;
+  Digest donor_key;
+};
+
+using Proof = std::array<std::byte, 16>;
 
 struct Hello {
   Nonce nonce;
-  Claim claim;  // With its token masked.
-  Digest proof;
+  Claim claim;
+  Proof proof_of_secret;  // Apart, so that a stranger costs the donor no key exchange.
+  Proof proof_of_token;
 };
 
 struct SessionKeys {
   Digest sending;
   Digest receiving;
+  // A reader's payloads have no tags: it only takes pages that pass their seals, and blames nobody.
+  bool tag_payloads;
 };
 
-Challenge new_challenge(Random& random);
+Challenge new_challenge(const KeyPair& donor, Random& random);
 
 struct Answer {
   Hello hello;
@@ -70,7 +83,7 @@ struct Admission {
   SessionKeys keys;
   std::string secret;  // The one that the borrower proved.
 };
-Result<Admission> check_hello(const Challenge& challenge, const Hello& hello,
+Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, const Hello& hello,
                               const ClusterSecrets& secrets);
 
 // Lets people compare hosts' secrets. It has only 16 bits, so it can't confirm a guess.

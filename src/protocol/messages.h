@@ -44,6 +44,7 @@ enum class Outcome : uint8_t {
   kNoSuchSlab,
   kReadOnly,
   kDiskError,
+  kGarbled,     // The payload changed on its way. Whatever it was to overwrite is spoilt.
   kUnanswered,  // Never sent: the connection ended first, so the request may or may not be done.
 };
 
@@ -64,7 +65,7 @@ struct Header {
   uint32_t request = 0;  // A reply repeats its request's.
   SlabId slab{};
   uint32_t body_size = 0;     // The body is signed along with the header.
-  uint32_t payload_size = 0;  // The payload is not: it is sealed pages.
+  uint32_t payload_size = 0;  // On an owner's connection, the body ends with its tag.
 };
 
 constexpr uint16_t kFlagDemand = 1;     // A program is waiting for this read.

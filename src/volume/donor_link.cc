@@ -21,7 +21,7 @@ DonorLink::DonorLink(Context& context, const Address& address)
       last_used_(context.now()),
       held_(context.env.clock, std::bind_front(&DonorLink::deliver, this)),
       tick_timer_(context.env.clock.new_timer([this] { tick(); })),
-      flush_timer_(context.env.clock.new_timer([this] { call_->channel().flush(); })) {
+      flush_timer_(context.env.clock.new_timer([this] { flush(); })) {
   connect();
 }
 
@@ -37,7 +37,8 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
   const size_t size = call_->channel().send(header, body, payload, handover);
   flush_timer_->set_soon();
   context_.totals.sent_bytes += size;
-  requests_.push_back({header.request, last_sent_, ticks_, size, reply_size, std::move(done)});
+  requests_.push_back(
+      {header.request, header.kind, last_sent_, ticks_, size, reply_size, std::move(done)});
 }
 
 void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
@@ -76,6 +77,10 @@ void DonorLink::distrust() {
 
 void DonorLink::condemn() {
   distrust();
+  mark_all_damaged();
+}
+
+void DonorLink::mark_all_damaged() {
   for (const auto& [slab, member] : members_) {
     member->damaged = true;
   }
@@ -129,18 +134,35 @@ void DonorLink::ping() {
   request({.kind = Kind::kPing}, {}, {}, 0, [](Outcome, Bytes) {});
 }
 
+// After a transfer has failed, only a page shows that the way is clear.
+void DonorLink::probe() {
+  const auto in_memory = std::ranges::find_if(
+      members_, [](const auto& entry) { return entry.second->standing < Standing::kParked; });
+  if (failed_transfers_.empty() || in_memory == members_.end()) {
+    return ping();
+  }
+  const Extent first_page{0, static_cast<uint32_t>(context_.options.page_size)};
+  request({.kind = Kind::kRead, .slab = in_memory->first}, bytes_of(first_page), {},
+          first_page.size, [](Outcome, Bytes) {});
+}
+
 // A change has every stripe looked at, which a mere probe is not worth.
 void DonorLink::note_change() {
   members_.empty() ? context_.wake() : context_.note_change();
 }
 
+// What a donor says between hang-ups does not end its silence: little of use gets through.
 void DonorLink::note_heard() {
+  last_heard_ = context_.now();
+  call_silence_ = {};
+  if (is_flapping()) {
+    return;
+  }
   if (reach() != Reach::kGood) {
     note_change();
   }
-  last_heard_ = context_.now();
   excused_ = true;
-  silence_ = call_silence_ = {};
+  silence_ = {};
   suspicion_ = Reach::kGood;
 }
 
@@ -151,8 +173,8 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   context_.changed |= context_.racks.note(address_, site_);
   refused_ = owes_releases_ = false;
   awaited_for_.reset();
-  note_heard();
-  welcomed_at_ = last_sent_ = last_heard_;
+  welcomed_at_ = last_sent_ = last_heard_ = context_.now();
+  call_silence_ = {};
   std::map<SlabId, Member*> missing = members_;
   for (const SlabReport& report : slabs) {
     if (missing.erase(report.slab) > 0) {
@@ -169,6 +191,8 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   for (const auto& [slab, member] : missing) {
     apply({slab, Standing::kGone});
   }
+  // A donor that holds pages is back only once it has answered a request.
+  members_.empty() ? note_heard() : probe();
   note_change();
   return {};
 }
@@ -236,6 +260,11 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
   const Request request = std::move(*found);
   requests_.erase(found);
   confirmed_at_ = std::max(confirmed_at_, request.sent_at);
+  if (reply.outcome == Outcome::kOk) {
+    failed_transfers_.erase(request.kind);
+  } else if (reply.outcome == Outcome::kGarbled && request.kind == Kind::kRead) {
+    note_garbled(request.kind);
+  }
   request.done(reply.outcome, contents);
 }
 

@@ -46,6 +46,8 @@ class DonorLink final : private Call::Caller {
   bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
   void condemn();
+  // The pages of a read or a write have changed on their way. It hangs up, and calls again.
+  void note_garbled(Kind kind);
 
   // Whether the donor has answered a request sent at `time` or later, and so has reported all that
   // it knew then. If not, this sends one.
@@ -68,6 +70,7 @@ class DonorLink final : private Call::Caller {
 
   struct Request {
     uint32_t id;
+    Kind kind;
     Instant sent_at;
     uint64_t sent_in_tick;
     size_t sent_bytes;
@@ -87,12 +90,17 @@ class DonorLink final : private Call::Caller {
   void disconnect();
   void tick();
   void ping();
+  void probe();
+  void mark_all_damaged();
   void send_release(SlabId slab);
   void note_change();
   void note_heard();
   void note_answer();
   void note_hang_up();
+  void note_failed_transfers();
+  bool is_flapping() const;
   void end_refusal();
+  void flush();
   void deliver(DelayLine::Frame frame);
   void finish(const Header& reply, Bytes contents);
   void apply(SlabReport report);
@@ -126,6 +134,9 @@ class DonorLink final : private Call::Caller {
   unsigned failed_calls_ = 0;
   unsigned turned_away_ = 0;  // Calls in a row that ended between the Hello and the welcome.
   unsigned hang_ups_ = 0;     // Calls in a row that were welcomed, and then soon ended.
+  // Calls that have ended with a read, or a write, owed or garbled, since one last succeeded.
+  std::map<Kind, unsigned> failed_transfers_;
+  std::optional<Kind> garbled_;  // On this call.
   Instant welcomed_at_{};
   Instant last_heard_{};
   Instant last_sent_{};

@@ -21,6 +21,8 @@ constexpr unsigned kLongestBackoff = 4;  // In ticks.
 // asking again at once is of no use.
 constexpr Duration kShortCall = 1s;
 constexpr unsigned kMaxHangUps = 5;
+// Short, since the fault may be on this side, and then there is nowhere else to go.
+constexpr Duration kAvoidBadLink = 8s;
 // Once may be a donor that died in the middle of the handshake.
 constexpr unsigned kTurnedAwayOnPurpose = 2;
 
@@ -37,7 +39,38 @@ void DonorLink::connect() {
   tick_timer_->set_no_later_than(context_.now() + kTick);
 }
 
+void DonorLink::flush() {
+  if (!garbled_) {
+    return call_->channel().flush();
+  }
+  if (failed_transfers_.empty()) {
+    spdlog::warn("{}: pages were altered in transit, and are sent again. Check the network",
+                 describe());
+  }
+  disconnect();
+}
+
+void DonorLink::note_garbled(Kind kind) {
+  garbled_ = kind;
+  flush_timer_->set_soon();
+}
+
+// A donor that answers pings but never gets a page across holds no copy worth counting on.
+void DonorLink::note_failed_transfers() {
+  for (const Kind kind : {Kind::kRead, Kind::kWrite}) {
+    const bool failed = garbled_ == kind || std::ranges::count(requests_, kind, &Request::kind) > 0;
+    if (failed && ++failed_transfers_[kind] % kMaxHangUps == 0) {
+      spdlog::warn("{} keeps failing to carry pages; moving them elsewhere. Check the network",
+                   describe());
+      mark_all_damaged();
+      distrusted_until_ = std::max(distrusted_until_, context_.now() + kAvoidBadLink);
+    }
+  }
+  garbled_.reset();
+}
+
 void DonorLink::disconnect() {
+  note_failed_transfers();
   call_.reset();
   flush_timer_->cancel();
   held_.clear();
@@ -141,11 +174,16 @@ void DonorLink::note_hang_up() {
   distrust();
 }
 
+bool DonorLink::is_flapping() const {
+  return hang_ups_ >= kMaxHangUps && last_heard_ < welcomed_at_ + kShortCall;
+}
+
 void DonorLink::note_answer() {
-  if (last_heard_ >= welcomed_at_ + kShortCall) {
+  const bool is_steady = last_heard_ >= welcomed_at_ + kShortCall;
+  if (is_steady) {
     hang_ups_ = 0;
   }
-  if (hang_ups_ < kMaxHangUps) {
+  if (is_steady || (hang_ups_ < kMaxHangUps && failed_transfers_.empty())) {
     failed_calls_ = 0;
   }
 }

@@ -269,7 +269,7 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
     batch.to_plan |= bit(i);
     page.asked &= ~bit(asked.member_index);
     // If the page has moved meanwhile, its old cell may hold anything, and nobody is to blame.
-    if (outcome == Outcome::kUnanswered ||
+    if (outcome == Outcome::kUnanswered || outcome == Outcome::kGarbled ||
         !layout_.pages().is_current(page.number, page.write_number)) {
       continue;
     }

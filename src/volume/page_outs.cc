@@ -233,9 +233,14 @@ void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcom
   attempt.unanswered &= ~bit(member_index);
   attempt.failed |= outcome != Outcome::kOk;
   Member& member = attempt.stripe.member(member_index);
-  // A donor gives notice before it has reason to refuse a write.
-  if (outcome != Outcome::kOk && outcome != Outcome::kUnanswered &&
-      member.standing == Standing::kLent) {
+  if (outcome == Outcome::kGarbled) {
+    // Once the batch is complete, pages that were sent in place may have been overwritten here.
+    if (attempt.batch != nullptr) {
+      member.link()->note_garbled(Kind::kWrite);
+    }
+  } else if (outcome != Outcome::kOk && outcome != Outcome::kUnanswered &&
+             member.standing == Standing::kLent) {
+    // A donor gives notice before it has reason to refuse a write.
     member.damaged = true;
     if (DonorLink* link = member.link()) {
       link->distrust();

@@ -21,7 +21,7 @@ using Slabs = std::map<SlabId, std::vector<std::byte>>;
 class Liar final : private Channel::Receiver {
  public:
   Liar(std::unique_ptr<Stream> stream, Input& input, Slabs& slabs, Random& random)
-      : input_(input), slabs_(slabs), challenge_(new_challenge(random)) {
+      : input_(input), slabs_(slabs), challenge_(new_challenge(key(), random)) {
     Channel::Receiver& receiver = *this;
     channel_.emplace(std::move(stream), receiver,
                      Channel::Limits{sizeof(Hello), kMaxRequestBodySize});
@@ -35,13 +35,18 @@ class Liar final : private Channel::Receiver {
     std::vector<std::byte> payload;
   };
 
+  static const KeyPair& key() {
+    static const KeyPair pair(Digest{std::byte{1}});
+    return pair;
+  }
+
   static void append(std::vector<std::byte>& to, Bytes bytes) {
     to.insert(to.end(), bytes.begin(), bytes.end());
   }
 
   Status on_greeting(Bytes greeting) override {
     channel_->secure(
-        check_hello(challenge_, *decode<Hello>(greeting), {TestCluster::kSecret})->keys);
+        check_hello(key(), challenge_, *decode<Hello>(greeting), {TestCluster::kSecret})->keys);
     const auto name = [this] {
       return Name::from(input_.PickValueInArray({"liar", "host0", "rack0", "borrower", "", "\n"}));
     };

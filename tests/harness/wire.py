@@ -6,8 +6,11 @@ import socket
 import struct
 from collections import namedtuple
 
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.ciphers.algorithms import AES
 from cryptography.hazmat.primitives.cmac import CMAC
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL = range(1, 8)
 WELCOME, NOTICE, REPLY = range(64, 67)
@@ -30,8 +33,12 @@ def derive(key, label, *parts):
     return hmac.digest(key, label.encode() + b"\0" + b"".join(parts), "sha256")
 
 
-def toggle_mask(root, token):
-    return bytes(a ^ b for a, b in zip(token, derive(root, "mask")))
+def public_half(key):
+    return key.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
+
+
+def session_secret(root, key, other):
+    return derive(root, "session", key.exchange(X25519PublicKey.from_public_bytes(other)))
 
 
 class Line:
@@ -41,6 +48,7 @@ class Line:
         self.socket = connection
         self._keys = {}
         self._positions = {"sent": 0, "received": 0}
+        self._payloads = {"sent": 0, "received": 0}
 
     def secure(self, root, own_role, other_role):
         self._keys = {"sent": derive(root, own_role), "received": derive(root, other_role)}
@@ -51,6 +59,13 @@ class Line:
         self._positions[direction] += 1
         return mac.finalize()
 
+    def _tag(self, direction, payload):
+        if not payload:
+            return b""
+        nonce = struct.pack("<Q4x", self._payloads[direction])
+        self._payloads[direction] += 1
+        return AESGCM(derive(self._keys[direction], "payload")).encrypt(nonce, b"", payload)
+
     def take(self, size):
         data = b""
         while len(data) < size:
@@ -60,6 +75,7 @@ class Line:
         return data
 
     def send(self, kind, slab=0, body=b"", payload=b"", request=0):
+        body += self._tag("sent", payload)
         header = HEADER.pack(kind, DONE, 0, request, slab, len(body), len(payload))
         self.socket.sendall(header + self._sign("sent", header + body) + body + payload)
 
@@ -68,20 +84,26 @@ class Line:
         kind, outcome, _, request, slab, body_size, payload_size = HEADER.unpack(header)
         body = self.take(body_size)
         assert signature == self._sign("received", header + body)
-        return Frame(kind, outcome, request, slab, body, self.take(payload_size))
+        payload = self.take(payload_size)
+        return Frame(kind, outcome, request, slab, body.removesuffix(self._tag("received", payload)),
+                     payload)
 
 
 class Caller(Line):
-    """A borrower's end, admitted by a host's donor. `source` is the address that it calls from."""
+    """A borrower's end, admitted by a host's donor. `source` is the address that it calls from.
+    `token` is one that it has seen in a Hello, and claims as its own."""
 
     def __init__(self, host, secret, source, token=None):
         super().__init__(socket.create_connection(address_of(host.status()["listen"]), timeout=30,
                                                   source_address=(source, 0)))
-        challenge, nonce = self.take(28), os.urandom(16)
+        challenge, nonce = self.take(60), os.urandom(16)
         root = derive(secret, "connection", challenge, nonce)
-        claim = CLAIM.pack(toggle_mask(root, token or os.urandom(32)), 2**31, OWNER, b"\x1b[2Jenemy")
-        self.socket.sendall(nonce + claim + derive(root, "proof", claim))
-        self.secure(root, "borrower", "donor")
+        key = X25519PrivateKey.generate()
+        session = session_secret(root, key, challenge[28:])
+        claim = CLAIM.pack(token or public_half(key), 2**31, OWNER, b"\x1b[2Jenemy")
+        proofs = b"".join(derive(each, "proof", claim)[:16] for each in (root, session))
+        self.socket.sendall(nonce + claim + proofs)
+        self.secure(session, "borrower", "donor")
         self.welcome = self.receive()
 
     def ask(self, *request):
@@ -100,11 +122,12 @@ class Callee(Line):
 
     def __init__(self, connection, secret, greeting, slabs=()):
         super().__init__(connection)
-        challenge = greeting + os.urandom(16)
+        key = X25519PrivateKey.generate()
+        challenge = greeting + os.urandom(16) + public_half(key)
         self.socket.sendall(challenge)
         nonce, claim, _ = self.take(16), self.take(CLAIM.size), self.take(32)
         root = derive(secret, "connection", challenge, nonce)
-        self.token = toggle_mask(root, CLAIM.unpack(claim)[0])
-        self.secure(root, "donor", "borrower")
+        self.token = CLAIM.unpack(claim)[0]
+        self.secure(session_secret(root, key, self.token), "donor", "borrower")
         self.send(WELCOME, body=struct.pack("<128s128s", b"enemy", b"its own rack")
                   + b"".join(struct.pack("<II", slab, 0) for slab in slabs))

@@ -24,6 +24,7 @@ class Enemy:
         self._listener = socket.create_server(address)
         self._secret, self._pause = secret, pause
         self._slabs = range(1000, 1000 + made_up_slabs)
+        self._connections = []
         self.tokens = set()
         self.written = b""
         threading.Thread(target=self._accept, daemon=True).start()
@@ -31,10 +32,14 @@ class Enemy:
     def close(self):
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
+        for connection in self._connections:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
 
     def _accept(self):
         with contextlib.suppress(OSError):
             while connection := self._listener.accept()[0]:
+                self._connections.append(connection)
                 threading.Thread(target=self._serve, args=[connection], daemon=True).start()
 
     def _serve(self, connection):
@@ -60,13 +65,27 @@ def test_it_reads_nothing_forges_nothing_and_gets_no_key_to_other_donors(
     assert len(enemy.written) >= len(data) and b"tenant" not in enemy.written
 
     [token] = enemy.tokens
-    impostor = wire.Caller(cluster[1], secret, "127.0.0.2", token)
-    impostor.ask(wire.FAREWELL)
-    impostor.socket.close()
+    with pytest.raises(ConnectionError):
+        wire.Caller(cluster[1], secret, "127.0.0.2", token)
     assert cluster[1].lent_bytes() >= len(data)
 
     assert_same(device.read(), data)
     assert device.status()["pages_damaged"] > 0
+
+
+def test_a_token_that_it_has_seen_for_another_donor_is_of_no_use(cluster, secret, start_device):
+    """It stands in that donor's place for a moment, and so sees at least as much as a tap."""
+    with contextlib.closing(Enemy(cluster[2], secret)) as enemy:
+        device = start_device(cluster[0], 4 * MIB)
+        device.fill()
+    cluster[2].restart()
+    data = device.fill()
+    wait_until(lambda: cluster[2].lent_bytes() >= len(data), "the true donor holds a copy")
+
+    [token] = enemy.tokens
+    with pytest.raises(ConnectionError):
+        wire.Caller(cluster[2], secret, "127.0.0.2", token)
+    assert_same(device.read(), data)
 
 
 @pytest.mark.idle

@@ -65,11 +65,27 @@ TEST(Mismatch, AVolumeStoresNothingOnADonorWithAnotherSecret) {
 
 TEST(Mismatch, TheHandshakeNamesBothVersions) {
   sim::SeededRandom random(1);
-  Challenge challenge = new_challenge(random);
-  challenge.version = 99;
+  Challenge challenge = new_challenge(KeyPair({}), random);
+  challenge.preamble.version = 99;
   const auto answer = answer_challenge(challenge, "secret", {}, random);
   ASSERT_FALSE(answer);
   EXPECT_THAT(answer.error().message, HasSubstr("version 99"));
+}
+
+TEST(Mismatch, AnOlderDonorIsNamedThoughItsChallengeIsShorter) {
+  TestCluster cluster({.donors = 1, .racks = 1});
+  cluster.crash(0);
+  std::vector<std::unique_ptr<Stream>> streams;
+  const auto listener = cluster.machine(0).listen(
+      cluster.machine(0).address(TestCluster::kPort), [&](std::unique_ptr<Stream> stream) {
+        const std::array<char, 28> challenge{'s', 'p', 'i', 'l', 'l', 'w', 'a', 'y', 4};
+        const iovec part = to_iovec(bytes_of(challenge));
+        streams.emplace_back(std::move(stream))->send({&part, 1});
+      });
+  CheckedVolume volume(cluster);
+  const Warnings warnings;
+  EXPECT_TRUE(volume.write(CheckedVolume::range(0, 1)));
+  EXPECT_THAT(warnings.lines(), testing::Contains(HasSubstr("version 4")));
 }
 
 // Of the layouts, the numbering, the handshake and the signatures.
@@ -90,7 +106,7 @@ uint64_t fingerprint_of_the_format() {
                              number(Outcome::kUnanswered),
                              number(Standing::kGone)};
   sim::SeededRandom random(1);
-  const Answer answer = *answer_challenge(new_challenge(random), "secret", {}, random);
+  const Answer answer = *answer_challenge(new_challenge(KeyPair({}), random), "secret", {}, random);
   const auto signature =
       FrameSigner(answer.keys.sending).sign_next(bytes_of(shapes), bytes_of(answer.hello));
   return *decode<uint64_t>(Bytes(signature).first(sizeof(uint64_t)));
@@ -98,7 +114,7 @@ uint64_t fingerprint_of_the_format() {
 
 TEST(Mismatch, TheFormatChangesOnlyWithTheVersion) {
   EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format()),
-            std::pair(4U, 11838389665315216706UL))
+            std::pair(5U, 4272493987450601291UL))
       << "raise kProtocolVersion, bring docs/wire-format.md up to date, and then change this line";
 }
 

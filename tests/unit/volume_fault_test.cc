@@ -181,7 +181,7 @@ TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
   cluster_.machine(victim).disk().set_hung(true);
   std::optional<ReclaimReport> report;
   cluster_.reclaim_all(victim, report);
-  work_for(20ms);
+  work_for(1s);  // Well before the deadline, at which it would be dropped.
   ASSERT_TRUE(report);
   EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
   EXPECT_EQ(cluster_.machine(victim).memory().used(), 0);
