@@ -46,6 +46,11 @@ void for_each_cgroup(const Path& path, const std::function<void(const Path&)>& v
   visit(path);
 }
 
+ino_t inode_of(const Path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 // A pager's claim is a lock on a file that nobody can read. Any user could lock the directory.
 Result<Fd> open_claim(const Path& cgroup) {
   Result<Fd> file = open_file(cgroup / "memory.force_empty", O_WRONLY);
@@ -196,6 +201,33 @@ bool Cgroup::has_oom_waiters() const {
 
 void Cgroup::unthrottle() const {
   (void)write_file(here_ / throttle_file(), unthrottled_);
+}
+
+std::set<ino_t> Cgroup::nested() const {
+  std::set<ino_t> all;
+  for_each_cgroup(here_, [&](const Path& path) { all.insert(inode_of(path)); });
+  return all;
+}
+
+void Cgroup::unthrottle_nested(std::set<ino_t>& seen) const {
+  std::set<ino_t> present;
+  for_each_cgroup(here_, [&](const Path& path) {
+    const ino_t inode = inode_of(path);
+    bool is_done = path == here_ || seen.contains(inode) || is_claimed(path);
+    if (!is_done) {
+      is_done = write_file(path / throttle_file(), unthrottled_) &&
+                (!is_claimed(path) || write_file(path / throttle_file(), "1"));  // Only just.
+    }
+    if (is_done) {
+      present.insert(inode);
+    }
+  });
+  seen = std::move(present);
+}
+
+void Cgroup::drop_caches(uint64_t bytes) const {
+  (void)write_file(here_ / (version_ == 2 ? "memory.reclaim" : "memory.force_empty"),
+                   version_ == 2 ? fmt::format("{} swappiness=0", bytes) : "1");
 }
 
 bool Cgroup::is_frozen() const {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -53,8 +54,16 @@ class Cgroup {
   bool is_throttled() const;
   // Whether a thread sleeps because the kernel found no memory for it. Version 1 only.
   bool has_oom_waiters() const;
+  // On version 1, a cgroup that is made inside this one inherits that, and would wait for ever at a
+  // limit of its own, where nobody pages. This undoes it for all that are not yet in `seen`.
+  void unthrottle_nested(std::set<ino_t>& seen) const;
+  std::set<ino_t> nested() const;
   // Puts back what throttle() found.
   void unthrottle() const;
+
+  // Has the kernel drop cached files, names and inodes: on version 2 about `bytes` of them, and on
+  // version 1 all. It can take as long as writing them back does.
+  void drop_caches(uint64_t bytes) const;
 
   // Version 2 only.
   bool is_frozen() const;

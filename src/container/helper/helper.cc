@@ -205,6 +205,12 @@ bool Helper::alive() const {
   return ::poll(&hangup, 1, 0) == 0 && thread_.lives();
 }
 
+bool Helper::is_impersonated() const {
+  constexpr int kMillisecondsToClose = 1000;  // Whoever looks in /proc holds it for a moment.
+  pollfd hangup{lists_.get(), 0};
+  return !thread_.lives() && ::poll(&hangup, 1, kMillisecondsToClose) == 0;
+}
+
 void Helper::dismiss(int exit_code) {
   // The code and the list have to stay: a thread cannot unmap what it is running.
   List list(*this);

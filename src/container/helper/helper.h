@@ -80,6 +80,9 @@ class Helper {
   void unlock() { mutex_.unlock(); }
 
   bool alive() const;
+  // Whether it has exited while its socket is still open, which only a program that took that can
+  // do.
+  bool is_impersonated() const;
   // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
   void dismiss(int exit_code);
   // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().

@@ -16,6 +16,7 @@ constexpr int kRoundsPerInactivity = 50;
 constexpr Duration kRoundFarFromLimit = 100ms;
 // systemd resets memory.high whenever it reloads, or changes another setting of the cgroup.
 constexpr Duration kMemoryHighCheckInterval = 250ms;
+constexpr Duration kNestedCheckInterval = 250ms;
 
 // The kernel drops page cache as the limit falls, and this thread must not wait long for that.
 constexpr int64_t kLimitLoweringStep = 32 * kMiB;
@@ -56,6 +57,8 @@ LimitMonitor::LimitMonitor(const AttachPath& path, ContainerSize& size, const Ba
       scanner_(path, std::move(engage), [this] { poller_.interrupt(); }),
       throttle_(path.cgroup, path.budget, path.tracer, path.counters, scanner_),
       overhead_(path.budget, feedback),
+      kernel_caches_(path.cgroup),
+      nested_cgroups_(path.cgroup.nested()),
       limit_(static_cast<int64_t>(path.budget.limit())),
       thread_(start_thread("limit-monitor", [this] { work(); })) {
   run_first(thread_.native_handle());
@@ -65,6 +68,9 @@ LimitMonitor::~LimitMonitor() {
   closed_ = true;
   poller_.interrupt();
   thread_.join();
+  if (cgroup_.version() == 1) {
+    cgroup_.unthrottle_nested(nested_cgroups_);
+  }
   follow_limit(monotonic_now());
   if (limit_ + limit_raised_by_ != static_cast<int64_t>(size_.configured())) {
     (void)cgroup_.set_limit(size_.configured());
@@ -87,7 +93,11 @@ void LimitMonitor::work() {
     }
     if (cgroup_.version() == 2) {
       keep_memory_high(reading, now);
+    } else if (now - nested_checked_at_ > kNestedCheckInterval) {
+      nested_checked_at_ = now;
+      cgroup_.unthrottle_nested(nested_cgroups_);
     }
+    kernel_caches_.review(reading, now);
     break_deadlock(reading, now);
     give_up_if_hopeless(reading, now);
     const bool racing = engaged && throttle_.scan_overdue(reading);
@@ -211,7 +221,8 @@ void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Ins
   if (!full || !scanner_.starved()) {
     pageable_at_round_ = rounds;
   }
-  if (now - pageable_at_ > kHopelessAfter || rounds - pageable_at_round_ > kHopelessRounds) {
+  if ((now - pageable_at_ > kHopelessAfter || rounds - pageable_at_round_ > kHopelessRounds) &&
+      !kernel_caches_.are_being_dropped()) {
     spdlog::critical("killing the container: its limit of {} is full of what cannot be paged: {}",
                      limit, cause_and_remedy(reading, scanner_.refused()));
     throttle_.release();

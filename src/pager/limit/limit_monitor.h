@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "pager/accounting/container_size.h"
+#include "pager/limit/kernel_caches.h"
 #include "pager/limit/overhead.h"
 #include "pager/limit/throttle.h"
 #include "pager/limit/usage_poller.h"
@@ -44,6 +45,9 @@ class LimitMonitor {
   ProcessScanner scanner_;
   Throttle throttle_;
   Overhead overhead_;
+  KernelCaches kernel_caches_;
+  std::set<ino_t> nested_cgroups_;
+  Instant nested_checked_at_{};
 
   int64_t limit_;  // The cgroup's, but for limit_raised_by_.
   int64_t memory_high_ = 0;

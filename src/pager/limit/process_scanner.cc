@@ -188,6 +188,11 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   const SpaceRegistry::Pointer space = member.space.lock();
   const auto injected = space ? space->process().injected() : nullptr;
   const bool attached = injected && injected->helper->alive();
+  if (injected && !attached && injected->helper->is_impersonated()) {
+    spdlog::critical("killing the container: process {} has ended its helper and taken its place",
+                     process);
+    path_.cgroup.kill_all();
+  }
   auto stat = process_stat(attached ? injected->helper->id() : process);
   if (stat && stat->exited()) {
     stat = process_stat(live_thread_of(process).value_or(0));

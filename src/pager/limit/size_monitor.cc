@@ -15,6 +15,7 @@ constexpr Duration kCountIntervalWithLoan = 50ms;
 constexpr int kIntervalPerCountCost = 20;
 constexpr uint64_t kResidentGrowthPerMillisecond = 16 * kMiB;
 constexpr uint64_t kPagedGrowthPerMillisecond = 4 * kMiB;
+constexpr uint64_t kLeastCachesWorthDropping = 4 * kMiB;
 
 // A loan is asked for this far ahead of the program, besides the distance from the limit at which
 // the pager would attach. A small container asks no further ahead than its own size.
@@ -59,6 +60,11 @@ uint64_t evicted_pages(const SpaceRegistry& registry) {
 
 uint64_t uncached_bytes(const Cgroup& cgroup) {
   return minus_or_zero(cgroup.usage(), cgroup.breakdown().page_cache);
+}
+
+uint64_t kernel_bytes(const Cgroup& cgroup) {
+  const MemoryBreakdown kinds = cgroup.breakdown();
+  return minus_or_zero(cgroup.usage(), kinds.page_cache + kinds.anonymous + kinds.shared);
 }
 
 Duration time_to_grow(uint64_t bytes, uint64_t per_millisecond) {
@@ -144,6 +150,12 @@ Duration SizeMonitor::enforce_total(uint64_t in_use) {
       ::kill(stray, SIGKILL);
     }
     was_past_total_ = false;
+  }
+  // The kernel's caches of names and inodes are no use of memory, but only dropping them tells.
+  if (const uint64_t kernel = was_past_total_ ? kernel_bytes(path_.cgroup) : 0;
+      kernel > std::max(in_use - total, kLeastCachesWorthDropping)) {
+    path_.cgroup.drop_caches(path_.cgroup.usage());
+    was_past_total_ = kernel_bytes(path_.cgroup) + kLeastCachesWorthDropping / 2 > kernel;
   }
   return time_to_grow(minus_or_zero(total, in_use), kPagedGrowthPerMillisecond);
 }
