@@ -174,6 +174,7 @@ Result<int> attach(AttachOptions& options) {
                 std::move(listener));
     pager.introduce_to(watchdog);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
+    Cgroup::mark_ready_for(claim, static_cast<pid_t>(options.first_process));
     announce(options, kAttachedAnnouncement);
     serve(pager, cgroup, stop_signals);
   }

@@ -22,13 +22,23 @@ std::string read_standard_input() {
   return text;
 }
 
-Result<Attached> ask_patiently(const Path& socket, const AttachRequest& request) {
+// An agent that went away may have started the pager first. The next one's then fails, or finds the
+// limit changed, so from there on the cgroup itself tells whether the request has been met.
+Status ask_patiently(const Path& socket, const AttachRequest& request, const Cgroup& cgroup) {
+  bool was_away = false;
   for (const Instant deadline = monotonic_now() + kAgentPatience; true;) {
-    Result<Attached> answer = ask_agent<Attached>(socket, request);
-    if (answer || answer.error().code != kAgentAway || monotonic_now() > deadline) {
-      return answer;
+    const Result<Attached> answer = ask_agent<Attached>(socket, request);
+    if (answer) {
+      return {};
+    }
+    was_away |= answer.error().code == kAgentAway;
+    if (!was_away || monotonic_now() > deadline) {
+      return answer.error();
     }
     std::this_thread::sleep_for(kRetryInterval);
+    if (cgroup.is_ready_for(request.process)) {
+      return {};
+    }
   }
 }
 
@@ -40,7 +50,7 @@ Result<int> hook(const Path& socket) {
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
   // The limit is read before the pager lowers it.
   const uint64_t total = request->resident != 0 ? cgroup.limit().value_or(0) : request->total;
-  TRY(ask_patiently(socket, *request));
+  TRY(ask_patiently(socket, *request, cgroup));
   if (total != 0) {
     TRY(show_limit_to(request->process, total));
   }

@@ -2,8 +2,10 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
+import types
 
 import pytest
 
@@ -146,6 +148,21 @@ def test_the_hook_waits_for_an_agent_that_is_restarting(host, start):
     container = start(hook=host, annotations=ENABLED)
     time.sleep(0.5)
     host.restart()
+    spill(container)
+
+
+def test_a_container_starts_if_the_agent_restarts_before_it_has_answered(host, start, cleanup):
+    relay = types.SimpleNamespace(socket=host.directory / "relay.sock")
+    listener = cleanup.enter_context(socket.create_server(str(relay.socket), family=socket.AF_UNIX))
+    listener.settimeout(30)
+    container = start(hook=relay, annotations=ENABLED)
+    with listener.accept()[0] as hook, socket.socket(socket.AF_UNIX) as agent:
+        agent.connect(str(host.socket))
+        agent.sendall(hook.makefile("rb").readline())
+        assert b"attached" in agent.makefile("rb").readline()
+        host.restart()
+        relay.socket.unlink()
+        relay.socket.symlink_to(host.socket)
     spill(container)
 
 

@@ -268,6 +268,22 @@ Result<Fd> Cgroup::claim() const {
   return lock;
 }
 
+// A lock on the byte with that number, which is apart from the claim's own lock and ends with it.
+void Cgroup::mark_ready_for(const Fd& claim, pid_t process) {
+  struct flock mark {
+    .l_type = F_WRLCK, .l_start = process, .l_len = 1
+  };
+  ::fcntl(claim.get(), F_OFD_SETLK, &mark);
+}
+
+bool Cgroup::is_ready_for(pid_t process) const {
+  const Result<Fd> file = open_claim(here_);
+  struct flock mark {
+    .l_type = F_WRLCK, .l_start = process, .l_len = 1
+  };
+  return file && ::fcntl(file->get(), F_OFD_GETLK, &mark) == 0 && mark.l_type != F_UNLCK;
+}
+
 Result<Fd> Cgroup::open_entrance() const {
   // Moving one thread, rather than a process, spares the kernel a lock that takes milliseconds.
   return open_file(here_ / (version_ == 2 ? "cgroup.procs" : "tasks"), O_WRONLY);

@@ -78,6 +78,9 @@ class Cgroup {
 
   // Fails if another pager has claimed the cgroup. The claim lasts as long as the descriptor.
   Result<Fd> claim() const;
+  // Says that the holder of the claim is ready for this first process of the container to start.
+  static void mark_ready_for(const Fd& claim, pid_t process);
+  bool is_ready_for(pid_t process) const;
 
   // Writing "0" to this moves the writer in.
   Result<Fd> open_entrance() const;
