@@ -17,6 +17,25 @@ std::vector<std::string> fingerprints_of(const ClusterSecrets& secrets) {
   return fingerprints;
 }
 
+// One that is silent and wholly parked is left out: it may have ended long ago, and a restart keeps
+// what it has.
+std::vector<BorrowingHost> hosts_of(const std::vector<TenantStats>& tenants, uint16_t port) {
+  std::map<std::string_view, BorrowingHost> by_name;
+  for (const TenantStats& tenant : tenants) {
+    if (tenant.connected || tenant.lent_bytes > 0) {
+      BorrowingHost& entry = by_name[tenant.host];
+      entry = {tenant.host,
+               {tenant.origin.ip, port},
+               entry.lent_bytes + tenant.lent_bytes + tenant.parked_bytes};
+    }
+  }
+  std::vector<BorrowingHost> hosts;
+  for (auto& [name, entry] : by_name) {
+    hosts.push_back(std::move(entry));
+  }
+  return hosts;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config) {
@@ -208,6 +227,7 @@ std::vector<std::string> Agent::needs_restart() const {
 
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
+    const std::vector<TenantStats> tenants = donor_->tenants();
     done({.site = config_.donor.site,
           .listen = donor_->address().to_string(),
           .metrics = metrics_ ? metrics_->address().to_string() : "",
@@ -221,7 +241,8 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .needs_restart = needs_restart(),
           .donor = donor_->stats(),
           .local_loans = local_loans_.stats(),
-          .tenants = donor_->tenants(),
+          .tenants = tenants,
+          .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
           .borrowers = borrowers,
           .totals = roster_->totals()});
   });

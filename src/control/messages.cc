@@ -106,6 +106,12 @@ void describe(TenantStats& tenant, auto&& field) {
   field("connected", tenant.connected);
 }
 
+void describe(BorrowingHost& borrowing, auto&& field) {
+  field("host", borrowing.host);
+  field("metrics", borrowing.metrics);
+  field("lent_bytes", borrowing.lent_bytes);
+}
+
 void describe(Site& site, auto&& field) {
   field("host", site.host);
   field("rack", site.rack);
@@ -130,6 +136,7 @@ void describe(HostStatus& status, auto&& field) {
     field(figure.name, status.local_loans.*figure.value);
   }
   field("tenants", status.tenants);
+  field("lent_to", status.lent_to);
   field("borrowers", status.borrowers);
   field("totals", status.totals);
 }

@@ -72,6 +72,13 @@ struct BorrowerStatus {
   std::string condition() const;
 };
 
+// A host whose volumes use a donor. It need not be on anybody's list of peers.
+struct BorrowingHost {
+  std::string host;
+  Address metrics;  // Where it would serve them, going by where it calls from.
+  uint64_t lent_bytes = 0;
+};
+
 struct HostStatus {
   Site site;
   std::string listen;
@@ -87,6 +94,7 @@ struct HostStatus {
   DonorStats donor;
   LocalLoanStats local_loans;
   std::vector<TenantStats> tenants;
+  std::vector<BorrowingHost> lent_to;
   std::vector<BorrowerStatus> borrowers;
   VolumeStats totals;  // The counters of all this agent's borrowers, also those that have ended.
 };

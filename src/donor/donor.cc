@@ -73,7 +73,10 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   std::vector<TenantStats> tenants() const override {
     std::vector<TenantStats> list;
     for (const auto& [token, tenant] : ledger_.tenants()) {
-      TenantStats stats{.name = tenant.name, .connected = tenant.owner != nullptr};
+      TenantStats stats{.name = tenant.name,
+                        .connected = tenant.owner != nullptr,
+                        .host = tenant.host,
+                        .origin = {.ip = tenant.origin}};
       for (const auto& [id, slab] : tenant.slabs) {
         (slab.memory ? stats.lent_bytes : stats.parked_bytes) += ledger_.options().slab_size;
       }

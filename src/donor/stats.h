@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "env/address.h"
 
 namespace spillway {
 
@@ -46,6 +47,8 @@ struct TenantStats {
   uint64_t lent_bytes = 0;
   uint64_t parked_bytes = 0;
   bool connected = false;
+  std::string host;  // The borrower's, by its own word, escaped.
+  Address origin;    // Where it calls from, with no port.
 };
 
 }  // namespace spillway

@@ -25,6 +25,7 @@ class Owner {
 // A volume, as a donor knows it.
 struct Tenant {
   std::string name;
+  std::string host;  // Empty until its owner has called.
   std::map<SlabId, Slab> slabs;
   Owner* owner = nullptr;  // None while the volume is not connected.
   uint32_t epoch = 0;

@@ -38,6 +38,7 @@ struct Claim {
   uint32_t epoch = 0;
   Role role = Role::kOwner;
   Name name;
+  Name host;  // The borrower's, so that whoever watches the donors can find it.
 };
 
 // The same in every version, so that a mismatch can be told from noise.

@@ -1,8 +1,11 @@
 #include "top/sampler.h"
 
+#include <set>
+
 #include "control/targets.h"
 #include "os/local_socket.h"
 #include "os/tcp.h"
+#include "protocol/messages.h"
 
 namespace spillway::top {
 namespace {
@@ -23,8 +26,10 @@ Result<HostStatus> status_in(const Result<std::string>& line) {
 void Sampler::start_round(Scope scope) {
   fetches_.clear();
   unasked_.clear();
+  has_asked_unlisted_ = false;
   if (scope == Scope::kHost) {
     others_.clear();
+    unlisted_.clear();
     trouble_.clear();
   }
   const auto go_on = [this, scope](const Result<std::string>& line) {
@@ -47,7 +52,35 @@ std::vector<const Sight*> Sampler::sights() const {
       all.push_back(&sight);
     }
   }
+  for (const auto& [address, sight] : unlisted_) {
+    if (sight.latest && std::ranges::count(all, sight.name, &Sight::name) == 0) {
+      all.push_back(&sight);
+    }
+  }
   return all;
+}
+
+std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
+  const std::vector<const Sight*> all = sights();
+  std::set<std::string> seen;
+  for (const Sight* sight : all) {
+    seen.insert(Name::from(sight->name).escaped());
+  }
+  std::vector<BorrowingHost> unseen;
+  for (const Sight* sight : all) {
+    for (size_t i = 0; sight->latest && i < sight->latest->status.lent_to.size(); ++i) {
+      const BorrowingHost& borrowing = sight->latest->status.lent_to[i];
+      if (!seen.contains(borrowing.host) && !others_.contains(borrowing.metrics)) {
+        const auto known = std::ranges::find(unseen, borrowing.host, &BorrowingHost::host);
+        if (known == unseen.end()) {
+          unseen.push_back(borrowing);
+        } else {
+          known->lent_bytes += borrowing.lent_bytes;
+        }
+      }
+    }
+  }
+  return unseen;
 }
 
 void Sampler::fetch(std::unique_ptr<Stream> stream, std::string request, Fetch::Done done) {
@@ -106,6 +139,23 @@ void Sampler::ask_others() {
             record(others_.at(address), line);
             ask_others();
           });
+  }
+  if (fetches_.empty() && !std::exchange(has_asked_unlisted_, true)) {
+    ask_unseen_borrowers();
+  }
+}
+
+void Sampler::ask_unseen_borrowers() {
+  std::map<Address, Sight> known = std::exchange(unlisted_, {});
+  for (const BorrowingHost& borrowing : unseen_borrowers()) {
+    const Address address = borrowing.metrics;
+    if (unlisted_.size() < kMaxFetches && !unlisted_.contains(address)) {
+      unlisted_[address] = known[address];
+      fetch(TcpStream::connect(address, &loop_), http_get("/status"),
+            [this, address](const Result<std::string>& line) {
+              record(unlisted_.at(address), line);
+            });
+    }
   }
 }
 

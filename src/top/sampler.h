@@ -37,6 +37,9 @@ class Sampler {
   const Sight& own() const { return own_; }
   // This host first.
   std::vector<const Sight*> sights() const;
+  // The hosts that borrow from those that have answered, but are not among the sights. Nothing is
+  // known of their pages' protection.
+  std::vector<BorrowingHost> unseen_borrowers() const;
   // Why the other hosts could not be listed; empty if they could.
   const std::string& trouble() const { return trouble_; }
 
@@ -46,12 +49,15 @@ class Sampler {
   void list_others();
   void take_list(const Result<std::vector<Address>>& targets);
   void ask_others();
+  void ask_unseen_borrowers();
 
   EventLoop& loop_;
   Path agent_;
   Sight own_{.name = "this host"};
   std::map<Address, Sight> others_;
   std::vector<Address> unasked_;
+  std::map<Address, Sight> unlisted_;  // Asked only because they borrow.
+  bool has_asked_unlisted_ = false;
   std::string trouble_;
   std::list<std::optional<Fetch>> fetches_;
 };

@@ -87,6 +87,8 @@ class Summary {
     move_rate_ += period.per_second(growth.pages_moved * kPageSize);
   }
 
+  void add_unseen(const BorrowingHost& borrowing) { degraded_ += borrowing.lent_bytes; }
+
   size_t hosts() const { return hosts_; }
 
   void render(std::vector<Line>& lines) const {
@@ -252,10 +254,17 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
       borrowers.add(borrower_row(period, borrower));
     }
   }
+  const auto unseen =
+      scope == Scope::kCluster ? sampler.unseen_borrowers() : std::vector<BorrowingHost>();
+  for (const BorrowingHost& borrowing : unseen) {
+    summary.add_unseen(borrowing);
+    donors.add({{borrowing.host, "", "borrows, and cannot be asked"}, Tone::kAlarm});
+  }
   std::vector<Line> lines;
-  lines.push_back({scope == Scope::kHost ? "Spillway on this host"
-                                         : fmt::format("Spillway's cluster: {} of {} hosts answer",
-                                                       summary.hosts(), sights.size()),
+  lines.push_back({scope == Scope::kHost
+                       ? "Spillway on this host"
+                       : fmt::format("Spillway's cluster: {} of {} hosts answer", summary.hosts(),
+                                     sights.size() + unseen.size()),
                    Tone::kHeading});
   if (!sampler.trouble().empty()) {
     lines.push_back({sampler.trouble(), Tone::kAlarm});

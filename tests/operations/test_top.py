@@ -68,3 +68,15 @@ def test_without_a_terminal_it_prints_once(start_cluster, start_device):
     assert "?[2Jrack" in whole and "\x1b" not in whole
     assert re.search(rf"^LENT TO.*\n{name} +connected", cluster[2].command("top").stdout, re.M)
     assert "no agent at /nowhere" in spillway("top", "--agent=/nowhere", check=False).stderr
+
+
+def test_it_never_calls_a_cluster_whole_without_having_asked_each_borrower(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="4M")
+    start_device(cluster[0], 8 * MIB).fill()
+    own = cluster[0].status()["listen"]
+    config = cluster[1].config
+    config.write_text(re.sub(rf'.*address = "{own}".*\n', "", config.read_text()))
+    cluster[1].command("reload")
+    whole = cluster[1].command("top", "--cluster").stdout
+    assert "2 of 3 hosts answer" in whole and " 0 B degraded" not in whole
+    assert re.search("^host0 +borrows, and cannot be asked", whole, re.M)
