@@ -51,6 +51,45 @@ void BlockDevice::submit(Request request) {
   advance();
 }
 
+// The latest first, so that none of them is unblocked by the end of another.
+void BlockDevice::abandon(const void* client, bool writes_too) {
+  std::vector<Job*> chosen;
+  for (Job& job : jobs_) {
+    if (job.request.client == client && !job.abandoned &&
+        (writes_too || job.request.operation == Operation::kRead)) {
+      chosen.push_back(&job);
+    }
+  }
+  std::for_each(chosen.rbegin(), chosen.rend(), [this](Job* job) { abandon(*job); });
+  advance();
+}
+
+void BlockDevice::abandon(Job& job) {
+  job.abandoned = true;
+  job.ok = false;
+  ++job.unfinished;
+  for (std::deque<Piece*>* queue : {&to_fetch_, &to_store_}) {
+    job.unfinished -= std::erase_if(*queue, [&job](Piece* piece) { return &piece->job == &job; });
+  }
+  for (Piece& piece : job.pieces) {
+    store_.abandon(piece);
+  }
+  release(job);
+}
+
+bool BlockDevice::holds_others_up(const void* client) const {
+  for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
+    const auto waits_for_it = [&](const Job& later) {
+      return later.blockers != 0 && later.request.client != client &&
+             conflict(job->request, later.request);
+    };
+    if (job->request.client == client && std::any_of(std::next(job), jobs_.end(), waits_for_it)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void BlockDevice::advance() {
   while (!unblocked_.empty()) {
     Job& job = *unblocked_.front();
@@ -143,7 +182,7 @@ void BlockDevice::on_completion(Piece& piece, PageMask lost) {
   if (!piece.storing) {
     store_.note_wait(monotonic_now() - piece.created);
   }
-  if (lost != 0) {
+  if (lost != 0 || job.abandoned) {
     job.ok = false;
     release(job);
   } else if (piece.storing || piece.whole_page.empty()) {

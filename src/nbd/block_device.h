@@ -24,6 +24,7 @@ class BlockDevice {
     // False if a page that was needed is lost. May be called from inside submit(), and must not
     // itself submit.
     std::function<void(bool ok)> done;
+    const void* client = nullptr;
   };
 
   static constexpr uint64_t kMaxSize = uint64_t{1} << 43;
@@ -35,6 +36,13 @@ class BlockDevice {
 
   // The range must lie inside the device.
   void submit(Request request);
+
+  // These end a client's requests soon, however long they would have waited. Each may fail, and a
+  // write may have been carried out in part. No `done` may call them.
+  void abandon_reads(const void* client) { abandon(client, /*writes_too=*/false); }
+  void abandon_all(const void* client) { abandon(client, /*writes_too=*/true); }
+  // Whether another client's request is waiting for one of this client's.
+  bool holds_others_up(const void* client) const;
 
  private:
   struct Job;
@@ -61,12 +69,15 @@ class BlockDevice {
     size_t blockers = 0;  // Earlier jobs that it conflicts with.
     size_t unfinished = 0;
     bool ok = true;
+    bool abandoned = false;
     std::list<Piece> pieces;
   };
 
   static bool conflict(const Request& a, const Request& b);
   bool holds(uint64_t offset) const;
 
+  void abandon(const void* client, bool writes_too);
+  void abandon(Job& job);
   void advance();
   void start(Job& job);
   uint64_t start_part_of_page(Job& job, uint64_t offset, uint64_t left);

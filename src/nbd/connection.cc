@@ -9,6 +9,7 @@ namespace spillway::nbd {
 namespace {
 
 constexpr Duration kHandshakeTime = 10s;
+constexpr Duration kTimeForLastWrites = 2s;
 constexpr size_t kInboxSize = 256 * kKiB;
 constexpr size_t kMaxUnanswered = 128;
 constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;  // The last request admitted may go over.
@@ -35,12 +36,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice
       device_(device),
       on_finished_(std::move(on_finished)),
       pump_(clock.new_timer([this] { pump(); })),
-      deadline_(clock.new_timer([this] {
-        if (is_negotiating()) {
-          hang_up();
-          pump();
-        }
-      })),
+      deadline_(clock.new_timer([this] { on_deadline(); })),
       handshake_(device.size()),
       inbox_(kInboxSize) {
   deadline_->set(clock.now() + kHandshakeTime);
@@ -49,7 +45,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice
     if (wants_input()) {
       receive();
     } else if (replies_.empty()) {
-      hang_up();  // Nothing was wanted of the stream, so it can only have ended.
+      part();  // Nothing was wanted of the stream, so it can only have ended.
     }
     pump();
   });
@@ -170,13 +166,13 @@ void Connection::execute(std::shared_ptr<Exchange> exchange) {
   ++executing_;
   const auto done = [this, exchange](bool ok) {
     --executing_;
-    if (!ok) {
+    if (!ok && stream_) {
       exchange->outcome = Error{EIO, "a page has no good copy left"};
     }
     queue_reply(exchange);
   };
-  device_.submit(
-      {operation_of(request.command), request.offset, request.length, exchange->data.data(), done});
+  device_.submit({operation_of(request.command), request.offset, request.length,
+                  exchange->data.data(), done, this});
 }
 
 void Connection::queue_reply(std::shared_ptr<Exchange> exchange) {
@@ -220,7 +216,7 @@ void Connection::send() {
   }
   const StreamProgress progress = stream_->send({parts.data(), count});
   if (progress.state != StreamState::kOpen) {
-    return hang_up();
+    return part();
   }
   front_sent_ += progress.bytes;
   while (!replies_.empty() && front_sent_ >= replies_.front().size()) {
@@ -234,6 +230,30 @@ void Connection::hang_up() {
   listening_ = false;
   stream_.reset();
   replies_.clear();
+  deadline_->cancel();
+}
+
+void Connection::part() {
+  hang_up();
+  device_.abandon_reads(this);
+  deadline_->set(clock_.now() + kTimeForLastWrites);
+}
+
+void Connection::abandon() {
+  device_.abandon_all(this);
+}
+
+void Connection::on_deadline() {
+  if (is_negotiating()) {
+    hang_up();
+    pump();
+  } else if (has_departed() && device_.holds_others_up(this)) {
+    spdlog::warn(
+        "giving up the writes of an NBD client that has gone: another is waiting for them");
+    abandon();
+  } else if (has_departed()) {
+    deadline_->set(clock_.now() + kTimeForLastWrites);
+  }
 }
 
 }  // namespace spillway::nbd

@@ -12,6 +12,9 @@ namespace spillway::nbd {
 
 // One client, from the greeting to its last reply. It stops reading while too many requests or
 // bytes are unanswered, so its memory is bounded whatever the client does.
+//
+// When the client has gone its reads are given up. Its writes, which were never acknowledged, go on
+// unless they wait for long and keep another client waiting too.
 class Connection {
  public:
   // `on_finished` is called once the client has gone and the device has no request of its left. It
@@ -19,7 +22,11 @@ class Connection {
   Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice& device,
              std::function<void()> on_finished);
 
+  // Nothing more is asked of the device afterwards.
   void hang_up();
+  bool has_departed() const { return !stream_; }
+  // For a client that has departed: gives up its writes too.
+  void abandon();
   bool is_negotiating() const { return handshake_.phase() != Handshake::Phase::kTransmission; }
 
  private:
@@ -40,6 +47,8 @@ class Connection {
   };
 
   void pump();
+  void part();
+  void on_deadline();
   bool wants_input() const;
   void receive();
   Status parse();

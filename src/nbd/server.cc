@@ -7,6 +7,7 @@ namespace {
 
 constexpr mode_t kSocketMode = 0600;
 constexpr size_t kMaxConnections = 64;
+constexpr size_t kMaxDeparted = 64;
 
 }  // namespace
 
@@ -21,12 +22,21 @@ Result<std::unique_ptr<Server>> Server::open(EventLoop& loop, const Path& socket
 }
 
 void Server::accept(std::unique_ptr<Stream> stream) {
+  // Those that have departed hold nothing but their last writes, and the oldest give those up.
+  size_t departed = 0;
+  for (auto next = connections_.rbegin(); next != connections_.rend(); ++next) {
+    if ((*next)->has_departed() && ++departed > kMaxDeparted) {
+      (*next)->abandon();
+    }
+  }
+  const bool is_full = connections_.size() - departed == kMaxConnections;
   // One that has not finished its handshake makes way, and has given the device nothing to finish.
-  const auto idler = std::ranges::find_if(
-      connections_, [](const auto& connection) { return connection->is_negotiating(); });
-  if (connections_.size() == kMaxConnections && idler != connections_.end()) {
+  const auto idler = std::ranges::find_if(connections_, [](const auto& connection) {
+    return connection->is_negotiating() && !connection->has_departed();
+  });
+  if (is_full && idler != connections_.end()) {
     connections_.erase(idler);
-  } else if (connections_.size() == kMaxConnections) {
+  } else if (is_full) {
     spdlog::warn("turning an NBD client away: there are {} already", kMaxConnections);
     return;
   }

@@ -10,7 +10,11 @@
 namespace spillway {
 namespace {
 
-constexpr size_t kMaxCallerReads = 64;
+// Batches that are stranded do not count, or they could keep every other page from being read.
+constexpr size_t kMaxRunningReads = 64;
+// More than the clients of a device can have asked for between them.
+constexpr size_t kMaxCallerReads = 32768;
+constexpr Duration kCheckStrandedAfter = 250ms;
 // Far above a round trip and a few time slices, so that busy processors seldom set it off.
 constexpr Duration kHedgeAfter = 10ms;
 // Repair is what fills the links, and a hedge of a coded page asks for five more.
@@ -57,8 +61,9 @@ bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency
   if (idle_.empty()) {
     idle_.push_back(std::make_unique<Batch>());
   }
-  Batch& batch = *active_.emplace_back(std::move(idle_.back()));
+  std::unique_ptr<Batch> owned = std::move(idle_.back());
   idle_.pop_back();
+  Batch& batch = *owned;
   for (size_t i = 0; i < pages.size(); ++i) {
     batch.pages[i].number = pages[i];
     restart(batch.pages[i], 0);
@@ -68,16 +73,52 @@ bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency
   batch.client = client;
   batch.done = &done;
   batch.wanted = batch.to_plan = low_bits(pages.size());
-  batch.lost = 0;
-  batch.check_at = context_.now() + patience_of(client);
+  batch.lost = batch.stranded = 0;
   batch.waited = {};
-  caller_batches_ += client == Client::kCaller ? 1 : 0;
+  if (client == Client::kCaller) {
+    ++caller_batches_;
+    queued_.push_back(std::move(owned));
+  } else {
+    start(std::move(owned));
+  }
   context_.wake();
   return true;
 }
 
+void PageIns::start(std::unique_ptr<Batch> batch) {
+  batch->check_interval = patience_of(batch->client);
+  batch->check_at = context_.now() + batch->check_interval;
+  active_.push_back(std::move(batch));
+}
+
+void PageIns::start_queued() {
+  size_t running = queued_.empty() ? 0 : std::ranges::count_if(active_, [](const auto& batch) {
+    return batch->client == Client::kCaller && !batch->is_stranded();
+  });
+  for (; !queued_.empty() && running < kMaxRunningReads; queued_.pop_front()) {
+    start(std::move(queued_.front()));
+    Batch& batch = *active_.back();
+    plan(batch);
+    running += batch.is_stranded() ? 0 : 1;
+    context_.wake_by(batch.check_at);
+  }
+}
+
+void PageIns::abandon(Completion& done) {
+  const auto is_it = [&done](const auto& batch) { return batch->done == &done; };
+  if (const auto queued = std::ranges::find_if(queued_, is_it); queued != queued_.end()) {
+    start(std::move(*queued));
+    queued_.erase(queued);
+  }
+  if (const auto found = std::ranges::find_if(active_, is_it); found != active_.end()) {
+    for (const unsigned i : SetBits((*found)->wanted)) {
+      give_up(**found, i, nullptr);
+    }
+  }
+}
+
 void PageIns::step(bool members_changed) {
-  if (active_.empty()) {
+  if (active_.empty() && queued_.empty()) {
     return;
   }
   const Instant now = context_.now();
@@ -97,14 +138,16 @@ void PageIns::step(bool members_changed) {
       context_.wake_by(batch->check_at);
     }
   }
+  start_queued();
   complete_finished();
 }
 
 // Time is counted in checks, so that a pause of this process does not use up the deadline.
 void PageIns::hedge(Batch& batch, Instant now) {
   const Duration patience = patience_of(batch.client);
-  batch.waited += patience;
-  batch.check_at = now + patience;
+  batch.waited += batch.check_interval;
+  batch.check_interval = batch.is_stranded() ? kCheckStrandedAfter : patience;
+  batch.check_at = now + batch.check_interval;
   batch.to_plan = batch.wanted;
   bool hedged = false;
   for (const unsigned i : SetBits(batch.wanted)) {
@@ -162,6 +205,10 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
     return !member.is_gone() && (patient || member.reach() < Reach::kSilent);
   };
   const MemberMask usable = (stripe.members_where(may_answer) & ~page.failed) | page.gathered;
+  const MemberMask near =
+      stripe.members_where([](Member& one) { return one.reach() < Reach::kSilent; });
+  batch.stranded &= ~bit(index);
+  batch.stranded |= can_read(page, location, usable & (near | page.gathered)) ? 0 : bit(index);
   if (can_read(page, location, usable)) {
     for (const unsigned member : SetBits(choose(page, location, usable))) {
       page.asked |= bit(member);
@@ -345,7 +392,7 @@ void PageIns::restart(Page& page, uint64_t write_number) {
   page = {.number = page.number, .write_number = write_number, .since = serial_};
 }
 
-// Without a reason, the page simply holds nothing.
+// Without a reason, the page simply holds nothing, or is no longer wanted.
 void PageIns::give_up(Batch& batch, unsigned index, const char* reason) {
   batch.lost |= bit(index);
   finish_page(batch, index);

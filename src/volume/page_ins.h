@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -22,6 +23,7 @@ class PageIns {
 
   [[nodiscard]] bool submit(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,
                             Client client, Completion& done);
+  void abandon(Completion& done);
   void step(bool members_changed);
 
  private:
@@ -46,8 +48,12 @@ class PageIns {
     PageMask wanted;
     PageMask lost;
     PageMask to_plan;
+    PageMask stranded;  // Those that wait for donors which are silent or refuse.
     Instant check_at;
     Duration waited;
+    Duration check_interval;
+
+    bool is_stranded() const { return (wanted & ~stranded) == 0; }
   };
 
   // The pages of one batch that are asked of one member together.
@@ -68,6 +74,8 @@ class PageIns {
     PageMask sharers;
   };
 
+  void start(std::unique_ptr<Batch> batch);
+  void start_queued();
   void hedge(Batch& batch, Instant now);
   void plan(Batch& batch);
   void plan_page(Batch& batch, unsigned index);
@@ -93,6 +101,7 @@ class PageIns {
 
   // Batches are reused and never freed, so a late answer always finds one to look at.
   std::vector<std::unique_ptr<Batch>> active_;
+  std::deque<std::unique_ptr<Batch>> queued_;  // Callers', until there is room among those.
   std::vector<std::unique_ptr<Batch>> idle_;
   size_t caller_batches_ = 0;
   uint64_t serial_ = 0;

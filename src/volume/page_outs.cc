@@ -41,14 +41,14 @@ bool PageOuts::submit(std::span<const PageNumber> pages, const std::byte* data, 
 PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
   CHECK(count <= kMaxBatchPages);
   if (open_ == nullptr || open_->count + count > kMaxBatchPages ||
-      open_->completions.size() == kMaxBatchPages) {
+      open_->submissions.size() == kMaxBatchPages) {
     if (caller_batches_ == kMaxCallerBatches) {
       return nullptr;
     }
     open_ = &batches_.emplace_back(Batch{false, kAnyGrade, take_spare()});
     ++caller_batches_;
   }
-  open_->completions.push_back(&done);
+  open_->submissions.push_back({&done, low_bits(open_->count + count) & ~low_bits(open_->count)});
   pages_submitted_ += count;
   context_.wake();
   return open_;
@@ -63,8 +63,21 @@ void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Preceden
   for (const Version& version : pages) {
     seal_into(batch, version.page, version.data, version.write_number);
   }
-  batch.completions.push_back(&done);
+  batch.submissions.push_back({&done, batch.unsaved});
   context_.wake();
+}
+
+// An attempt that is under way commits only the pages that are still unsaved.
+void PageOuts::abandon(Completion& done) {
+  for (Batch& batch : batches_) {
+    const auto found = std::ranges::find(batch.submissions, &done, &Submission::done);
+    if (found != batch.submissions.end() && found->pages != 0) {
+      abandoned_.push_back({&done, (batch.unsaved & found->pages) >> *SetBits(found->pages)});
+      batch.unsaved &= ~found->pages;
+      batch.submissions.erase(found);
+      return;
+    }
+  }
 }
 
 SealedPages PageOuts::take_spare() {
@@ -87,7 +100,7 @@ void PageOuts::Batch::add(const Page& page) {
 }
 
 void PageOuts::collect() {
-  if (attempts_.empty() && batches_.empty()) {
+  if (attempts_.empty() && batches_.empty() && abandoned_.empty()) {
     return;
   }
   const Instant now = context_.now();
@@ -355,11 +368,17 @@ void PageOuts::complete_saved() {
     caller_batches_ -= batch.is_move ? 0 : 1;
     context_.totals.pages_out += batch.is_move ? 0 : batch.count;
   }
+  const auto complete = [this](Completion* done, PageMask lost) {
+    if (!context_.closed) {
+      done->complete(lost);
+    }
+  };
+  for (const Submission& submission : std::exchange(abandoned_, {})) {
+    complete(submission.done, submission.pages);
+  }
   for (const Batch& batch : saved) {
-    for (Completion* done : batch.completions) {
-      if (!context_.closed) {
-        done->complete(0);
-      }
+    for (const Submission& submission : batch.submissions) {
+      complete(submission.done, 0);
     }
   }
 }

@@ -38,6 +38,8 @@ class PageOuts {
   void submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
                    bool is_rescue, Completion& done);
 
+  void abandon(Completion& done);
+
   // Ends the attempts that have been answered, and completes what is saved.
   void collect();
   void dispatch();
@@ -56,6 +58,11 @@ class PageOuts {
     uint64_t replaces;  // For a move, the write number that must still be current.
   };
 
+  struct Submission {
+    Completion* done;
+    PageMask pages;  // Within the batch; once abandoned, those of its own that were not saved.
+  };
+
   // Small submissions that arrive together share a batch, and so their messages.
   struct Batch {
     bool is_move;
@@ -63,7 +70,7 @@ class PageOuts {
     SealedPages sealed;
     std::array<Page, kMaxBatchPages> pages;
     size_t count = 0;
-    std::vector<Completion*> completions;
+    std::vector<Submission> submissions;
     PageMask unsaved = 0;
     PageMask unsent = 0;
     unsigned stalls = 0;
@@ -119,6 +126,7 @@ class PageOuts {
 
   std::list<Batch> batches_;
   std::list<Attempt> attempts_;
+  std::vector<Submission> abandoned_;
   std::vector<SealedPages> spares_;
   Batch* open_ = nullptr;  // Nothing of it has been sent, so more may join.
   size_t caller_batches_ = 0;

@@ -24,7 +24,7 @@ constexpr size_t kMaxBatchPages = 64;
 class Completion {
  public:
   // `lost` marks the pages of a page-in that have no good copy left; their bytes in the buffer are
-  // meaningless. A page-out waits for room rather than fail, so there it is always zero.
+  // meaningless. A page-out waits for room rather than fail, so there it is zero unless abandoned.
   virtual void complete(PageMask lost) = 0;
 
  protected:
@@ -96,6 +96,11 @@ class PageStore {
   // Returns false, and does nothing, while the bounded queue is full: retry after a completion.
   [[nodiscard]] virtual bool page_in(std::span<const PageNumber> pages, std::byte* data,
                                      Urgency urgency, Completion& done) = 0;
+
+  // Has a batch that is in flight complete without further waiting, with the pages that it did not
+  // get to as `lost`. Those of a page-out keep their earlier contents. Only a hint: a store that
+  // never waits for long may ignore it.
+  virtual void abandon(Completion& /*done*/) {}
 
   // Forgets a page's contents, if it has any.
   virtual void discard(PageNumber page) = 0;

@@ -60,6 +60,12 @@ class StripedVolume final : public Volume {
     return parts_->page_ins.submit(pages, data, urgency, PageIns::Client::kCaller, done);
   }
 
+  void abandon(Completion& done) override {
+    parts_->page_ins.abandon(done);
+    parts_->page_outs.abandon(done);
+    context_.wake();
+  }
+
   void discard(PageNumber page) override {
     parts_->layout.discard(page);
     if (parts_->page_outs.is_blocked()) {
