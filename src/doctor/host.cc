@@ -12,7 +12,6 @@
 
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
-#include "container/cgroups/freezer_cgroup.h"
 #include "container/dumps/core_file.h"
 #include "container/dumps/dump_notices.h"
 #include "container/memory/memory_view.h"
@@ -141,11 +140,6 @@ Findings check_cgroups() {
   if (::access(own->c_str(), W_OK) < 0) {
     return {failed(errno_failure("cannot make a cgroup in {}", own->string()).message,
                    "run as root, with the cgroup file system writable")};
-  }
-  if (!FreezerCgroup::check_support()) {
-    return {
-        warning("a child that is forked without glibc cannot be frozen, so it loses its cold pages",
-                "mount cgroup2 as well, as on /sys/fs/cgroup/unified")};
   }
   if (controllers && !has_capability(CAP_SYS_RESOURCE)) {
     return {warning("on version 2, one very large read() can get a container OOM-killed",

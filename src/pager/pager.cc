@@ -114,7 +114,7 @@ void Pager::engage() {
 
 uint64_t Pager::bytes_out() {
   const uint64_t heirs = spaces_.forks_with_pages_out();
-  uint64_t pages = spaces_.unlisted_children();  // At least.
+  uint64_t pages = 0;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     const std::lock_guard lock(space->layout_lock());
     space->reader().settle_layout();

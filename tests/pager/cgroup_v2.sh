@@ -144,7 +144,7 @@ run_from_a_busy_cgroup() {
   rmdir $cgroups/session || fail "something was left in the caller's cgroup"
 }
 
-# A parent that moves to its freezer cgroup must not seem to have left the container.
+# A parent that forks while the cgroup is being listed must not seem to have left the container.
 forks_while_being_listed() {
   start_puppet env STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_listing.so \
     spillway run --memory 32M -- env -u LD_PRELOAD puppet

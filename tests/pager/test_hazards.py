@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import random
+import re
 import socket
 import subprocess
 
@@ -15,6 +16,7 @@ from harness.puppet import PROGRAMS, hazard_names, kernel_has_guards, preloading
 
 LIMIT_MIB = 48
 MMAP, MREMAP, PERF_EVENT_OPEN, IO_URING_SETUP, PIDFD_GETFD = 9, 25, 298, 425, 438
+LOSS = re.compile(r"\b(are|is) lost\b|\bloses\b|SIGBUS")  # Even of a page that is never read.
 BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
@@ -39,6 +41,9 @@ def expect_pass(container):
     outcome = container.finish()
     assert outcome.status == 0
     assert "FAILED" not in outcome.log
+    assert not LOSS.search(outcome.log)
+    assert "NOT TESTED" not in outcome.log or "CI" not in os.environ
+    assert outcome.report["lost_pages"] == 0
     assert outcome.report["paged_out_bytes"] > 0
     return outcome.report
 
@@ -79,10 +84,11 @@ def test_a_fork_by_glibc_needs_no_frozen_cgroup_though_another_thread_spawns(con
 
 
 @pytest.mark.parametrize("hazard", ["wipe_on_fork_is_set_too_late_for_a_bare_fork",
+                                    "wipe_on_fork_is_cleared_too_late_for_a_bare_fork",
                                     "threads_make_bare_forks_at_once"])
-def test_a_bare_fork_needs_no_cgroup_of_version_2(contain, hazard):
+def test_a_bare_fork_needs_no_cgroup_that_can_be_frozen(contain, hazard):
     command = (PROGRAMS / "hazards", hazard, LIMIT_MIB)
-    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_cgroups("unified")))
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=without_cgroups("unified", "freezer")))
 
 
 def test_a_child_that_runs_before_it_is_listed_gets_no_second_address_space(contain):

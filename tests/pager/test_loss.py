@@ -5,12 +5,12 @@ import os
 import random
 import signal
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import MIB, PAGE, process, wait_until
-from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading, without_cgroups
+from harness.cgroup import Cgroup
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
 
 
 def watchdogs(container, puppet):
@@ -88,21 +88,15 @@ def test_killing_both_while_a_child_has_no_helper(contain, first):
     kill_with_its_watchdog(container, puppet)
 
 
-@pytest.mark.parametrize("wrapper", [(), without_cgroups("unified")], ids=["any", "version_1"])
-def test_killing_the_pager_while_a_child_is_frozen_at_birth(contain, wrapper):
+def test_killing_the_pager_while_children_are_being_born(contain):
     command = (PROGRAMS / "hazards", "threads_make_bare_forks_at_once", 32)
-    container = contain(32 * MIB, *command, wrapper=(*wrapper, *preloading("slow_naming")))
-
-    def freezers():
-        names = {f"spillway-freezer-{process.unique_name(pid)}" for pid in container.members()}
-        return [Path(top, name) for top, folders, _ in os.walk("/sys/fs/cgroup")
-                for name in names.intersection(folders)]
-
-    freezer = wait_until(freezers, "a child is being born")[0]
+    container = contain(32 * MIB, *command, wrapper=preloading("slow_naming"))
+    cgroup = Cgroup.of(wait_until(container.members, "the command runs")[0])
+    wait_until(lambda: len(container.members()) > 1, "a child is born", interval=0.001)
     container.pager.kill()
     outcome = container.finish(seconds=10)
     assert outcome.status == -signal.SIGKILL and "FAILED" not in outcome.log
-    wait_until(lambda: not freezer.exists(), "the frozen cgroup is removed")
+    wait_until(lambda: not cgroup.path.exists(), "the cgroup is removed")
 
 
 def test_a_paused_pager_only_costs_time(spilling):

@@ -29,7 +29,7 @@ void page_out(PageMap& map, Slots& slots, Model& model, uintptr_t address) {
   slots.allocate(slot);
   slots.advance(slot, Slots::State::kStored);
   model[address] = slot[0];
-  map.note_evicted(region_of(address), map.find_or_add(address, {}), PageSet::only(index), by_page);
+  map.find_or_add(address, {}).note_evicted(PageSet::only(index), by_page);
   slots.release(slot);
 }
 
@@ -72,9 +72,8 @@ TEST(PageMap, FollowsAModelAndLeaksNoSlot) {
         }
       }
       ASSERT_EQ(contents(map), model) << "at step " << step;
-      const auto next = model.lower_bound(range.start);
-      ASSERT_EQ(map.next_page_out(range.start),
-                next == model.end() ? std::nullopt : std::optional(next->first));
+      ASSERT_EQ(map.pages_out(range).pages(),
+                std::distance(model.lower_bound(range.start), model.lower_bound(range.end)));
       ASSERT_EQ(slots.in_use(), model.size()) << "at step " << step;
       slots.recycle(slots.take_garbage(kPages));
     }

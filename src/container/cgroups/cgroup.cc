@@ -13,7 +13,6 @@
 #include "base/clock.h"
 #include "base/text.h"
 #include "container/cgroups/delegation.h"
-#include "container/cgroups/freezer_cgroup.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
 
@@ -290,7 +289,6 @@ Result<Fd> Cgroup::open_entrance() const {
 }
 
 std::vector<pid_t> Cgroup::processes() const {
-  const Instant start = monotonic_now();
   std::vector<pid_t> all;
   for_each_cgroup(here_, [&](const Path& path) {
     const std::string text = read_file(path / "cgroup.procs").value_or("");
@@ -301,12 +299,6 @@ std::vector<pid_t> Cgroup::processes() const {
       }
     }
   });
-  // The kernel can leave out one that moves meanwhile, even in another hierarchy.
-  for (const pid_t process : FreezerCgroup::moved_since(start)) {
-    if (std::ranges::count(all, process) == 0) {
-      all.push_back(process);
-    }
-  }
   return all;
 }
 

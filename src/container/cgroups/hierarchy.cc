@@ -72,18 +72,4 @@ Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_vie
   return mounts_showing(member, proc_path(process, "mountinfo"));
 }
 
-std::optional<Path> cgroup_opened_as(const Fd& folder, pid_t process) {
-  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + MAX_HANDLE_SZ> storage{};
-  auto* handle = new (storage.data()) file_handle{.handle_bytes = MAX_HANDLE_SZ};
-  const auto ours = open_file(cgroup_of(process).value_or({}), O_RDONLY | O_DIRECTORY);
-  if (int mount = 0;
-      !ours || ::name_to_handle_at(folder.get(), "", handle, &mount, AT_EMPTY_PATH) < 0) {
-    return std::nullopt;
-  }
-  const Fd again(::open_by_handle_at(ours->get(), handle, O_PATH | O_CLOEXEC));
-  std::error_code error;
-  const Path path = read_symlink(path_to(again), error);
-  return error ? std::nullopt : std::optional(path);
-}
-
 }  // namespace spillway

@@ -22,7 +22,4 @@ struct CgroupMount {
 // Everywhere that the same cgroup appears in the process's own mount namespace.
 Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller);
 
-// The directory of a cgroup of version 2 that the process has open, perhaps through another mount.
-std::optional<Path> cgroup_opened_as(const Fd& folder, pid_t process);
-
 }  // namespace spillway

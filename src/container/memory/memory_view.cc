@@ -40,6 +40,7 @@ struct MapQuery {
 constexpr uint32_t kMapQueryIoctl = _IOWR('f', 17, MapQuery);
 
 struct PageRun {
+  static constexpr uint64_t kUnprotected = 1 << 1;
   static constexpr uint64_t kPresent = 1 << 3;
   static constexpr uint64_t kSwapped = 1 << 4;  // Also what a page is while it migrates.
   static constexpr uint64_t kZero = 1 << 5;
@@ -60,11 +61,12 @@ struct PageScan {
   uint64_t inverted = 0;
   uint64_t required = 0;
   uint64_t any_of = PageRun::kPresent | PageRun::kSwapped;
-  uint64_t reported = PageRun::kZero | PageRun::kHuge;
+  uint64_t reported = PageRun::kZero | PageRun::kHuge | PageRun::kPresent | PageRun::kUnprotected;
 };
 constexpr uint32_t kPageScanIoctl = _IOWR('f', 16, PageScan);
 
 constexpr uint64_t kEntryPresent = uint64_t{1} << 63;
+constexpr uint64_t kEntrySwapped = uint64_t{1} << 62;
 constexpr uint64_t kEntryProtected = uint64_t{1} << 57;
 constexpr uint64_t kEntryExclusive = uint64_t{1} << 56;
 
@@ -173,7 +175,9 @@ bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& 
       return false;
     }
     for (const PageRun& run : std::span(runs).first(count)) {
-      found(run.range, residence(run));
+      if ((run.kind & (PageRun::kPresent | PageRun::kUnprotected)) != 0) {  // Else it is a marker.
+        found(run.range, residence(run));
+      }
     }
     range.start = scan.stopped_at;
   }
@@ -181,25 +185,42 @@ bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& 
 }
 
 void MemoryView::find_shared(Range range, const std::function<void(uintptr_t)>& found) const {
-  find_entries(range, kEntryPresent | kEntryExclusive, kEntryPresent, found);
+  visit_entries(range, [&](uintptr_t page, uint64_t entry) {
+    if ((entry & (kEntryPresent | kEntryExclusive)) == kEntryPresent) {
+      found(page);
+    }
+  });
 }
 
 void MemoryView::find_protected(Range range, const std::function<void(uintptr_t)>& found) const {
-  find_entries(range, kEntryProtected, kEntryProtected, found);
+  visit_entries(range, [&](uintptr_t page, uint64_t entry) {
+    if ((entry & kEntryProtected) != 0) {
+      found(page);
+    }
+  });
 }
 
-void MemoryView::find_entries(Range range, uint64_t mask, uint64_t value,
-                              const std::function<void(uintptr_t)>& found) const {
+bool MemoryView::find_occupied(Range range,
+                               const std::function<void(uintptr_t, bool)>& found) const {
+  return visit_entries(range, [&](uintptr_t page, uint64_t entry) {
+    if ((entry & (kEntryPresent | kEntrySwapped)) != 0) {
+      found(page, (entry & kEntryPresent) != 0);
+    }
+  });
+}
+
+bool MemoryView::visit_entries(Range range,
+                               const std::function<void(uintptr_t, uint64_t)>& visit) const {
   std::vector<uint64_t> entries(range.pages());
+  const auto bytes = static_cast<ssize_t>(entries.size() * sizeof(uint64_t));
   const auto offset = static_cast<off_t>(range.start / kPageSize * sizeof(uint64_t));
-  if (::pread(pagemap_.get(), entries.data(), entries.size() * sizeof(uint64_t), offset) < 0) {
-    return;
+  if (::pread(pagemap_.get(), entries.data(), bytes, offset) != bytes) {
+    return false;
   }
   for (size_t i = 0; i < entries.size(); ++i) {
-    if ((entries[i] & mask) == value) {
-      found(range.start + i * kPageSize);
-    }
+    visit(range.start + i * kPageSize, entries[i]);
   }
+  return true;
 }
 
 Status MemoryView::peek(std::span<const Range> ranges, std::byte* into) const {
@@ -213,18 +234,15 @@ Status MemoryView::peek(std::span<const Range> ranges, std::byte* into) const {
   return {};
 }
 
-Result<std::vector<Range>> ranges_wiped_on_fork(pid_t thread) {
+std::vector<Range> ranges_not_inherited(pid_t thread) {
   // A line at a time: the whole can be many MiB.
   std::ifstream smaps(proc_path(thread, "smaps"));
-  if (smaps.peek() == std::ifstream::traits_type::eof()) {
-    return failure("thread {} has exited", thread);
-  }
   std::vector<Range> ranges;
   Range current;
   for (std::string text; std::getline(smaps, text);) {
     const std::string_view line = text;
     if (line.starts_with("VmFlags:")) {
-      if (line.find(" wf") != line.npos) {
+      if (line.find(" wf") != line.npos || line.find(" dc") != line.npos) {
         ranges.push_back(current);
       }
     } else if (line.find('-') < line.find(' ')) {

@@ -57,6 +57,9 @@ class MemoryView {
   void find_shared(Range range, const std::function<void(uintptr_t)>& found) const;
   // Reports each page that a userfaultfd has write-protected, be it mapped or not.
   void find_protected(Range range, const std::function<void(uintptr_t)>& found) const;
+  // Reports each page that is present, or has a marker or the like in its place. False if the
+  // memory could not be looked at.
+  bool find_occupied(Range range, const std::function<void(uintptr_t, bool present)>& found) const;
 
   // As gather_memory(), but it needs no particular thread to be alive, and waits for no pager.
   Status peek(std::span<const Range> ranges, std::byte* into) const;
@@ -66,16 +69,15 @@ class MemoryView {
       : maps_(std::move(maps)), pagemap_(std::move(pagemap)), memory_(std::move(memory)) {}
 
   std::optional<Mapping> find_mapping(uintptr_t address, uint64_t required_flags) const;
-  void find_entries(Range range, uint64_t mask, uint64_t value,
-                    const std::function<void(uintptr_t)>& found) const;
+  bool visit_entries(Range range, const std::function<void(uintptr_t, uint64_t)>& visit) const;
 
   Fd maps_;
   Fd pagemap_;
   Fd memory_;
 };
 
-// The mappings that have MADV_WIPEONFORK, in order. A child inherits the flag.
-Result<std::vector<Range>> ranges_wiped_on_fork(pid_t thread);
+// The mappings that have MADV_WIPEONFORK or MADV_DONTFORK, in order.
+std::vector<Range> ranges_not_inherited(pid_t thread);
 
 // Waits for the pager, like any other access, where a page is paged out.
 Status read_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);

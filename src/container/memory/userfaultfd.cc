@@ -14,6 +14,7 @@
 namespace spillway {
 namespace {
 
+constexpr uint64_t kFeatureMarkers = 1 << 13;  // UFFD_FEATURE_WP_UNPOPULATED
 constexpr uint64_t kFeaturePoison = 1 << 14;
 constexpr uint64_t kFeatureMove = 1 << 16;
 
@@ -76,7 +77,7 @@ Result<Userfaultfd> Userfaultfd::enable(Fd fresh, Events events) {
   if (events == Events::kAll) {
     api.features |= UFFD_FEATURE_EVENT_REMAP | UFFD_FEATURE_EVENT_REMOVE |
                     UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_EXACT_ADDRESS |
-                    kFeaturePoison | kFeatureMove;
+                    kFeatureMarkers | kFeaturePoison | kFeatureMove;
   }
   if (::ioctl(fresh.get(), UFFDIO_API, &api) < 0) {
     return errno_failure("cannot enable userfaultfd's features");
@@ -95,10 +96,6 @@ Result<Userfaultfd> Userfaultfd::for_own_faults() {
 bool Userfaultfd::has_message() const {
   pollfd readable{fd_.get(), POLLIN};
   return ::poll(&readable, 1, 0) > 0;
-}
-
-bool Userfaultfd::has_faults() const {
-  return fdinfo_lacks(fd_, "pending:\t0\n");
 }
 
 bool Userfaultfd::has_waiters() const {

@@ -89,8 +89,6 @@ class Userfaultfd {
   const Fd& fd() const { return fd_; }
 
   bool has_message() const;
-  // Faults are read before events. But one is withdrawn whenever its thread is woken.
-  bool has_faults() const;
   // Whether any thread is waiting for a page, be its fault read or not.
   bool has_waiters() const;
   // It deals with a write to a protected page itself, by allowing writes to that page, or to the
@@ -114,7 +112,8 @@ class Userfaultfd {
   // Points all of these missing pages, which are private, at the kernel's page of zeros.
   Status map_zero_page(Range range) const;
 
-  // A write to a protected page waits until that is allowed, or until read() comes upon it.
+  // A write to a protected page waits until that is allowed, or until read() comes upon it. A
+  // missing page gets a marker, which allowing writes removes.
   bool write_protect(Range range) const;
   void allow_writes(Range range) const;
 

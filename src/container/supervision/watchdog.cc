@@ -13,7 +13,6 @@
 #include <csignal>
 #include <thread>
 
-#include "container/cgroups/freezer_cgroup.h"
 #include "container/procfs.h"
 #include "os/limits.h"
 #include "os/pidfd.h"
@@ -78,8 +77,6 @@ void kill_strays(const Watchdog::Watched& pager) {
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
 
   stand_in_while_stopped(cgroup, pager);
-  // First, since version 1 cannot kill what is frozen. A child's faults go on waiting.
-  std::ranges::for_each(FreezerCgroup::places_for(cgroup.processes()), FreezerCgroup::remove);
   cgroup.kill_all();
   thaw_if_left_frozen(cgroup, pager);
   if (afterwards == Watchdog::Afterwards::kRestoreCgroup) {

@@ -22,38 +22,6 @@ bool may_change_layout(long call) {
   return std::ranges::find(kCalls, call) != kCalls.end();
 }
 
-bool may_unmap(long call) {
-  return call == SYS_mmap || call == SYS_munmap || call == SYS_mremap || call == SYS_brk;
-}
-
-// Until it has stopped, or waits for something other than the layout's lock. A thread that a fault
-// keeps from stopping never falls asleep. It may show as 'S' between its tries, and it uses more
-// time than ending a call takes.
-std::optional<SleepingCall> await_rest(pid_t thread, Instant since) {
-  constexpr Duration kRunningPatience = 2s;
-  constexpr Duration kSleepingPatience = 50ms;
-  const uint64_t spinning_at = thread_stat(thread).value_or(TaskStat{}).system_ticks + 2;
-  for (;; std::this_thread::sleep_for(20us)) {
-    const TaskStat now = thread_stat(thread).value_or(TaskStat{});
-    const char state = now.state;
-    if (state != 'D' && (state != 'R' || now.system_ticks >= spinning_at)) {
-      return std::nullopt;
-    }
-    const auto call = state == 'D' ? sleeping_call(thread) : std::nullopt;
-    if ((call && (!may_unmap(call->number) ||
-                  wait_channel(thread).find("userfault") != std::string::npos)) ||
-        monotonic_now() - since > (call ? kSleepingPatience : kRunningPatience)) {
-      return call;
-    }
-  }
-}
-
-StoppedCall ended_call(const Registers& at) {
-  const bool failed = call_number(at) == SYS_brk ? at.rax != at.rdi : static_cast<long>(at.rax) < 0;
-  return {{call_number(at), {at.rdi, at.rsi, at.rdx, at.r10, at.r8, at.r9}},
-          failed ? StoppedCall::kFailed : StoppedCall::kSucceeded};
-}
-
 void stop_and_detach(pid_t thread) {
   trace(PTRACE_INTERRUPT, thread);
   trace(PTRACE_DETACH, thread, 0, static_cast<long>(await_stop(thread).signal));
@@ -190,7 +158,7 @@ void TracedThreads::release() {
       trace(PTRACE_SYSCALL, id);
       ++next;
     } else {
-      if (!thread.result_stands && restart_if_interrupted(id, registers)) {
+      if (restart_if_interrupted(id, registers)) {
         trace(PTRACE_SETREGS, id, 0, &registers);
       }
       next = trace(PTRACE_DETACH, id) ? threads_.erase(next) : std::next(next);
@@ -215,26 +183,6 @@ bool TracedThreads::quiet() const {
     const auto call = sleeping_call(entry.first);
     return call && !may_change_layout(call->number);
   });
-}
-
-std::vector<StoppedCall> TracedThreads::calls() {
-  std::vector<StoppedCall> calls;
-  const Instant start = monotonic_now();
-  for (auto& [id, thread] : threads_) {
-    auto asleep = thread.state == State::kStopped ? std::nullopt : await_rest(id, start);
-    if (thread.state != State::kStopped) {
-      (void)advance(id, thread);  // If it has gone, collect() will find that too.
-    }
-    if (Registers at{}; thread.state == State::kStopped && trace(PTRACE_GETREGS, id, 0, &at)) {
-      calls.push_back(ended_call(at));
-      thread.result_stands = call_number(at) == SYS_mmap;
-    } else if (asleep) {
-      // Only one that has made its mapping goes on to fill it.
-      const bool filling = asleep->number == SYS_mmap && wait_channel(id) == "handle_userfault";
-      calls.push_back({*asleep, filling ? StoppedCall::kSucceeded : StoppedCall::kUnfinished});
-    }
-  }
-  return calls;
 }
 
 std::optional<std::vector<pid_t>> TracedThreads::all_stopped() const {

@@ -16,14 +16,6 @@
 
 namespace spillway {
 
-// A call that cannot return to the program until its thread is let go.
-struct StoppedCall {
-  enum Outcome : uint8_t { kSucceeded, kFailed, kUnfinished };
-
-  SleepingCall call;
-  Outcome outcome = kUnfinished;
-};
-
 // The threads of one process under ptrace. All calls must come from one thread, the tracer; when
 // that exits, the kernel lets go of whatever is left.
 class TracedThreads {
@@ -47,9 +39,6 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
-  // Gives the threads some time to end their calls. An mmap() among those will not be tried again
-  // if it has failed, since it may be the reason for the stop.
-  std::vector<StoppedCall> calls();
   // All the threads, if all have stopped.
   std::optional<std::vector<pid_t>> all_stopped() const;
   // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.
@@ -62,8 +51,7 @@ class TracedThreads {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
     bool unfinished = false;  // The last remainder went well, so there may be another.
-    bool result_stands = false;
-    Registers original{};  // While it runs a remainder.
+    Registers original{};     // While it runs a remainder.
   };
 
   Status seize(pid_t id);

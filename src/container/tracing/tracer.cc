@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kShortestPause = 20us;
 constexpr Duration kLongestPause = 5ms;
 constexpr Duration kFirstThreadPatience = 500ms;
-constexpr Duration kCallsPatience = 3s;
 constexpr Duration kNewcomerPatience = 100ms;
 
 }  // namespace
@@ -208,19 +207,6 @@ bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
     const Status complete = threads.interrupt_all(session_->spared);
     return !complete || threads.quiet() ? std::optional(complete) : std::nullopt;
   }));
-}
-
-std::vector<StoppedCall> Tracer::PtraceStop::calls() const {
-  const auto calls = std::make_shared<std::vector<StoppedCall>>();
-  std::unique_lock lock(session_->tracer.mutex_);
-  const std::future<Status> done = session_->queue([&threads = session_->threads, calls] {
-    *calls = threads.calls();
-    return Status();
-  });
-  lock.unlock();
-  // An earlier job may be waiting for our caller.
-  const bool in_time = done.wait_for(kCallsPatience) == std::future_status::ready;
-  return in_time ? *calls : std::vector<StoppedCall>();
 }
 
 Status Tracer::PtraceStop::with_stopped_thread(Duration patience,

@@ -33,8 +33,6 @@ class Tracer {
     void include_newcomers() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
-    // Waits until no thread runs. Some calls or all may be missing.
-    std::vector<StoppedCall> calls() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
     // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;

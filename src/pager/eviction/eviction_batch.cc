@@ -61,9 +61,6 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
   move(safe_to_move(*region, pages), grain);
   const bool needs_check =
       may_be_held_by_plain_references(space_.process().pid());  // It may have changed.
-  if (!needs_check) {
-    ioctl.done();
-  }
   find_moved_pages();
   if (moved_.empty()) {
     return !space_.process().layout_is_changing();
@@ -72,6 +69,7 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
     check_references([] {});
   }
   record(*region);
+  mark(space_.map(), base_, *region, moved_, space_.process().uffd());
   return true;
 }
 
@@ -92,6 +90,7 @@ void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
     check_references([this] { space_.reader().settle_layout(); });
   }
   space_.evictions().finish();
+  mark_the_rest(space_.map(), space_.process().uffd());
 }
 
 // The kernel would move a page out of any anonymous mapping. If that were not registered, the
@@ -160,8 +159,8 @@ void EvictionBatch::record(Region& region) {
   } else if (moved_.empty()) {
     return;
   }
-  evicted_.record(moved_,
-                  [&](auto& slots) { space_.map().note_evicted(base_, region, moved_, slots); });
+  evicted_.record(moved_, [&](auto& slots) { region.note_evicted(moved_, slots); });
+  space_.map().set_unmarked(base_, region, region.unmarked() | moved_);
   space_.evictions().note_staged();
   path_.trace.note(Trace::Kind::kEvicted, space_.process().short_name(), base_, moved_);
   if (!reference_check_) {

@@ -13,7 +13,6 @@ namespace {
 using Stage = LastFaults::Stage;
 
 constexpr Duration kStopPatience = 2s;
-constexpr int kMostTries = 30'000;  // Longer than the LimitMonitor takes to raise the limit.
 // No fault can be read during a copy, which takes about a microsecond a page.
 constexpr size_t kLongestCopy = 32;
 
@@ -134,7 +133,7 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
   }
   space.process().uffd().wake(Range::of_pages(page, 1));
   stop.wait_until_quiet(kStopPatience);
-  for (int tries = 0; tries < kMostTries; ++tries) {  // The kernel may have no memory just now.
+  while (true) {  // The kernel may have no memory just now.
     copy_in(transfer, pages);
     if (const std::shared_lock layout(space.layout_lock());
         !demand_is_still_wanted(transfer) || space.process().gone()) {
@@ -142,8 +141,6 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
     }
     std::this_thread::sleep_for(1ms);
   }
-  spdlog::critical("page {:#x} of process {} found no room, so it raises SIGBUS", page,
-                   space.process().pid());
 }
 
 // Returns the pages that are not lost.
@@ -237,6 +234,9 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
     note_arrival(transfer, *region, arrived);
   } else if (error == EEXIST) {
     region->note_mapped(PageSet::only(first));
+    if (!transfer.shared && region->copies_in_flight == 0) {
+      region->note_arrived(PageSet::only(first) & region->out(), false);  // See ProbedPageTable.
+    }
   }
   return error;
 }

@@ -18,7 +18,7 @@ constexpr Duration kNamePatience = 1s;
 constexpr Duration kNamePause = 1ms;
 // The same in every process, so that one look tells which of the spaces a process runs in. Above
 // the stack, so that a fork reaches the fork barrier's page only when it has copied all else.
-constexpr uintptr_t kUsualNamePage = 0x7fff'ffff'd000;
+constexpr uintptr_t kUsualNamePage = 0x7fff'ffff'c000;
 
 // Whether another userfaultfd than `fresh` has registered a name page, as in a forked child.
 bool has_inherited_handles(const Userfaultfd& fresh, const SpaceRegistry& spaces) {
@@ -61,7 +61,7 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   }
   TRY_ASSIGN(std::shared_ptr<FdKeepAlive> keep_alive, spaces.keep_alive());
   TRY(helper.map_keep_alive(*keep_alive, listener));
-  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 3));
+  TRY_ASSIGN(const Range pages, helper.map_inherited_pages(kUsualNamePage - kPageSize, 4));
   TRY(helper.map_empty_file(pages.start, kCoreWarning));
   const uintptr_t name_page = pages.start + kPageSize;
   // A hardened kernel lets /proc/PID/mem read only what the process itself may.
@@ -148,13 +148,8 @@ bool register_stretch(PagedSpace& space, const MemoryView& view, const Stretch& 
   if (!stretch.unregistered.empty()) {
     space.reader().settle_layout();
   }
-  const Instant now = monotonic_now();
   for (const Range range : stretch.unregistered) {
-    view.scan(range, [&](Range run, Residence) {
-      for (uintptr_t base = region_of(run.start); base < run.end; base += kRegionBytes) {
-        space.map().find_or_add(base, now).note_mapped(PageSet::within(base, run));
-      }
-    });
+    view.scan(range, [&](Range run, Residence) { space.map().note_mapped(run); });
   }
   return complete;
 }

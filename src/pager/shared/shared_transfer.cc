@@ -75,12 +75,17 @@ bool poison_demanded_page(const Transfer& transfer) {
     if (!is_still_mapped(transfer, page)) {
       return false;
     }
-    // The kernel does not poison a page that is write-protected.
-    const SharedMapping& mapping = *transfer.shared;
-    mapping.object->allow_write(mapping.position_of(page));
-    uffd.allow_writes(Range::of_pages(page, 1));
+    transfer.shared->object->allow_write(transfer.shared->position_of(page));
   }
-  return uffd.poison(page).pages > 0;
+  // The kernel puts no poison in a marker's place.
+  uffd.allow_writes(Range::of_pages(page, 1));
+  const bool poisoned = uffd.poison(page).pages > 0;
+  if (!poisoned && !transfer.shared) {
+    PageMap& map = transfer.space->map();
+    Region& region = *map.find(page);
+    mark(map, transfer.base, region, PageSet::only(index_in_region(page)) & region.out(), uffd);
+  }
+  return poisoned;
 }
 
 Result<std::shared_ptr<const SharedMapping>> route_fault(const SharedObjects& objects,

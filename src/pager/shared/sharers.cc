@@ -21,7 +21,7 @@ bool visit_every_space(const SpaceRegistry& spaces, Duration patience,
   std::set<SpaceRegistry::Pointer> done;
   // The first round does not count against the patience: there may be hundreds of processes.
   for (std::optional<Instant> deadline; true;) {
-    bool waiting = spaces.unlisted_children() > 0;
+    bool waiting = false;
     bool found = false;
     for (const SpaceRegistry::Pointer& space : spaces.all()) {
       if (done.contains(space)) {

@@ -1,10 +1,11 @@
 #pragma once
 
-#include "container/memory/memory_view.h"
-#include "pager/spaces/layout_race.h"
-#include "pager/spaces/process_handle.h"
+#include <variant>
+#include <vector>
 
-// Helpers for the layout events that a userfaultfd reports, and for asking it what is registered.
+#include "container/memory/userfaultfd.h"
+#include "pager/spaces/range_set.h"
+
 namespace spillway::pager {
 
 using Message = Userfaultfd::Message;
@@ -12,30 +13,59 @@ using Forked = Userfaultfd::Forked;
 using Remapped = Userfaultfd::Remapped;
 using Removed = Userfaultfd::Removed;
 using Unmapped = Userfaultfd::Unmapped;
-using Change = LayoutRace::Change;
 
-// Neither a fault nor a fork.
-bool is_change(const Message& message);
-Change change_in(const Message& event);
-// Of a removal or an unmapping.
-Range range_of(const Change& change);
+// The moves, unmappings and discards that a userfaultfd has reported since the layout was last at
+// rest. They say where to look, and little more: a thread queues its event after it has dropped the
+// kernel's lock, so they come in any order, and a call that has been reported can still fail.
+class Changes {
+ public:
+  // What was known as an event was read.
+  struct Reading {
+    bool held = false;            // Its thread could not go on to another call.
+    bool precedes_forks = false;  // No fork had begun.
+    size_t number = 0;            // add() sets it.
+  };
+  struct Move : Remapped {
+    // Whether its call may have returned before that event was queued.
+    bool may_precede(const Reading& other) const {
+      return !last.held && first.number < other.number;
+    }
 
-// Asks `faults` each time, so that must outlive it.
-LayoutRace::Layout layout_of(const Userfaultfd& faults);
-std::vector<Range> without(std::vector<Range> ranges, Range hole);
+    Reading first;
+    Reading last;  // The source's unmapping, if that has been reported; or else the same.
+  };
+  // Pages may have ceased to be there.
+  struct Erasure {
+    enum Kind : uint8_t { kDiscard, kUnmapping, kEndOfMove };
 
-// The *vacancies*: ranges that begin with an evicted page and have no registered mapping. Such
-// pages have been unmapped or moved. It looks at no more than `most_steps` mappings and gaps. `any`
-// may be any userfaultfd of the process.
-std::vector<Range> vacancies_in(PageMap& map, Range within, size_t most_steps,
-                                const MemoryView& view, const Userfaultfd& any);
-// Forgets the evicted pages that lie in no registered mapping. Nobody may read `faults` meanwhile.
-void forget_unregistered_in(PageMap& map, Range within, const Userfaultfd& faults);
+    Range range;
+    Kind kind;
+    Reading reading;
+  };
 
-// Has `read_some` read messages until no event is on its way. The faults that it hands to its
-// argument are not served: their threads are woken at the end, and fault again.
-using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
-void read_until_settled(const ProcessHandle& process,
-                        const std::function<void(const FaultTaker&)>& read_some);
+  // Neither a fault nor a fork.
+  void add(const Message& event, Reading reading);
+
+  const std::vector<Move>& moves() const { return moves_; }
+  const std::vector<Erasure>& erasures() const { return erasures_; }
+
+  // All that any of them names.
+  RangeSet touched() const;
+  // Wherever these pages could be after any of the moves, in any order.
+  RangeSet reach_of(RangeSet pages) const;
+  // The part of its range onto which no move was reported later.
+  RangeSet final_part_of(const Erasure& erasure) const;
+  // The part of its range that no earlier call can have moved away.
+  RangeSet original_part_of(const Erasure& erasure) const;
+
+ private:
+  bool ends_a_move(Range unmapped, const Reading& reading);
+
+  std::vector<Move> moves_;
+  std::vector<Erasure> erasures_;
+};
+
+// Where the pages are after the move.
+RangeSet after(const Remapped& move, const RangeSet& pages);
 
 }  // namespace spillway::pager

@@ -2,70 +2,68 @@
 
 #include <poll.h>
 
-#include <thread>
-
-#include "pager/spaces/changes.h"
+#include <algorithm>
 
 namespace spillway::pager {
-namespace {
 
-constexpr Duration kBarrierClearPatience = 1ms;
-
-}  // namespace
-
-ForkHandler::Child ForkHandler::receive_child(Fd child_faults) {
+void ForkHandler::receive(Fd child_faults, std::deque<Child>& children) {
   process_.handles().keep_alive->add(child_faults);
-  Child child{Userfaultfd(std::move(child_faults))};
-  wait_at_barrier();
-  // The child is about to share the slots of those pages, and the parent may exit at once.
-  evictions_.finish();
-  evictions_.wait_until_all_read();
-  return child;
+  children.emplace_back(std::move(child_faults));
 }
 
-void ForkHandler::release_child(Child& child) {
-  if (!child.fork_barrier) {
-    // If nobody is left to ask, the forking thread has been killed and its child will never run.
-    if (const auto thread = map_.has_slots(kUserAddresses) ? process_.any_thread() : std::nullopt) {
-      const auto known = process_.injected();
-      child.gate.emplace(ChildGate::close(child.faults, process_.processes_sharing(*thread),
-                                          known ? known->helper->id() : 0));
-    }
-    child.fork_barrier.emplace(pass_barrier());
-    process_.handles().keep_alive->add(child.fork_barrier->fd());
+void ForkHandler::release(std::deque<Child>& children) {
+  const UffdHandles& own = process_.handles();
+  std::vector<Child*> waiting;
+  for (Child& child : children) {
+    mark_the_rest(*child.map, child.faults);
+    waiting.push_back(&child);
+  }
+  while (!waiting.empty()) {
+    Userfaultfd fork_barrier(pass_barrier(waiting));
+    own.keep_alive->add(fork_barrier.fd());
+    Child* child = owner_of(fork_barrier, waiting);
+    std::erase(waiting, child);
+    sink_({std::move(child->faults), std::move(fork_barrier), own.name_page, own.keep_alive},
+          *std::move(child->map));
   }
 }
 
-void ForkHandler::add_child(Child child, PageMap map) {
-  forget_unregistered_in(map, kUserAddresses, child.faults);
-  release_child(child);
-  UffdHandles handles{std::move(child.faults), *std::move(child.fork_barrier), process_.name_page(),
-                      process_.handles().keep_alive};
-  sink_(std::move(handles), std::move(map), std::move(child.gate));
-}
-
-// False only if the forking thread has been killed, or the program has unmapped the barrier's page.
-bool ForkHandler::wait_at_barrier() const {
-  pollfd event{process_.handles().fork_barrier.fd().get(), POLLIN};
-  while (process_.fork_is_under_way() && !process_.gone()) {
-    if (::poll(&event, 1, 1) > 0) {
-      return true;
+// Gives nothing if the forking threads have been killed, or the program has unmapped the barrier's
+// page.
+Fd ForkHandler::pass_barrier(std::span<Child* const> waiting) {
+  const UffdHandles& own = process_.handles();
+  const auto lives = [&](const Child* child) {
+    return child->faults.state_of(own.tag_page()) != Userfaultfd::State::kGone;
+  };
+  for (pollfd event{own.fork_barrier.fd().get(), POLLIN};
+       process_.fork_is_under_way() && std::ranges::any_of(waiting, lives);) {
+    auto message = ::poll(&event, 1, 1) > 0 ? own.fork_barrier.read() : std::nullopt;
+    if (auto* fork = message ? std::get_if<Userfaultfd::Forked>(&*message) : nullptr) {
+      return std::move(fork->child);
     }
   }
-  return false;
+  return {};
 }
 
-Fd ForkHandler::pass_barrier() {
-  auto message = wait_at_barrier() ? process_.handles().fork_barrier.read() : std::nullopt;
-  auto* fork = message ? std::get_if<Forked>(&*message) : nullptr;
-  return fork != nullptr ? std::move(fork->child) : Fd();
-}
-
-void ForkHandler::wait_until_barrier_clears() const {
-  for (const Instant until = monotonic_now() + kBarrierClearPatience;
-       process_.fork_is_under_way() && monotonic_now() < until;) {
-    std::this_thread::yield();
+// Forks reach the barrier in any order. Of their children, only the one that has just passed it can
+// see what its barrier registers, or can have begun a change, or have gone.
+ForkHandler::Child* ForkHandler::owner_of(const Userfaultfd& fork_barrier,
+                                          std::span<Child* const> waiting) const {
+  using State = Userfaultfd::State;
+  const Range tag = process_.handles().tag_page();
+  Child* owner = waiting.front();
+  if (waiting.size() > 1) {
+    (void)fork_barrier.register_missing_only(tag);
+    for (Child* child : waiting) {
+      const State state = child->faults.state_of(tag);
+      owner = state == State::kUnregistered ? owner : child;
+      if (state == State::kRegistered || state == State::kChanging) {
+        break;
+      }
+    }
   }
+  (void)fork_barrier.unregister_range(tag);  // Also one that it has inherited.
+  return owner;
 }
 
 }  // namespace spillway::pager

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
-#include "container/memory/child_gate.h"
-#include "pager/spaces/page_map.h"
-#include "pager/spaces/pending_evictions.h"
+#include "pager/spaces/page_table.h"
+#include "pager/spaces/process_handle.h"
 
 namespace spillway::pager {
 
@@ -14,34 +14,29 @@ namespace spillway::pager {
 class ForkHandler {
  public:
   // Takes over a new address space. It must not wait for the child to run.
-  using ChildSink = std::function<void(UffdHandles, PageMap, std::optional<ChildGate>)>;
+  using ChildSink = std::function<void(UffdHandles, PageMap)>;
 
-  // A fork whose event has been read.
+  // A fork whose event has been read, and that cannot go on.
   struct Child {
+    explicit Child(Fd descriptor) : faults(std::move(descriptor)) {}
+    Child(const Child&) = delete;
+
     Userfaultfd faults;
-    std::optional<Userfaultfd> fork_barrier;  // Set once the fork has been let go on.
-    std::optional<ChildGate> gate;            // Only if the parent has evicted pages.
+    ProbedPageTable table{faults};
+    std::optional<PageMap> map;
   };
 
-  ForkHandler(ProcessHandle& process, PageMap& map, PendingEvictions& evictions, ChildSink sink)
-      : process_(process), map_(map), evictions_(evictions), sink_(std::move(sink)) {}
+  ForkHandler(ProcessHandle& process, ChildSink sink) : process_(process), sink_(std::move(sink)) {}
 
-  // Returns with the forking thread waiting at the barrier, ahead of any other.
-  Child receive_child(Fd child_faults);
-  // Lets the fork go on, unless that has been done.
-  void release_child(Child& child);
-  // Releases the child, and passes it to the sink with this page map.
-  void add_child(Child child, PageMap map);
-  // Until a released fork has woken up, it looks like another that is under way.
-  void wait_until_barrier_clears() const;
+  void receive(Fd child_faults, std::deque<Child>& children);
+  // Lets the forks go on, and passes the children to the sink. Each must have its map.
+  void release(std::deque<Child>& children);
 
  private:
-  bool wait_at_barrier() const;
-  Fd pass_barrier();
+  Fd pass_barrier(std::span<Child* const> waiting);
+  Child* owner_of(const Userfaultfd& fork_barrier, std::span<Child* const> waiting) const;
 
   ProcessHandle& process_;
-  PageMap& map_;
-  PendingEvictions& evictions_;
   const ChildSink sink_;
 };
 

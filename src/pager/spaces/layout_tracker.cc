@@ -1,217 +1,208 @@
 #include "pager/spaces/layout_tracker.h"
 
-#include <spdlog/spdlog.h>
+#include <set>
+#include <thread>
 
-#include <algorithm>
-
-#include "container/procfs.h"
+#include "container/memory/spinning_threads.h"
+#include "pager/spaces/inheritance.h"
 
 namespace spillway::pager {
 namespace {
 
 using Fault = Userfaultfd::Fault;
 
+// Threads that never let the layout come to rest are held after this.
+constexpr size_t kMostEvents = 512;
+constexpr size_t kMostEventsAmidFaults = 32;
+constexpr int kMostLooks = 3;
+
 constexpr Duration kLingerStep = 200us;
 constexpr Duration kTimeToServe = 400us;
+constexpr Duration kRunOfHolds = 3ms;
+constexpr Duration kPauseBetweenHolds = 300us;
+
+// For a wait that is nearly always a matter of microseconds.
+void back_off(int tries) {
+  constexpr int kEagerTries = 300;
+  if (tries < kEagerTries) {
+    std::this_thread::yield();
+  } else {
+    std::this_thread::sleep_for(50us);
+  }
+}
 
 }  // namespace
 
-void LayoutTracker::apply(Message event, bool expected) {
-  if (auto* fork = std::get_if<Forked>(&event)) {
-    if (order_matters(kUserAddresses)) {
-      settle_race(std::move(event));
+void read_until_settled(const ProcessHandle& process,
+                        const std::function<void(const FaultTaker&)>& read_some) {
+  std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
+  SpinningThreads spinning(process.pid());
+  for (int tries = 0; process.layout_is_changing(); ++tries) {
+    if (process.uffd().has_message()) {
+      read_some([&](const Fault& fault) {
+        spinning.note_fault(fault.thread);
+        faulted.insert(fault.page);
+      });
     } else {
-      add_child(forks_.receive_child(std::move(fork->child)), map_.copy(kUserAddresses, 0));
+      back_off(tries);
     }
+  }
+  for (const uintptr_t page : faulted) {
+    process.uffd().wake(Range::of_pages(page, 1));
+  }
+}
+
+void LayoutTracker::follow(std::optional<Message> first) {
+  Round round;
+  if (first) {
+    gather(*std::move(first), false, round);
+  }
+  for (int looks = 0; looks == 0 || !try_to_apply(round); ++looks) {
+    if (looks == kMostLooks || has_unmarked_pages()) {
+      hold(round);
+    }
+    read_until_settled(process_,
+                       [&](const FaultTaker& take_fault) { read_one(round, take_fault); });
+  }
+  mark_the_rest(map_, process_.uffd());
+  if (round.hold) {
+    // A thread that starts another change the moment it is let go would leave no time for faults.
+    const bool serving = round.has_faults || !fault_queue_.empty();
+    round.hold->linger(holds_in_a_row_++ * kLingerStep + (serving ? kTimeToServe : 0us));
+    last_hold_ = monotonic_now();
+  }
+}
+
+bool LayoutTracker::has_forks(const Round& round) const {
+  return !round.children.empty() || process_.fork_is_under_way();
+}
+
+void LayoutTracker::hold(Round& round) {
+  if (round.hold) {
     return;
   }
-  const Change change = change_in(event);
-  if (const auto* move = std::get_if<Remapped>(&change)) {
-    if (order_matters(move->from) || order_matters(with_growth(move->destination())) ||
-        (!expected && length_matters(*move))) {
-      settle_race(std::move(event));
-      return;
-    }
-    map_.move(move->from, move->to);
-  } else if (const auto* removal = std::get_if<Removed>(&change)) {
-    evictions_.finish(removal->range);
-    discards_.note(removal->range.start, map_.discard(removal->range) * kPageSize);
+  // The other threads would else have no time to run, nor to be served, since a ptrace stop
+  // withdraws their faults.
+  if (monotonic_now() - last_hold_ < kRunOfHolds) {
+    std::this_thread::sleep_for(kPauseBetweenHolds);
+  }
+  round.hold.emplace(process_);
+}
+
+void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
+  // A loose thread may fork the moment that its event has been read.
+  const bool loose = round.hold && !round.hold->is_complete();
+  if (loose && has_unmarked_pages()) {
+    round.hold->note_loose_calls();
+  }
+  const bool precedes_forks = loose && !has_forks(round);
+  auto message = process_.read_message();
+  if (const auto* fault = message ? std::get_if<Fault>(&*message) : nullptr) {
+    round.has_faults = true;
+    take_fault(*fault);
+  } else if (message) {
+    gather(*std::move(message), precedes_forks, round);
+  }
+}
+
+void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
+  const bool amid_faults = round.has_faults || !fault_queue_.empty();
+  if (auto* fork = std::get_if<Forked>(&event)) {
+    forks_.receive(std::move(fork->child), round.children);
   } else {
-    const Range range = std::get<Unmapped>(change).range;
-    if (!expected && has_pages_out(range) && process_.any_thread()) {
-      // Its thread is running again, but may not have mapped anything there yet.
-      const auto memory = process_.view();
-      settle_race(std::move(event), memory ? vacancies_in(map_, range, SIZE_MAX, *memory,
-                                                          process_.handles().fork_barrier)
-                                           : std::vector<Range>());
-      return;
-    }
-    map_.forget(range);
+    round.changes.add(
+        event, {round.hold && round.hold->is_complete(), precedes_forks || !has_forks(round)});
   }
-  trace(change);
+  // Its thread has yet to report the unmapping of the source. A marker does not say whose it is, so
+  // there must be no chain of moves that could be taken for another.
+  if (const auto* move = std::get_if<Remapped>(&event);
+      move != nullptr &&
+      (round.hold || map_.has_pages_out(move->from) || map_.has_pages_out(move->destination()))) {
+    hold(round);
+    round.hold->after_move();
+  } else if (++round.events > (amid_faults ? kMostEventsAmidFaults : kMostEvents)) {
+    hold(round);
+  }
 }
 
-bool LayoutTracker::order_matters(Range range) {
-  evictions_.finish();
-  const auto thread = map_.has_slots(range) ? process_.any_thread() : std::nullopt;
-  const auto stat = thread ? thread_stat(*thread) : std::nullopt;
-  const auto known = process_.injected();
-  return stat && stat->threads > (known && known->helper->id() == thread ? 2 : 1);
-}
-
-bool LayoutTracker::has_pages_out(Range range) {
-  evictions_.finish(range);
-  return map_.has_pages_out(range);
-}
-
-// An event may overstate a move's length, and only those that follow will tell: see
-// RaceEvidence::shorten_moves().
-bool LayoutTracker::length_matters(const Remapped& move) {
-  bool matters = map_.has_pages_out(move.from);
-  map_.for_each(move.destination(), [&](uintptr_t base, const Region& region) {
-    matters |=
-        !((region.out() | region.discard_pending()) & PageSet::within(base, move.destination()))
-             .empty();
+// False if another change has begun meanwhile.
+bool LayoutTracker::try_to_apply(Round& round) {
+  const RangeSet touched = round.changes.touched();
+  for (const Range range : round.children.empty() ? touched : kUserAddresses) {
+    evictions_.finish(range);
+  }
+  const bool at_stake = !round.children.empty() || !map_.pages_out(touched).empty();
+  ViewedPageTable table(process_.handles(), at_stake ? process_.lasting_view() : nullptr);
+  const Outcome outcome(round.changes, map_, table, [&](Range range) {
+    return round.hold && round.hold->was_mapped_over(range);
   });
-  return matters && process_.any_thread();
-}
-
-// An event gives a mapping's length before the move, and it may have grown on the way.
-Range LayoutTracker::with_growth(Range destination) {
-  const auto memory =
-      map_.has_slots({destination.end, kUserAddresses.end}) ? process_.view() : nullptr;
-  const auto mapping = memory ? memory->mapping_from(destination.start) : std::nullopt;
-  return {destination.start, std::max(destination.end, mapping ? mapping->range.end : 0)};
-}
-
-// With all threads stopped, no event that follows can be about anything that the calls now under
-// way have put in place.
-void LayoutTracker::settle_race(std::optional<Message> first, std::vector<Range> vacancies) {
-  const Tracer::PtraceStop stop = process_.stop_threads();
-  evictions_.finish();
-  const auto memory = process_.view();
-  const auto first_change =
-      first && is_change(*first) ? std::optional(change_in(*first)) : std::nullopt;
-  RaceEvidence race(stop, memory.get(), first_change, std::move(vacancies));
-  std::vector<Child> children;
-  if (first && !first_change) {
-    gather(*std::move(first), race, children);
-  }
-  do {
-    read_until_settled(process_, [&](const FaultTaker& take_fault) {
-      if (auto message = process_.read_message();
-          message && std::holds_alternative<Fault>(*message)) {
-        take_fault(std::get<Fault>(*message));
-      } else if (message) {
-        gather(*std::move(message), race, children);
+  std::optional<RangeSet> not_inherited;
+  const auto ask_flags = [&] {
+    const auto thread = not_inherited ? std::nullopt : process_.any_thread();
+    if (thread) {
+      not_inherited.emplace();
+      for (const Range range : ranges_not_inherited(*thread)) {
+        not_inherited->append(range);
       }
-    });
-    race.look(map_, process_.uffd());
-  } while (process_.layout_is_changing());
-  const bool forked = !children.empty();
-  apply_race(race, std::move(children));
-  if (forked) {
-    forks_.wait_until_barrier_clears();
+    }
+    return not_inherited.value_or(RangeSet());
+  };
+  for (ForkHandler::Child& child : round.children) {
+    child.map.emplace(inherit(map_, outcome, table, child.table, ask_flags));
   }
-  // A thread that starts another race the moment it is let go would leave no time to serve faults.
-  stop.linger(races_in_a_row_++ * kLingerStep + (fault_queue_.empty() ? 0us : kTimeToServe));
-  last_race_ = monotonic_now();
+  const bool rests_on_markers =
+      outcome.rests_on_markers() ||
+      (!round.children.empty() && (has_unmarked_pages() || !outcome.moves().empty()));
+  if (rests_on_markers && process_.layout_is_changing()) {
+    return false;
+  }
+  if (!round.children.empty()) {
+    // They are about to share the slots of those pages, and the parent may exit at once.
+    evictions_.wait_until_all_read();
+    forks_.release(round.children);
+  }
+  for (const auto& [address, pages] : outcome.apply_to(map_)) {
+    discards_.note(address, pages * kPageSize);
+  }
+  if (outcome.moves().size() > 1) {
+    find_resident_pages(outcome);
+  }
+  trace(round.changes);
+  return true;
 }
 
-void LayoutTracker::gather(Message event, RaceEvidence& race, std::vector<Child>& children) {
-  auto* fork = std::get_if<Forked>(&event);
-  if (fork == nullptr) {
-    race.add(change_in(event));
-    return;
+// They have no markers, so the map may have put them in the wrong place, and never evict them.
+void LayoutTracker::find_resident_pages(const Outcome& outcome) {
+  const auto view = process_.lasting_view();
+  for (const Changes::Move& move : view ? outcome.moves() : std::vector<Changes::Move>()) {
+    view->scan(move.destination(), [&](Range run, Residence) { map_.note_mapped(run); });
   }
-  if (!children.empty()) {
-    forks_.release_child(children.back());  // The barrier cannot tell two forks apart.
-  }
-  children.push_back(forks_.receive_child(std::move(fork->child)));
-}
-
-void LayoutTracker::apply_race(RaceEvidence& race, std::vector<Child> children) {
-  for (const Range gone : race.first_unmapped(map_)) {
-    map_.forget(gone);
-    trace(Unmapped{gone});
-  }
-  const std::vector<Change> changes = race.confirmed(map_);
-  const auto unknown = race.pages_out_of_order(map_, false);
-  const auto unknown_to_children = children.empty() ? unknown : race.pages_out_of_order(map_, true);
-  const LayoutRace outcome(race.first_move(), changes, layout_of(process_.uffd()));
-  for (Child& child : children) {
-    PageMap map = map_.copy(kUserAddresses, 0);
-    // One that has been released may have changed its layout since.
-    outcome.apply_for_child(map,
-                            child.fork_barrier ? LayoutRace::Layout() : layout_of(child.faults));
-    map.lose(unknown_to_children);
-    add_child(std::move(child), std::move(map));
-  }
-  outcome.apply_to(map_);
-  if (!unknown.empty()) {
-    spdlog::warn(
-        "cannot tell in which order process {} changed its mappings, so {} cold pages are lost",
-        process_.pid(), unknown.size());
-  }
-  map_.lose(unknown);
-  if (const auto first_move = race.first_move()) {
-    trace(*first_move);
-  }
-  for (const Change& change : changes) {
-    trace(change);
-  }
-}
-
-void LayoutTracker::apply_in_doubt(Message event) {
-  evictions_.finish();
-  Doubt doubt{.pages = pages_at_stake(change_in(event))};
-  if (doubt.pages.empty() || !process_.any_thread()) {
-    apply(std::move(event), false);
-    return;
-  }
-  if (const auto* move = std::get_if<Remapped>(&event)) {
-    doubt.source = move->from.start;
-  }
-  spdlog::debug("{} pages of process {} are in doubt", doubt.pages.size(), process_.pid());
-  const Tracer::PtraceStop stop = process_.stop_threads();
-  doubt_ = std::move(doubt);
-  apply(std::move(event), false);
-  settle_race(std::nullopt);
-  doubt_ = {};
-}
-
-// Where the evicted pages are that the change concerns, before it and after.
-std::vector<uintptr_t> LayoutTracker::pages_at_stake(const Change& change) {
-  const auto* move = std::get_if<Remapped>(&change);
-  if (move == nullptr) {
-    return map_.pages_out(range_of(change));
-  }
-  std::vector<uintptr_t> pages = map_.pages_out(with_growth(move->destination()));
-  for (const uintptr_t page : map_.pages_out(move->from)) {
-    pages.insert(pages.end(), {page, page - move->from.start + move->to});
-  }
-  return pages;
 }
 
 void LayoutTracker::forget_unregistered(Range range) {
   evictions_.finish(range);
-  forget_unregistered_in(map_, range, process_.uffd());
-}
-
-void LayoutTracker::trace(const Change& change) {
-  if (const auto* move = std::get_if<Remapped>(&change)) {
-    trace_.note(Trace::Kind::kMovedFrom, process_.short_name(), move->from);
-    trace_.note(Trace::Kind::kMovedTo, process_.short_name(), move->destination());
-  } else {
-    trace_.note(Trace::Kind::kFreed, process_.short_name(), range_of(change));
+  const auto is_registered = [&](Range pages) {
+    return process_.uffd().state_of(pages) != Userfaultfd::State::kUnregistered;
+  };
+  for (const Range run : map_.pages_out(range)) {
+    for (uintptr_t page = run.start; page < run.end; page += kPageSize) {
+      // An mremap that begins during a question also makes the page seem absent. Its event stays
+      // unread while we are here, so asking again tells the two apart.
+      if (const Range one = Range::of_pages(page, 1); !is_registered(one) && !is_registered(one)) {
+        map_.forget(one);
+      }
+    }
   }
 }
 
-void LayoutTracker::add_child(Child child, PageMap map) {
-  if (!doubt_.source || child.fork_barrier || layout_of(child.faults)(*doubt_.source)) {
-    map.lose(doubt_.pages);
+void LayoutTracker::trace(const Changes& changes) {
+  for (const Changes::Move& move : changes.moves()) {
+    trace_.note(Trace::Kind::kMovedFrom, process_.short_name(), move.from);
+    trace_.note(Trace::Kind::kMovedTo, process_.short_name(), move.destination());
   }
-  forks_.add_child(std::move(child), std::move(map));
+  for (const Changes::Erasure& erasure : changes.erasures()) {
+    trace_.note(Trace::Kind::kFreed, process_.short_name(), erasure.range);
+  }
 }
 
 }  // namespace spillway::pager

@@ -1,21 +1,24 @@
 #pragma once
 
 #include "pager/pages/trace.h"
-#include "pager/spaces/changes.h"
 #include "pager/spaces/discards.h"
 #include "pager/spaces/fault_queue.h"
 #include "pager/spaces/fork_handler.h"
-#include "pager/spaces/race_evidence.h"
+#include "pager/spaces/hold.h"
+#include "pager/spaces/outcome.h"
+#include "pager/spaces/pending_evictions.h"
 
 namespace spillway::pager {
 
-// Applies the events of fork, mremap, munmap and madvise to one page map. Unless it says otherwise,
-// a method needs the LayoutLock exclusively.
-//
-// A thread queues its event after dropping the kernel's mmap lock, so the events of different
-// threads need not come in the order of their changes. An event is applied at once where the order
-// cannot matter. Otherwise it is a race: the process is stopped, every event under way is read, and
-// a LayoutRace works out what they did to the process and to each forked child.
+// Has `read_some` read messages until no event is on its way. The faults that it hands to its
+// argument are not served: their threads are woken at the end, and fault again.
+using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
+void read_until_settled(const ProcessHandle& process,
+                        const std::function<void(const FaultTaker&)>& read_some);
+
+// Keeps one page map true through fork, mremap, munmap and madvise. It reads events until none is
+// on its way, and then has the page table say what they did: see page_table.h. Unless it says
+// otherwise, a method needs the LayoutLock exclusively.
 class LayoutTracker {
  public:
   LayoutTracker(ProcessHandle& process, PageMap& map, PendingEvictions& evictions,
@@ -25,22 +28,15 @@ class LayoutTracker {
         evictions_(evictions),
         fault_queue_(fault_queue),
         trace_(trace),
-        forks_(process, map, evictions, std::move(sink)) {}
+        forks_(process, std::move(sink)) {}
 
-  // `expected` if a PendingCalls snapshot explains the event.
-  void apply(Message event, bool expected);
-  // For a change that may have come before a fork that is under way, or after it.
-  void apply_in_doubt(Message event);
-  // `first` is an event that has been read already. `vacancies` are as for RaceEvidence.
-  void settle_race(std::optional<Message> first, std::vector<Range> vacancies = {});
-  Instant last_race() const { return last_race_; }
+  // If so, no event may be read but by follow(). It is enough that ioctls are paused.
+  bool has_unmarked_pages() const { return map_.has_unmarked() || !evictions_.empty(); }
+  // `first` is an event that has been read already.
+  void follow(std::optional<Message> first);
   // The userfaultfd has been found to have no event left. It is enough to hold the lock for
   // reading.
-  void note_at_rest() { races_in_a_row_ = 0; }
-
-  // Whether the range has pages with slots, and the process has more than one thread.
-  bool order_matters(Range range);
-  bool has_pages_out(Range range);
+  void note_at_rest() { holds_in_a_row_ = 0; }
 
   // For mappings that are about to be registered: a page still noted there would come back in them.
   void forget_unregistered(Range range);
@@ -49,20 +45,22 @@ class LayoutTracker {
   Discards& discards() { return discards_; }
 
  private:
-  using Child = ForkHandler::Child;
-  // Pages that are lost to the children of the forks now under way.
-  struct Doubt {
-    std::vector<uintptr_t> pages;
-    std::optional<uintptr_t> source;  // Of a move. A child that lacks it is not in doubt.
+  // All that has been read since the layout was last at rest.
+  struct Round {
+    Changes changes;
+    std::deque<ForkHandler::Child> children;
+    std::optional<Hold> hold;
+    size_t events = 0;
+    bool has_faults = false;
   };
 
-  bool length_matters(const Remapped& move);
-  Range with_growth(Range destination);
-  void gather(Message event, RaceEvidence& race, std::vector<Child>& children);
-  void apply_race(RaceEvidence& race, std::vector<Child> children);
-  std::vector<uintptr_t> pages_at_stake(const Change& change);
-  void add_child(Child child, PageMap map);
-  void trace(const Change& change);
+  bool has_forks(const Round& round) const;
+  void hold(Round& round);
+  void read_one(Round& round, const FaultTaker& take_fault);
+  void gather(Message event, bool precedes_forks, Round& round);
+  bool try_to_apply(Round& round);
+  void find_resident_pages(const Outcome& outcome);
+  void trace(const Changes& changes);
 
   ProcessHandle& process_;
   PageMap& map_;
@@ -72,9 +70,8 @@ class LayoutTracker {
   ForkHandler forks_;
 
   Discards discards_;
-  Doubt doubt_;
-  Instant last_race_{};
-  int races_in_a_row_ = 0;  // Since the layout was last seen at rest.
+  Instant last_hold_{};
+  int holds_in_a_row_ = 0;  // Since the layout was last seen at rest.
 };
 
 }  // namespace spillway::pager

@@ -29,17 +29,19 @@ std::vector<std::pair<uintptr_t, Region*>> PageMap::regions_from(uintptr_t addre
   return found;
 }
 
-void PageMap::note_evicted(uintptr_t base, Region& region, const PageSet& pages,
-                           Region::SlotOfPage& slots) {
-  region.note_evicted(pages, slots);
-  const std::lock_guard lock(with_pages_out_mutex_);
-  with_pages_out_.insert(base);
+void PageMap::set_unmarked(uintptr_t base, Region& region, const PageSet& pages) {
+  region.set_unmarked(pages);
+  const std::lock_guard lock(with_unmarked_mutex_);
+  if (pages.empty()) {
+    with_unmarked_.erase(base);
+  } else {
+    with_unmarked_.insert(base);
+  }
 }
 
-bool PageMap::has_slots(Range range) {
-  return !range.empty() &&
-         std::any_of(regions_.lower_bound(region_of(range.start)), regions_.lower_bound(range.end),
-                     [](const auto& entry) { return entry.second.has_slots(); });
+bool PageMap::has_unmarked() const {
+  const std::lock_guard lock(with_unmarked_mutex_);
+  return !with_unmarked_.empty();
 }
 
 bool PageMap::has_pages_out(Range range) {
@@ -50,39 +52,50 @@ bool PageMap::has_pages_out(Range range) {
   return found;
 }
 
-std::optional<uintptr_t> PageMap::next_page_out(uintptr_t from) {
-  for (auto next = with_pages_out_.lower_bound(region_of(from)); next != with_pages_out_.end();) {
-    const uintptr_t base = *next;
-    const auto found = regions_.find(base);
-    const PageSet out = found == regions_.end() ? PageSet() : found->second.out();
-    if (const size_t page = out.next(from > base ? index_in_region(from) : 0);
-        page < kRegionPages) {
-      return base + page * kPageSize;
-    }
-    next = out.empty() ? with_pages_out_.erase(next) : std::next(next);
+RangeSet PageMap::pages_out(const RangeSet& among) {
+  RangeSet pages;
+  for (const Range range : among) {
+    for_each(range, [&](uintptr_t base, const Region& region) {
+      (region.out() & PageSet::within(base, range)).for_each_run(base, [&](Range run) {
+        pages.append(run);
+      });
+    });
   }
-  return std::nullopt;
+  return pages;
 }
 
-std::vector<uintptr_t> PageMap::pages_out(Range range) {
-  std::vector<uintptr_t> pages;
+RangeSet PageMap::resident(Range range) {
+  RangeSet pages;
   for_each(range, [&](uintptr_t base, const Region& region) {
-    (region.out() & PageSet::within(base, range)).for_each([&](size_t page) {
-      pages.push_back(base + page * kPageSize);
-    });
+    region.resident().for_each_run(base, [&](Range run) { pages.append(run & range); });
   });
   return pages;
 }
 
-void PageMap::forget(Range range) {
-  auto next = regions_.lower_bound(region_of(range.start));
-  while (next != regions_.end() && next->first < range.end) {
-    next->second.forget(PageSet::within(next->first, range));
-    if (next->second.is_empty()) {
-      with_pages_out_.erase(next->first);
-      next = regions_.erase(next);
-    } else {
-      ++next;
+RangeSet PageMap::unmarked() {
+  RangeSet pages;
+  for (const uintptr_t base : std::exchange(with_unmarked_, {})) {
+    if (const Region* region = find(base); region != nullptr && !region->unmarked().empty()) {
+      region->unmarked().for_each_run(base, [&](Range run) { pages.append(run); });
+      with_unmarked_.insert(base);
+    }
+  }
+  return pages;
+}
+
+void PageMap::note_mapped(Range range) {
+  const Instant now = monotonic_now();
+  for (uintptr_t base = region_of(range.start); base < range.end; base += kRegionBytes) {
+    find_or_add(base, now).note_mapped(PageSet::within(base, range));
+  }
+}
+
+void PageMap::forget(const RangeSet& pages) {
+  for (const Range range : pages) {
+    auto next = regions_.lower_bound(region_of(range.start));
+    while (next != regions_.end() && next->first < range.end) {
+      next->second.forget(PageSet::within(next->first, range));
+      next = next->second.is_empty() ? regions_.erase(next) : std::next(next);
     }
   }
 }
@@ -106,7 +119,9 @@ PageMap PageMap::copy(Range from, uintptr_t to) {
       if (target == nullptr || index_in_region(address) == 0) {
         target = &result.find_or_add(address, {});
         target->heat = region.heat;
-        result.with_pages_out_.insert(region_of(address));
+        if (!region.unmarked().empty()) {
+          result.with_unmarked_.insert(region_of(address));
+        }
       }
       target->copy_page(index_in_region(address), region, page);
     });
@@ -120,17 +135,10 @@ void PageMap::move(Range from, uintptr_t to) {
   paste({to, to + from.bytes()}, std::move(pages));
 }
 
-void PageMap::lose(std::span<const uintptr_t> pages) {
-  for (const uintptr_t page : pages) {
-    find_or_add(page, {}).lose(PageSet::only(index_in_region(page)));
-    with_pages_out_.insert(region_of(page));
-  }
-}
-
 void PageMap::paste(Range range, PageMap copy) {
   forget(range);
   regions_.merge(copy.regions_);
-  with_pages_out_.merge(copy.with_pages_out_);
+  with_unmarked_.merge(copy.with_unmarked_);
   // What is left are the ends, which share a region with a neighbour.
   for (const auto& [base, piece] : copy.regions_) {
     Region& region = regions_.at(base);

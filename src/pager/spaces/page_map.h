@@ -4,6 +4,7 @@
 #include <set>
 #include <shared_mutex>
 
+#include "pager/spaces/range_set.h"
 #include "pager/spaces/region.h"
 
 namespace spillway::pager {
@@ -16,16 +17,17 @@ class PageMap {
   PageMap(PageMap&& other) noexcept
       : slots_(other.slots_),
         regions_(std::move(other.regions_)),
-        with_pages_out_(std::move(other.with_pages_out_)) {}
+        with_unmarked_(std::move(other.with_unmarked_)) {}
 
   // These need the LayoutLock shared, and a region stays valid for as long as that is held.
   Region* find(uintptr_t address);
   Region& find_or_add(uintptr_t address, Instant now);
   // Up to so many, in order, from the one that holds the address or else the next.
   std::vector<std::pair<uintptr_t, Region*>> regions_from(uintptr_t address, size_t most);
-  // Region::note_evicted(), for one of this map's regions, which must be locked.
-  void note_evicted(uintptr_t base, Region& region, const PageSet& pages,
-                    Region::SlotOfPage& slots);
+  // Region::set_unmarked(), for one of this map's regions, which must be locked.
+  void set_unmarked(uintptr_t base, Region& region, const PageSet& pages);
+  // It may be true for longer than it need be, until the next call of unmarked().
+  bool has_unmarked() const;
 
   // The rest need it exclusively.
 
@@ -36,13 +38,14 @@ class PageMap {
       visit(next->first, next->second);
     }
   }
-  bool has_slots(Range range);
   bool has_pages_out(Range range);
-  std::vector<uintptr_t> pages_out(Range range);
-  std::optional<uintptr_t> next_page_out(uintptr_t from);
+  RangeSet pages_out(const RangeSet& among);
+  RangeSet resident(Range range);
+  RangeSet unmarked();
 
-  // The range has been unmapped.
-  void forget(Range range);
+  void note_mapped(Range range);
+  // These have been unmapped.
+  void forget(const RangeSet& pages);
   // The range stays mapped, but reads as zeros from now on. Returns how many pages were resident.
   size_t discard(Range range);
 
@@ -52,16 +55,12 @@ class PageMap {
   void paste(Range range, PageMap copy);
   void move(Range from, uintptr_t to);
 
-  // What these pages hold is not known, so from now on they are out, and have no copy.
-  void lose(std::span<const uintptr_t> pages);
-
  private:
   Slots& slots_;
   std::shared_mutex tree_mutex_;  // Lets a region be added while others are looked up.
   std::map<uintptr_t, Region> regions_;
-  // So that no change of layout walks all regions. It also has some that have lost their pages out.
-  SpinMutex with_pages_out_mutex_;
-  std::set<uintptr_t> with_pages_out_;
+  mutable SpinMutex with_unmarked_mutex_;
+  std::set<uintptr_t> with_unmarked_;  // So that no change of layout walks all regions.
 };
 
 }  // namespace spillway::pager

@@ -14,7 +14,7 @@ class PagedSpace {
       : process_(cgroup, tracer, reader, std::move(handles)),
         map_(std::move(map)),
         layout_(process_, map_, evictions_, fault_queue_, trace, std::move(on_child)),
-        reader_(process_, lock_, map_, evictions_, fault_queue_, layout_) {}
+        reader_(process_, lock_, fault_queue_, layout_) {}
 
   ProcessHandle& process() { return process_; }
   const ProcessHandle& process() const { return process_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/clock.h"
 #include "pager/pages/page_set.h"
 
 namespace spillway::pager {
@@ -19,17 +20,6 @@ void PendingEvictions::finish(Range concerning) {
     }
     return concerned;
   });
-}
-
-void PendingEvictions::finish_unmapped(const ProcessHandle& process) {
-  std::vector<Range> unmapped;
-  for (const Batch& batch : batches_) {
-    std::ranges::copy_if(batch.runs, std::back_inserter(unmapped),
-                         [&](Range run) { return !process.is_surely_registered(run); });
-  }
-  for (const Range run : unmapped) {
-    finish(run);
-  }
 }
 
 void PendingEvictions::wait_until_all_read() const {

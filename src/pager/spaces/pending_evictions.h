@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "pager/spaces/process_handle.h"
+#include "container/range.h"
 
 namespace spillway::pager {
 
@@ -19,9 +19,6 @@ class PendingEvictions {
   // of them. It runs once, as soon as anybody needs the map to be right about that region.
   void begin(std::span<const Range> runs, std::function<void()> record);
   void finish(Range concerning = kUserAddresses);
-  // Finishes the batches whose mappings have gone, and no others: a page that fails its reference
-  // check can be moved back only while its batch is pending.
-  void finish_unmapped(const ProcessHandle& process);
   bool empty() const { return batches_.empty(); }
 
   // These need no lock. They count the batches whose pages are on the map as out, but exist only

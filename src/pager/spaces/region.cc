@@ -36,6 +36,7 @@ void Region::note_arrived(const PageSet& pages, bool keep_slots) {
 void Region::note_evicted(const PageSet& pages, SlotOfPage& slots) {
   pages.for_each([&](size_t page) { slots[page] = exchange_slot(page, slots[page]); });
   out_ |= pages;
+  unmarked_ -= pages;
   resident_ -= pages;
 }
 
@@ -98,6 +99,7 @@ void Region::copy_page(size_t page, const Region& from, size_t from_page) {
   }
   if (from.out_.has(from_page)) {
     out_.add(page);
+    from.unmarked_.has(from_page) ? unmarked_.add(page) : unmarked_.remove(page);
     slots_.share(std::array{from.slot(from_page)});
     exchange_slot(page, from.slot(from_page));
   }

@@ -49,6 +49,9 @@ class Region {
   // The program has discarded these, but the kernel may not have acted yet. Evicting one now could
   // bring its old contents back later, in place of zeros.
   const PageSet& discard_pending() const { return discard_pending_; }
+  // Out, but with no marker in the page table yet: see page_table.h.
+  PageSet unmarked() const { return unmarked_ & out_; }
+  void set_unmarked(const PageSet& pages) { unmarked_ = pages; }
   // Out, and no transfer has claimed them.
   PageSet unclaimed() const { return out_ - arriving_; }
   bool is_empty() const { return (out_ | arriving_ | resident_ | discard_pending_).empty(); }
@@ -97,6 +100,7 @@ class Region {
   SpinMutex mutex_;
   Slots& slots_;
   PageSet out_;
+  PageSet unmarked_;
   PageSet arriving_;
   PageSet resident_;
   PageSet discard_pending_;

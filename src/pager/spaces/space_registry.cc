@@ -1,6 +1,5 @@
 #include "pager/spaces/space_registry.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -15,9 +14,6 @@ namespace {
 
 // A level-triggered source would wake a second thread for each fault, at the first one's expense.
 constexpr uint32_t kNewMessages = EPOLLIN | EPOLLET;
-constexpr Duration kChildPollInterval = 1ms;
-constexpr Duration kParentPatience = 100ms;
-constexpr int kMostMisses = 100;
 
 void listen_to(const Fd& epoll, const Fd& source, uint32_t events) {
   epoll_event interest{.events = events, .data = {.fd = source.get()}};
@@ -28,30 +24,6 @@ void listen_to(const Fd& epoll, const Fd& source, uint32_t events) {
       spdlog::warn("a process waits until there is room under fs.epoll.max_user_watches");
     }
   }
-}
-
-bool name_waits_for_memory(const PagedSpace& space) {
-  return !space.process().named() &&
-         space.process().uffd().state_of(Range::of_pages(space.process().name_page(), 1)) ==
-             Userfaultfd::State::kRegistered;
-}
-
-// MADV_WIPEONFORK sends no event, and the parent's flags may have changed since the copy. The
-// child's have not, if it has yet to run.
-Status forget_what_was_wiped(PageMap& map, std::optional<pid_t> child, const ChildGate& gate) {
-  if (!child) {
-    return failure("it was not found");
-  }
-  TRY_ASSIGN(const std::vector<Range> wiped, ranges_wiped_on_fork(*child));
-  TRY(gate.has_stopped(*child));
-  for (const Range range : wiped) {
-    map.forget(range);
-  }
-  return {};
-}
-
-bool is_over(const std::future<void>& new_child) {
-  return new_child.wait_for(0s) == std::future_status::ready;
 }
 
 }  // namespace
@@ -70,11 +42,6 @@ SpaceRegistry::SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots,
   listen_to(epoll_, wakeup_, EPOLLIN);
 }
 
-SpaceRegistry::~SpaceRegistry() {
-  ending_ = true;
-  new_children_.clear();
-}
-
 Result<std::shared_ptr<FdKeepAlive>> SpaceRegistry::keep_alive() {
   const std::unique_lock lock(mutex_);
   if (!keep_alive_) {
@@ -87,7 +54,7 @@ SpaceRegistry::Pointer SpaceRegistry::make(UffdHandles handles, PageMap map) {
   await_spare_descriptors(kSpareDescriptors);
   return std::make_shared<PagedSpace>(cgroup_, tracer_, trace_, reader_, std::move(handles),
                                       std::move(map),
-                                      std::bind_front(&SpaceRegistry::add_and_count_child, this));
+                                      std::bind_front(&SpaceRegistry::add_child, this));
 }
 
 SpaceRegistry::Pointer SpaceRegistry::add_new(UffdHandles handles) {
@@ -103,70 +70,11 @@ void SpaceRegistry::add(Pointer space) {
   listen_to(epoll_, source, kNewMessages);
 }
 
-void SpaceRegistry::add_and_count_child(UffdHandles handles, PageMap map,
-                                        std::optional<ChildGate> gate) {
+void SpaceRegistry::add_child(UffdHandles handles, PageMap map) {
   const bool has_pages_out = map.has_pages_out(kUserAddresses);
-  add_child(std::move(handles), std::move(map), std::move(gate));
+  add(make(std::move(handles), std::move(map)));
   forks_with_pages_out_ += has_pages_out ? 1 : 0;
   ++forks_;
-}
-
-// The rest of the fork may need the pager, so each child is awaited on a thread of its own.
-void SpaceRegistry::add_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate) {
-  Pointer space = make(std::move(handles), std::move(map));
-  if (!gate) {
-    add(std::move(space));
-    return;
-  }
-  auto deliver = [this, space = std::move(space), gate = *std::move(gate)]() mutable {
-    ::pthread_setname_np(::pthread_self(), "new-child");
-    const Pointer child = std::move(space);
-    ChildGate closed = std::move(gate);
-    const auto thread = await_first_thread(*child, closed);
-    if (ending_ || child->process().gone()) {
-      return;
-    }
-    if (const Status told = forget_what_was_wiped(child->map(), thread, closed); !told) {
-      spdlog::warn("a forked child loses its cold pages, as the fork may have wiped some: {}",
-                   told.error().message);
-      child->map().lose(child->map().pages_out(kUserAddresses));
-    }
-    closed.open(child->process().uffd());
-    add(child);
-  };
-  auto delivery = std::async(std::launch::async, std::move(deliver));
-  const std::unique_lock lock(mutex_);
-  std::erase_if(new_children_, is_over);
-  new_children_.push_back(std::move(delivery));
-}
-
-std::optional<pid_t> SpaceRegistry::await_first_thread(PagedSpace& space,
-                                                       const ChildGate& gate) const {
-  const Instant start = monotonic_now();
-  pollfd at_gate{space.process().uffd().fd().get(), POLLIN};
-  for (int misses = 0; !ending_ && !space.process().gone() && misses < kMostMisses;) {
-    // A child in a FreezerCgroup takes no fault.
-    const bool born = ::poll(&at_gate, 1, kChildPollInterval / 1ms) > 0;
-    const bool late = monotonic_now() - start > kParentPatience;
-    // It may have been put into another cgroup straight away.
-    if (space.process().find_pid() ||
-        ((misses > 0 || late) && space.process().find_pid_among(all_processes()))) {
-      return live_thread_of(space.process().pid());
-    }
-    if (late && !space.process().named()) {
-      gate.release_parents();
-    }
-    if (born || (late && !space.process().named())) {
-      misses += name_waits_for_memory(space) ? 0 : 1;  // The child waits for memory too.
-      std::this_thread::sleep_for(kChildPollInterval);
-    }
-  }
-  return std::nullopt;
-}
-
-size_t SpaceRegistry::unlisted_children() const {
-  const std::shared_lock lock(mutex_);
-  return new_children_.size() - std::ranges::count_if(new_children_, is_over);
 }
 
 std::vector<SpaceRegistry::Pointer> SpaceRegistry::all() const {
@@ -181,8 +89,7 @@ std::vector<SpaceRegistry::Pointer> SpaceRegistry::all() const {
 
 bool SpaceRegistry::have_all_ended() const {
   const uint64_t forks_before = forks_;
-  return unlisted_children() == 0 && std::ranges::all_of(all(), &PagedSpace::has_ended) &&
-         forks_ == forks_before;
+  return std::ranges::all_of(all(), &PagedSpace::has_ended) && forks_ == forks_before;
 }
 
 std::vector<pid_t> SpaceRegistry::processes() const {

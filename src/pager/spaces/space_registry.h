@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <future>
 #include <map>
 #include <shared_mutex>
 
@@ -22,15 +21,12 @@ class SpaceRegistry {
 
   SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
                 ProcessHandle::MessageReader reader);
-  ~SpaceRegistry();
 
   // One for the whole container, made when it is first asked for.
   Result<std::shared_ptr<FdKeepAlive>> keep_alive();
 
   // For a process that has no evicted pages. Forked children are added as their events are read.
   Pointer add_new(UffdHandles handles);
-  // How many children have evicted pages and are not listed yet.
-  size_t unlisted_children() const;
   // While it is being looked through, a process on this list may hand its memory to a child that is
   // not, and exit. These counts show that: of all forks, and of those with pages out.
   std::vector<Pointer> all() const;
@@ -69,9 +65,7 @@ class SpaceRegistry {
  private:
   Pointer make(UffdHandles handles, PageMap map);
   void add(Pointer space);
-  void add_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate);
-  void add_and_count_child(UffdHandles handles, PageMap map, std::optional<ChildGate> gate);
-  std::optional<pid_t> await_first_thread(PagedSpace& space, const ChildGate& gate) const;
+  void add_child(UffdHandles handles, PageMap map);
 
   const Cgroup& cgroup_;
   Tracer& tracer_;
@@ -84,10 +78,8 @@ class SpaceRegistry {
 
   mutable std::shared_mutex mutex_;
   std::shared_ptr<FdKeepAlive> keep_alive_;
-  std::vector<std::future<void>> new_children_;
   std::map<int, Pointer> by_descriptor_;
   std::deque<Pointer> wakeup_targets_;
-  std::atomic<bool> ending_ = false;
   std::atomic<uint64_t> forks_ = 0;
   std::atomic<uint64_t> forks_with_pages_out_ = 0;
   std::atomic<uint64_t> dropped_ = 0;

@@ -21,9 +21,11 @@ struct UffdHandles {
   std::shared_ptr<FdKeepAlive> keep_alive;
 
   Range fork_barrier_page() const { return Range::of_pages(name_page + kPageSize, 1); }
+  // Registered only while ForkHandler tells children apart.
+  Range tag_page() const { return Range::of_pages(name_page + 2 * kPageSize, 1); }
   // See core_warning.h.
   Range warning_page() const { return Range::of_pages(name_page - kPageSize, 1); }
-  Range pages() const { return Range::of_pages(name_page, 2); }
+  Range pages() const { return Range::of_pages(name_page, 3); }
 };
 
 // What the pager gains by attaching to a process, and needs in order to evict from it.

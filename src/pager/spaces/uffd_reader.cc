@@ -1,7 +1,6 @@
 #include "pager/spaces/uffd_reader.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "container/memory/spinning_threads.h"
 
@@ -9,13 +8,6 @@ namespace spillway::pager {
 namespace {
 
 using Fault = Userfaultfd::Fault;
-
-constexpr Duration kCallerPatience = 200us;
-constexpr Duration kCallerPatienceAmidFaults = 10ms;
-constexpr Duration kQuickestChange = 3us;
-constexpr int kMostQuestions = 3;
-constexpr Duration kRunOfRaces = 3ms;
-constexpr Duration kPauseBetweenRaces = 300us;
 
 }  // namespace
 
@@ -58,7 +50,7 @@ void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
       return;
     }
     lock_.pause_ioctls();
-    read_queued([&](const Fault& fault) {
+    read_one([&](const Fault& fault) {
       if (std::ranges::count(seen, fault) > 0) {
         repeated = true;
       } else {
@@ -71,92 +63,22 @@ void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
 }
 
 void UffdReader::settle_layout() {
-  read_until_settled(process_, [this](const FaultTaker& take_fault) { read_queued(take_fault); });
+  read_until_settled(process_, [this](const FaultTaker& take_fault) { read_one(take_fault); });
   layout_.note_at_rest();
 }
 
-// For when a message has just been seen. It may not read them all.
-void UffdReader::read_queued(const FaultTaker& take_fault) {
-  // If no event is on its way, the message is a fault, unless that is withdrawn and a change is
-  // made before we read. There is time for both only if we are preempted, and then we ask again.
-  for (int tries = 1; true; ++tries) {
-    const Instant asked_at = monotonic_now();
-    if (process_.layout_is_changing()) {
-      break;
-    }
-    if (monotonic_now() - asked_at < kQuickestChange || tries == kMostQuestions) {
-      read_one({}, take_fault);
-      return;
-    }
+// For when a message has just been seen. If it is an event, all that follow are read too.
+void UffdReader::read_one(const FaultTaker& take_fault) {
+  if (layout_.has_unmarked_pages() && process_.layout_is_changing()) {
+    lock_.upgrade();
+    layout_.follow(std::nullopt);
+  } else if (auto message = process_.read_message();
+             message && std::holds_alternative<Fault>(*message)) {
+    take_fault(std::get<Fault>(*message));
+  } else if (message) {
+    lock_.upgrade();
+    layout_.follow(std::move(message));
   }
-  // Do not read until some thread is found asleep in a layout call: the read could bring an event
-  // that no snapshot has seen. No fault could be served before the layout is at rest anyway.
-  lock_.upgrade();
-  std::optional<Tracer::PtraceStop> stop;
-  const Instant start = monotonic_now();
-  while (!read_if_expected(stop.has_value(), take_fault) && process_.layout_is_changing() &&
-         process_.uffd().has_message()) {
-    // An event from process_madvise(), an io_uring or another process has no such thread. It is
-    // read with the process stopped, so that no fork can begin meanwhile and leave its order in
-    // doubt.
-    if (monotonic_now() - start >
-        (process_.uffd().has_faults() ? kCallerPatienceAmidFaults : kCallerPatience)) {
-      stop.emplace(process_.stop_threads());
-    } else {
-      std::this_thread::yield();
-    }
-  }
-}
-
-bool UffdReader::read_if_expected(bool or_else_anyway, const FaultTaker& take_fault) {
-  // The fork barrier is asked last, so that the calls in the snapshot precede any fork that it does
-  // not show.
-  const bool was_forking = process_.fork_is_under_way();
-  const PendingCalls pending = was_forking ? PendingCalls() : inspector_.snapshot();
-  if ((was_forking || process_.fork_is_under_way()) && layout_.order_matters(kUserAddresses)) {
-    layout_.settle_race(std::nullopt);
-  } else if (pending.is_race) {
-    // In a run of races, the other threads would else have no time to run, nor to be served, since
-    // a ptrace stop withdraws their faults.
-    if (monotonic_now() - layout_.last_race() < kRunOfRaces) {
-      std::this_thread::sleep_for(kPauseBetweenRaces);
-    }
-    // A fault can be withdrawn, and an event come in its place.
-    while (pending.unmapped.empty() && process_.uffd().has_faults() &&
-           read_one({}, take_fault) == Reading::kFault) {
-    }
-    layout_.settle_race(std::nullopt);
-  } else if (pending.events > 0 || or_else_anyway) {
-    // All at once, since reading one hides the threads of the others for a while.
-    for (size_t left = std::max<size_t>(pending.events, 1); left > 0;) {
-      const Reading reading = read_one(pending, take_fault);
-      left = reading == Reading::kFault ? left : reading == Reading::kExpected ? left - 1 : 0;
-    }
-  } else {
-    return false;
-  }
-  return true;
-}
-
-UffdReader::Reading UffdReader::read_one(const PendingCalls& pending,
-                                         const FaultTaker& take_fault) {
-  auto message = process_.read_message();
-  if (!message) {
-    return Reading::kOther;
-  }
-  if (const auto* fault = std::get_if<Userfaultfd::Fault>(&*message)) {
-    take_fault(*fault);
-    return Reading::kFault;
-  }
-  lock_.upgrade();
-  const bool expected = pending.explains(*message);
-  const bool moves = std::holds_alternative<Remapped>(*message);
-  if (expected || !is_change(*message) || !process_.fork_is_under_way()) {
-    layout_.apply(*std::move(message), expected);
-  } else {
-    layout_.apply_in_doubt(*std::move(message));
-  }
-  return expected && !moves ? Reading::kExpected : Reading::kOther;
 }
 
 }  // namespace spillway::pager

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pager/spaces/layout_lock.h"
-#include "pager/spaces/pending_calls.h"
+#include "pager/spaces/layout_tracker.h"
 
 namespace spillway::pager {
 
@@ -10,13 +10,9 @@ namespace spillway::pager {
 // the LayoutLock. Thread-safe.
 class UffdReader {
  public:
-  UffdReader(ProcessHandle& process, LayoutLock& lock, PageMap& map, PendingEvictions& evictions,
-             FaultQueue& fault_queue, LayoutTracker& layout)
-      : process_(process),
-        lock_(lock),
-        fault_queue_(fault_queue),
-        layout_(layout),
-        inspector_(process, map, evictions, layout) {}
+  UffdReader(ProcessHandle& process, LayoutLock& lock, FaultQueue& fault_queue,
+             LayoutTracker& layout)
+      : process_(process), lock_(lock), fault_queue_(fault_queue), layout_(layout) {}
 
   // Call these without the lock.
   void read_all();
@@ -32,19 +28,14 @@ class UffdReader {
   void settle_layout();
 
  private:
-  enum class Reading : uint8_t { kFault, kExpected, kOther };
-
   void read_until(const std::function<bool()>& satisfied);
   void read_while_alone(const std::function<bool()>& satisfied);
-  void read_queued(const FaultTaker& take_fault);
-  bool read_if_expected(bool or_else_anyway, const FaultTaker& take_fault);
-  Reading read_one(const PendingCalls& pending, const FaultTaker& take_fault);
+  void read_one(const FaultTaker& take_fault);
 
   ProcessHandle& process_;
   LayoutLock& lock_;
   FaultQueue& fault_queue_;
   LayoutTracker& layout_;
-  CallInspector inspector_;
   std::atomic<Instant> emptied_at_{};
 };
 

@@ -11,8 +11,8 @@
 extern "C" int open(const char* path, int flags, int mode) {
   constexpr useconds_t kStall = 20'000;
   const std::string_view name = path;
-  if (name.ends_with("/cgroup.procs") && name.find("freezer") == name.npos &&
-      (flags & O_ACCMODE) == O_RDONLY && access(getenv("STALL_TRIGGER"), F_OK) == 0) {
+  if (name.ends_with("/cgroup.procs") && (flags & O_ACCMODE) == O_RDONLY &&
+      access(getenv("STALL_TRIGGER"), F_OK) == 0) {
     usleep(kStall);
   }
   return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));

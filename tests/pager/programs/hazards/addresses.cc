@@ -196,7 +196,7 @@ HAZARD(fork_straight_after_mremap_dontunmap) {
 }
 
 // Raw forks, because the C library lets only one thread fork at a time. The mappings never rest,
-// and every child must find them whole wherever they are, unless it is told that a page is lost.
+// and every child must find them whole wherever they are.
 HAZARD(forks_race_each_other_and_remaps) {
   constexpr size_t kForkers = 3;
   constexpr size_t kChildrenEach = 40;
@@ -216,7 +216,6 @@ HAZARD(forks_race_each_other_and_remaps) {
       const pid_t child = SYS(_Fork());
       if (child == 0) {
         check_a_sample(steady, round);
-        signal(SIGBUS, [](int) { _exit(0); });
         pages.now_at(msync(first, kPage, MS_ASYNC) == 0 ? first : second, pages.count());
         check_a_sample(pages, round);
         _exit(0);
@@ -260,7 +259,6 @@ HAZARD(fork_during_mremap_dontunmap) {
   });
   for (size_t round = 0; round < kChildren; ++round) {
     join_child(in_child([&] {
-      signal(SIGBUS, [](int) { _exit(0); });
       const bool at_first = !mismatch(first, pages.tag(0));
       pages.now_at(at_first ? first : second, pages.count());
       other.now_at(at_first ? second : first, other.count());

@@ -32,9 +32,6 @@ void press_on_memory();
 // Writes these mapped pages, and then others until all of these are out, or failing that, half.
 Pages wholly_cold(void* base, size_t count);
 
-// From now on a page that is called lost is a pass.
-void accept_sigbus();
-
 // Replaces this process with one that runs the named hazard under the same limit.
 [[noreturn]] void exec_hazard(const char* name);
 

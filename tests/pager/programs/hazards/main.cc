@@ -74,10 +74,6 @@ Pages wholly_cold(void* base, size_t count) {
   return pages;
 }
 
-void accept_sigbus() {
-  signal(SIGBUS, [](int) { _exit(0); });
-}
-
 void exec_hazard(const char* name) {
   execl("/proc/self/exe", "hazards", name, limit_mib, nullptr);
   fail(fmt::format("exec: {}", std::strerror(errno)));

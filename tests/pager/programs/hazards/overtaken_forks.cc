@@ -80,7 +80,6 @@ HAZARD(discard_overtakes_fork) {
   signal(SIGALRM, [](int) {
     child = SYS(_Fork());
     if (child == 0) {
-      accept_sigbus();
       pages.check_all();
       _exit(0);
     }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <malloc.h>
-#include <setjmp.h>
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -33,22 +32,6 @@ bool fail_to_map_over(void* start, size_t bytes) {
   SYS(setrlimit(RLIMIT_AS, &limit));
   EXPECT(result == MAP_FAILED, "the call was meant to fail");
   return msync(start, bytes, MS_ASYNC) == 0;
-}
-
-void check_unless_lost(const Pages& pages, size_t index) {
-  static sigjmp_buf lost;
-  signal(SIGBUS, [](int) { siglongjmp(lost, 1); });
-  if (sigsetjmp(lost, 1) == 0) {
-    pages.check(index);
-  }
-  signal(SIGBUS, SIG_DFL);
-}
-
-// A page may be called lost, but that excuses no other.
-void check_all_but_the_lost(const Pages& pages) {
-  for (size_t i = 0; i < pages.count(); ++i) {
-    check_unless_lost(pages, i);
-  }
 }
 
 // Keeps the pager registering new mappings while `step` runs again and again, until it is false.
@@ -112,17 +95,13 @@ HAZARD(fail_to_map_then_merge) {
   const Pages pages = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
   if (fail_to_map_over(pages.at(kColdPages / 2), pages.bytes() / 2)) {
     SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
-    check_all_but_the_lost(pages);
+    pages.check_all();
   }
 }
 
 HAZARD(fail_to_map_while_another_thread_moves) {
   const bool puts_back = fail_to_map_over(Pages::map(1).at(0), kPage);
   Pages pages = wholly_cold(Pages::map(kColdPages).at(0), kColdPages);
-  if (!puts_back) {
-    fmt::print(stderr, "NOT TESTED: this kernel does not put the mappings back\n");
-    return;
-  }
   void* const target = Pages::map(kColdPages).at(0);
   const int call = SYS(open("/proc/thread-self/syscall", O_RDONLY));
   std::atomic<bool> watching = false;
@@ -137,11 +116,12 @@ HAZARD(fail_to_map_while_another_thread_moves) {
   });
   while (!watching) {
   }
-  fail_to_map_over(pages.at(0), pages.bytes());
+  // A kernel that does not put the mappings back would leave nothing to move.
+  fail_to_map_over(puts_back ? pages.at(0) : target, pages.bytes());
   failed = true;
   mover.join();
   pages.now_at(target, pages.count());
-  check_all_but_the_lost(pages);
+  pages.check_all();
 }
 
 HAZARD(fail_to_map_beside_new_mappings) {
@@ -208,7 +188,7 @@ HAZARD(moves_under_a_debugger) {
                             MREMAP_MAYMOVE | MREMAP_FIXED, pages.at(0) + 2 * pages.bytes())),
                  pages.count());
   }
-  check_all_but_the_lost(pages);
+  pages.check_all();
 }
 
 void resize_block(Pages& block, size_t count) {

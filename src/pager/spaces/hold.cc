@@ -1,0 +1,79 @@
+#include "pager/spaces/hold.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "container/procfs.h"
+
+namespace spillway::pager {
+namespace {
+
+// A thread that has changed the layout needs microseconds to queue its event and fall asleep. So
+// this waits until the thread sleeps, or has had far more of a processor than that.
+std::optional<SleepingCall> await_sleep(pid_t thread) {
+  constexpr uint64_t kAmpleTicks = 3;
+  std::optional<uint64_t> ticks_at_first;
+  for (;; std::this_thread::sleep_for(50us)) {
+    const auto call = sleeping_call(thread);
+    const auto stat = call ? std::nullopt : thread_stat(thread);
+    if (!stat) {
+      return call;
+    }
+    const uint64_t ticks = stat->user_ticks + stat->system_ticks;
+    ticks_at_first = ticks_at_first.value_or(ticks);
+    if (ticks >= *ticks_at_first + kAmpleTicks) {
+      return std::nullopt;
+    }
+  }
+}
+
+}  // namespace
+
+Hold::Hold(ProcessHandle& process) : process_(process) {
+  if (const auto thread = process.any_thread()) {
+    stop_.emplace(process.stop_threads());
+    loose_ = process.processes_sharing(*thread);
+    if (stop_->wait_until_begun()) {
+      std::erase(loose_, process.pid());
+    }
+  }
+}
+
+void Hold::after_move() {
+  if (stop_) {
+    stop_->include_newcomers();
+  }
+  note_loose_calls();
+}
+
+void Hold::note_loose_calls() {
+  note_calls_in(loose_);
+}
+
+bool Hold::was_mapped_over(Range range) {
+  note_calls_in(std::array{process_.pid()});
+  return std::ranges::count(mapped_over_, range) > 0;
+}
+
+void Hold::note_calls_in(std::span<const pid_t> processes) {
+  for (const pid_t process : processes) {
+    for (const pid_t thread : threads_of(process)) {
+      const auto call = await_sleep(thread);
+      if (call && call->number == SYS_mmap && (call->arguments[3] & MAP_FIXED) != 0) {
+        const uintptr_t start = call->arguments[0];
+        mapped_over_.push_back({start, start + round_up(call->arguments[1], kPageSize)});
+      }
+    }
+  }
+}
+
+void Hold::linger(Duration duration) const {
+  if (stop_) {
+    stop_->linger(duration);
+  }
+}
+
+}  // namespace spillway::pager

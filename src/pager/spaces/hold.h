@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "pager/spaces/process_handle.h"
+
+namespace spillway::pager {
+
+// Keeps the threads of an address space from making a second call while the events of their first
+// are read. Those that a debugger has, and those of another process in the same memory, stay loose.
+class Hold {
+ public:
+  explicit Hold(ProcessHandle& process);
+
+  bool is_complete() const { return loose_.empty(); }
+  // After the event of a move. No call that acts on its result can then be reported ahead of one
+  // that came before it.
+  void after_move();
+  // Before a read that may let a loose thread leave its call.
+  void note_loose_calls();
+  // Whether a thread has called mmap(MAP_FIXED) on the range, and been seen in that call.
+  bool was_mapped_over(Range range);
+  // Keeps the process stopped for this long, even if the hold ends sooner.
+  void linger(Duration duration) const;
+
+ private:
+  void note_calls_in(std::span<const pid_t> processes);
+
+  ProcessHandle& process_;
+  std::optional<Tracer::PtraceStop> stop_;  // Unless the process has gone.
+  std::vector<pid_t> loose_;                // Processes.
+  std::vector<Range> mapped_over_;
+};
+
+}  // namespace spillway::pager
