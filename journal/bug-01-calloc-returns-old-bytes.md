@@ -1,0 +1,62 @@
+# Bug 01: with no fault, `calloc` returned a freed block's bytes, or fresh memory raised `SIGBUS`
+
+Status: fixed. Found by: an outside review of b583d3d. It is also [the random model's failure](unexplained-failures.md#the-random-model-lost-pages).
+
+## Cause
+
+The kernel reports an unmapping even if the call goes on to fail, and reports the calls of different threads in any order. The pager
+[asked the threads](asking-before-reading.md) what they were doing, and looked at what was still registered. But it could register
+a new mapping while the old one's unmapping lay unread. It then took a page of the new one as proof that the unmapping had failed,
+and gave the new mapping the old one's cold pages. With no such page it could not tell, and called them lost.
+
+## Fix
+
+Each cold page has a marker in the page table: the entry that write-protects a missing page. An unmapping or `MADV_DONTNEED` destroys
+it, a failed call leaves it, a move takes it along, and a fork copies it unless the mapping is wiped. The pager reads events until none
+is on its way, and then keeps a cold page only where its marker is. A child has no process at that point, so its entries are probed with
+`UFFDIO_ZEROPAGE`, which refuses a marker and otherwise maps what the child should read anyway.
+
+The snapshots of threads' calls, the reading of their registers, the pages "in doubt", the gate and the frozen cgroup for a child, and
+every way of calling a private page lost after a change of layout are gone. That also ends bugs 7, 16, 25, 26, 53, 79 and 80.
+
+**A marker does not say whose it is.** So once cold pages have moved, the process is held until all events have been read. No call
+can then act on another's result, which fixes the order; the markers check it, and correct it if it does not fit. A thread that a
+debugger has cannot be held. The pager then waits until each such thread is asleep, so that an earlier move is queued ahead of any later one.
+
+**No call both takes a page away and leaves a marker.** These were judged by reading Linux 6.12, not built:
+
+| way | why not |
+|---|---|
+| Write-protect the page first | Only a file's page leaves a marker when it goes. |
+| Mark through the fork barrier, which an unread event does not hinder | It would mark whatever has taken the place. |
+| Keep writers out by holding the mapping lock for reading | The marking queues behind them. |
+| Stop the process for each eviction | Every stop disturbs calls, and a debugger prevents it. |
+| Notice it: the kernel refuses the marker exactly if a change has begun since the move | (chosen) |
+
+The map then notes the pages as unmarked, and the process is held before any event is read. They share the fate of a marked page in the
+same range or mapping, and otherwise follow the events. Two questions can be left when there is no such page. If the range is still
+registered, and a neighbour could have grown into it, the held threads show whether the call was an `mmap`, which then has failed. And
+the parent's flags show whether a fork has wiped them.
+
+## What the evidence does not cover
+
+We know of these by reasoning alone. Each needs several coincidences, and no test has met one:
+
+- Unmarked pages are all that a mapping has within 2 MiB, a fork copies it, and another thread changes its `MADV_WIPEONFORK` before it is
+  held. The child gets them as if that call had come first.
+- Unmarked pages are all the cold ones in the range of a `munmap` that fails, as on a seal, and their mapping begins below that range.
+  They count as unmapped.
+- `MREMAP_DONTUNMAP`, with no fixed address, lands where another thread has just moved or unmapped cold pages, that thread has yet to queue its event,
+  and the first acts on the new place before it is held. Two orders can then fit the same markers.
+
+## Cost
+
+One `UFFDIO_WRITEPROTECT` for each run that is evicted, and a read of `pagemap` for each change that concerns cold pages. A fork copies the
+markers. Moving cold pages now stops a process of one thread too, and so does any change that meets an eviction; unmapping cold pages no longer stops
+any. None of this was timed.
+
+## Tests
+
+- `Outcome.*` plays random calls and a fork on a model of the kernel, and demands every page in parent and child. The test that it replaces let a
+  child lose pages.
+- `expect_pass` now fails on any lost page, read or not, and in CI on `NOT TESTED`. No hazard of private memory accepts `SIGBUS`.
