@@ -108,6 +108,9 @@ class PageStore {
   // Whether the page has acknowledged contents (which may since have been lost).
   virtual bool holds(PageNumber page) const = 0;
 
+  // Whether page-outs are waiting because no donor or disk has room for them.
+  virtual bool lacks_room() const { return false; }
+
   // For the statistics: a program had to wait this long for a page-in. Thread-safe.
   virtual void note_wait(Duration /*wait*/) {}
 

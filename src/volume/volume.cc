@@ -79,6 +79,10 @@ class StripedVolume final : public Volume {
 
   void note_wait(Duration wait) override { waits_.record(wait); }
 
+  bool lacks_room() const override {
+    return parts_ && parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
+  }
+
   bool can_read(std::span<const PageNumber> pages) const override {
     return parts_->layout.directory().can_read(pages);
   }
@@ -170,7 +174,7 @@ class StripedVolume final : public Volume {
       parts_->layout.add_to(stats, time);
       stats.leased_bytes = parts_->links.leased_bytes();
       stats.donors = donors().size();
-      stats.waiting_for_room = parts_->page_outs.is_blocked() && parts_->placer.is_stuck();
+      stats.waiting_for_room = lacks_room();
     }
     return stats;
   }

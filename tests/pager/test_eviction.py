@@ -21,3 +21,34 @@ def play(contain, scene, **options):
                                    "pages_that_are_locked_on_fault_stay"])
 def test_mlockall_loses_nothing_and_holds(contain, scene):
     play(contain, scene)
+
+
+def test_protection_is_put_back_though_the_container_is_at_its_limit(contain):
+    play(contain, "read_only_pieces_beside_a_flood")
+
+
+def test_memory_stays_if_its_protection_could_not_be_put_back(contain):
+    play(contain, "executable_memory_cannot_be_made_again")
+
+
+def test_a_process_with_no_mapping_to_spare_is_paged(contain):
+    play(contain, "no_mapping_is_left")
+
+
+@pytest.mark.parametrize("scene", ["debugger_needs_memory", "debugger_comes_during_evictions"])
+def test_a_debugger_that_stops_the_helper_holds_up_no_other_process(contain, scene):
+    play(contain, scene)
+
+
+def test_pages_that_have_come_back_give_up_their_room_on_donors(contain):
+    """The scene has 80 MiB, of which at most 48 are out. There is room for 64, in two copies."""
+    play(contain, "pages_are_read_and_rewritten_at_random",
+         options=["--borrow-limit", "128M", "--disk-limit", "0"])
+
+
+@pytest.mark.idle
+@pytest.mark.xfail(reason="bug 44: a reference check waits for a stopped helper", strict=False)
+def test_nor_does_a_debugger_that_comes_during_a_reference_check(contain):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "beside_fuse", PROGRAMS / "scenes",
+                        "debugger_comes_during_evictions", LIMIT_MIB)
+    assert container.finish(seconds=20).status == 0

@@ -7,11 +7,14 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <csignal>
+
 #include "container/helper/helper_list.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
 #include "container/tracing/traced_threads.h"
+#include "os/pidfd.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -19,6 +22,7 @@ namespace {
 
 // Most lists take less than this, and going to sleep for one would double its time.
 constexpr Duration kYieldFor = 300us;
+constexpr Duration kBriefPatience = 1s;
 constexpr int kStopCheckMilliseconds = 10;
 
 }  // namespace
@@ -60,10 +64,16 @@ Range Helper::staging(size_t lane) const {
   return {start, start + kHugePageSize};
 }
 
-Status Helper::run(const List& list, const std::function<void()>& meanwhile) {
+Status Helper::run(const List& list, const std::function<void()>& meanwhile, Patience patience) {
   const std::lock_guard lock(mutex_);
   if (!thread_.lives()) {
     return Error{ESRCH, fmt::format("the helper {} has gone", id())};
+  }
+  if (patience == Patience::kBrief && is_held_up()) {
+    return Error{ETIMEDOUT, fmt::format("the helper {} is held up", id())};
+  }
+  if (overdue_) {
+    TRY(await_done(patience));
   }
   if (list.has_call_forbidden_by(inherited_filters_)) {
     return run_unfiltered(list, meanwhile);
@@ -78,7 +88,7 @@ Status Helper::run(const List& list, const std::function<void()>& meanwhile) {
   if (meanwhile) {
     meanwhile();
   }
-  return await_done();
+  return await_done(patience);
 }
 
 // The program's filter is for its own calls. It can be suspended only under ptrace, which is slow,
@@ -96,22 +106,37 @@ Status Helper::run_unfiltered(const List& list, const std::function<void()>& mea
   });
 }
 
-Status Helper::await_done() {
+// Or has gone.
+bool Helper::has_answered(int within_milliseconds) const {
   std::array waits = {pollfd{done_.get(), POLLIN}, pollfd{lists_.get(), 0},
                       pollfd{thread_.fd().get(), POLLIN}};
-  const auto answered = [&](int milliseconds) {
-    return ::poll(waits.data(), waits.size(), milliseconds) > 0;
-  };
-  for (const Instant until = monotonic_now() + kYieldFor;
-       !answered(0) && monotonic_now() < until;) {
+  return ::poll(waits.data(), waits.size(), within_milliseconds) > 0;
+}
+
+bool Helper::is_held_up() const {
+  return overdue_ && !has_answered(0) && thread_stat(id()).value_or(TaskStat{}).state != 'T';
+}
+
+Status Helper::await_done(Patience patience) {
+  const Instant start = monotonic_now();
+  while (!has_answered(0) && monotonic_now() - start < kYieldFor) {
     ::sched_yield();
   }
-  while (!answered(kStopCheckMilliseconds)) {
+  while (!has_answered(kStopCheckMilliseconds)) {
+    const char state = thread_stat(id()).value_or(TaskStat{}).state;
+    const auto late = [&] {
+      return patience == Patience::kBrief && monotonic_now() - start > kBriefPatience;
+    };
+    if (late() || (patience == Patience::kBrief && state == 't')) {
+      overdue_ = true;
+      return Error{ETIMEDOUT, fmt::format("the helper {} is held up", id())};
+    }
     // The memory of a stopped process may be just what the others need to go on.
-    if (const auto stat = thread_stat(id()); stat && stat->state == 'T') {
-      run_despite_stop(thread_, [&] { return answered(1); });
+    if (state == 'T') {
+      run_despite_stop(thread_, [&] { return has_answered(1) || late(); });
     }
   }
+  overdue_ = false;
   if (eventfd_t count = 0; ::eventfd_read(done_.get(), &count) < 0) {
     return Error{ESRCH, fmt::format("the helper {} has gone", id())};
   }
@@ -122,11 +147,15 @@ Result<uint64_t> Helper::run_one(List& list, const SystemCall& call) {
   const std::lock_guard lock(mutex_);
   list.add(call);
   TRY(run(list));
+  return result_of(list, call.number);
+}
+
+Result<uint64_t> Helper::result_of(const List& list, long call) const {
   int64_t result = 0;
   TRY(thread_.read(list.last_result_address(), std::as_writable_bytes(std::span(&result, 1))));
   if (result < 0) {
     return error_from_errno(static_cast<int>(-result),
-                            fmt::format("system call {} in the helper", call.number));
+                            fmt::format("system call {} in the helper", call));
   }
   return static_cast<uint64_t>(result);
 }
@@ -136,7 +165,7 @@ Result<uint64_t> Helper::run_one(const SystemCall& call) {
   return run_one(list, call);
 }
 
-Status Helper::move(std::span<const Move> moves) {
+Status Helper::move(std::span<const Move> moves, Patience patience) {
   while (!moves.empty()) {
     List list(*this);
     for (; !moves.empty() && !list.full(); moves = moves.subspan(1)) {
@@ -145,18 +174,18 @@ Status Helper::move(std::span<const Move> moves) {
                 {static_cast<uint64_t>(userfaultfd_), kMoveIoctl, list.attach(move),
                  call_ban::kPassword}});
     }
-    TRY(run(list));
+    TRY(run(list, {}, patience));
   }
   return {};
 }
 
-Status Helper::advise(std::span<const Range> ranges, int advice) {
+Status Helper::advise(std::span<const Range> ranges, int advice, Patience patience) {
   while (!ranges.empty()) {
     List list(*this);
     for (; !ranges.empty() && !list.full(); ranges = ranges.subspan(1)) {
       list.add({SYS_madvise, {ranges[0].start, ranges[0].bytes(), static_cast<uint64_t>(advice)}});
     }
-    TRY(run(list));
+    TRY(run(list, {}, patience));
   }
   return {};
 }
@@ -171,7 +200,7 @@ Status Helper::begin_staging(size_t lane) {
   List list(*this);
   list.add({SYS_munlock, {all.start, all.bytes()}});
   list.add({SYS_mprotect, {all.start, all.bytes(), PROT_READ | PROT_WRITE}});
-  return run(list);
+  return run(list, {}, Patience::kBrief);
 }
 
 Status Helper::end_staging(size_t lane) {
@@ -182,17 +211,38 @@ Status Helper::end_staging(size_t lane) {
   // One is a single page, which needs no full TLB flush.
   list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED_LOCKED}});
   list.add({SYS_madvise, {all.start + kPageSize, all.bytes() - kPageSize, MADV_DONTNEED_LOCKED}});
-  return run(list);
+  return run(list, {}, Patience::kBrief);
 }
 
 bool Helper::staging_is_locked(size_t lane) {
-  const auto advised = run_one({SYS_madvise, {staging(lane).start, kPageSize, MADV_COLD}});
+  const std::lock_guard lock(mutex_);
+  List list(*this);
+  list.add({SYS_madvise, {staging(lane).start, kPageSize, MADV_COLD}});
+  const Status ran = run(list, {}, Patience::kBrief);
+  const auto advised = ran ? result_of(list, SYS_madvise) : ran.error();
   return !advised && advised.error().code == EINVAL;
 }
 
 Status Helper::protect(Range range, int protection) {
   TRY(run_one({SYS_mprotect, {range.start, range.bytes(), static_cast<uint64_t>(protection)}}));
   return {};
+}
+
+// It is tried on a page in the middle of an unused mapping of our own, which takes as many splits.
+bool Helper::can_restore(Range range, int protection) {
+  const std::lock_guard lock(mutex_);
+  const Range trial = Range::of_pages(spare_range().start + kPageSize, 1);
+  if (is_held_up()) {
+    return false;
+  }
+  const bool can = protect(range, protection) && protect(trial, PROT_READ | PROT_WRITE) &&
+                   protect(trial, protection);
+  (void)protect(trial, PROT_NONE);
+  return can;
+}
+
+void Helper::kill_process() const {
+  (void)send_signal(thread_.fd(), SIGKILL);
 }
 
 Status Helper::unmap(Range range) {

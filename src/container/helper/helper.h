@@ -62,9 +62,14 @@ class Helper {
   // Gives up every system call but those behind the methods below, and its user if it can.
   Status confine();
 
+  // A debugger or a freezer can stop the helper for any length of time. With kBrief, a call then
+  // fails with ETIMEDOUT, and the helper does the rest of its work when it next runs, before any
+  // other. The calls on a lane are always brief.
+  enum class Patience : uint8_t { kBrief, kEndless };
+
   // These succeed if the helper was there to try; look at the memory to see what happened.
-  Status move(std::span<const Move> moves);
-  Status advise(std::span<const Range> ranges, int advice);
+  Status move(std::span<const Move> moves, Patience patience = Patience::kEndless);
+  Status advise(std::span<const Range> ranges, int advice, Patience patience = Patience::kEndless);
   // A lane can be reached only from the one call to the other, or mlockall() would fill it. The
   // first unlocks it: the kernel would move locked pages into a locked mapping. The second empties
   // it, and must not be called while it is registered.
@@ -73,6 +78,10 @@ class Helper {
   bool staging_is_locked(size_t lane);
 
   Status protect(Range range, int protection);
+  // Whether the range, which has this protection, could get it back after being made writable.
+  // PR_SET_MDWE, a security module, a seal or vm.max_map_count may forbid that. The program must be
+  // stopped.
+  bool can_restore(Range range, int protection);
   Status unmap(Range range);
 
   // Reserves the helper, so that this thread's calls wait for nobody else's.
@@ -83,6 +92,9 @@ class Helper {
   // Whether it has exited while its socket is still open, which only a program that took that can
   // do.
   bool is_impersonated() const;
+  // Whether it has yet to finish something that nobody waits for any more.
+  bool is_held_up() const;
+  void kill_process() const;
   // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
   void dismiss(int exit_code);
   // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().
@@ -99,11 +111,14 @@ class Helper {
   Status impose_call_ban(call_ban::Rings rings);
   Status drop_identity();
   // `meanwhile` is called once the list is sure to be the next thing that the helper does.
-  Status run(const List& list, const std::function<void()>& meanwhile = {});
+  Status run(const List& list, const std::function<void()>& meanwhile = {},
+             Patience patience = Patience::kEndless);
   Status run_unfiltered(const List& list, const std::function<void()>& meanwhile);
   Result<uint64_t> run_one(List& list, const SystemCall& call);
   Result<uint64_t> run_one(const SystemCall& call);
-  Status await_done();
+  Result<uint64_t> result_of(const List& list, long call) const;
+  Status await_done(Patience patience = Patience::kEndless);
+  bool has_answered(int within_milliseconds) const;
   Range spare_range() const;
 
   ThreadHandle thread_;
@@ -117,6 +132,7 @@ class Helper {
 
   std::recursive_mutex mutex_;
   int cpu_ = -1;
+  std::atomic<bool> overdue_ = false;  // Whether the answer to the last list has not been read.
 };
 
 }  // namespace spillway

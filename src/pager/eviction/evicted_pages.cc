@@ -75,6 +75,9 @@ void EvictedPages::tell(Region& region) const {
 void EvictedPages::page_out() {
   path_.counters.evicted_zeros += zeros_.size();
   path_.counters.evicted_unchanged += unchanged_.size();
+  // The new copies may need the room of the old.
+  slots_.release(std::span(held_).subspan(pages_.size()));
+  held_.resize(pages_.size());
   path_.backing.write(to_write_, buffer_);
   path_.counters.paged_out += to_write_.size();
   slots_.release(held_);

@@ -63,7 +63,7 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
       may_be_held_by_plain_references(space_.process().pid());  // It may have changed.
   find_moved_pages();
   if (moved_.empty()) {
-    return !space_.process().layout_is_changing();
+    return !registered_ || !space_.process().layout_is_changing();
   }
   if (needs_check) {
     check_references([] {});
@@ -123,7 +123,10 @@ void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
       moves.push_back({{at, at + step}, staging_.start + (at - base_)});
     }
   }
-  (void)injected_.helper->move(moves);
+  // A helper that is held up may try the rest at any later time, and must then be refused.
+  if (!injected_.helper->move(moves, Helper::Patience::kBrief)) {
+    end_move();
+  }
 }
 
 // The staging area's page table is the only reliable account of what has moved. Reading it fails
@@ -141,8 +144,9 @@ void EvictionBatch::find_moved_pages() {
 
 // This also waits for any write through /proc/PID/mem that was using a page as it moved.
 void EvictionBatch::end_move() {
-  if (std::exchange(registered_, false)) {
-    (void)space_.process().uffd().unregister_range(staging_);
+  while (registered_) {
+    const Status ended = space_.process().uffd().unregister_range(staging_);
+    registered_ = !ended && ended.error().code == ENOMEM && !space_.process().gone();
   }
 }
 

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <thread>
+
 namespace spillway::pager {
 namespace {
 
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr Duration kQuietPatience = 20ms;
+constexpr int kMostTriesToRestore = 60'000;  // Longer than the LimitMonitor takes to make room.
 constexpr uint64_t kSmallestStack = 64 * kKiB;
 
 // The record of a thread too new to be among the ExitPages lies at the top of its stack.
@@ -46,18 +49,22 @@ RegionReclaim::Outcome RegionReclaim::run() {
   const PageSet costly =
       (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
   kept_ |= costly;
+  for (const Mapping& mapping : unwritable_mappings_) {
+    if (stopped && !injected_.helper->can_restore(mapping.range, mapping.protection)) {
+      kept_ |= PageSet::within(base_, mapping.range);
+    }
+  }
 
   const PageSet chosen = choose();
   // The kernel moves pages only between mappings that are both writable, and alike.
   std::erase_if(unwritable_mappings_, [&](const Mapping& mapping) {
-    return (chosen & PageSet::within(base_, mapping.range)).empty() ||
-           !injected_.helper->protect(mapping.range, kReadWrite);
+    return (chosen & PageSet::within(base_, mapping.range)).empty();
   });
-  const PageSet evicted = evict(chosen);
   for (const Mapping& mapping : unwritable_mappings_) {
-    const Status restored = injected_.helper->protect(mapping.range, mapping.protection);
-    CHECK(restored || !injected_.helper->alive() || restored.error().code == ESRCH);
+    (void)injected_.helper->protect(mapping.range, kReadWrite);  // Or else its pages stay.
   }
+  const PageSet evicted = evict(chosen);
+  std::ranges::for_each(unwritable_mappings_, [this](const Mapping& each) { restore(each); });
   spdlog::trace(
       "{} {:#x} of process {}{}: {} resident, {} shared, {} unwritable, {} discard pending, {} "
       "chosen, {} "
@@ -82,14 +89,14 @@ bool RegionReclaim::look() {
   const std::lock_guard lock(*region);
   mapped_ = {};
   resident_ = {};
-  injected_.view.scan(region_range(base_), [&](Range run, Residence residence) {
+  const bool seen = injected_.view.scan(region_range(base_), [&](Range run, Residence residence) {
     mapped_ |= PageSet::within(base_, run);
     if (residence != Residence::kZeroPage) {
       resident_ |= PageSet::within(base_, run);
     }
   });
   // While a mapping is moving, its pages are not where the map has them.
-  if (!space_.process().layout_is_changing()) {
+  if (seen && !space_.process().layout_is_changing()) {
     region->set_mapped(mapped_);
   }
   discard_pending_ = region->discard_pending() & mapped_;
@@ -180,13 +187,30 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   // A page that has been through a fork cannot move until it has been written to. Whatever still
   // refuses after that is locked, or pinned for I/O.
   const PageSet unmoved = left & (look() ? resident_ - discard_pending_ : PageSet());
-  (void)injected_.helper->advise(unmoved.runs(base_), MADV_POPULATE_WRITE);
+  (void)injected_.helper->advise(unmoved.runs(base_), MADV_POPULATE_WRITE,
+                                 Helper::Patience::kBrief);
   for (const auto grain : {EvictionBatch::Grain::kRuns, EvictionBatch::Grain::kSinglePages}) {
     if (!(left & unmoved).empty()) {
       left -= evict_batch(left & unmoved, grain);
     }
   }
   return pages - left;
+}
+
+// A mapping that has merged with its neighbours must be split again, for which the kernel has no
+// memory while another process keeps the container at its limit.
+void RegionReclaim::restore(const Mapping& mapping) const {
+  Status restored = injected_.helper->protect(mapping.range, mapping.protection);
+  for (int tries = 0; !restored && injected_.helper->alive(); ++tries) {
+    if (tries == kMostTriesToRestore) {
+      spdlog::critical("killing process {}: the protection of {:#x} cannot be put back: {}",
+                       space_.process().pid(), mapping.range.start, restored.error().message);
+      injected_.helper->kill_process();
+      return;
+    }
+    std::this_thread::sleep_for(1ms);
+    restored = injected_.helper->protect(mapping.range, mapping.protection);
+  }
 }
 
 void RegionReclaim::remember(const PageSet& left_behind) {

@@ -26,6 +26,7 @@ class RegionReclaim {
   PageSet choose();
   bool stop_threads();
   PageSet evict(const PageSet& pages);
+  void restore(const Mapping& mapping) const;
   void remember(const PageSet& left_behind);
 
   const PageOutPath path_;

@@ -16,21 +16,9 @@ constexpr size_t kFaultsPerSample = 32;
 constexpr size_t kEvictedPagesPerFault = kRegionPages / (2 * kFaultsPerSample);
 constexpr size_t kMostSamplesAtOnce = 64;
 
-// A few regions at a time, so that a change of layout need not wait for all of them.
-void survey(PagedSpace& space, const auto& visit) {
-  constexpr size_t kRegionsAtOnce = 32;
-  for (uintptr_t next = 0; true;) {
-    const std::shared_lock layout(space.layout_lock());
-    const auto regions = space.map().regions_from(next, kRegionsAtOnce);
-    for (const auto& [base, region] : regions) {
-      const std::lock_guard lock(*region);
-      visit(base, *region);
-    }
-    if (regions.size() < kRegionsAtOnce) {
-      return;
-    }
-    next = regions.back().first + kRegionBytes;
-  }
+bool can_evict_from(const PagedSpace& space) {
+  const auto injected = space.process().injected();
+  return injected && !injected->helper->is_held_up();
 }
 
 }  // namespace
@@ -75,7 +63,7 @@ void Victims::finish(const Victim& victim, size_t evicted, bool some_were_shared
     return;
   }
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
-    if (space != victim.space && space->process().injected()) {
+    if (space != victim.space && can_evict_from(*space)) {
       best_last_.push_back({space, victim.base, Extent::kThorough, true});
     }
   }
@@ -87,11 +75,11 @@ void Victims::rank(bool faults_wait_for_room, Instant now) {
   const std::vector<SpaceRegistry::Pointer> spaces = spaces_.all();
   Ranking ranking(stats_, spaces.size(), faults_wait_for_room, now);
   for (uint32_t i = 0; i < spaces.size(); ++i) {
-    if (!spaces[i]->process().injected()) {
+    if (!can_evict_from(*spaces[i])) {
       continue;
     }
     random_faults_ += spaces[i]->random_faults.exchange(0);
-    survey(*spaces[i], [&](uintptr_t base, Region& region) {
+    spaces[i]->for_each_region([&](uintptr_t base, Region& region) {
       region.heat.costly_pages = one_has_gone ? 0 : region.heat.costly_pages;
       const bool busy = being_reclaimed_.contains({spaces[i].get(), base});
       const size_t resident = busy ? 0 : (region.resident() | region.discard_pending()).size();

@@ -87,6 +87,10 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   const uint64_t number = ++begun_;
   path_.budget.expect_victims_until(Instant::max());
   path_.spaces.drop_gone();
+  if (const Instant shortage = path_.spaces.slots().last_shortage();
+      std::exchange(shortage_met_, shortage) != shortage) {
+    drop_kept_slots();
+  }
   update_members();
   Instant last_helper_due{};
   bool waits_for_a_call = false;
@@ -108,6 +112,17 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   finished_ = number;
   if (attaches_under_way() == 0) {
     settled_ = number;
+  }
+}
+
+// Nothing else frees the room that pages take on donors after they have come back.
+void ProcessScanner::drop_kept_slots() {
+  for (const SpaceRegistry::Pointer& space : path_.spaces.all()) {
+    space->for_each_region([](uintptr_t, Region& region) { region.drop_kept_slots(); });
+  }
+  for (const SharedObjects::Pointer& object : path_.shared.all()) {
+    object->for_each(object->positions(),
+                     [](uintptr_t, Region& region) { region.drop_kept_slots(); });
   }
 }
 

@@ -88,6 +88,7 @@ class ProcessScanner {
 
   void work(const std::function<void()>& engage);
   void take(const MemoryBudget::Reading& reading);
+  void drop_kept_slots();
   void update_members();
   void note_refusals();
   void review_churn(const MemoryBudget::Reading& reading);
@@ -116,6 +117,7 @@ class ProcessScanner {
 
   // Only the scanner's own thread touches these.
   std::map<pid_t, Member> members_;
+  Instant shortage_met_{};
   MappingSlack slack_;
   SharedRegistrar shared_registrar_{path_.cgroup, path_.shared, path_.spaces, path_.budget};
   bool pressing_ = false;

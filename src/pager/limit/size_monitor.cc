@@ -25,11 +25,10 @@ constexpr Duration kKeepUnneededLoanFor = 5s;
 
 // A page that a parent and its forked children share counts once, as it would if it were resident.
 uint64_t evicted_pages(const SpaceRegistry& registry) {
-  constexpr size_t kRegionsAtOnce = 32;  // So that a change of layout need not wait for all.
   const std::vector<SpaceRegistry::Pointer> spaces = registry.all();
   std::vector<bool> counted;
   uint64_t pages = 0;
-  const auto count = [&](const Region& region) {
+  const auto count = [&](uintptr_t, const Region& region) {
     if (spaces.size() == 1) {
       pages += region.out().size();
       return;
@@ -42,17 +41,8 @@ uint64_t evicted_pages(const SpaceRegistry& registry) {
     });
   };
   for (const SpaceRegistry::Pointer& space : spaces) {
-    for (uintptr_t next = 0; !space->process().gone();) {
-      const std::shared_lock layout(space->layout_lock());
-      const auto regions = space->map().regions_from(next, kRegionsAtOnce);
-      for (const auto& [base, region] : regions) {
-        const std::lock_guard lock(*region);
-        count(*region);
-        next = base + kRegionBytes;
-      }
-      if (regions.size() < kRegionsAtOnce) {
-        break;
-      }
+    if (!space->process().gone()) {
+      space->for_each_region(count);
     }
   }
   return pages;

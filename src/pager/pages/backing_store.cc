@@ -11,6 +11,7 @@ namespace {
 
 // After this a read is left to the volume, which can hedge it and knows which donors are down.
 constexpr Duration kShortcutPatience = 10ms;
+constexpr Duration kShortageAfter = 100ms;
 constexpr size_t kGarbageAtOnce = 1024;
 
 }  // namespace
@@ -43,6 +44,7 @@ void BackingStore::abandon() {
 
 void BackingStore::turn_loop() {
   run_promptly(0);
+  Instant full_since = Instant::max();
   for (std::unique_lock lock(mutex_); !abandoned_; lock.lock()) {
     const std::vector<Slot> garbage = slots_.take_garbage(kGarbageAtOnce);
     for (const Slot slot : garbage) {
@@ -50,7 +52,14 @@ void BackingStore::turn_loop() {
     }
     slots_.recycle(garbage);
     loop_.turn(0s);
-    const Duration limit = loop_.prepare_to_wait(garbage.size() < kGarbageAtOnce ? 1s : 0s);
+    const bool lacks_room = store_.lacks_room();
+    const Instant now = monotonic_now();
+    full_since = lacks_room ? std::min(full_since, now) : Instant::max();
+    if (lacks_room && now - full_since >= kShortageAfter) {
+      slots_.note_shortage();
+    }
+    const Duration rest = lacks_room ? kShortageAfter : 1s;
+    const Duration limit = loop_.prepare_to_wait(garbage.size() < kGarbageAtOnce ? rest : 0s);
     lock.unlock();
     loop_.wait(limit);
   }

@@ -67,6 +67,14 @@ class Slots {
   std::vector<Slot> take_garbage(size_t most);
   void recycle(std::span<const Slot> slots);
 
+  // The volume has no room for more. For a while, then, resident pages are not to keep slots.
+  void note_shortage() { last_shortage_ = monotonic_now(); }
+  Instant last_shortage() const { return last_shortage_; }
+  bool are_scarce() const {
+    constexpr Duration kScarceFor = 60s;
+    return last_shortage() != Instant() && monotonic_now() - last_shortage() < kScarceFor;
+  }
+
   uint64_t in_use() const { return in_use_; }
   uint64_t most_in_use() const { return most_in_use_; }
 
@@ -101,6 +109,7 @@ class Slots {
   size_t garbage_size_ = 0;
   Slot free_ = kNoSlot;
   bool abandoned_ = false;
+  std::atomic<Instant> last_shortage_{};
   std::atomic<uint64_t> in_use_ = 0;
   std::atomic<uint64_t> most_in_use_ = 0;
 };

@@ -35,6 +35,24 @@ class PagedSpace {
     return true;
   }
 
+  // Visits (base, region) with the region locked. It takes the LayoutLock for a few at a time, so
+  // that a change of layout need not wait for all of them.
+  void for_each_region(const auto& visit) {
+    constexpr size_t kRegionsAtOnce = 32;
+    for (uintptr_t next = 0; true;) {
+      const std::shared_lock layout(lock_);
+      const auto regions = map_.regions_from(next, kRegionsAtOnce);
+      for (const auto& [base, region] : regions) {
+        const std::lock_guard lock(*region);
+        visit(base, *region);
+      }
+      if (regions.size() < kRegionsAtOnce) {
+        return;
+      }
+      next = regions.back().first + kRegionBytes;
+    }
+  }
+
   ThreadPolicies policies;
   std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.
   // Since when its faults have found no room under the limit, if it has no helper yet.

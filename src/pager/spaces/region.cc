@@ -26,7 +26,7 @@ void Region::drop_slots(const PageSet& pages) {
 }
 
 void Region::note_arrived(const PageSet& pages, bool keep_slots) {
-  drop_slots(keep_slots ? pages - out_ : pages);
+  drop_slots(keep_slots && !slots_.are_scarce() ? pages - out_ : pages);
   out_ -= pages;
   arriving_ -= pages;
   discard_pending_ -= pages;

@@ -60,6 +60,7 @@ class Region {
   Slot slot(size_t page) const { return table_ ? (*table_)[page] : kNoSlot; }
   bool has_slots() const { return table_ != nullptr; }
   size_t kept_slots() const { return pages_with_slots_ - out_.size(); }
+  void drop_kept_slots() { drop_slots(kept_slots() > 0 ? ~out_ : PageSet()); }
   // What a missing page must be filled from.
   Slot source(size_t page) const { return out_.has(page) ? slot(page) : kNoSlot; }
 

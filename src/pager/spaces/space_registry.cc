@@ -106,6 +106,11 @@ std::vector<pid_t> SpaceRegistry::processes() const {
 void SpaceRegistry::drop_gone() {
   for (const Pointer& space : all()) {
     if (space->has_ended()) {
+      {
+        // Whoever still has the space may be waiting for the room that its pages take.
+        const std::lock_guard layout(space->layout_lock());
+        space->map().forget(kUserAddresses);
+      }
       const std::unique_lock lock(mutex_);
       ::epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, space->process().uffd().fd().get(), nullptr);
       by_descriptor_.erase(space->process().uffd().fd().get());

@@ -39,6 +39,7 @@ class SpaceRegistry {
   // Drops the spaces that no process uses any more, which frees their slots. Call this one
   // without a LayoutLock.
   void drop_gone();
+  const Slots& slots() const { return slots_; }
   uint64_t dropped() const { return dropped_; }
   // Whether the process runs in one of the spaces, or did until lately.
   bool has_known(pid_t process) const;

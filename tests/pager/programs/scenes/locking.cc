@@ -50,7 +50,8 @@ HAZARD(all_is_locked_during_evictions) {
 HAZARD(pages_that_are_locked_on_fault_stay) {
   Pages locked = Pages::map(limit_pages() / 8);
   locked.write_all();
-  press_on_memory();
+  const Pages pressure = spilled();
+  SYS(munmap(pressure.at(0), pressure.bytes()));
   SYS(mlockall(MCL_CURRENT | MCL_ONFAULT));
   locked.write_all();
   Pages pages = spilled();

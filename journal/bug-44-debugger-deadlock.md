@@ -1,0 +1,19 @@
+# Bug 44: `gdb -p` inside a container deadlocked all of it
+
+Status: partly fixed. Found by: an outside review of b583d3d.
+
+**Cause.** A debugger stops every thread, the helper among them, and then needs memory. Each evicting thread waited for
+that helper without end, holding that process's locks.
+
+**Fix.** An eviction waits for a helper for 10 ms if it is under a debugger, and for a second otherwise, as when it is in a
+frozen cgroup. It then unregisters the staging area, so that the kernel refuses any move that the helper tries later, and
+records what has moved so far. The process is passed over until its helper has answered. Its memory stays resident meanwhile.
+
+**What remains.** On [a host with NFS or the like](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), a reference check cannot be
+abandoned: a page that the helper moved back late would be both in the process and on the map as out. If a debugger stops
+the helper inside such a check, eviction still waits until the debugger lets go.
+
+**Cost.** None known.
+
+**Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, with an idle process and a busy one. Both hung
+with the old code. The test after it shows what remains, and is expected to fail.
