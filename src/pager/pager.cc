@@ -104,7 +104,8 @@ void Pager::engage() {
     fault_server_.emplace(spaces_, page_in_path(), feedback_, cpu_cap_, demand_only_);
     core_dumps_.emplace(cgroup_, spaces_, shared_, backing_, core_ban_, counters_,
                         unsafe_.partial_cores);
-    const PageOutPath page_out{budget_, backing_, exit_pages_, counters_, trace_};
+    const PageOutPath page_out{budget_,   backing_, exit_pages_,
+                               counters_, trace_,   twins_.emplace(backing_.slots())};
     evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,
                      std::clamp<size_t>(
                          usable_cpus() / 2, 1,

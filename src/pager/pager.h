@@ -73,6 +73,7 @@ class Pager {
   SpaceRegistry spaces_;
   CoreBan core_ban_;
   ExitPages exit_pages_;
+  std::optional<Twins> twins_;
 
   bool has_let_go_ = false;
 

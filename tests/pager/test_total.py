@@ -12,7 +12,7 @@ from harness import MIB, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.checks import give_up
 from harness.oci import OciContainer
-from harness.puppet import PUPPET, Puppet
+from harness.puppet import PROGRAMS, PUPPET, Puppet
 
 RESIDENT, TOTAL = 64 * MIB, 192 * MIB
 KILLED = 128 + signal.SIGKILL
@@ -63,6 +63,20 @@ def test_pages_that_forked_children_share_count_once(contain):
     container = contain(RESIDENT, sys.executable, "-c", script, options=("--total", 256 * MIB))
     outcome = container.finish()
     assert outcome.status == 0 and outcome.report["peak_total_bytes"] > 144 * MIB
+
+
+@pytest.mark.parametrize("scene", ["workers_read_what_their_parent_wrote", "untouched_memory_is_read",
+                                   "every_fourth_page_is_written"])
+def test_pages_that_only_paging_has_made_do_not_count(contain, scene):
+    """Each scene uses less than 1.75 times the resident size without a pager."""
+    command = (PROGRAMS / "scenes", scene, RESIDENT // MIB)
+    outcome = contain(RESIDENT, *command, options=("--total", 2 * RESIDENT)).finish()
+    assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
+
+
+def test_pages_that_forked_children_have_rewritten_count_for_each(contain):
+    command = (PROGRAMS / "scenes", "workers_rewrite_what_their_parent_wrote", RESIDENT // MIB)
+    assert contain(RESIDENT, *command, options=("--total", 2 * RESIDENT)).finish().status == KILLED
 
 
 def test_a_total_below_the_resident_size_is_refused(contain):

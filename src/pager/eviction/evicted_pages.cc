@@ -38,18 +38,36 @@ void EvictedPages::classify(size_t page, const std::byte* data) {
     return;
   }
   const Fingerprint fingerprint = fingerprint_of(data);
+  if (share_with_twin(page, fingerprint)) {
+    return;
+  }
   if (const Slot old = slots_.original_of(old_slots_[page]);
       old != kNoSlot && old_slots_are_readable_ && slots_.has_fingerprint(old, fingerprint)) {
     slots_.set_original(new_slots_[page], old);
+    path_.twins.remember(base_ + page * kPageSize, fingerprint, old);
     unchanged_.add(page);
     return;
   }
+  path_.twins.remember(base_ + page * kPageSize, fingerprint, new_slots_[page]);
   slots_.set_fingerprint(new_slots_[page], fingerprint);
   if (std::byte* place = free_space(); place != data) {
     std::memcpy(place, data, kPageSize);
   }
   to_write_.push_back(new_slots_[page]);
   changed_.add(page);
+}
+
+bool EvictedPages::share_with_twin(size_t page, const Fingerprint& fingerprint) {
+  const std::array twin = {path_.twins.find(base_ + page * kPageSize, fingerprint)};
+  const bool sound =
+      twin[0] != kNoSlot && twin[0] != slots_.original_of(old_slots_[page]) &&
+      (slots_.state_of(twin[0]) == Slots::State::kBuffered || path_.backing.can_read(twin));
+  if (sound) {
+    slots_.set_original(new_slots_[page], twin[0]);
+    twinned_.add(page);
+  }
+  slots_.release(twin);
+  return sound;
 }
 
 void EvictedPages::publish() {
@@ -59,8 +77,8 @@ void EvictedPages::publish() {
     slots_.advance(slots, state);
   };
   path_.backing.begin_write(to_write_, buffer_);
-  advance(zeros_ | unchanged_, Slots::State::kAlias);
-  (pages_ - zeros_ - unchanged_ - changed_).for_each([&](size_t page) {
+  advance(zeros_ | unchanged_ | twinned_, Slots::State::kAlias);
+  (pages_ - zeros_ - unchanged_ - twinned_ - changed_).for_each([&](size_t page) {
     slots_.set_lost(new_slots_[page]);
   });
 }
@@ -68,13 +86,13 @@ void EvictedPages::publish() {
 void EvictedPages::tell(Region& region) const {
   size_t had_slots = 0;
   pages_.for_each([&](size_t page) { had_slots += old_slots_[page] != kNoSlot ? 1 : 0; });
-  region.resolve_aliases(zeros_ | unchanged_, new_slots_);
+  region.resolve_aliases(zeros_ | unchanged_ | twinned_, new_slots_);
   region.heat.rewrites.note_eviction(pages_.size(), had_slots, unchanged_.size());
 }
 
 void EvictedPages::page_out() {
   path_.counters.evicted_zeros += zeros_.size();
-  path_.counters.evicted_unchanged += unchanged_.size();
+  path_.counters.evicted_unchanged += unchanged_.size() + twinned_.size();
   // The new copies may need the room of the old.
   slots_.release(std::span(held_).subspan(pages_.size()));
   held_.resize(pages_.size());

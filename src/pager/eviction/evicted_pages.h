@@ -11,8 +11,8 @@ namespace spillway::pager {
 class EvictedPages {
  public:
   // `buffer` is as large as a region. The pages to be paged out are gathered at its start.
-  EvictedPages(const PageOutPath& path, std::byte* buffer)
-      : path_(path), slots_(path.backing.slots()), buffer_(buffer) {}
+  EvictedPages(const PageOutPath& path, uintptr_t base, std::byte* buffer)
+      : path_(path), slots_(path.backing.slots()), base_(base), buffer_(buffer) {}
 
   // Gives each page an unread slot. `note_evicted` must pass its argument to
   // Region::note_evicted().
@@ -30,8 +30,11 @@ class EvictedPages {
   void page_out();
 
  private:
+  bool share_with_twin(size_t page, const Fingerprint& fingerprint);
+
   const PageOutPath path_;
   Slots& slots_;
+  const uintptr_t base_;
   std::byte* const buffer_;
 
   PageSet pages_;
@@ -42,6 +45,7 @@ class EvictedPages {
 
   PageSet zeros_;
   PageSet unchanged_;
+  PageSet twinned_;  // Equal to a page that a relative has evicted.
   PageSet changed_;
   std::vector<Slot> to_write_;  // Those of `changed_`, in order.
 };

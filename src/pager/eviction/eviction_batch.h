@@ -71,7 +71,7 @@ class EvictionBatch {
   PageSet moved_;
   bool took_locked_pages_ = false;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
-  EvictedPages evicted_{path_, buffer_};
+  EvictedPages evicted_{path_, base_, buffer_};
 };
 
 }  // namespace spillway::pager

@@ -96,6 +96,9 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
 RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane& lane) {
   const auto alone =
       victim.thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
+  if (spaces_.forks() > 0) {
+    page_out_.twins.note_fork();
+  }
   const auto injected = victim.space->process().injected();
   const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
   fetch_back(page_in_, victim.space, victim.base, outcome.locked);

@@ -5,6 +5,7 @@
 #include "pager/eviction/exit_pages.h"
 #include "pager/pages/backing_store.h"
 #include "pager/pages/trace.h"
+#include "pager/pages/twins.h"
 
 namespace spillway::pager {
 
@@ -15,6 +16,7 @@ struct PageOutPath {
   ExitPages& exit_pages;
   Counters& counters;
   Trace& trace;
+  Twins& twins;
 };
 
 }  // namespace spillway::pager

@@ -49,7 +49,7 @@ class SharedReclaim {
   bool some_process_pins_ = false;
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.
   PageSet punched_;
-  EvictedPages evicted_{path_, buffer_};
+  EvictedPages evicted_{path_, base_, buffer_};
 };
 
 }  // namespace spillway::pager

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "os/threads.h"
+#include "pager/limit/surplus.h"
 
 namespace spillway::pager {
 namespace {
@@ -126,8 +127,23 @@ void SizeMonitor::work() {
   }
 }
 
+// The surplus is costly to find, and matters only if the container would be killed for it.
+uint64_t SizeMonitor::without_surplus(uint64_t in_use) {
+  if (in_use <= size_.total()) {
+    return in_use;
+  }
+  if (const Instant now = monotonic_now();
+      now > surplus_stale_at_ || minus_or_zero(in_use, surplus_) > size_.total()) {
+    surplus_ = surplus_resident_bytes(path_.spaces);
+    surplus_stale_at_ = now + kIntervalPerCountCost * (monotonic_now() - now);
+    in_use = std::min(in_use, bytes_in_use());
+  }
+  return minus_or_zero(in_use, surplus_);
+}
+
 // One count can be too high, if a process exits or discards memory in the middle of it.
 Duration SizeMonitor::enforce_total(uint64_t in_use) {
+  in_use = without_surplus(in_use);
   path_.counters.peak_total = std::max(path_.counters.peak_total.load(), in_use);
   const uint64_t total = size_.total();
   if (std::exchange(was_past_total_, in_use > total) && in_use > total) {

@@ -22,6 +22,7 @@ class SizeMonitor {
   // Each returns how long the next count can wait.
   Duration enforce_total(uint64_t in_use);
   Duration review_loan(uint64_t in_use, Duration when_idle, Instant now);
+  uint64_t without_surplus(uint64_t in_use);
   void take_grant(uint64_t granted);
 
   const AttachPath path_;
@@ -29,6 +30,8 @@ class SizeMonitor {
   const LimitMonitor& limit_monitor_;
 
   bool was_past_total_ = false;
+  uint64_t surplus_ = 0;
+  Instant surplus_stale_at_{};
   LocalLoan loan_;
   Instant loan_needed_at_{};
 

@@ -82,6 +82,24 @@ void Slots::release(std::span<const Slot> slots) {
   }
 }
 
+bool Slots::share_if_it_holds(Slot slot, const Fingerprint& fingerprint) {
+  if (slot == kNoSlot) {
+    return false;
+  }
+  uint32_t word = entry(slot).word;
+  do {
+    if ((word & kReferences) == 0 ||
+        (state_in(word) != State::kBuffered && state_in(word) != State::kStored)) {
+      return false;
+    }
+  } while (!entry(slot).word.compare_exchange_weak(word, word + 1));
+  const bool holds = has_fingerprint(slot, fingerprint);
+  if (!holds) {
+    release(std::array{slot});
+  }
+  return holds;
+}
+
 void Slots::set_fingerprint(Slot slot, const Fingerprint& fingerprint) {
   entry(slot).detail = std::bit_cast<decltype(Entry::detail)>(fingerprint);
 }
@@ -112,6 +130,13 @@ void Slots::advance(std::span<const Slot> slots, State state) {
 
 Slot Slots::original_of(Slot slot) const {
   return slot != kNoSlot && state_of(slot) == State::kAlias ? Slot{entry(slot).detail[0]} : slot;
+}
+
+std::optional<Fingerprint> Slots::fingerprint_in(Slot slot) const {
+  const Slot original =
+      slot == kNoSlot || state_of(slot) == State::kUnread ? kNoSlot : original_of(slot);
+  return original == kNoSlot ? std::nullopt
+                             : std::optional(std::bit_cast<Fingerprint>(entry(original).detail));
 }
 
 bool Slots::has_fingerprint(Slot slot, const Fingerprint& fingerprint) const {

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -44,6 +45,11 @@ class Slots {
   void allocate(std::span<Slot> slots);
   void share(std::span<const Slot> slots);
   void release(std::span<const Slot> slots);
+  // For a slot that the caller has no reference to, and that may have been reused since. If it is
+  // buffered or stored with these contents, the caller gets one.
+  bool share_if_it_holds(Slot slot, const Fingerprint& fingerprint);
+  // Only a hint.
+  uint32_t references(Slot slot) const { return entry(slot).word & kReferences; }
 
   // For an unread slot. An alias takes its own reference to `original`, which must not be one.
   void set_fingerprint(Slot slot, const Fingerprint& fingerprint);
@@ -57,6 +63,8 @@ class Slots {
   // The slot itself, unless it is an alias. It must have been read.
   Slot original_of(Slot slot) const;
   bool is_lost(Slot slot) const;
+  // That of its original. Nothing for zeros, or if it is unread.
+  std::optional<Fingerprint> fingerprint_in(Slot slot) const;
   bool has_fingerprint(Slot slot, const Fingerprint& fingerprint) const;
 
   // Until none is in that state. False if abandon() came first.

@@ -26,7 +26,16 @@ void Region::drop_slots(const PageSet& pages) {
 }
 
 void Region::note_arrived(const PageSet& pages, bool keep_slots) {
-  drop_slots(keep_slots && !slots_.are_scarce() ? pages - out_ : pages);
+  PageSet kept = slots_.are_scarce() ? PageSet() : pages & out_;
+  if (!keep_slots) {
+    // One that a relative has too takes no more room. The transfer has the second reference.
+    (pages & out_).for_each([&](size_t page) {
+      if (slot(page) == kNoSlot || slots_.references(slot(page)) <= 2) {
+        kept.remove(page);
+      }
+    });
+  }
+  drop_slots(pages - kept);
   out_ -= pages;
   arriving_ -= pages;
   discard_pending_ -= pages;
