@@ -9,7 +9,6 @@ Status: fixed. Found by: an independent tester.
 **Fix.** Each look-up has a thread that can be left behind. A reload waits for none, and the old name's peers stand until the new
 name has answered. A start waits for at most 2 s.
 
-**Cost.** `reload` can return before the new name's peers are known. An agent that restarts while DNS is down still starts with
-none of that name's peers.
+**Cost.** `reload` can return before the new name's peers are known.
 
 **Test.** `test_a_look_up_that_hangs_holds_nothing_up` in `tests/device/test_settings.py`; it fails on b583d3d.

@@ -210,6 +210,9 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_serf(in, config);
     read_link_model(in, config.terms.system.links);
   }));
+  if (config.membership.dns) {
+    config.membership.dns->answer_file = config.terms.system.disk_directory / "dns-peers";
+  }
   config.terms.system.site = config.donor.site;
   config.terms.slab_size = config.local_loans.slab_size = config.donor.slab_size;
   config.local_loans.system = config.terms.system;

@@ -1,6 +1,7 @@
 #include "membership/dns.h"
 
 #include <netdb.h>
+#include <spdlog/spdlog.h>
 
 #include <cstring>
 #include <set>
@@ -39,6 +40,33 @@ PeerSource::Answer resolve(const DnsName& dns) {
   return std::vector(peers.begin(), peers.end());
 }
 
+std::string to_text(const std::vector<Candidate>& peers) {
+  std::string text;
+  for (const Candidate& peer : peers) {
+    text += peer.address.to_string() + "\n";
+  }
+  return text;
+}
+
+std::vector<Candidate> saved_answer(const Path& file) {
+  std::vector<Candidate> peers;
+  const std::string text = read_file(file).value_or("");
+  for (const std::string_view line : split(text, '\n')) {
+    if (const Result<Address> address = Address::parse(line)) {
+      peers.push_back({.address = *address});
+    }
+  }
+  return peers;
+}
+
+void save_answer(const Path& file, const std::vector<Candidate>& peers) {
+  const Status saved = saved_answer(file) == peers ? Status() : replace_file(file, to_text(peers));
+  if (!saved) {
+    spdlog::warn("{}; don't restart this agent while DNS is down, or it may know no peers",
+                 saved.error().message);
+  }
+}
+
 // A look-up cannot be cancelled, so it has a thread that can be left behind.
 std::future<PeerSource::Answer> begin_resolving(const DnsName& dns) {
   std::packaged_task<PeerSource::Answer()> task([dns] { return resolve(dns); });
@@ -70,10 +98,12 @@ std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& option
                                        std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change) {
   auto source = std::make_unique<PeerSource>(loop, options.name.name, std::move(on_change));
-  source->accept(std::move(meanwhile));
+  source->accept(meanwhile.empty() ? saved_answer(options.answer_file) : std::move(meanwhile));
   auto first = begin_resolving(options.name).share();
   if (first.wait_for(patience) == std::future_status::ready) {
     source->accept(first.get());
+  } else if (patience > 0s) {
+    source->accept(failure("the look-up is slow"));
   }
   source->start([options, first](const PeerSource::Follower& follower) {
     for (auto answer = first; true; answer = begin_resolving(options.name).share()) {
@@ -81,6 +111,9 @@ std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& option
         if (follower.stop().stop_requested()) {
           return;
         }
+      }
+      if (answer.get()) {
+        save_answer(options.answer_file, *answer.get());
       }
       follower.tell(answer.get());
       if (!follower.sleep(options.interval)) {

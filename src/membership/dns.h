@@ -3,6 +3,7 @@
 #include <string>
 
 #include "membership/peer_source.h"
+#include "os/file.h"
 
 namespace spillway {
 
@@ -20,11 +21,14 @@ struct DnsName {
 struct DnsOptions {
   DnsName name;
   Duration interval = 30s;
+  // Where the last answer is kept, so that an agent can restart while DNS is down.
+  Path answer_file;
 
   bool operator==(const DnsOptions&) const = default;
 };
 
-// Blocks for at most `patience`. Until the first look-up has succeeded, the list is `meanwhile`.
+// Blocks for at most `patience`. Until the first look-up has succeeded, the list is
+// `meanwhile`, or if that is empty, the one that was saved.
 std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& options,
                                        std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change);

@@ -119,6 +119,9 @@ void Sampler::list_others() {
 // Without a new list, the old one is still worth asking.
 void Sampler::take_list(const Result<std::vector<Address>>& targets) {
   trouble_ = targets ? "" : fmt::format("cannot list the hosts: {}", targets.error().message);
+  if (targets && own_.latest->status.peers_stale) {
+    trouble_ = "Serf or DNS does not answer, so there may be hosts that are not counted";
+  }
   if (targets) {
     std::map<Address, Sight> known = std::exchange(others_, {});
     for (const Address& address : *targets) {

@@ -40,6 +40,23 @@ def test_a_look_up_that_hangs_holds_nothing_up(start_cluster):
 
 
 @needs_root
+def test_an_agent_that_restarts_while_dns_is_down_keeps_its_peers(start_cluster):
+    host = start_cluster(hosts=1)[0]
+    records, sources = host.directory / "hosts", host.directory / "nsswitch.conf"
+    records.write_text("127.0.0.2 spillway.test\n127.0.0.3 spillway.test\n")
+    sources.write_text("hosts: files\n")
+    wrapper = ["unshare", "--mount", "sh", "-c", f'mount --bind {records} /etc/hosts && '
+               f'mount --bind {sources} /etc/nsswitch.conf && exec "$@"', "sh"]
+    host.configure(peers=[], dns="spillway.test:7460", dns_interval_seconds=1)
+    host.restart(wrapper)
+    wait_until(lambda: host.status()["peers"] == 2, "DNS has answered")
+    records.write_text("")
+    wait_until(lambda: host.status()["peers_stale"], "DNS has failed")
+    host.restart(wrapper)
+    assert (host.status()["peers"], host.status()["peers_stale"]) == (2, True)
+
+
+@needs_root
 def test_a_device_needs_no_new_thread_to_turn_to_its_disk(cleanup, start_cluster, start_device):
     cluster = start_cluster(hosts=3, slab="4M")
     memberships = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
