@@ -17,4 +17,4 @@ memory, is asked again, where it used to end the list. Removals no longer depend
 
 **Tests.** The hazard `cold_shared_pages_are_removed_while_another_thread_changes_a_protection` failed on the old code
 and passes. The unit test `MemoryView.ListsAllOfASharedMappingWhileItIsSplitAndMerged` is of the list alone.
-The review's case held in 6 runs of 6, five cases at a time on four cores.
+The review's case held in 10 runs of 10, five cases at a time on four cores.

@@ -45,5 +45,5 @@ These failed on the old code, and pass: the hazards `cold_shared_pages_follow_ad
 of `test_shared_advice.py`. So did three that used to accept `SIGBUS` and now demand every page; the soak no longer excuses
 them. `..._follow_a_removal_that_fails_half_way` and `..._are_removed_while_other_processes_read_them` guard the new design.
 
-The review's four cases held in 6 runs of 6 each, five cases at a time on four cores. Advice through a ring passed on
+The review's four cases held in 10 runs of 10 each, five cases at a time on four cores. Advice through a ring passed on
 Linux 6.12 with cgroup v2.

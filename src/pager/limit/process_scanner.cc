@@ -110,9 +110,16 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   attached_ = std::ranges::count_if(
       members_, [](const auto& entry) { return !entry.second.space.expired(); });
   finished_ = number;
-  if (attaches_under_way() == 0) {
-    settled_ = number;
+  settled_ = std::min(number, oldest_scan_with_an_attempt() - 1);
+}
+
+// Attempts that fail and are repeated may overlap for good, so each holds up only its own scan.
+uint64_t ProcessScanner::oldest_scan_with_an_attempt() const {
+  uint64_t oldest = UINT64_MAX;
+  for (const auto& [process, member] : members_) {
+    oldest = member.attaching.valid() ? std::min(oldest, member.attempted_in_scan) : oldest;
   }
+  return oldest;
 }
 
 // Nothing else frees the room that pages take on donors after they have come back.
@@ -269,6 +276,7 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
       return;
     }
     ++member.attempts;
+    member.attempted_in_scan = begun_;
     if (!member.helper_due) {
       member.helper_due = now + kAttachPatience;
       member.first_attempt_at = now;

@@ -45,7 +45,8 @@ class ProcessScanner {
   enum class Call : uint8_t { kNone, kRoutine, kPrompt, kPressing, kClose };
   void request(Call call);
 
-  // Scans are numbered from one. A settled scan is one that left no attempt to attach under way.
+  // Scans are numbered from one. One is settled once the attempts to attach that it or an earlier
+  // one began have ended.
   uint64_t begun() const { return begun_; }
   uint64_t finished() const { return finished_; }
   uint64_t settled() const { return settled_; }
@@ -77,6 +78,7 @@ class ProcessScanner {
     Instant attach_after{};
     Instant first_attempt_at{};
     int attempts = 0;
+    uint64_t attempted_in_scan = 0;
     int failures = 0;
     std::string refusal;           // Why attaching fails, if that is known.
     uint64_t registered_size = 0;  // Its virtual size when all its mappings were last registered.
@@ -100,6 +102,7 @@ class ProcessScanner {
   void finish_attaching(pid_t process, Member& member);
   static bool extend_patience(pid_t process, Member& member);
   size_t attaches_under_way() const;
+  uint64_t oldest_scan_with_an_attempt() const;
 
   const AttachPath path_;
   const std::function<void()> on_attach_ended_;

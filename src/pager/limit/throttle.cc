@@ -9,6 +9,13 @@ namespace {
 constexpr Duration kGrowthWindow = 5ms;
 constexpr int64_t kNegligibleGrowth = 2 * kMiB;
 
+// While a child of vfork stands still, its parent can be neither stopped nor attached to. So it is
+// left to run, unless it uses more memory than it takes to start a program.
+bool is_about_to_exec(pid_t process, const TaskStat& stat) {
+  constexpr uint64_t kMostFaultsBeforeExec = 128;
+  return stat.page_faults < kMostFaultsBeforeExec && share_memory(process, stat.parent);
+}
+
 }  // namespace
 
 void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
@@ -74,7 +81,7 @@ void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
   const std::map<pid_t, uint64_t> before = std::exchange(page_faults_, {});
   for (const pid_t process : cgroup_.processes()) {
     const auto stat = stops_.contains(process) ? std::nullopt : process_stat(process);
-    if (!stat) {
+    if (!stat || is_about_to_exec(process, *stat)) {
       continue;
     }
     page_faults_[process] = stat->page_faults;
