@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -39,6 +40,11 @@ def gdb_warns_of(core):
     return "PAGED-OUT MEMORY READS AS ZEROS" in opened.stderr
 
 
+def is_being_completed(core):
+    with core.open("rb") as file:
+        return file.read(4) == b"PART"
+
+
 def memory_in(core, address, length):
     data = core.read_bytes()
     assert data.startswith(b"\x7fELF")
@@ -60,6 +66,28 @@ def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path, grow
     assert "core dump of" not in outcome.log
     assert sum(array.array("Q", memory_in(tmp_path / "copy", address, length))) % 2**64 == total
     assert not gdb_warns_of(tmp_path / "copy")
+
+
+def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contain, tmp_path):
+    victim = ("import os, time; data = os.urandom(96 << 20); print(os.getpid(), flush=True); "
+              "time.sleep(120)")
+    script = (f"cd {tmp_path}; ulimit -c unlimited; {sys.executable} -c '{victim}' >pid & "
+              f"exec {PUPPET}")
+    container = contain(64 * MIB, "sh", "-c", script)
+    puppet = Puppet(container.pager)
+    puppet.do("pin")
+    wait_until(lambda: (tmp_path / "pid").read_text(), "the victim has filled its memory", 60)
+    for donor in cluster.hosts[1:]:
+        donor.pause()
+    os.kill(int((tmp_path / "pid").read_text()), signal.SIGABRT)
+    wait_until(lambda: any(is_being_completed(core) for core in tmp_path.glob("core*")),
+               "the pager has begun to complete the core", 60)
+    puppet.do("share 96")
+    for donor in cluster.hosts[1:]:
+        donor.resume()
+    wait_until(lambda: not any(map(is_being_completed, tmp_path.glob("core*"))),
+               "the core is complete", 60)
+    puppet.do("check")
 
 
 def test_a_dump_that_the_pager_slept_through_is_reported(doom, tmp_path):

@@ -28,7 +28,8 @@ COSTLY_SHARED_HAZARDS = ["lose_no_write_of_processes_that_come_and_go",
                          "were_huge_pages", "take_the_id_of_a_new_child",
                          "stay_in_use_after_a_second_mapping_has_gone",
                          "stay_in_use_after_a_mapping_that_grew_has_gone",
-                         "are_removed_in_place_of_a_fault", "are_removed_by_a_child_at_once"]
+                         "are_removed_in_place_of_a_fault", "are_removed_by_a_child_at_once",
+                         "leave_once_a_long_vfork_has_ended"]
 
 
 def model_seed():

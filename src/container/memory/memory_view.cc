@@ -120,6 +120,10 @@ std::optional<Mapping> MemoryView::mapping_from(uintptr_t address) const {
   return find_mapping(address, 0);
 }
 
+std::optional<Mapping> MemoryView::shared_mapping_from(uintptr_t address) const {
+  return find_mapping(address, MapQuery::kShared);
+}
+
 std::optional<Mapping> MemoryView::find_mapping(uintptr_t address, uint64_t required_flags) const {
   std::array<char, PATH_MAX> name;
   name[0] = '\0';
@@ -157,8 +161,8 @@ std::optional<Mapping> MemoryView::find_mapping(uintptr_t address, uint64_t requ
 std::vector<Mapping> MemoryView::anonymous_shared_mappings() const {
   std::vector<Mapping> mappings;
   // One question for each, since another thread may split or merge it between two.
-  for (auto mapping = find_mapping(0, MapQuery::kShared); mapping;
-       mapping = find_mapping(mapping->range.end, MapQuery::kShared)) {
+  for (auto mapping = shared_mapping_from(0); mapping;
+       mapping = shared_mapping_from(mapping->range.end)) {
     if (mapping->shared_inode != 0) {
       mappings.push_back(*mapping);
     }

@@ -47,7 +47,9 @@ class MemoryView {
 
   // The mapping that holds the address, or else the next above it.
   std::optional<Mapping> mapping_from(uintptr_t address) const;
-  // Those with a shared_inode, in order. The kernel skips the private ones, so it is quick.
+  // The same, but the kernel skips the private ones.
+  std::optional<Mapping> shared_mapping_from(uintptr_t address) const;
+  // Those with a shared_inode, in order.
   std::vector<Mapping> anonymous_shared_mappings() const;
 
   // Reports the runs of mapped pages in order. False if the memory could not be looked at.

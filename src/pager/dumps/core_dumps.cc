@@ -109,8 +109,12 @@ Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
   return {};
 }
 
-void complete_dump(pid_t thread, pid_t process, PagedSpace& space, const SharedObjects& shared,
+void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects& shared,
                    BackingStore& backing) {
+  // Other processes may be using the shared memory. What is resident of it must stay only until it
+  // has been read, and not for as long as it takes to fetch the rest.
+  ++shared.dumps_under_way;
+  std::shared_ptr<void> shared_pages_stay(nullptr, [&](void*) { --shared.dumps_under_way; });
   std::unique_lock lock(space.layout_lock());
   PageMap map = space.map().copy(kUserAddresses, 0);
   lock.unlock();
@@ -140,6 +144,9 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, const SharedO
     TRY(put_remainder(*core, thread, view));
     for (const Range range : core->ranges()) {
       TRY(put_late_arrivals(*core, map, range, view));
+    }
+    shared_pages_stay.reset();
+    for (const Range range : core->ranges()) {
       TRY(put_evicted_pages(*core, map, range, reader));
     }
     TRY(core->withdraw_warning());
@@ -232,9 +239,7 @@ void CoreDumps::repair_dump(pid_t thread, pid_t process) {
   if (death.dumped && !death.stopped) {
     report_missed(process);
   } else if (const auto space = death.dumped ? spaces_.identify(thread) : nullptr) {
-    ++shared_.dumps_under_way;
     complete_dump(thread, process, *space, shared_, backing_);
-    --shared_.dumps_under_way;
   }
 }
 

@@ -97,18 +97,12 @@ void SharedReclaim::choose(FileRegion& file) {
   writable_ = chosen_.empty() ? PageSet() : object_.begin_eviction(base_, chosen_);
 }
 
-std::vector<SharedMapping> SharedReclaim::mappings_in(const MemoryView& view) const {
-  std::vector<SharedMapping> mappings = objects_.mappings_in(view);
-  std::erase_if(mappings,
-                [&](const SharedMapping& mapping) { return mapping.object.get() != &object_; });
-  return mappings;
-}
-
 PageSet SharedReclaim::pages_needed_at_exit() const {
   PageSet needed;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     const auto view = space->process().lasting_view();
-    const auto mappings = view ? mappings_in(*view) : std::vector<SharedMapping>();
+    const auto mappings =
+        view ? mappings_of(object_, objects_, *space, *view) : std::vector<SharedMapping>();
     for (const Range pages :
          mappings.empty() ? std::vector<Range>() : find_exit_pages(space->process().pid(), *view)) {
       for (const SharedMapping& mapping : mappings) {
@@ -140,7 +134,7 @@ bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
   with_steady_layout(space, [&] {
     complete = true;
     unprotected = {};
-    const std::vector<SharedMapping> mappings = mappings_in(view);
+    const std::vector<SharedMapping> mappings = mappings_of(object_, objects_, space, view);
     staying_ |= within_reach_of_growth(mappings);
     for (const SharedMapping& mapping : mappings) {
       const PageSet mapped = PageSet::within(base_, mapping.positions());
@@ -167,7 +161,7 @@ bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
 void SharedReclaim::unprotect(const PageSet& pages) const {
   const auto unprotect_in = [&](PagedSpace& space, const MemoryView& view) {
     with_steady_layout(space, [&] {
-      for (const SharedMapping& mapping : mappings_in(view)) {
+      for (const SharedMapping& mapping : mappings_of(object_, objects_, space, view)) {
         (pages & PageSet::within(base_, mapping.positions())).for_each_run(base_, [&](Range run) {
           space.process().uffd().allow_writes(mapping.addresses_of(run));
         });

@@ -25,7 +25,6 @@ class SharedReclaim {
  private:
   Status evict();
   void choose(FileRegion& file);
-  std::vector<SharedMapping> mappings_in(const MemoryView& view) const;  // Those of the object.
   PageSet pages_needed_at_exit() const;
   PageSet within_reach_of_growth(std::span<const SharedMapping> mappings) const;
   bool protect_in(PagedSpace& space, const MemoryView& view);

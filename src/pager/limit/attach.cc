@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include <future>
 #include <set>
 #include <thread>
 
@@ -45,6 +46,23 @@ bool has_registered_mapping(const Userfaultfd& fresh, const MemoryView& view) {
   return mapping.has_value();
 }
 
+// Whoever reads the page before it is registered, as the pager's own threads do, puts zeros where
+// the name is to go. Discarding those sends an event, which nobody else reads yet.
+Status empty_name_page(Helper& helper, const Userfaultfd& faults, const MemoryView& view,
+                       Range page) {
+  bool filled = false;
+  if (view.scan(page, [&](Range, Residence) { filled = true; }) && !filled) {
+    return {};
+  }
+  auto emptied = std::async(std::launch::async,
+                            [&] { return helper.advise(std::array{page}, MADV_DONTNEED); });
+  while (emptied.wait_for(kNamePause) != std::future_status::ready) {
+    faults.read();
+  }
+  faults.wake(page);
+  return emptied.get();
+}
+
 // EBUSY if the process has inherited the pager's userfaultfds.
 Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallListener* listener) {
   TRY_ASSIGN(Fd first, helper.new_userfaultfd());
@@ -69,6 +87,7 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   // A fork tells the userfaultfds in the order of their lowest pages, and the fork barrier must be
   // last.
   TRY(faults.register_range(Range::of_pages(name_page, 1)));
+  TRY(empty_name_page(helper, faults, view, Range::of_pages(name_page, 1)));
   TRY(fork_barrier.register_range(Range::of_pages(name_page + kPageSize, 1)));
   keep_alive->add(faults.fd());
   keep_alive->add(fork_barrier.fd());

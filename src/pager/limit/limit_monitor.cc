@@ -212,8 +212,10 @@ void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Ins
     spdlog::warn("shared memory that cannot be paged already takes {} of the limit of {}",
                  format_size(shared), limit);
   }
+  const bool worth_waiting = static_cast<int64_t>(reading.breakdown.shared) > reading.limit / 16 &&
+                             scanner_.shared_memory_may_yet_leave();
   const bool full = reading.free <= 2 * reading.watermarks.exhausted && reading.promised == 0 &&
-                    !backing_.congested();
+                    !backing_.congested() && !worth_waiting;
   const uint64_t rounds = budget_.starved_rounds();
   if (!full || reading.unpageable() <= reading.limit * 15 / 16) {
     pageable_at_ = now;

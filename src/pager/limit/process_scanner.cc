@@ -106,7 +106,10 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   path_.budget.set_slack(slack_.review(reading, monotonic_now()));
   waits_for_a_call_ = waits_for_a_call;
   path_.budget.expect_victims_until(
-      std::max(last_helper_due, new_memory_at_ + kTimeToEvictNewMemory));
+      path_.shared.dumps_under_way > 0
+          ? Instant::max()
+          : std::max({last_helper_due, new_memory_at_ + kTimeToEvictNewMemory,
+                      shared_registrar_.expected_until()}));
   attached_ = std::ranges::count_if(
       members_, [](const auto& entry) { return !entry.second.space.expired(); });
   finished_ = number;
@@ -346,6 +349,12 @@ void ProcessScanner::finish_attaching(pid_t process, Member& member) {
   if (!passing && std::exchange(member.failures, member.failures + 1) == 1) {
     spdlog::warn("the memory of process {} stays resident: {}", process, space.error().message);
   }
+}
+
+// Shared memory stays while any process that maps it has yet to be attached to.
+bool ProcessScanner::shared_memory_may_yet_leave() const {
+  return shared_registrar_.is_hopeful() || path_.shared.dumps_under_way > 0 ||
+         last_helper_due_.load() > monotonic_now();
 }
 
 bool ProcessScanner::starved() const {

@@ -56,6 +56,8 @@ class ProcessScanner {
 
   // Whether nothing can be evicted, and no process is about to get a helper and change that.
   bool starved() const;
+  // Whether something that is likely to pass may be keeping shared memory from being evicted.
+  bool shared_memory_may_yet_leave() const;
   // For how long there has been no new process or mapping, and no untracked growth.
   Duration inactive_for() const { return monotonic_now() - last_activity_.load(); }
 

@@ -64,8 +64,10 @@ Status try_every_step() {
 }  // namespace
 
 Status FileRegion::check_support() {
-  static const Status outcome = try_every_step();
-  return outcome;
+  static std::atomic<bool> supported = false;
+  TRY(supported ? Status() : try_every_step());
+  supported = true;
+  return {};
 }
 
 void FileRegion::Unmap::operator()(std::byte* start) const {

@@ -16,7 +16,7 @@ namespace spillway::pager {
 // may be able to begin I/O into the pages.
 class FileRegion {
  public:
-  // Whether this kernel and these privileges allow all of the steps. It tries them once.
+  // Whether this kernel and these privileges allow all of the steps. It tries them until they work.
   static Status check_support();
   // `file` must outlive it.
   static Result<FileRegion> map(const Fd& file, uint64_t base);

@@ -34,6 +34,7 @@ class SharedObjects {
   // on meanwhile: to carry out a removal, or to use a new mapping. Shared while a page is copied
   // into an object or punched out of one.
   mutable std::shared_mutex event_lock;
+  std::atomic<uint64_t> ever_made_evictable = 0;  // Counted just before.
   // Set after advice that could not be placed, so that the slots of what it removed are freed.
   std::atomic<bool> may_have_removed_pages = false;
   // No shared page is evicted while this is above zero.

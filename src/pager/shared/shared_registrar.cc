@@ -6,6 +6,7 @@
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/shared/file_region.h"
+#include "pager/shared/host_search.h"
 
 namespace spillway::pager {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kShortestRetry = 2ms;
 constexpr Duration kLongestRetry = 1s;
 constexpr int kRetriesPerAge = 4;
 constexpr Duration kReportFailureAfter = 2s;
+// A process that cannot be stopped may be waiting for one that is throttled, or for memory.
+constexpr Duration kGiveUpReserveAfter = 10s;
 
 // These can pin a page only to read it, for as long as they like, and must see later writes to it.
 // Write protection does not stop that, so a page could be pinned just before it is punched out.
@@ -31,25 +34,6 @@ bool has_device(pid_t thread, const char* pattern) {
       ::glob((proc_path(thread, "root/dev") / pattern).c_str(), 0, nullptr, &found) == 0;
   ::globfree(&found);
   return any;
-}
-
-// Visits every process on the host, also one whose parent forks it and exits during the search.
-// False if new ones kept coming.
-bool visit_every_process(const std::function<void(pid_t)>& visit) {
-  const Instant deadline = monotonic_now() + kRegistrationPatience;
-  std::set<pid_t> seen;
-  for (bool found = true; std::exchange(found, false);) {
-    if (!seen.empty() && monotonic_now() > deadline) {
-      return false;
-    }
-    for (const pid_t process : all_processes()) {
-      if (seen.insert(process).second) {
-        found = true;
-        visit(process);
-      }
-    }
-  }
-  return true;
 }
 
 Status note_resident_pages(SharedObject& object, const Fd& file) {
@@ -115,7 +99,10 @@ void SharedRegistrar::work() {
     }
     if (needed) {
       register_new_objects();
+    } else {
+      candidates_.clear();
     }
+    publish_prospects();
     uint64_t evictable = 0;
     for (const SharedObjects::Pointer& object : objects_.all()) {
       evictable += object->is_evictable() ? object->bytes() : 0;
@@ -162,8 +149,11 @@ std::set<uint64_t> SharedRegistrar::due_candidates() {
       const uint64_t inode = mapping.shared_inode;
       const SharedObjects::Pointer object = objects_.find(inode);
       if (object ? !object->is_evictable() : mapping.range.bytes() >= kSmallestSharedMapping) {
-        candidates_[inode] = before.contains(inode) ? before.at(inode) : Candidate{now};
-        if (candidates_[inode].try_after <= now) {
+        Candidate& candidate = candidates_[inode];
+        candidate = before.contains(inode) ? before.at(inode) : Candidate{now};
+        candidate.seen_in = space;
+        candidate.seen_as = mapping;
+        if (candidate.try_after <= now) {
           due.insert(inode);
         }
       }
@@ -172,15 +162,32 @@ std::set<uint64_t> SharedRegistrar::due_candidates() {
   return due;
 }
 
-void SharedRegistrar::note_failure(uint64_t inode, const Error& error) {
+void SharedRegistrar::publish_prospects() {
+  bool hopeful = false;
+  Instant expected_until{};
+  for (const auto& [inode, candidate] : candidates_) {
+    hopeful |= candidate.obstacle != Obstacle::kLasting;
+    if (candidate.obstacle == Obstacle::kPagersOwn) {
+      expected_until = Instant::max();
+    } else if (candidate.obstacle == Obstacle::kBusyProcess) {
+      expected_until = std::max(expected_until, candidate.first_seen + kGiveUpReserveAfter);
+    }
+  }
+  hopeful_ = hopeful;
+  expected_until_ = expected_until;
+}
+
+void SharedRegistrar::note_failure(uint64_t inode, Obstacle obstacle, const Error& error) {
   const Instant now = monotonic_now();
   Candidate& candidate = candidates_.at(inode);
   const Duration age = now - candidate.first_seen;
+  candidate.obstacle = obstacle;
   candidate.try_after = now + std::clamp(age / kRetriesPerAge, kShortestRetry, kLongestRetry);
   spdlog::debug("cannot page shared memory {} yet: {}", inode, error.message);
-  if (age > kReportFailureAfter && !std::exchange(candidate.reported, true)) {
-    spdlog::warn("an anonymous shared mapping stays resident: {} (see docs/limits.md)",
-                 error.message);
+  if (age > kReportFailureAfter && !std::exchange(candidate.reported, true) &&
+      std::exchange(last_reported_, error.message) != error.message) {
+    spdlog::warn("an anonymous shared mapping stays resident{}: {} (see docs/limits.md)",
+                 obstacle == Obstacle::kLasting ? "" : " for now", error.message);
   }
 }
 
@@ -198,96 +205,112 @@ Status SharedRegistrar::check_sharer(pid_t process, pid_t thread) const {
   return {};
 }
 
+// An object that has been added has passed this, and all who have come to map it since are paged.
 void SharedRegistrar::leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes) {
-  const auto leave_out_all = [&](const Error& error) {
-    for (const uint64_t inode : std::exchange(inodes, {})) {
-      note_failure(inode, error);
-    }
+  const auto is_in_question = [&](uint64_t inode) {
+    return inodes.contains(inode) && !objects_.find(inode);
   };
-  const bool complete = visit_every_process([&](pid_t process) {
-    const pid_t thread = inodes.empty() ? 0 : live_thread_of(process).value_or(0);
-    const auto view = MemoryView::open(thread);
-    // A security module may hide some of the host's processes for good.
-    if (!view && thread != 0 && live_thread_of(process) &&
-        ((view.error().code != EACCES && view.error().code != EPERM) ||
-         std::ranges::count(cgroup_.processes(), process) > 0)) {
-      leave_out_all(failure("process {} may map it too: {}", process, view.error().message));
+  const auto visit = [&](pid_t process, pid_t thread, std::span<const Mapping> mappings) {
+    if (std::ranges::none_of(mappings, is_in_question, &Mapping::shared_inode)) {
+      return;
     }
-    for (const Mapping& mapping :
-         view ? view->anonymous_shared_mappings() : std::vector<Mapping>()) {
-      if (const Status safe =
-              inodes.contains(mapping.shared_inode) ? check_sharer(process, thread) : Status();
-          !safe) {
+    const Status safe = check_sharer(process, thread);
+    for (const Mapping& mapping : safe ? std::span<const Mapping>() : mappings) {
+      if (is_in_question(mapping.shared_inode)) {
         inodes.erase(mapping.shared_inode);
-        note_failure(mapping.shared_inode, safe.error());
+        note_failure(mapping.shared_inode, Obstacle::kLasting, safe.error());
       }
     }
-  });
-  if (!complete) {
-    leave_out_all(failure("the host starts processes faster than they can be examined"));
+  };
+  if (std::ranges::none_of(inodes, is_in_question)) {
+    return;
+  }
+  if (const Status searched = visit_sharers_on_host(cgroup_, visit); !searched) {
+    for (const uint64_t inode : std::set(inodes)) {
+      if (is_in_question(inode)) {
+        inodes.erase(inode);
+        note_failure(inode, Obstacle::kPagersOwn, searched.error());
+      }
+    }
   }
 }
 
-// A mapping that is not registered moves without an event, so the process has to stand still.
+// A mapping that is not registered moves without an event, so the process has to stand still. One
+// that will not is no obstacle if it has none.
 bool SharedRegistrar::register_in(PagedSpace& space, const MemoryView& view,
                                   const std::set<uint64_t>& inodes) {
+  const auto is_wanted = [&](const Mapping& mapping) {
+    return inodes.contains(mapping.shared_inode);
+  };
+  const bool seen = std::ranges::any_of(view.anonymous_shared_mappings(), is_wanted);
   const Tracer::PtraceStop stop = space.process().stop_threads();
-  if (!stop.wait_until_quiet(kQuietWithin)) {
-    return false;
+  if (!stop.wait_until_quiet(seen ? kRegistrationPatience : kQuietWithin)) {
+    return !seen && std::ranges::none_of(view.anonymous_shared_mappings(), is_wanted);
   }
   const std::lock_guard lock(space.layout_lock());
   space.reader().settle_layout();
   return std::ranges::all_of(view.anonymous_shared_mappings(), [&](const Mapping& mapping) {
-    return !inodes.contains(mapping.shared_inode) ||
-           space.process().uffd().register_range(mapping.range);
+    return !is_wanted(mapping) || space.process().uffd().register_range(mapping.range);
   });
 }
 
-void SharedRegistrar::register_new_objects() {
-  std::set<uint64_t> inodes = due_candidates();
-  if (!inodes.empty()) {
-    leave_out_those_shared_with_strangers(inodes);
+Result<SharedObject::Detector> SharedRegistrar::take_on(uint64_t inode) {
+  TRY(FileRegion::check_support());
+  const Candidate& candidate = candidates_.at(inode);
+  const SpaceRegistry::Pointer space = candidate.seen_in.lock();
+  const auto thread = space ? space->process().any_thread() : std::nullopt;
+  TRY_ASSIGN(const Fd file, open_shared_file(thread.value_or(0), candidate.seen_as));
+  SharedObjects::Pointer object = objects_.find(inode);
+  if (!object) {
+    TRY_ASSIGN(object, objects_.add(file));
   }
-  std::vector<SharedObjects::Pointer> added;
-  std::erase_if(inodes, [&](uint64_t inode) {
-    const auto add = [&]() -> Result<SharedObjects::Pointer> {
-      TRY(FileRegion::check_support());
-      TRY_ASSIGN(const Fd file, open_shared_file(spaces_, inode));
-      return objects_.find(inode) ? objects_.find(inode) : objects_.add(file);
-    };
-    const auto object = add();
-    if (object) {
-      added.push_back(*object);
-    } else {
-      note_failure(inode, object.error());
-    }
-    return !object;
+  return PunchDetector::create(file, object->bytes());
+}
+
+Status SharedRegistrar::make_evictable(SharedObject& object, SharedObject::Detector detector) {
+  TRY_ASSIGN(const Fd file, detector->open());
+  TRY(note_resident_pages(object, file));
+  Status armed;
+  object.for_each(object.positions(), [&](uintptr_t base, const Region& region) {
+    armed = armed ? detector->arm(base - SharedObject::kOrigin, region.out()) : armed;
   });
+  TRY(armed);
+  ++objects_.ever_made_evictable;
+  object.set_detector(std::move(detector));
+  spdlog::debug("{} of shared memory can now be paged", format_size(object.bytes()));
+  return {};
+}
+
+void SharedRegistrar::register_new_objects() {
+  const auto note_error = [&](uint64_t inode, const Error& error) {
+    const bool passing = error.code == ENOENT || error.code == ESRCH || error.code == ENOMEM;
+    note_failure(inode, passing ? Obstacle::kBusyProcess : Obstacle::kLasting, error);
+  };
+  std::set<uint64_t> inodes = due_candidates();
+  publish_prospects();
+  leave_out_those_shared_with_strangers(inodes);
+  std::map<uint64_t, SharedObject::Detector> detectors;
+  for (const uint64_t inode : std::set(inodes)) {
+    if (auto detector = take_on(inode)) {
+      detectors[inode] = *std::move(detector);
+    } else {
+      inodes.erase(inode);
+      note_error(inode, detector.error());
+    }
+  }
   const bool registered =
       !inodes.empty() &&
       visit_every_space(spaces_, kRegistrationPatience, [&](auto& space, const auto& view) {
         return register_in(space, view, inodes);
       });
-  for (const SharedObjects::Pointer& object : added) {
-    const Status ready = [&]() -> Status {
-      if (!registered) {
-        return failure("a process could not be stopped to register it");
-      }
-      TRY_ASSIGN(const Fd file, open_shared_file(spaces_, object->inode()));
-      TRY(note_resident_pages(*object, file));
-      TRY_ASSIGN(SharedObject::Detector detector, PunchDetector::create(file, object->bytes()));
-      Status armed;
-      object->for_each(object->positions(), [&](uintptr_t base, const Region& region) {
-        armed = armed ? detector->arm(base - SharedObject::kOrigin, region.out()) : armed;
-      });
-      TRY(armed);
-      object->set_detector(std::move(detector));
-      return {};
-    }();
-    if (ready) {
-      spdlog::debug("{} of shared memory can now be paged", format_size(object->bytes()));
+  for (auto& [inode, detector] : detectors) {
+    if (!registered) {
+      note_failure(inode, Obstacle::kBusyProcess,
+                   failure("a process could not be stopped to register it"));
+    } else if (const Status made = make_evictable(*objects_.find(inode), std::move(detector))) {
+      candidates_.erase(inode);
     } else {
-      note_failure(object->inode(), ready.error());
+      note_error(inode, made.error());
     }
   }
 }

@@ -27,28 +27,49 @@ class SharedRegistrar {
   // Call it after each scan of the processes. It waits for nothing.
   void review(const MemoryBudget::Reading& reading);
 
+  // Whether some shared memory is not evictable yet, for no reason that is likely to last.
+  bool is_hopeful() const { return hopeful_; }
+  // Until when the container had better wait for that than use up its reserve.
+  Instant expected_until() const { return expected_until_; }
+
  private:
+  enum class Obstacle : uint8_t {
+    kPagersOwn,  // It has yet to try, or to get through the host's processes.
+    kBusyProcess,
+    kLasting,
+  };
   // An object that is not evictable yet.
   struct Candidate {
     Instant first_seen{};
     Instant try_after{};
+    Obstacle obstacle = Obstacle::kPagersOwn;
     bool reported = false;
+    std::weak_ptr<PagedSpace> seen_in;
+    Mapping seen_as;
   };
 
   void work();
   void release_unmapped_objects();
   void register_new_objects();
   std::set<uint64_t> due_candidates();
-  void note_failure(uint64_t inode, const Error& error);
+  void publish_prospects();
+  void note_failure(uint64_t inode, Obstacle obstacle, const Error& error);
   Status check_sharer(pid_t process, pid_t thread) const;
   void leave_out_those_shared_with_strangers(std::set<uint64_t>& inodes);
   bool register_in(PagedSpace& space, const MemoryView& view, const std::set<uint64_t>& inodes);
+  Result<SharedObject::Detector> take_on(uint64_t inode);
+  Status make_evictable(SharedObject& object, SharedObject::Detector detector);
 
   const Cgroup& cgroup_;
   SharedObjects& objects_;
   const SpaceRegistry& spaces_;
   MemoryBudget& budget_;
-  std::map<uint64_t, Candidate> candidates_;  // By inode. Only its own thread touches these.
+  // Only its own thread touches these two.
+  std::map<uint64_t, Candidate> candidates_;  // By inode.
+  std::string last_reported_;                 // One reason may apply to thousands.
+
+  std::atomic<bool> hopeful_ = false;
+  std::atomic<Instant> expected_until_{};
 
   std::mutex mutex_;
   std::condition_variable woken_;

@@ -66,6 +66,38 @@ void with_steady_layout(PagedSpace& space, const std::function<void()>& action) 
   } while (!attempt());
 }
 
+// Once it is registered, an object gets to a new place only by a move, which sends an event. Each
+// place reaches as far as its mapping could grow, and the kernel is asked what is there now.
+std::vector<SharedMapping> mappings_of(const SharedObject& object, const SharedObjects& objects,
+                                       PagedSpace& space, const MemoryView& view) {
+  SharedPlaces& places = space.shared_places;
+  const std::lock_guard lock(places.mutex);
+  const std::pair now(space.process().moves_read(), objects.ever_made_evictable.load());
+  if (places.listed_after != now) {
+    places.by_inode.clear();
+    for (const SharedMapping& mapping : objects.mappings_in(view)) {
+      places.by_inode[mapping.object->inode()].push_back(mapping.fully_grown());
+    }
+    places.listed_after = space.process().layout_is_changing() ? std::nullopt : std::optional(now);
+  }
+  std::vector<SharedMapping> mappings;
+  uintptr_t next = 0;
+  for (const Range place : places.by_inode[object.inode()]) {
+    for (next = std::max(next, place.start); next < place.end;) {
+      const auto found = view.shared_mapping_from(next);
+      if (!found || found->range.start >= place.end) {
+        break;
+      }
+      next = found->range.end;
+      if (auto mapping =
+              found->shared_inode == object.inode() ? objects.resolve(*found) : std::nullopt) {
+        mappings.push_back(*std::move(mapping));
+      }
+    }
+  }
+  return mappings;
+}
+
 // The program may have put another file at that address, and opening that could block or do harm.
 // So it is only looked at until it has proved to be the right one.
 Result<Fd> open_shared_file(pid_t thread, const Mapping& mapping) {
@@ -81,24 +113,6 @@ Result<Fd> open_shared_file(pid_t thread, const Mapping& mapping) {
     return Error{ENOENT, "its mapping has changed"};
   }
   return open_file(path_to(found), O_RDWR);
-}
-
-Result<Fd> open_shared_file(const SpaceRegistry& spaces, uint64_t inode) {
-  Error error{ENOENT, "no process maps it"};
-  for (const SpaceRegistry::Pointer& space : spaces.all()) {
-    const auto view = space->process().lasting_view();
-    for (const Mapping& mapping :
-         view ? view->anonymous_shared_mappings() : std::vector<Mapping>()) {
-      const auto thread =
-          mapping.shared_inode == inode ? space->process().any_thread() : std::nullopt;
-      auto file = thread ? open_shared_file(*thread, mapping) : error;
-      if (file) {
-        return file;
-      }
-      error = file.error();
-    }
-  }
-  return error;
 }
 
 }  // namespace spillway::pager

@@ -16,9 +16,12 @@ bool visit_every_space(const SpaceRegistry& spaces, Duration patience,
 // as that takes. It takes the LayoutLock.
 void with_steady_layout(PagedSpace& space, const std::function<void()>& action);
 
+// The process's mappings of an evictable object, in order. The list is complete only within
+// with_steady_layout().
+std::vector<SharedMapping> mappings_of(const SharedObject& object, const SharedObjects& objects,
+                                       PagedSpace& space, const MemoryView& view);
+
 // Opens the file behind an anonymous shared mapping of the thread's, for reading and writing.
 Result<Fd> open_shared_file(pid_t thread, const Mapping& mapping);
-// The same through any mapping of the object.
-Result<Fd> open_shared_file(const SpaceRegistry& spaces, uint64_t inode);
 
 }  // namespace spillway::pager

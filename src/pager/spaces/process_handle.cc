@@ -23,6 +23,12 @@ ProcessHandle::~ProcessHandle() {
   }
 }
 
+std::optional<Userfaultfd::Message> ProcessHandle::read_message() {
+  auto message = reader_(*this);
+  moves_read_ += message && std::holds_alternative<Userfaultfd::Remapped>(*message) ? 1 : 0;
+  return message;
+}
+
 void ProcessHandle::write_name() {
   std::array<std::byte, kPageSize> page{};
   std::ranges::copy(name_, page.begin());

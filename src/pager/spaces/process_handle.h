@@ -27,7 +27,9 @@ class ProcessHandle {
 
   const UffdHandles& handles() const { return handles_; }
   const Userfaultfd& uffd() const { return handles_.faults; }
-  std::optional<Userfaultfd::Message> read_message() { return reader_(*this); }
+  std::optional<Userfaultfd::Message> read_message();
+  // How many of those told of an mremap().
+  uint64_t moves_read() const { return moves_read_; }
   Range warning_page() const { return handles_.warning_page(); }
 
   uintptr_t name_page() const { return handles_.name_page; }
@@ -85,6 +87,7 @@ class ProcessHandle {
   Name name_{};
   std::atomic<bool> named_ = false;
   std::atomic<pid_t> pid_ = 0;
+  std::atomic<uint64_t> moves_read_ = 0;
   std::atomic<std::shared_ptr<const InjectedContext>> injected_;
   std::atomic<std::shared_ptr<const MemoryView>> early_view_;  // From before it had a helper.
 };

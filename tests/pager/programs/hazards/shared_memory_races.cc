@@ -1,7 +1,9 @@
 // Anonymous shared memory is used in ways that the pager hears of late, or not at all.
 
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
+#include <sys/ptrace.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -166,6 +168,29 @@ HAZARD(cold_shared_pages_are_removed_in_place_of_a_fault) {
     std::this_thread::sleep_for(1ms);
   }
   join_child(child);
+}
+
+// The pager puts pages of its own above the stack, and another process keeps reading there.
+HAZARD(cold_shared_pages_leave_though_the_process_was_read_while_the_pager_attached) {
+  constexpr uintptr_t kTop = 0x7fff'ffff'f000;
+  constexpr size_t kPagesAboveStack = 6;
+  const int memory = SYS(open("/proc/self/mem", O_RDONLY));
+  Pipe over;
+  const pid_t reader = in_child([&] {
+    // The pager leaves a process alone that it cannot trace.
+    SYS(ptrace(PTRACE_TRACEME, 0, 0, 0));
+    over.close_writing_end();
+    for (pollfd ended{over.reading_end(), POLLIN, 0}; poll(&ended, 1, 0) == 0;) {
+      for (size_t page = 1; page <= kPagesAboveStack; ++page) {
+        char byte = 0;
+        (void)!pread(memory, &byte, 1, static_cast<off_t>(kTop - page * kPage));
+      }
+    }
+  });
+  press_on_memory();
+  over.post();
+  join_child(reader);
+  spilled_shared().check_all();
 }
 
 }  // namespace
