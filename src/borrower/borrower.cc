@@ -209,6 +209,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   void apply(Message message) {
     if (auto* terms = std::get_if<Terms>(&message)) {
+      volume_->set_limits({std::min(terms->borrow_limit, options_.borrow_limit),
+                           terms->read_deadline, terms->refusal_grace});
       volume_->set_secrets(std::move(terms->secrets));
       volume_->set_candidates(share(std::move(terms->candidates)));
       if (std::exchange(orphaned_, false)) {

@@ -12,7 +12,7 @@ namespace spillway {
 // over the hosts: append the new one, move it to the front, remove the old.
 using ClusterSecrets = std::vector<std::string>;
 
-// All hosts of a cluster use one slab size, a multiple of kPageSize.
+// All hosts of a cluster should use one slab size, a multiple of kPageSize.
 constexpr uint64_t kDefaultSlabSize = 32 * kMiB;
 constexpr uint64_t kMaxSlabSize = 1 * kGiB;
 

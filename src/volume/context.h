@@ -62,6 +62,7 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
+  unsigned stalled_disk_slabs = 0;  // While there are any, the disk is given nothing new.
   Hurry hurry;
   std::atomic<uint64_t> pages_demanded = 0;  // Since the mover last looked.
   bool closed = false;  // The callers' buffers and completions may no longer be touched.

@@ -3,9 +3,23 @@
 #include <spdlog/spdlog.h>
 
 namespace spillway {
+namespace {
+
+constexpr Duration kDiskTick = 250ms;
+constexpr Duration kDiskStallsAfter = 1s;
+
+}  // namespace
+
+DiskMember::DiskMember(Context& context, std::unique_ptr<DiskSlab> disk)
+    : context_(context),
+      id_(context.new_slab_id()),
+      disk_(std::move(disk)),
+      tick_timer_(context.env.clock.new_timer([this] { tick(); })) {}
 
 void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Done done) {
+  note_request();
   disk_->read(extents, [this, done = std::move(done)](const Result<Buffer>& data) {
+    note_answer();
     done(data ? Outcome::kOk : report(data.error()), data ? data->bytes() : Bytes());
   });
 }
@@ -18,10 +32,51 @@ void DiskMember::write(std::span<const Extent> extents, std::span<const iovec> d
   for (const iovec& part : data) {
     next = std::copy_n(static_cast<const std::byte*>(part.iov_base), part.iov_len, next);
   }
+  note_request();
   disk_->write(extents, copy, [this, copy, done = std::move(done)](const Status& status) {
     context_.return_buffer(std::move(*copy));
+    note_answer();
     done(status ? Outcome::kOk : report(status.error()), {});
   });
+}
+
+Reach DiskMember::reach() const {
+  if (silence_ >= context_.options.repair_after) {
+    return Reach::kSilent;
+  }
+  return context_.stalled_disk_slabs > 0 ? Reach::kStalled : Reach::kGood;
+}
+
+void DiskMember::note_request() {
+  if (unanswered_++ == 0) {
+    tick_timer_->set(context_.now() + kDiskTick);
+  }
+}
+
+void DiskMember::note_answer() {
+  set_silence({});
+  --unanswered_ == 0 ? tick_timer_->cancel() : tick_timer_->set(context_.now() + kDiskTick);
+}
+
+void DiskMember::tick() {
+  set_silence(silence_ + kDiskTick);
+  if (reach() != Reach::kSilent) {
+    tick_timer_->set(context_.now() + kDiskTick);
+    return;
+  }
+  spdlog::warn(
+      "{}: local disk does not answer; using donors where they have room. Check the file system of "
+      "the agent's `disk_directory`",
+      context_.options.name);
+}
+
+void DiskMember::set_silence(Duration silence) {
+  const bool was_stalled = std::exchange(silence_, silence) >= kDiskStallsAfter;
+  const bool is_stalled = silence >= kDiskStallsAfter;
+  if (was_stalled || is_stalled) {
+    context_.stalled_disk_slabs += int{is_stalled} - int{was_stalled};
+    context_.note_change();
+  }
 }
 
 Outcome DiskMember::report(const Error& error) const {

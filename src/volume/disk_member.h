@@ -8,27 +8,35 @@
 namespace spillway {
 
 // A slab on the borrower's own disk. It must not be destroyed while a request is outstanding that
-// anybody still waits for.
+// anybody still waits for. A disk that hangs is gone round like a donor that is silent.
 class DiskMember final : public Member {
  public:
-  DiskMember(Context& context, std::unique_ptr<DiskSlab> disk)
-      : context_(context), id_(context.new_slab_id()), disk_(std::move(disk)) {}
+  DiskMember(Context& context, std::unique_ptr<DiskSlab> disk);
+  ~DiskMember() override { set_silence({}); }
 
   void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
              Precedence precedence, Done done) override;
   bool can_ask() const override { return true; }
-  Reach reach() const override { return Reach::kGood; }
+  Reach reach() const override;
   SlabId slab() const override { return id_; }
+  uint64_t size() const override { return context_.options.slab_size; }
   DonorLink* link() const override { return nullptr; }
   std::optional<FilePlace> place_on_disk() const override { return disk_->place(); }
 
  private:
+  void note_request();
+  void note_answer();
+  void tick();
+  void set_silence(Duration silence);
   Outcome report(const Error& error) const;
 
   Context& context_;
   SlabId id_;
   std::unique_ptr<DiskSlab> disk_;
+  unsigned unanswered_ = 0;
+  Duration silence_{};  // In ticks, as a donor's is.
+  std::unique_ptr<Timer> tick_timer_;
 };
 
 }  // namespace spillway

@@ -121,6 +121,14 @@ void DonorLink::send_release(SlabId slab) {
           [this](Outcome outcome, Bytes) { owes_releases_ |= outcome == Outcome::kUnanswered; });
 }
 
+uint64_t DonorLink::leased_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [slab, member] : members_) {
+    bytes += member->size();
+  }
+  return bytes;
+}
+
 bool DonorLink::is_dispensable() const {
   const Duration unused = context_.now() - last_used_;
   if (!requests_.empty() || (owes_releases_ && !refused_ && unused < kRememberDebts)) {

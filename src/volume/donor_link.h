@@ -59,6 +59,7 @@ class DonorLink final : private Call::Caller {
   // Frees the member's slab, now or on reconnecting.
   void release(Member& member);
   size_t slab_count() const { return members_.size(); }
+  uint64_t leased_bytes() const;
   bool may_hold_slabs() const { return has_leased_; }
   // Whether nothing is lost by destroying the link, if nobody refers to it.
   bool is_dispensable() const;

@@ -54,11 +54,11 @@ class DonorLinks {
   }
 
   uint64_t leased_bytes() const {
-    uint64_t slabs = 0;
+    uint64_t bytes = 0;
     for (const auto& [address, link] : links_) {
-      slabs += link->slab_count();
+      bytes += link->leased_bytes();
     }
-    return slabs * context_.options.slab_size;
+    return bytes;
   }
 
  private:

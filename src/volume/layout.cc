@@ -137,6 +137,39 @@ Stripe* Layout::pick(Grade floor) {
   return current_;
 }
 
+Stripe* Layout::pick_for_page_out(Grade floor) {
+  if (!has_reservations_) {
+    return pick(floor);
+  }
+  Stripe* best = nullptr;
+  for_each_stripe([&](Stripe& stripe) {
+    if (stripe.offered_pages > 0 && stripe.grade() >= floor && !stripe.only_for_moves &&
+        (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
+      best = &stripe;
+    }
+  });
+  return best;
+}
+
+void Layout::reserve_for_moves(Stripe& stripe) {
+  stripe.only_for_moves = has_reservations_ = true;
+}
+
+void Layout::end_reservations() {
+  has_reservations_ = false;
+  for_each_stripe([](Stripe& stripe) { stripe.only_for_moves = false; });
+}
+
+uint64_t Layout::leased_bytes_to_replace() const {
+  const auto is_leaving = [](Member& one) { return one.standing == Standing::kLeaving; };
+  uint64_t bytes = 0;
+  for_each_stripe([&](const Stripe& stripe) {
+    const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0;
+    bytes += goes ? stripe.leased_bytes() : 0;
+  });
+  return bytes;
+}
+
 std::vector<uint32_t> Layout::take_rows(Stripe& stripe, uint32_t count) {
   std::vector<uint32_t> rows = stripe.take_rows(count);
   stripe.idle_ticks = 0;
@@ -178,7 +211,11 @@ Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   }
   const uint32_t index = unused_indexes_.back();
   unused_indexes_.pop_back();
-  stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows_);
+  uint32_t rows = rows_;
+  for (const auto& member : members) {
+    rows = std::min<uint64_t>(rows, member->size() / page_size_);
+  }
+  stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows);
   note_disks(*stripes_[index]);
   recount(*stripes_[index]);
   if (current_ != nullptr && current_->slow) {

@@ -40,6 +40,13 @@ class Layout {
   uint32_t stripe_capacity() const { return stripe_capacity_; }
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
+  // The same, but not a stripe that is reserved for moves.
+  Stripe* pick_for_page_out(Grade floor);
+  void reserve_for_moves(Stripe& stripe);
+  bool has_reservations() const { return has_reservations_; }
+  void end_reservations();
+  // Of the stripes that are degraded, or on a donor that drains.
+  uint64_t leased_bytes_to_replace() const;
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
   void settle(Stripe& stripe, std::span<const uint32_t> rows);
 
@@ -101,6 +108,7 @@ class Layout {
   Stripe* newest_ = nullptr;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;
+  bool has_reservations_ = false;
 };
 
 }  // namespace spillway

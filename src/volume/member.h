@@ -46,6 +46,7 @@ class Member {
 
   virtual Reach reach() const = 0;
   virtual SlabId slab() const = 0;
+  virtual uint64_t size() const = 0;
   // Null for local disk.
   virtual DonorLink* link() const = 0;
   virtual std::optional<FilePlace> place_on_disk() const { return std::nullopt; }

@@ -269,7 +269,7 @@ Mover::Window Mover::paced_window(Instant now, uint64_t rate) const {
 void Mover::look_beyond_local_disk() {
   if (layout_.room(Grade::kUncoded) == 0 && layout_.room(kAnyGrade) > 0 &&
       !placer_.has_just_failed(Grade::kUncoded)) {
-    placer_.want(Grade::kUncoded);
+    placer_.want_replacement(Grade::kUncoded);
   }
 }
 
@@ -285,6 +285,8 @@ void Mover::wait_for_room() {
   if (job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) {
     begin(std::nullopt);
     choose_at_ = context_.now() + kShortestRest;
+  } else if (job_->has_deadline()) {
+    placer_.want_replacement(job_->floor);
   } else {
     placer_.want(job_->floor);
   }

@@ -146,9 +146,12 @@ void PageOuts::dispatch() {
 }
 
 Stripe* PageOuts::pick_for(const Batch& batch) {
-  const bool is_urgent = !batch.is_move && context_.hurry.sends_to_disk(context_.now());
+  if (batch.is_move) {
+    return layout_.pick(batch.floor);
+  }
+  const bool is_urgent = context_.hurry.sends_to_disk(context_.now());
   Stripe* const stripe = is_urgent ? urgent_.pick() : nullptr;
-  return stripe != nullptr ? stripe : layout_.pick(batch.floor);
+  return stripe != nullptr ? stripe : layout_.pick_for_page_out(batch.floor);
 }
 
 // If the last lease was from donors with quick disks, the next one is probably on its way.

@@ -41,8 +41,6 @@ const char* describe(Grade grade) {
   switch (grade) {
     case Grade::kLocal:
       return "no donor has room, so pages go to local disk";
-    case Grade::kFewCopies:
-      return "too few donors or racks have room, so even with local disk pages lack a copy";
     case Grade::kPartlyLocal:
       return "too few donors or racks have room, so local disk holds a copy of each page";
     case Grade::kUncoded:
@@ -54,13 +52,18 @@ const char* describe(Grade grade) {
     case Grade::kWhole:
       return "donors in distinct racks have room again";
   }
-  return "";
+  return "too few donors or racks have room, so even with local disk pages lack a copy";
 }
 
 }  // namespace
 
 bool Placer::has_just_failed(Grade floor) const {
   return context_.now() < retry_at_[static_cast<size_t>(floor)];
+}
+
+void Placer::want_replacement(Grade floor) {
+  replacement_wanted_ = true;
+  want(floor);
 }
 
 void Placer::want_as_before() {
@@ -83,6 +86,7 @@ void Placer::step() {
   }
   const std::optional<Grade> floor = std::exchange(floor_, std::nullopt);
   const bool only_quick = std::exchange(only_quick_, false);
+  const bool replacing = std::exchange(replacement_wanted_, false);
   if (!floor) {
     end_search();
     return;
@@ -92,16 +96,18 @@ void Placer::step() {
     return;
   }
   if (!survey_) {
-    start(*floor);
+    start(*floor, replacing);
   }
   context_.wake_by(context_.now() + kPoll);
   advance(*floor, only_quick);
 }
 
-void Placer::start(Grade floor) {
+void Placer::start(Grade floor, bool replacing) {
   const VolumeOptions& options = context_.options;
-  const uint64_t borrowed = std::min(links_.leased_bytes(), options.borrow_limit);
-  max_slabs_ = (options.borrow_limit - borrowed) / options.slab_size;
+  replacing_ = replacing;
+  const uint64_t borrowed =
+      minus_or_zero(links_.leased_bytes(), replacing ? layout_.leased_bytes_to_replace() : 0);
+  max_slabs_ = minus_or_zero(options.borrow_limit, borrowed) / options.slab_size;
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
@@ -175,6 +181,10 @@ bool Placer::may_settle() const {
 }
 
 bool Placer::reserve_disk() {
+  if (context_.stalled_disk_slabs > 0) {
+    disk_problem_ = "it does not answer";
+    return false;
+  }
   if (!disk_ && context_.now() >= disk_retry_at_) {
     if (auto disk = context_.env.disk.allocate(context_.options.slab_size)) {
       disk_ = *std::move(disk);
@@ -205,8 +215,11 @@ void Placer::carry_out(Plan plan) {
   if (plan.needs_disk()) {
     members.push_back(std::make_unique<DiskMember>(context_, std::move(disk_)));
   }
-  layout_.add(plan.shape, plan.grade, std::move(members));
+  Stripe& stripe = layout_.add(plan.shape, plan.grade, std::move(members));
   end_search();
+  if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > context_.options.borrow_limit) {
+    layout_.reserve_for_moves(stripe);
+  }
 }
 
 // Puts the primary first. It stays the primary if it was only late: being the busiest, it often is.
@@ -223,7 +236,10 @@ void Placer::remember(std::vector<Offer*>& donors) {
 
 void Placer::fail(Grade floor) {
   const Instant now = context_.now();
-  for (auto grade = static_cast<size_t>(floor); grade < kGrades; ++grade) {
+  // A page-out that fails for the borrow limit says nothing of what a replacement would find.
+  const bool only_this =
+      floor == kAnyGrade && !replacing_ && max_slabs_ < context_.options.protection.width();
+  for (auto grade = static_cast<size_t>(floor); grade < (only_this ? 1 : kGrades); ++grade) {
     retry_at_[grade] = now + (Grade(grade) == kAnyGrade ? kRetry : kUpgradeRetry);
   }
   if (floor == kAnyGrade && !std::exchange(stuck_, true)) {

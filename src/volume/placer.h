@@ -17,6 +17,9 @@ class Placer {
   // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
   // the next step().
   void want(Grade floor) { floor_ = std::min(floor, floor_.value_or(floor)); }
+  // The same for a repair, a rescue or a drain. The stripes that those are to empty do not count
+  // against the borrow limit, and a stripe that passes it takes only their pages.
+  void want_replacement(Grade floor);
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
   // Likewise, but only if none of its donors has a slow disk. It must be the last wish.
@@ -29,7 +32,7 @@ class Placer {
   bool has_just_failed(Grade floor) const;
 
  private:
-  void start(Grade floor);
+  void start(Grade floor, bool replacing);
   void advance(Grade floor, bool only_quick);
   bool may_decide(Instant now);
   bool may_settle() const;
@@ -48,6 +51,7 @@ class Placer {
   std::optional<Grade> floor_;
   std::array<Instant, kGrades> retry_at_{};
   bool only_quick_ = false;
+  bool replacement_wanted_ = false;
   Instant quick_retry_at_{};
   Instant scarce_until_{};
   Instant disk_retry_at_{};
@@ -58,6 +62,7 @@ class Placer {
   // Of the search at hand.
   std::optional<Survey> survey_;
   size_t max_slabs_ = 0;
+  bool replacing_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskSlab> disk_;
 };

@@ -24,8 +24,9 @@ constexpr double kOverstayPenalty = 1.0 / 16;
 constexpr double kStrainPenalty = 0.5;
 // One that has really held up this volume comes after all the others.
 constexpr double kSlowDiskPenalty = 1.5;
+constexpr double kOddSizePenalty = 1.25;
 // Leases once asked for stay in the plan.
-constexpr double kLeasedBonus = 4;
+constexpr double kLeasedBonus = 6;
 
 // A small sample seldom includes the few donors that offer far more than the rest. Unless they are
 // sought out as the others fill, the last of the room is all theirs, in too few racks to use.
@@ -63,7 +64,9 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
   const double bonus = bonus_for_staying(offer, history, shape);
   const bool has_just_come = bonus > 0 && offer.link->slab_count() < kMaxIncumbentSlabs;
   const double slow = offer.link->has_slow_disk() ? kSlowDiskPenalty : 0;
-  return fullness_of(offer) - leased - bonus + slow + (has_just_come ? 0 : kStrainPenalty * strain);
+  const double odd = offer.has_odd_size ? kOddSizePenalty : 0;
+  return fullness_of(offer) - leased - bonus + slow + odd +
+         (has_just_come ? 0 : kStrainPenalty * strain);
 }
 
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
@@ -120,8 +123,8 @@ Plan Planner::makeshift() const {
   }
   std::vector<Offer*> donors = pick(copies.spare, 1);
   const Protection shape{1, static_cast<unsigned>(donors.size())};
-  const Grade grade = shape == copies ? Grade::kPartlyLocal : Grade::kFewCopies;
-  return Plan{shape, donors.empty() ? Grade::kLocal : grade, std::move(donors)};
+  const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
+  return Plan{shape, grade, std::move(donors)};
 }
 
 // Up to `count` of the best, on distinct hosts.

@@ -12,7 +12,7 @@ class RemoteMember final : public Member {
   // Asks for the lease. The member is of no use unless `done` reports kOk.
   RemoteMember(std::shared_ptr<DonorLink> link, SlabId id, const LeaseTerms& terms,
                DonorLink::LoadDone done)
-      : link_(std::move(link)), id_(id) {
+      : link_(std::move(link)), id_(id), size_(terms.slab_size) {
     link_->adopt(*this);
     link_->ask_load({.kind = Kind::kLease, .slab = id_}, bytes_of(terms), std::move(done));
   }
@@ -33,11 +33,13 @@ class RemoteMember final : public Member {
   bool can_ask() const override { return link_->is_up(); }
   Reach reach() const override { return link_->reach(); }
   SlabId slab() const override { return id_; }
+  uint64_t size() const override { return size_; }
   DonorLink* link() const override { return link_.get(); }
 
  private:
   std::shared_ptr<DonorLink> link_;
   SlabId id_;
+  uint64_t size_;
 };
 
 }  // namespace spillway

@@ -161,6 +161,14 @@ std::optional<PageNumber> Stripe::next_live(uint32_t& cursor) const {
   return std::nullopt;
 }
 
+uint64_t Stripe::leased_bytes() const {
+  uint64_t bytes = 0;
+  for (const unsigned i : SetBits(members_left())) {
+    bytes += members_[i]->link() != nullptr ? members_[i]->size() : 0;
+  }
+  return bytes;
+}
+
 uint64_t Stripe::memory_bytes() const {
   return sizeof(Stripe) + owners_.size() * sizeof(PageNumber) + (taken_.size() + live_.size()) / 8;
 }

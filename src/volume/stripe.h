@@ -12,12 +12,12 @@ namespace spillway {
 
 // How well a stripe is placed, from worst to best. Pages move up when there is room.
 enum class Grade : uint8_t {
-  kLocal,        // On local disk alone.
-  kFewCopies,    // On local disk and on donors, but in fewer copies than were asked for.
-  kPartlyLocal,  // Local disk holds one of the copies.
-  kUncoded,      // Copies, for want of enough donors for the code.
-  kFewRacks,     // As asked, but in so few racks that the loss of one would take it.
-  kCrowded,      // As asked. Some members share a rack, but no more than it can lose.
+  kLocal,  // On local disk alone.
+  // Each number between these: on local disk and on so many donors, which is fewer than it should.
+  kPartlyLocal = Protection::kMaxWidth - 1,  // Local disk holds one of the copies.
+  kUncoded,                                  // Copies, for want of enough donors for the code.
+  kFewRacks,  // As asked, but in so few racks that the loss of one would take it.
+  kCrowded,   // As asked. Some members share a rack, but no more than it can lose.
   kWhole,
 };
 constexpr Grade kAnyGrade = Grade::kLocal;
@@ -103,12 +103,14 @@ class Stripe {
   // row, so that what is read to decode one page also serves for its neighbours.
   std::optional<PageNumber> next_live(uint32_t& cursor) const;
 
+  uint64_t leased_bytes() const;
   uint64_t memory_bytes() const;
 
   // For the Layout.
   uint32_t offered_pages = 0;
   bool slow = false;     // As has_slow_disk() was at the last review.
   bool exposed = false;  // It depends on one rack, though the cluster has enough.
+  bool only_for_moves = false;
   unsigned idle_ticks = 0;
   // For UrgentWrites.
   bool takes_urgent_writes = false;

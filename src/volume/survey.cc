@@ -14,6 +14,9 @@ using Stage = Offer::Stage;
 constexpr size_t kExtraProbes = 2;
 constexpr size_t kMaxAwaited = 24;
 constexpr int kDrawsForNewRack = 8;
+// How many times larger or smaller than the volume's own a donor's slabs may be. A stripe has as
+// many rows as fit in all its members, so the rest is wasted.
+constexpr uint64_t kOddestSize = 64;
 
 // How long stragglers may hold up the next wave. When nobody at all has answered, the delay is
 // more likely this host's own, and more probes would only add to it.
@@ -154,17 +157,20 @@ bool Survey::is_fit(Offer& offer) {
   if (offer.stage != Stage::kOpen) {
     return true;
   }
-  if (offer.load.slab_size != options.slab_size &&
-      !std::exchange(history_.slab_size_warned, true)) {
-    spdlog::warn("{}: donor {} lends slabs of {}, not {}: give all hosts the same slab size",
-                 options.name, link.site().host, format_size(offer.load.slab_size),
-                 format_size(options.slab_size));
+  const uint64_t size = offer.load.slab_size;
+  offer.has_odd_size = size != options.slab_size;
+  const bool will_do = size >= std::max(options.slab_size / kOddestSize, options.page_size) &&
+                       size <= options.slab_size * kOddestSize;
+  if (offer.has_odd_size && !std::exchange(history_.slab_size_warned, true)) {
+    spdlog::warn("{}: donor {} lends slabs of {}, and this volume began with {}, so {}",
+                 options.name, link.site().host, format_size(size), format_size(options.slab_size),
+                 will_do ? "it uses only the smaller size of each" : "it cannot use them");
   }
-  return offer.load.slab_size == options.slab_size && offer.load.room > 0 && offer.load.offer > 0;
+  return will_do && offer.load.room > 0 && offer.load.offer > 0;
 }
 
 void Survey::lease(Offer& offer) {
-  const uint64_t size = context_.options.slab_size;
+  const uint64_t size = offer.load.slab_size;
   const uint64_t max_lent =
       offer.times_outdated == kMaxTimesOutdated
           ? UINT64_MAX

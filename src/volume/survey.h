@@ -23,7 +23,8 @@ struct Offer {
 
   std::shared_ptr<DonorLink> link;
   Stage stage = Stage::kConnecting;
-  Load load{};  // From kOpen on.
+  Load load{};                // From kOpen on.
+  bool has_odd_size = false;  // Its slabs are not of the size that the volume began with.
   unsigned times_outdated = 0;
   Instant leasing_since{};
   std::unique_ptr<Member> member;

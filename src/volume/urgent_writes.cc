@@ -15,7 +15,7 @@ constexpr Duration kLaggingLasts = 2s;
 }  // namespace
 
 Stripe* UrgentWrites::pick() {
-  Stripe* const on_donors = disk_is_lagging() ? layout_.pick(kOnDonors) : nullptr;
+  Stripe* const on_donors = disk_is_lagging() ? layout_.pick_for_page_out(kOnDonors) : nullptr;
   return on_donors != nullptr ? on_donors : pick_on_disk();
 }
 
@@ -45,7 +45,7 @@ Stripe* UrgentWrites::pick_on_disk() {
 }
 
 Stripe* UrgentWrites::add_stripe() {
-  if (context_.now() < retry_at_ || !layout_.can_add()) {
+  if (context_.now() < retry_at_ || context_.stalled_disk_slabs > 0 || !layout_.can_add()) {
     return nullptr;
   }
   auto disk = context_.env.disk.allocate(context_.options.slab_size);

@@ -118,6 +118,12 @@ class StripedVolume final : public Volume {
     context_.options.repair_rate = bytes_per_second;
   }
 
+  void set_limits(const Limits& limits) override {
+    context_.options.borrow_limit = limits.borrow_limit;
+    context_.options.read_deadline = limits.read_deadline;
+    context_.options.refusal_grace = limits.refusal_grace;
+  }
+
   void set_hurry(const Hurry& hurry) override {
     if (std::exchange(context_.hurry, hurry) != hurry) {
       context_.note_change();
@@ -225,6 +231,10 @@ class StripedVolume final : public Volume {
       next_housekeeping_ = now + kHousekeeping;
     }
 
+    if (parts.layout.has_reservations() &&
+        parts.links.leased_bytes() <= context_.options.borrow_limit) {
+      parts.layout.end_reservations();
+    }
     parts.page_outs.dispatch();
     parts.mover.step(changed || tidy);
     ask_for_room(parts);

@@ -32,6 +32,13 @@ class Volume : public PageStore {
   virtual void set_secrets(ClusterSecrets secrets) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
+  // As in VolumeOptions. They apply to the page-ins that are already waiting too.
+  struct Limits {
+    uint64_t borrow_limit;
+    Duration read_deadline;
+    Duration refusal_grace;
+  };
+  virtual void set_limits(const Limits& limits) = 0;
   virtual void set_hurry(const Hurry& hurry) = 0;
 
   // As far as the volume has heard. It may be seconds until it hears of a host that lost power.

@@ -57,6 +57,14 @@ TEST_F(LastCopy, IsNotMadeByAReclaimThatCannotPark) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_F(LastCopy, IsNotGivenUpBesideDamageThatNobodyHasRead) {
+  for (auto& slab : cluster_.machine(0).memory().slabs()) {
+    std::ranges::fill(slab, std::byte{0});
+  }
+  reclaim_all(1);
+  EXPECT_TRUE(volume_.read_all());
+}
+
 TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
   volume_.discard(kAll);
   cluster_.machine(1).pause();
