@@ -222,7 +222,7 @@ Status Pager::let_go() {
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     if (const auto injected = space->process().injected()) {
       (void)injected->helper->unmap(space->process().warning_page());
-      injected->helper->dismiss(0);
+      injected->helper->dismiss();
     }
   }
   return {};

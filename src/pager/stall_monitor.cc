@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "container/procfs.h"
 #include "os/threads.h"
+#include "pager/spaces/stray_mappings.h"
 
 namespace spillway::pager {
 namespace {
@@ -24,28 +25,6 @@ constexpr Duration kLogAgainAfter = 60s;
 // Whether trying again cannot change the kernel's answer to UFFDIO_COPY.
 bool is_final(int error) {
   return error != ENOMEM && error != ESRCH && error != EINTR;
-}
-
-// Registering a range takes in any mapping that appears in one of its holes just then. If that is
-// one that cannot be paged, no page has been evicted from it, and the kernel can have it back.
-bool unregister_if_not_pageable(PagedSpace& space, uintptr_t page) {
-  const auto injected = space.process().injected();
-  const auto stray_mapping = [&] {
-    const auto mapping = injected ? injected->view.mapping_from(page) : std::nullopt;
-    return mapping && mapping->range.contains(page) && !mapping->anonymous &&
-                   mapping->shared_inode == 0
-               ? mapping
-               : std::nullopt;
-  };
-  if (!stray_mapping()) {
-    return false;
-  }
-  const Tracer::PtraceStop stop =
-      space.process().stop_threads();  // So that no other mapping takes its place.
-  const std::lock_guard lock(space.layout_lock());
-  space.reader().settle_layout();
-  const auto mapping = stray_mapping();
-  return mapping && space.process().uffd().unregister_range(mapping->range);
 }
 
 }  // namespace
@@ -102,7 +81,7 @@ void StallMonitor::find_waiters(const SpaceRegistry::Pointer& space,
       waiter->space = space.get();
       const uintptr_t page = waiter->fault.page;
       const bool hopeless = waiter->refused && is_final(waiter->fault.error);
-      if (hopeless && unregister_if_not_pageable(*space, page)) {
+      if (hopeless && unregister_if_stray(*space, page)) {
         continue;
       }
       // No signal that can be caught would end a fault inside a system call.

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 64
 
@@ -21,6 +21,19 @@ def play(contain, scene, **options):
                                    "pages_that_are_locked_on_fault_stay"])
 def test_mlockall_loses_nothing_and_holds(contain, scene):
     play(contain, scene)
+
+
+def test_a_program_that_reads_all_its_mappings_loses_nothing(contain):
+    play(contain, "own_mappings_are_read_during_evictions")
+
+
+def test_a_private_mapping_of_a_sparse_memfd_shows_the_file(contain):
+    play(contain, "sparse_memfd_is_mapped_beside_new_memory")
+
+
+def test_a_first_thread_that_starts_another_and_exits_costs_no_page(contain):
+    """The pager stalls after each look at the process, so that what it saw is out of date."""
+    play(contain, "first_thread_hands_over", wrapper=preloading("slow_counting"))
 
 
 def test_protection_is_put_back_though_the_container_is_at_its_limit(contain):

@@ -261,12 +261,18 @@ bool Helper::is_impersonated() const {
   return !thread_.lives() && ::poll(&hangup, 1, kMillisecondsToClose) == 0;
 }
 
-void Helper::dismiss(int exit_code) {
+void Helper::dismiss() {
   // The code and the list have to stay: a thread cannot unmap what it is running.
   List list(*this);
   list.add({SYS_munmap, {spare_range().start, spare_range().bytes()}});
-  list.add({SYS_exit, {static_cast<uint64_t>(exit_code)}});
+  list.add({SYS_exit});
   (void)run(list);
+}
+
+void Helper::end_process(int exit_code) {
+  List list(*this);
+  list.add({SYS_exit, {static_cast<uint64_t>(exit_code)}});
+  (void)run(list, {}, Patience::kBrief);
 }
 
 }  // namespace spillway

@@ -95,8 +95,10 @@ class Helper {
   // Whether it has yet to finish something that nobody waits for any more.
   bool is_held_up() const;
   void kill_process() const;
-  // Ends the thread and closes its userfaultfd. If it is the last thread, the process exits so.
-  void dismiss(int exit_code);
+  // Ends the thread and closes its userfaultfd. No page may be in the staging area.
+  void dismiss();
+  // For when it is the last thread. The staging area stays, for any process that shares the memory.
+  void end_process(int exit_code);
   // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().
   Status remove_remains(pid_t stopped_thread) const;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "container/memory/plain_references.h"
 
@@ -10,6 +11,7 @@ namespace spillway::pager {
 namespace {
 
 constexpr size_t kPagesReadAtOnce = 32;
+constexpr int kMostTriesToRead = 10'000;
 
 }  // namespace
 
@@ -184,20 +186,24 @@ void EvictionBatch::record(Region& region) {
 }
 
 // Reads a few pages at a time, over those in the buffer that need not be paged out, so that the
-// data stays in the processor's cache. Reading fails if the process has gone, or the kernel has no
-// memory to do it with.
+// data stays in the processor's cache. Reading fails if the process has gone, while the kernel has
+// no memory to do it with, or if the program has unmapped the staging area.
 void EvictionBatch::read_staging() {
   evicted_.check_old_slots();
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);
     left -= lot;
     std::byte* data = evicted_.free_space();
-    if (!injected_.read(lot.runs(staging_.start), data)) {
-      if (!space_.process().gone() && !space_.process().is_being_torn_down()) {
-        spdlog::warn("cannot read evicted pages of process {}, so they are lost",
-                     space_.process().pid());
+    for (int tries = 0; !injected_.read(lot.runs(staging_.start), data); ++tries) {
+      if (space_.process().gone()) {
+        return;
       }
-      return;
+      if (tries == kMostTriesToRead) {
+        spdlog::error("cannot read evicted pages of process {}, so they are lost",
+                      space_.process().pid());
+        return;
+      }
+      std::this_thread::sleep_for(1ms);
     }
     lot.for_each(
         [&](size_t page) { evicted_.classify(page, std::exchange(data, data + kPageSize)); });

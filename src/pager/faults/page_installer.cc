@@ -6,6 +6,7 @@
 
 #include "pager/faults/admission.h"
 #include "pager/shared/shared_transfer.h"
+#include "pager/spaces/stray_mappings.h"
 
 namespace spillway::pager {
 namespace {
@@ -188,6 +189,9 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       longest /= 2;  // One call cannot span two mappings.
     } else if (error == EEXIST || error == ENOENT) {
       pages.remove(pages.next(0));
+    } else if (error == kStrayMapping) {
+      unregister_if_stray(space, address_of(transfer, pages.next(0)));
+      return;
     } else if (error != 0) {
       path_.last_faults.note(transfer.demand, Stage::kRefused, error);
       return;  // The memory is gone, or the kernel has none to give just now.

@@ -216,7 +216,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     register_new_mappings(**space, 0, ChurnExemptions());
   }
   if (!space && helper) {
-    helper->dismiss(0);
+    helper->dismiss();
     // There will be other attempts, and each would leave as much.
     (void)stop.with_stopped_thread(kStopPatience,
                                    [&](pid_t thread) { return helper->remove_remains(thread); });

@@ -26,11 +26,11 @@ constexpr size_t kMostAttachesAtOnce = 16;
 constexpr int64_t kLimitOverMostExempt = 16;
 
 // A process whose own threads have all exited must not be kept alive by ours.
-void dismiss_if_alone(pid_t process, const TaskStat& stat, Helper& helper) {
-  if (stat.threads == 2) {
-    if (const auto first = thread_stat(process); first && first->exited()) {
-      helper.dismiss(WEXITSTATUS(first->wait_status));
-    }
+// `earlier` only spares most processes the look: a thread may have been started since.
+void dismiss_if_alone(pid_t process, const TaskStat& earlier, Helper& helper) {
+  const auto first = earlier.threads == 2 ? thread_stat(process) : std::nullopt;
+  if (first && first->exited() && thread_stat(process).value_or(TaskStat{}).threads == 2) {
+    helper.end_process(WEXITSTATUS(first->wait_status));
   }
 }
 

@@ -37,10 +37,14 @@ int check_zeros_miss_objects(const SharedObjects& objects, ProcessHandle& proces
     case Userfaultfd::State::kUnregistered:
       break;
   }
-  // Other shared memory may have been registered by accident, and its faults have to be served.
+  // Other shared memory may have been registered by accident, and its faults have to be served. But
+  // in a private mapping of a file, zeros would hide what the file holds.
   const auto view = process.uffd().is_registered_shared(page) ? process.lasting_view() : nullptr;
   const auto mapping = view ? view->mapping_from(page) : std::nullopt;
-  return mapping && !objects.resolve(*mapping) ? 0 : ENOENT;
+  if (!mapping || objects.resolve(*mapping)) {
+    return ENOENT;
+  }
+  return mapping->shared_inode != 0 ? 0 : kStrayMapping;
 }
 
 }  // namespace
@@ -49,7 +53,7 @@ Userfaultfd::Progress copy_pages(const SharedObjects& objects, const Transfer& t
                                  const std::byte* from) {
   const Userfaultfd& uffd = transfer.space->process().uffd();
   if (!transfer.shared) {
-    const int error = transfer.zeros() && !objects.empty()
+    const int error = transfer.zeros()
                           ? check_zeros_miss_objects(objects, transfer.space->process(), to.start)
                           : 0;
     return error == 0 ? uffd.copy(to, from) : Userfaultfd::Progress{.error = error};

@@ -7,6 +7,9 @@
 // that from those who install it, and serve for a transfer of private pages too.
 namespace spillway::pager {
 
+// From copy_pages(), for zeros: the place is one for unregister_if_stray().
+constexpr int kStrayMapping = EMEDIUMTYPE;
+
 inline PageMap& map_of(const Transfer& transfer) {
   return transfer.shared ? transfer.shared->object->map() : transfer.space->map();
 }

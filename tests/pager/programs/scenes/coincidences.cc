@@ -1,0 +1,117 @@
+// Things that a program does between one step of its pager's and the next.
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+// As a conservative collector does. The pager's own mappings are among them.
+HAZARD(own_mappings_are_read_during_evictions) {
+  Pages pages = spilled();
+  std::atomic<bool> done = false;
+  std::thread reader([&] {
+    constexpr uintptr_t kLargest = 16 << 20;
+    while (!done) {
+      std::ifstream maps("/proc/self/maps");
+      for (std::string line; std::getline(maps, line);) {
+        const uintptr_t start = std::stoul(line, nullptr, 16);
+        const uintptr_t end = std::stoul(line.substr(line.find('-') + 1), nullptr, 16);
+        for (uintptr_t at = start; at < end && end - start <= kLargest; at += 8 * kPage) {
+          char byte = 0;
+          const iovec local{&byte, 1};
+          const iovec remote{reinterpret_cast<void*>(at), 1};
+          process_vm_readv(getpid(), &local, 1, &remote, 1, 0);
+        }
+      }
+    }
+  });
+  std::minstd_rand random(fresh_tag());
+  for (const time_t until = time(nullptr) + 4; time(nullptr) < until;) {
+    pages.check(random() % pages.count());
+  }
+  done = true;
+  reader.join();
+  pages.check_all();
+}
+
+// The pager registers the new memory, and with it any mapping that comes into a hole beside that.
+HAZARD(sparse_memfd_is_mapped_beside_new_memory) {
+  constexpr size_t kPages = 256;
+  constexpr size_t kPeriod = 16;
+  constexpr size_t kHole = 12;
+  const auto word_at = [](size_t page) -> uint64_t { return page % kPeriod < kHole ? 0 : page; };
+  const int file = SYS(memfd_create("sparse", 0));
+  SYS(ftruncate(file, kPages * kPage));
+  for (size_t page = 0; page < kPages; ++page) {
+    const uint64_t word = word_at(page);
+    SYS(pwrite(file, &word, sizeof word, static_cast<off_t>(page * kPage)));
+  }
+  const Pages cold = spilled();
+  std::atomic<bool> done = false;
+  std::thread allocator([&] {
+    for (size_t round = 0; !done; ++round) {
+      Pages block = Pages::map((2 + round % 5) * kPagesPerMiB);
+      block.write(0);
+      usleep(300);
+      SYS(munmap(block.at(0), block.bytes()));
+    }
+  });
+  for (const time_t until = time(nullptr) + 4; time(nullptr) < until; usleep(50)) {
+    for (size_t page = 0; page < kPages; page += kPeriod) {  // Reading fills the holes.
+      SYS(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(page * kPage), kHole * kPage));
+    }
+    const Pages mapped = Pages::map(kPages, MAP_PRIVATE, file);
+    usleep(50);
+    for (size_t page = 0; page < kPages; ++page) {
+      const uint64_t word = *reinterpret_cast<volatile uint64_t*>(mapped.at(page));
+      EXPECT(word == word_at(page), "page {} of the file reads {}", page, word);
+    }
+    SYS(munmap(mapped.at(0), mapped.bytes()));
+  }
+  done = true;
+  allocator.join();
+  cold.check_all();
+}
+
+pid_t id_of_helper() {
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(thread.path() / "comm") >> name;
+    if (name == "spillway-helper") {
+      return std::stoi(thread.path().filename());
+    }
+  }
+  return 0;
+}
+
+// The pager once took its own thread for the last, and sent it away amid evictions.
+HAZARD(first_thread_hands_over) {
+  for (int round = 0; round < 5; ++round) {
+    join_child(in_child([] {
+      static Pages pages = spilled();
+      static const pid_t helper = id_of_helper();
+      std::thread([] {
+        usleep(50'000);
+        pages.check_all();
+        EXPECT(id_of_helper() == helper, "the process has lost its helper");
+        _exit(0);
+      }).detach();
+      syscall(SYS_exit, 0);
+    }));
+  }
+}
+
+}  // namespace
+}  // namespace programs
