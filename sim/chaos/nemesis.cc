@@ -48,6 +48,15 @@ void Nemesis::destroy(Host& host, bool by_power) {
   spdlog::info("FAULT host{} {}", host.index, by_power ? "loses power" : "has its agent killed");
   referee_.note_destroyed(host);
   by_power ? cluster_.cut_power(host) : cluster_.kill_agent(host);
+  // Its disk may come back empty, or without some of what was written to it.
+  if (auto& left = host.machine.disk().left; random_.chance(0.4)) {
+    left.clear();
+  } else if (by_power) {
+    for (SimulatedDisk::Left& slab : left) {
+      std::ranges::fill(std::span(slab.contents).subspan(random_.below(slab.contents.size())),
+                        std::byte{0});
+    }
+  }
   if (random_.chance(0.3)) {
     spdlog::info("host{} restarts", host.index);
     cluster_.start_agent(host);

@@ -120,8 +120,10 @@ bool Referee::may_lose_pages(const Resident& container) const {
 void Referee::check() {
   for (const Reclaim& reclaim : reclaims_) {
     check_deadline(reclaim);
-    // A full disk is no excuse, since room was set aside. One that takes no writes is.
-    if (SimulatedDisk& disk = reclaim.host.machine.disk(); disk.writes_fail || disk.is_hung()) {
+    // A full disk is no excuse, since room was set aside. One that takes no writes is, for a donor
+    // that writes behind.
+    if (SimulatedDisk& disk = reclaim.host.machine.disk();
+        reclaim.host.options.write_behind && (disk.writes_fail || disk.is_hung())) {
       excuse_the_unprotected();
     }
   }

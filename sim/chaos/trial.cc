@@ -66,6 +66,7 @@ class Trial {
             DonorOptions{.slab_size = slab_pages_ * page_size_,
                          .offer = (uint64_t{2} << random_.below(6)) * slab_pages_ * page_size_,
                          .park_grace = kParkGrace,
+                         .write_behind = random_.chance(0.25),
                          .save_size = slab_pages_ * page_size_ / 4,
                          .parking_window = 2 * slab_pages_ * page_size_}};
   }

@@ -13,8 +13,18 @@ constexpr Duration kUnmapTime = 1ms;
 
 class SimulatedDisk::Slab final : public DiskSlab {
  public:
-  Slab(SimulatedDisk& disk, uint64_t size) : disk_(disk), contents_(size) { disk_.used_ += size; }
-  ~Slab() override { disk_.used_ -= contents_.size() + spare_; }
+  Slab(SimulatedDisk& disk, Left left)
+      : disk_(disk), label_(std::move(left.label)), contents_(std::move(left.contents)) {
+    disk_.used_ += contents_.size();
+  }
+  ~Slab() override {
+    disk_.used_ -= contents_.size() + spare_;
+    if (!label_.empty()) {
+      disk_.left.push_back({std::move(label_), std::move(contents_)});
+    }
+  }
+
+  void erase() override { label_.clear(); }
 
   void read(std::span<const Extent> extents, Read done) override {
     enqueue(extents, alive_, [this, done = std::move(done)](Extents list) {
@@ -79,6 +89,7 @@ class SimulatedDisk::Slab final : public DiskSlab {
   }
 
   SimulatedDisk& disk_;
+  std::vector<std::byte> label_;
   std::vector<std::byte> contents_;
   uint64_t spare_ = 0;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
@@ -115,10 +126,32 @@ void SimulatedDisk::finish() {
 }
 
 Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate(uint64_t size) {
+  return allocate_lasting(size, {});
+}
+
+Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate_lasting(uint64_t size, Bytes label) {
   if (used_ + size > limit) {
-    return failure("the disk is full");
+    return Error{ENOSPC, "the disk is full"};
   }
-  return std::make_unique<Slab>(*this, size);
+  return std::make_unique<Slab>(*this,
+                                Left{{label.begin(), label.end()}, std::vector<std::byte>(size)});
+}
+
+std::vector<KeptSlab> SimulatedDisk::take_kept() {
+  std::vector<KeptSlab> kept;
+  for (Left& one : std::exchange(left, {})) {
+    kept.push_back({one.label, one.contents.size(), nullptr});
+    kept.back().slab = std::make_unique<Slab>(*this, std::move(one));
+  }
+  return kept;
+}
+
+uint64_t SimulatedDisk::used() const {
+  uint64_t bytes = used_;
+  for (const Left& one : left) {
+    bytes += one.contents.size();
+  }
+  return bytes;
 }
 
 class SimulatedMemory::Slab final : public MemorySlab {

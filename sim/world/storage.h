@@ -17,12 +17,21 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(Machine& machine) : machine_(machine) {}
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
+  Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
+  std::vector<KeptSlab> take_kept() override;
   DiskBoard* board() override { return shared_board; }
-  uint64_t used() const { return used_; }
+  uint64_t used() const;
   // While it hangs, it starts on nothing.
   void set_hung(bool hung);
   bool is_hung() const { return hung_; }
 
+  // A lasting slab whose process has ended.
+  struct Left {
+    std::vector<std::byte> label;
+    std::vector<std::byte> contents;
+  };
+
+  std::vector<Left> left;  // A test may wipe or spoil them.
   uint64_t limit = UINT64_MAX;
   Duration latency = 100us;
   uint64_t rate = 1 * kGiB;  // Bytes a second.

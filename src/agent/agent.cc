@@ -36,6 +36,11 @@ std::vector<BorrowingHost> hosts_of(const std::vector<TenantStats>& tenants, uin
   return hosts;
 }
 
+// A volume knows a donor by its address, so slabs are of no use to an agent at another.
+Path slab_folder_of(const AgentConfig& config) {
+  return config.terms.system.disk_directory / ("slabs-" + config.donor.listen.to_string());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config) {
@@ -84,7 +89,8 @@ Status Agent::start_lending() {
   const SystemOptions system{.disk_directory = config_.terms.system.disk_directory,
                              .disk_limit = config_.park_limit,
                              .site = config_.donor.site,
-                             .disk_board = config_.disk_board};
+                             .disk_board = config_.disk_board,
+                             .slab_folder = slab_folder_of(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));
   offer_.emplace(loop_, *donor_, local_loans_, config_.governor, config_.watched_cgroup);
@@ -176,8 +182,8 @@ void Agent::announce_stop() const {
     return;
   }
   spdlog::warn(
-      "stopping with {} lent, which costs {} a copy. Stop no other agent until that is "
-      "repaired, and next time run `spillway drain` first",
+      "stopping with {} lent, which costs {} a copy while this agent is away. Stop no other until "
+      "that is repaired, and next time run `spillway drain` first",
       format_size(held.lent_bytes + held.parked_bytes), count_of(held.volumes, "volume"));
 }
 

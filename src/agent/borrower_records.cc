@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
+
+#include "os/machine_identity.h"
+#include "os/tcp.h"
 
 namespace spillway {
 namespace {
@@ -33,6 +35,11 @@ Result<BorrowerRecord> read_record(const Path& path) {
   return decode_record(std::string_view(text).substr(0, text.find('\n')));
 }
 
+std::string own_address_for(const BorrowerRecord& record) {
+  const std::vector<Address>& donors = record.enrolment.donors;
+  return donors.empty() ? "" : own_address_towards(donors.front());
+}
+
 void log_first_failure(const Status& saved, bool& has_failed) {
   if (!std::exchange(has_failed, !saved) && !saved) {
     spdlog::error("cannot record a borrower, so the next agent may not know of it: {}",
@@ -45,8 +52,10 @@ void log_first_failure(const Status& saved, bool& has_failed) {
 Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socket,
                                                                const Path& disk_directory,
                                                                std::string host) {
-  const Path runtime = Path(socket) += ".enrolments";
+  const Path runtime = enrolments_beside(socket);
   TRY(make_private_directory(runtime));
+  TRY(open_file(runtime / kLifeLockFile, O_RDWR | O_CREAT, 0600));
+  host += " on " + hardware_identity();
   return std::unique_ptr<BorrowerRecords>(
       new BorrowerRecords(runtime, disk_directory / "enrolments", std::move(host)));
 }
@@ -55,14 +64,14 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
   std::map<Key, BorrowerRecord> records;
   for (const Path& directory : {runtime_, durable_}) {
     for (const Path& path : files_in_private_directory(directory)) {
-      if (path.extension() == kDraftSuffix) {
+      if (path.extension() == kDraftSuffix || path.filename() == kLifeLockFile) {
         continue;
       }
       Result<BorrowerRecord> record = read_record(path);
       if (!record) {
         spdlog::warn("ignoring {}: {}", path.string(), record.error().message);
-      } else if (record->host == host_ || !record->process.is_from_earlier_boot()) {
-        // Otherwise that boot may be another machine's, and the borrower alive and well.
+      } else if (!record->process.is_from_earlier_boot() ||
+                 (record->host == host_ && record->own_address == own_address_for(*record))) {
         records.emplace(path.filename(), *std::move(record));
       }
     }
@@ -70,15 +79,33 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
   return records;
 }
 
-void BorrowerRecords::save(const Key& key, BorrowerRecord record) {
-  record.host = host_;
-  change_on_disk(key, encode_record(record));
-  save_until_reboot(key, std::move(record));
+// A lock counts for more than a boot id, since a container may be shown a new one each time that it
+// starts.
+bool BorrowerRecords::has_ended(const BorrowerRecord& record) const {
+  if (record.enrolment.closed) {
+    return true;
+  }
+  if (record.process.is_in_sight()) {
+    return record.process.has_exited();
+  }
+  const LifeLock::State lock = record.enrolment.life_lock.state_in(runtime_ / kLifeLockFile);
+  return lock == LifeLock::State::kUnknown ? record.process.is_from_earlier_boot()
+                                           : lock == LifeLock::State::kReleased;
 }
 
-void BorrowerRecords::save_until_reboot(const Key& key, BorrowerRecord record) {
+std::string BorrowerRecords::encode(BorrowerRecord record) const {
   record.host = host_;
-  log_first_failure(overwrite_first_line(runtime_ / key, encode_record(record)), runtime_fails_);
+  record.own_address = own_address_for(record);
+  return encode_record(record);
+}
+
+void BorrowerRecords::save(const Key& key, const BorrowerRecord& record) {
+  change_on_disk(key, encode(record));
+  save_until_reboot(key, record);
+}
+
+void BorrowerRecords::save_until_reboot(const Key& key, const BorrowerRecord& record) {
+  log_first_failure(overwrite_first_line(runtime_ / key, encode(record)), runtime_fails_);
 }
 
 void BorrowerRecords::remove(const Key& key) {

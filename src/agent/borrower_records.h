@@ -20,24 +20,28 @@ class BorrowerRecords {
  public:
   using Key = std::string;
 
-  // `host` must tell this agent from any other whose disk this could be, or be a copy of.
   static Result<std::unique_ptr<BorrowerRecords>> open(const Path& socket,
                                                        const Path& disk_directory,
                                                        std::string host);
 
-  // What earlier agents of this host have left.
+  // What earlier agents of this host have left. A record from another boot counts only if the
+  // host's name, hardware and address are the same: this disk may be a copy of a living host's.
   std::map<Key, BorrowerRecord> load() const;
 
+  // True only if it is certain that its volume is no more.
+  bool has_ended(const BorrowerRecord& record) const;
+
   // Failures are logged.
-  void save(const Key& key, BorrowerRecord record);
+  void save(const Key& key, const BorrowerRecord& record);
   // For a change that does not matter after a reboot.
-  void save_until_reboot(const Key& key, BorrowerRecord record);
+  void save_until_reboot(const Key& key, const BorrowerRecord& record);
   void remove(const Key& key);
 
  private:
   BorrowerRecords(Path runtime, Path durable, std::string host)
       : runtime_(std::move(runtime)), durable_(std::move(durable)), host_(std::move(host)) {}
 
+  std::string encode(BorrowerRecord record) const;
   void change_on_disk(const Key& key, std::optional<std::string> text);
   void write_next_to_disk();
 

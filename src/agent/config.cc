@@ -117,9 +117,14 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
   }
   in.seconds("lease_seconds", donor.lease);
   donor.lease = std::max(donor.lease, kShortestLease);
-  in.seconds("park_grace_seconds", donor.park_grace);
+  Duration grace{};
+  in.seconds("park_grace_seconds", grace);
+  if (grace != 0s) {
+    donor.park_grace = grace;
+  }
   in.size("park_limit", config.park_limit);
   donor.has_disk = config.park_limit > 0;
+  in.flag("write_behind", donor.write_behind);
   in.size("unsaved_floor", donor.unsaved_floor);
   in.path("disk_board", config.disk_board);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "os/limits.h"
+
 namespace spillway {
 namespace {
 
@@ -72,6 +74,9 @@ void ControlServer::receive(SessionId id, const Result<Message>& request) {
     return share_status();
   }
   if (std::holds_alternative<BorrowRequest>(*request)) {
+    if (is_short_of_descriptors()) {
+      return refuse(id, "it is short of descriptors; raise its `ulimit -Hn`");
+    }
     handlers_.borrower(std::move(session.channel), session.pid);
     sessions_.erase(id);
     return;

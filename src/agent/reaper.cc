@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "os/limits.h"
+
 namespace spillway {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr Duration kRestAfterFailure = 2s;
 constexpr Duration kLongestBacklog = 7 * 24h;
 constexpr size_t kMaxBacklog = 4096;
 constexpr size_t kMaxCalls = 128;
+constexpr size_t kCallsWhenShort = 4;  // Of descriptors.
 
 }  // namespace
 
@@ -41,7 +44,11 @@ void Reaper::send_some() {
   for (; !resting_.empty() && resting_.front().first <= env_.clock.now(); resting_.pop_front()) {
     ready_.push_back(resting_.front().second);
   }
-  while (!ready_.empty() && backlogs_.size() - ready_.size() - resting_.size() < kMaxCalls) {
+  while (!ready_.empty()) {
+    const size_t calls = backlogs_.size() - ready_.size() - resting_.size();
+    if (calls >= kMaxCalls || (calls >= kCallsWhenShort && is_short_of_descriptors())) {
+      break;
+    }
     const Address donor = ready_.front();
     ready_.pop_front();
     Backlog& backlog = backlogs_.at(donor);

@@ -40,7 +40,7 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
     const auto member = members_.insert(
         members_.end(),
         {.key = key, .record = record, .id = LocalLoans::Id{admitted_++}, .inherited = true});
-    if (record.loan_bytes != 0 && !record.process.has_exited()) {
+    if (record.loan_bytes != 0 && !records.has_ended(record)) {
       note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
     }
   }
@@ -72,7 +72,9 @@ void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
                        .id = LocalLoans::Id{admitted_++},
                        .terms_version = terms_version_});
   // With the terms it can page out, whether or not this agent lives to hear its enrolment.
-  records_.save_until_reboot(member->key, member->record);
+  if (member->record.process.is_in_sight()) {
+    records_.save_until_reboot(member->key, member->record);
+  }
   member->channel->set_receiver(
       [this, member](Result<Message> message) { receive(member, std::move(message)); });
   member->channel->send_line(encoded_terms_);
@@ -100,7 +102,7 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
   const bool has_new_donors = add_donors(record.enrolment.donors, enrolment.donors);
   enrolment.donors = std::move(record.enrolment.donors);
   record.enrolment = std::move(enrolment);
-  if (is_new || has_new_donors) {
+  if (is_new || has_new_donors || record.enrolment.closed) {
     records_.save(member->key, record);
   }
   for (auto next = members_.begin(); is_new && next != members_.end();) {
@@ -193,7 +195,7 @@ void Roster::check_absent() {
     if (member->channel) {
       continue;
     }
-    if (member->record.process.has_exited()) {
+    if (records_.has_ended(member->record)) {
       reap(member);
     } else {
       absence_check_->set_no_later_than(clock_.now() + kAbsenceCheckInterval);

@@ -36,6 +36,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     TRY_ASSIGN(AgentClient agent, AgentClient::connect(options_.agent_socket));
     TRY_ASSIGN(Terms terms, agent.ask<Terms>(BorrowRequest{}));
     TRY(create_volume(std::move(terms)));
+    take_life_lock();
     open_channel(std::move(agent).release());
     enrol();
     return {};
@@ -55,7 +56,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   void close() override {
     final_stats_ = stats();
     report(final_stats_);
-    closed_ = true;
+    closed_ = enrolment_.closed = true;
+    enrol();
     reconnect_->cancel();
     repair_check_->cancel();
     bool done = false;
@@ -136,6 +138,12 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     TRY_ASSIGN(volume_, Volume::create(system_->environment(), std::move(volume)));
     enrolment_.credential = volume_->credential();
     return {};
+  }
+
+  void take_life_lock() {
+    enrolment_.life_lock =
+        LifeLock::take(enrolments_beside(options_.agent_socket) / kLifeLockFile,
+                       system_->environment().random.draw<uint64_t>(), life_lock_);
   }
 
   void open_channel(Fd socket) {
@@ -252,6 +260,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   EventLoop& loop_;
   BorrowerOptions options_;
+  Fd life_lock_;  // Before the volume, so that it is held for longer.
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;

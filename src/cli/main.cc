@@ -1,7 +1,9 @@
 #include "cli/commands.h"
+#include "os/limits.h"
 
 int main(int argc, char** argv) {
   using namespace spillway;
+  survive_file_size_limit();
   const char* summary = "Lets programs outgrow their memory limit, into other hosts' memory.";
   return Command::main(argc, argv, summary, [](Command program) {
     add_agent_command(program);

@@ -36,7 +36,7 @@ inline constexpr std::array kDonorFigures = {
     FIGURE(read_bytes, kCounter, "Pages served to borrowers."),
     FIGURE(written_bytes, kCounter, "Pages taken from borrowers."),
     FIGURE(saved_bytes, kCounter, "Lent memory written to this host's disk."),
-    FIGURE(delayed_writes, kCounter, "Writes acknowledged only when the disk had caught up."),
+    FIGURE(delayed_writes, kCounter, "Writes held up by a disk that had fallen behind."),
     FIGURE(leases_granted, kCounter, "Slabs leased."),
     FIGURE(leases_refused, kCounter, "Requests for a slab that were refused."),
     FIGURE(leases_expired, kCounter, "Volumes that fell silent for a whole lease."),

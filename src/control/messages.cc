@@ -173,10 +173,14 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("credential", enrolment.credential);
   field("donors", enrolment.donors);
   field("repairing", enrolment.repairing);
+  field("lock_inode", enrolment.life_lock.inode);
+  field("lock_offset", enrolment.life_lock.offset);
+  field("closed", enrolment.closed);
 }
 
 void describe(BorrowerRecord& record, auto&& field) {
   field("host", record.host);
+  field("own_address", record.own_address);
   field("boot", record.process.boot);
   field("namespaces", record.process.namespaces);
   field("pid", record.process.pid);

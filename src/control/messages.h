@@ -10,6 +10,7 @@
 #include "base/local_loan.h"
 #include "base/pod_container.h"
 #include "donor/donor.h"
+#include "os/life_lock.h"
 #include "os/process_identity.h"
 #include "os/system_environment.h"
 #include "volume/volume.h"
@@ -126,7 +127,15 @@ struct Enrolment {
   VolumeCredential credential{};
   std::vector<Address> donors;
   bool repairing = false;
+  LifeLock life_lock;   // For an agent that cannot see its process.
+  bool closed = false;  // Its volume is no more.
 };
+
+// Where the agent with this socket keeps what must outlast it, and there the file for life locks.
+inline Path enrolments_beside(const Path& socket) {
+  return Path(socket) += ".enrolments";
+}
+constexpr const char* kLifeLockFile = "life.lock";
 
 // From the agent; answered by VolumeStats. A borrower also sends those unasked when they must not
 // be missed; and before its Enrolment, to say what an earlier agent has already counted.
@@ -159,6 +168,7 @@ Result<Message> decode_message(std::string_view line);
 // What an agent keeps in a file about one borrower of its host.
 struct BorrowerRecord {
   std::string host;
+  std::string own_address;  // From which its host calls the first of its donors.
   ProcessIdentity process;
   bool enrolled = false;
   Enrolment enrolment;      // With every donor that it has ever had.

@@ -5,9 +5,11 @@
 #include <map>
 
 #include "donor/fair_share.h"
+#include "donor/held_writes.h"
 #include "donor/ledger.h"
 #include "donor/reclaimer.h"
 #include "donor/session.h"
+#include "donor/write_through.h"
 
 namespace spillway {
 namespace {
@@ -18,14 +20,21 @@ constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
 constexpr Duration kParkingStep = 5ms;
 
-class LeasingDonor final : public Donor, private Session::Host, private WriteBehind::Host {
+std::unique_ptr<WritePolicy> choose_write_policy(Ledger& ledger,
+                                                 std::function<void()> on_fitness_changed) {
+  if (ledger.options().writes_through()) {
+    return std::make_unique<WriteThrough>(ledger, std::move(on_fitness_changed));
+  }
+  return std::make_unique<HeldWrites>(ledger, std::move(on_fitness_changed));
+}
+
+class LeasingDonor final : public Donor, private Session::Host {
  public:
   LeasingDonor(const Environment& env, DonorOptions options)
       : clock_(env.clock),
         key_(env.random.draw<Digest>()),
-        ledger_(env, std::move(options), [this] { write_behind_.wake(); }),
-        write_behind_(ledger_, *this),
-        held_writes_(ledger_, write_behind_),
+        ledger_(env, std::move(options), [this] { writes_->wake(); }),
+        writes_(choose_write_policy(ledger_, [this] { reclaimer_.review_standings(); })),
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
@@ -34,6 +43,10 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   Status listen() {
     const auto acceptor = [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); };
     TRY_ASSIGN(listener_, ledger_.env().network.listen(ledger_.options().listen, acceptor));
+    ledger_.restore();
+    if (!ledger_.tenants().empty()) {
+      tick_timer_->set(clock_.now() + kTick);
+    }
     return {};
   }
 
@@ -63,7 +76,9 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   DonorStats stats() const override {
     DonorStats stats = ledger_.stats();
     stats.offer_bytes = ledger_.options().offer;
-    write_behind_.add_to(stats);
+    writes_->add_to(stats);
+    // A drain is over only when a restart would find nothing.
+    stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
     stats.connections = sessions_.size();
     stats.volumes = std::ranges::count_if(
         ledger_.tenants(), [](const auto& entry) { return !entry.second.slabs.empty(); });
@@ -78,7 +93,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
                         .host = tenant.host,
                         .origin = {.ip = tenant.origin}};
       for (const auto& [id, slab] : tenant.slabs) {
-        (slab.memory ? stats.lent_bytes : stats.parked_bytes) += ledger_.options().slab_size;
+        (slab.memory ? stats.lent_bytes : stats.parked_bytes) += slab.size;
       }
       if (!tenant.slabs.empty()) {
         list.push_back(std::move(stats));
@@ -95,8 +110,8 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
     }
     const uint64_t id = next_session_id_++;
     Session::Host& host = *this;
-    sessions_.emplace(id, std::make_unique<Session>(ledger_, write_behind_, held_writes_, host, id,
-                                                    std::move(stream)));
+    sessions_.emplace(id,
+                      std::make_unique<Session>(ledger_, *writes_, host, id, std::move(stream)));
     strangers_.emplace(id, 0s);
     tick_timer_->set_no_later_than(clock_.now() + kTick);
   }
@@ -123,9 +138,6 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
       }
     }
   }
-
-  void on_budget_changed() override { held_writes_.review(); }
-  void on_fitness_changed() override { reclaimer_.review_standings(); }
 
   void on_ended(Session& session, const std::optional<Error>& violation) override {
     if (violation) {
@@ -173,7 +185,10 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
       return;
     }
     const std::string held = format_size(tenant.slabs.size() * options.slab_size);
-    if (tenant.silence > options.lease + options.park_grace) {
+    // Without a disk there is no room in which to wait for good.
+    const Duration grace = options.park_grace.value_or(
+        options.has_disk ? Duration::max() : Tenant::kLongestLikelyPause);
+    if (tenant.silence - options.lease > grace) {
       spdlog::warn(
           "{} never came back: deleting its {}. If it was only paused or cut off, it has lost "
           "these copies; `park_grace_seconds` sets how long to wait",
@@ -212,8 +227,7 @@ class LeasingDonor final : public Donor, private Session::Host, private WriteBeh
   Clock& clock_;
   KeyPair key_;
   Ledger ledger_;
-  WriteBehind write_behind_;
-  HeldWrites held_writes_;
+  std::unique_ptr<WritePolicy> writes_;
   Reclaimer reclaimer_;
   FairShare fair_share_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;

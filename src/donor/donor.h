@@ -10,9 +10,10 @@
 
 namespace spillway {
 
-// Lends a host's memory, in slabs, to the volumes that connect to it. It starts empty, and
-// destroying it is to its borrowers the same as a crash. Calls must not overlap with one another
-// or with the turns of its event loop. Callbacks come from that loop, and must not destroy it.
+// Lends a host's memory, in slabs, to the volumes that connect to it. It starts with what an
+// earlier donor has left on the disk, and destroying it is the same as a crash. Calls must not
+// overlap with one another or with the turns of its event loop. Callbacks come from that loop, and
+// must not destroy it.
 class Donor {
  public:
   static Result<std::unique_ptr<Donor>> start(const Environment& env, DonorOptions options);

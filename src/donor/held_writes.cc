@@ -3,8 +3,6 @@
 namespace spillway {
 namespace {
 
-// A page-out gives way to repairs for no longer, since a program may be waiting for its room.
-constexpr Duration kLongestYield = 1s;
 // A shorter wait is only a burst that the disk is about to catch up with.
 constexpr Duration kTellingWait = 20ms;
 
@@ -27,7 +25,7 @@ std::optional<Outcome> HeldWrites::submit(Writer& writer, Tenant& tenant, const 
   return outcome;
 }
 
-void HeldWrites::review() {
+void HeldWrites::on_budget_changed() {
   for (auto next = queue_.begin(); next != queue_.end();) {
     auto& [urgent_at, write] = *next;
     Slab* const slab = write.tenant->find(write.request.slab);

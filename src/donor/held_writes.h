@@ -4,37 +4,30 @@
 #include <vector>
 
 #include "donor/write_behind.h"
+#include "donor/write_policy.h"
 
 namespace spillway {
 
-// The writes that lie in their slabs but are not acknowledged yet, because too much is unsaved.
+// The policy of a donor that writes behind, or has no disk: it holds a write back only while too
+// much is unsaved.
 //
 // Nothing is promised of such a write, so a reclaim need not save it, and it counts as unsaved only
 // from its acknowledgement on. That is why a donor can go on receiving however far behind its disk
 // is, and no read ever queues behind a write. They go in order of arrival, but a repair's first.
-class HeldWrites {
+class HeldWrites final : public WritePolicy, private WriteBehind::Host {
  public:
-  class Writer {
-   public:
-    // These must not call back.
-    virtual void answer_held_write(const Header& request, Outcome outcome) = 0;
-    // A page-out has waited for a disk that other donors do not share.
-    virtual void tell_of_slow_disk(const Slab& slab) = 0;
+  HeldWrites(Ledger& ledger, std::function<void()> on_fitness_changed)
+      : ledger_(ledger),
+        on_fitness_changed_(std::move(on_fitness_changed)),
+        write_behind_(ledger, *this) {}
 
-   protected:
-    ~Writer() = default;
-  };
-
-  HeldWrites(Ledger& ledger, WriteBehind& write_behind)
-      : ledger_(ledger), write_behind_(write_behind) {}
-
-  // Call it once the write's bytes are in the slab. Returns its outcome, unless it is held.
   std::optional<Outcome> submit(Writer& writer, Tenant& tenant, const Header& request,
-                                std::span<const Extent> extents);
-  // Answers those whose turn has come, and those whose slabs are going.
-  void review();
-  // Its writes are never answered.
-  void abandon(const Writer& writer);
+                                std::span<const Extent> extents) override;
+  void abandon(const Writer& writer) override;
+  void wake() override { write_behind_.wake(); }
+  void note_disk_read() override { write_behind_.look_soon(); }
+  uint64_t strain() const override { return write_behind_.strain(); }
+  void add_to(DonorStats& stats) const override { write_behind_.add_to(stats); }
 
  private:
   struct Write {
@@ -45,11 +38,15 @@ class HeldWrites {
     Instant tell_at;
   };
 
+  // Answers those whose turn has come, and those whose slabs are going.
+  void on_budget_changed() override;
+  void on_fitness_changed() override { on_fitness_changed_(); }
   std::optional<Outcome> decide(Slab* slab, std::span<const Extent> extents, bool has_turn);
   bool has_room(Instant urgent_at) const;
 
   Ledger& ledger_;
-  WriteBehind& write_behind_;
+  std::function<void()> on_fitness_changed_;
+  WriteBehind write_behind_;
   std::multimap<Instant, Write> queue_;  // By when each may use the room that is kept for repairs.
 };
 

@@ -14,19 +14,55 @@ constexpr Duration kDiskRetry = 200ms;
 constexpr Duration kNeedLifetime = 10s;
 constexpr Duration kLogInterval = 1min;
 
+// What the disk keeps with a slab; see docs/disk-format.md.
+struct SlabLabel {
+  Token token;
+  SlabId id;
+  Origin origin;
+  Name name;
+};
+
 }  // namespace
 
 Ledger::Ledger(const Environment& env, DonorOptions options,
-               std::function<void()> wake_write_behind)
+               std::function<void()> wake_write_policy)
     : env_(env),
       options_(std::move(options)),
-      wake_write_behind_(std::move(wake_write_behind)),
+      wake_write_policy_(std::move(wake_write_policy)),
       saver_(env.clock, options_.slab_size, std::bind_front(&Ledger::on_save_ended, this)),
       parked_reads_(env.clock) {}
 
+Tenant& Ledger::tenant(const Token& token) {
+  return tenants_.try_emplace(token, Tenant{.token = token}).first->second;
+}
+
+void Ledger::restore() {
+  for (KeptSlab& kept : env_.disk.take_kept()) {
+    const std::optional<SlabLabel> label = decode<SlabLabel>(kept.label);
+    if (!label || tenant(label->token).find(label->id) != nullptr) {
+      kept.slab->erase();
+      continue;
+    }
+    Tenant& owner = tenant(label->token);
+    owner.name = label->name.printable();
+    owner.origin = label->origin;
+    owner.slabs.emplace(label->id, Slab{.tenant = owner,
+                                        .id = label->id,
+                                        .size = kept.size,
+                                        .disk = std::move(kept.slab),
+                                        .standing = Standing::kTorn});
+    stats_.parked_bytes += kept.size;
+    largest_slab_size_ = std::max(largest_slab_size_, kept.size);
+  }
+  if (stats_.parked_bytes != 0) {
+    spdlog::info("the disk has kept {} of slabs, for their borrowers to check and move",
+                 format_size(stats_.parked_bytes));
+  }
+}
+
 void Ledger::set_reclaiming(bool reclaiming) {
   reclaiming_ = reclaiming;
-  wake_write_behind_();
+  wake_write_policy_();
 }
 
 // How much more the hard limits let it lease.
@@ -65,23 +101,32 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
     return Outcome::kOutdated;
   }
   std::unique_ptr<DiskSlab> disk;
-  if (options_.has_disk && (disk = reserve_disk()) == nullptr) {
+  if (options_.has_disk && (disk = reserve_disk(tenant, id)) == nullptr) {
     return Outcome::kNoRoom;
   }
   auto memory = env_.memory.allocate(options_.slab_size);
   if (!memory) {
     spdlog::warn("cannot lend a slab: {}. Lower `lend`, or raise the agent's own limits",
                  memory.error().message);
+    if (disk) {
+      disk->erase();
+    }
     return Outcome::kNoRoom;
   }
-  CHECK(tenant.slabs.emplace(id, Slab{tenant, id, *std::move(memory), std::move(disk)}).second);
+  CHECK(tenant.slabs
+            .emplace(id, Slab{tenant, id, options_.slab_size, *std::move(memory), std::move(disk)})
+            .second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
   return Outcome::kOk;
 }
 
-std::unique_ptr<DiskSlab> Ledger::reserve_disk() {
-  auto disk = env_.disk.allocate(options_.slab_size);
+std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
+  const SlabLabel label{tenant.token, id, tenant.origin, Name::from(tenant.name)};
+  auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
+  if (!disk && disk.error().code == ENOSPC && delete_a_slab_of_the_dead()) {
+    disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
+  }
   if (disk) {
     return *std::move(disk);
   }
@@ -93,6 +138,28 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk() {
   return nullptr;
 }
 
+// Of the volume that has been silent for longest, if that is long enough.
+bool Ledger::delete_a_slab_of_the_dead() {
+  Tenant* oldest = nullptr;
+  for (auto& [token, tenant] : tenants_) {
+    if (tenant.is_presumed_dead() && !tenant.slabs.empty() &&
+        (oldest == nullptr || tenant.silence > oldest->silence)) {
+      oldest = &tenant;
+    }
+  }
+  if (oldest == nullptr) {
+    return false;
+  }
+  if (!std::exchange(oldest->is_losing_slabs, true)) {
+    spdlog::warn(
+        "the disk is full, and {} has been silent for {} minutes: deleting its slabs as their room "
+        "is needed. If it was only paused or cut off, it loses these copies",
+        oldest->name, oldest->silence / 1min);
+  }
+  release(oldest->slabs.begin()->second);
+  return true;
+}
+
 void Ledger::set_standing(Slab& slab, Standing standing) {
   if (std::exchange(slab.standing, standing) != standing && slab.tenant.owner != nullptr) {
     slab.tenant.owner->notify({slab.id, standing});
@@ -100,12 +167,16 @@ void Ledger::set_standing(Slab& slab, Standing standing) {
 }
 
 void Ledger::release(Slab& slab) {
+  if (slab.disk) {
+    slab.disk->erase();
+  }
   stop_parking(slab);
   saver_.forget(slab);
+  wake_write_policy_();
   if (!slab.memory) {
     parked_reads_.forget(slab);
   }
-  (slab.memory ? stats_.lent_bytes : stats_.parked_bytes) -= options_.slab_size;
+  (slab.memory ? stats_.lent_bytes : stats_.parked_bytes) -= slab.size;
   const SlabId id = slab.id;
   slab.tenant.slabs.erase(id);
 }
@@ -159,6 +230,7 @@ void Ledger::leave_on_disk(Slab& slab) {
   const Standing standing = slab.unsaved_bytes == 0 ? Standing::kParked : Standing::kTorn;
   stop_parking(slab);
   saver_.forget(slab);
+  wake_write_policy_();
   slab.memory.reset();
   stats_.lent_bytes -= options_.slab_size;
   stats_.parked_bytes += options_.slab_size;
@@ -167,7 +239,7 @@ void Ledger::leave_on_disk(Slab& slab) {
 }
 
 void Ledger::on_save_ended(Slab& slab, const Status& saved) {
-  wake_write_behind_();
+  wake_write_policy_();
   const bool logged = std::exchange(disk_failure_logged_, !saved);
   if (!saved) {
     if (!logged) {

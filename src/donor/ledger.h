@@ -22,8 +22,8 @@ namespace spillway {
 // each change to its slabs. When to change them is for others to decide.
 class Ledger {
  public:
-  // `wake_write_behind` is called when a save has ended, or a reclaim begins or ends.
-  Ledger(const Environment& env, DonorOptions options, std::function<void()> wake_write_behind);
+  // `wake_write_policy` is called as WritePolicy::wake() asks.
+  Ledger(const Environment& env, DonorOptions options, std::function<void()> wake_write_policy);
 
   const Environment& env() const { return env_; }
   DonorOptions& options() { return options_; }
@@ -33,6 +33,9 @@ class Ledger {
   const DonorStats& stats() const { return stats_; }
   std::map<Token, Tenant>& tenants() { return tenants_; }
   const std::map<Token, Tenant>& tenants() const { return tenants_; }
+  // Adds it if it is new.
+  Tenant& tenant(const Token& token);
+  uint64_t largest_slab_size() const { return largest_slab_size_; }
   Quotas& quotas() { return quotas_; }
   Saver& saver() { return saver_; }
   const Saver& saver() const { return saver_; }
@@ -43,6 +46,10 @@ class Ledger {
   bool disk_is_fit() const { return disk_fit_; }
   void set_disk_fit(bool fit) { disk_fit_ = fit; }
   bool is_leasing() const { return !reclaiming_ && disk_fit_; }
+
+  // Takes up the slabs that an earlier donor has left on the disk. Nobody knows whether they are
+  // current, so they are torn: a volume counts on them for nothing, and checks each page it reads.
+  void restore();
 
   Load load_for(const Tenant& tenant) const;
   // The volume has found too little room anywhere, and is asking here.
@@ -84,15 +91,17 @@ class Ledger {
   void continue_parking(Slab& slab);
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
-  std::unique_ptr<DiskSlab> reserve_disk();
+  std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
+  bool delete_a_slab_of_the_dead();
 
   Environment env_;
   DonorOptions options_;
   DonorStats stats_;
   Quotas quotas_{options_};
+  uint64_t largest_slab_size_ = options_.slab_size;
   uint64_t reserved_bytes_ = 0;
   std::set<Origin> origins_at_share_;
-  std::function<void()> wake_write_behind_;
+  std::function<void()> wake_write_policy_;
   Saver saver_;
   ParkedReads parked_reads_;
   std::map<Token, Tenant> tenants_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 #include "base/size.h"
 #include "env/address.h"
@@ -22,9 +24,12 @@ struct DonorOptions {
   uint64_t host_park_limit = INT64_MAX;
   uint32_t host_connections = 4096;
 
-  // A volume that is silent for this long has its slabs parked, and after the grace, deleted.
+  // A volume that is silent for this long has its slabs parked.
   Duration lease = 15s;
-  Duration park_grace = 1h;
+  // After this much longer they are deleted, even if the disk has room. Unset, because the volume
+  // may only be paused. Set it where hosts often vanish for good, and their slabs hold up drains.
+  // See journal/bug-22-long-pause.md.
+  std::optional<Duration> park_grace;
   // By when a reclaim must have handed back or parked everything.
   Duration reclaim_deadline = 1600ms;
   // How much later it may be, rather than drop pages, if the disk works but has turned slow. Any
@@ -34,15 +39,22 @@ struct DonorOptions {
   // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim drops the
   // last copies that their volumes cannot move in time.
   bool has_disk = true;
-  // This much may exist only in memory however slow the disk is. If that is more than the disk
-  // writes in the deadline, a reclaim that has to park it all drops the rest.
+  // Acknowledges writes before the disk has them, so that page-outs do not wait for it. Off,
+  // because a reclaim then drops pages if the disk or the processors are suddenly busy. Turn it on
+  // only for jobs that can be run again. See journal/bug-21-acknowledged-before-saved.md.
+  bool write_behind = false;
+  // Any at all means writing behind. This much may exist only in memory however slow the disk is.
+  // If that is more than the disk writes in the deadline, a reclaim that has to park it all drops
+  // the rest.
   uint64_t unsaved_floor = 0;
   // Bytes a second that the disk is trusted with while there is no measurement. An agent leaves it
   // at zero; only a simulation knows its disks beforehand.
   uint64_t assumed_disk_rate = 0;
-  uint64_t save_size = 4 * kMiB;  // Of one write behind.
+  uint64_t save_size = 4 * kMiB;  // Of one write behind, or of all the writes through at once.
   // How much parking to have under way at once, if that is more than a few slabs.
   uint64_t parking_window = 64 * kMiB;
+
+  bool writes_through() const { return has_disk && !write_behind && unsaved_floor == 0; }
 };
 
 }  // namespace spillway

@@ -42,7 +42,7 @@ void ParkedReads::forget(const Slab& slab) {
 // Null if no read may start now.
 std::list<ParkedReads::Read>* ParkedReads::next_queue() {
   std::list<Read>& queue = urgent_.empty() ? waiting_ : urgent_;
-  const size_t most = yielding_ && urgent_.empty() ? kMaxStartedWhenYielding : kMaxStarted;
+  const size_t most = yielding_ ? kMaxStartedWhenYielding : kMaxStarted;
   return !queue.empty() && started_.size() < most ? &queue : nullptr;
 }
 

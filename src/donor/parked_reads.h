@@ -19,7 +19,7 @@ class ParkedReads {
 
   // An urgent read goes before the others that are waiting.
   void read(const void* asker, Slab& slab, std::vector<Extent> extents, bool urgent, Done done);
-  // Meanwhile reads that no program waits for leave the disk to the parking.
+  // Meanwhile they go one at a time, and leave the disk to the parking.
   void set_yielding(bool yielding);
   // Drops the asker's reads that have not started, and never calls their `done`.
   void abandon(const void* asker);

@@ -20,6 +20,8 @@ constexpr Duration kAskingTime = 250ms;
 constexpr Duration kLastCall = 500ms;
 // A gap this long between steps is no mere overload: the process was stopped.
 constexpr Duration kPause = 1s;
+// After a gap this long, the threads that save have stood still too, and are given the time again.
+constexpr Duration kStall = 100ms;
 
 bool is_unanswered(const Slab& slab) {
   return slab.standing == Standing::kRecalled && !slab.kept;
@@ -72,6 +74,10 @@ void Reclaimer::step() {
   if (const Duration gap = now - std::exchange(last_step_, now); gap > kPause) {
     for (Request& request : requests_) {
       request.deadline = now + ledger_.options().reclaim_deadline;
+    }
+  } else if (gap > kStall && ledger_.saver().unsaved_bytes() != 0) {
+    for (Request& request : requests_) {
+      request.deadline += gap;
     }
   }
   while (!requests_.empty()) {
@@ -146,6 +152,11 @@ void Reclaimer::advance(Instant now) {
     needed = minus_or_zero(needed, to_ask);
   }
 
+  // A disk that takes no writes may give nothing back either, so rescues from memory go on for now.
+  if (ledger_.options().writes_through() && !ledger_.disk_is_fit() &&
+      now < requests_.front().deadline - kLastCall) {
+    needed = minus_or_zero(needed, std::exchange(found.kept, {}).size());
+  }
   park_some(std::move(found.kept), needed, now);
   park_some(std::move(found.silent), needed, now);
   size_t uncovered =

@@ -17,7 +17,8 @@ namespace spillway {
 //      pages out of recalled slabs and release them. With no others to recall, an idle disk starts
 //      on slabs whose answer may yet come.
 //
-// WriteBehind sees to it that the disk can do that in time. If the disk has turned slow since, the
+// A donor that writes through has nothing to save first. Otherwise WriteBehind sees to it that the
+// disk can do that in time. If the disk has turned slow since, the
 // deadline wins: what is still unsaved is dropped, known last copies last.
 class Reclaimer {
  public:
@@ -28,6 +29,7 @@ class Reclaimer {
   void reclaim(uint64_t bytes, Done done);
   void drain();
   void stop_draining();
+  bool is_draining() const { return draining_; }
   // Tells the volumes whether to leave, unless a reclaim is under way and will when it ends.
   void review_standings();
 

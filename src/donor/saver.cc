@@ -96,9 +96,10 @@ Extent Saver::written_part_of(const Slab& slab, unsigned block) const {
 }
 
 void Saver::forget(Slab& slab) {
-  if (slab.saving_bytes != 0) {
+  if (slab.memory && slab.disk) {
     slab.disk->abandon_saves();
   }
+  slab.while_in_memory.reset();
   slab.dirty = slab.dirty_page_count = 0;
   slab.dirty_pages = std::vector<bool>();
   set_saving(slab, 0);

@@ -17,11 +17,10 @@ constexpr Duration kTimeToTakeReply = 250ms;
 
 }  // namespace
 
-Session::Session(Ledger& ledger, WriteBehind& write_behind, HeldWrites& held_writes, Host& host,
-                 uint64_t id, std::unique_ptr<Stream> stream)
+Session::Session(Ledger& ledger, WritePolicy& writes, Host& host, uint64_t id,
+                 std::unique_ptr<Stream> stream)
     : ledger_(ledger),
-      write_behind_(write_behind),
-      held_writes_(held_writes),
+      writes_(writes),
       host_(host),
       id_(id),
       challenge_(new_challenge(host.key(), ledger.env().random)),
@@ -36,7 +35,7 @@ Session::~Session() {
     ledger_.parked_reads().abandon(this);
   }
   if (writes_held_ > 0) {
-    held_writes_.abandon(*this);
+    writes_.abandon(*this);
   }
   if (is_owner()) {
     tenant_->owner = nullptr;
@@ -63,7 +62,7 @@ Status Session::on_greeting(Bytes greeting) {
              check_hello(host_.key(), challenge_, decode<Hello>(greeting).value(),
                          ledger_.options().secrets));
   const Claim& claim = admission.claim;
-  Tenant& tenant = ledger_.tenants()[claim.token];
+  Tenant& tenant = ledger_.tenant(claim.token);
   if (claim.role == Role::kOwner && claim.epoch < tenant.epoch) {
     return failure("its volume has since made a newer connection");
   }
@@ -105,7 +104,7 @@ Status Session::on_payload(const Header& header, Bytes body) {
   if (!is_owner() || header.kind != Kind::kWrite) {
     return failure("it sent a payload that it has no right to send");
   }
-  TRY(take_extents(body));
+  TRY(take_extents(header.slab, body));
   if (total_size(extents_) != header.payload_size) {
     return failure("it sent a write whose extents do not add up to its payload");
   }
@@ -181,9 +180,9 @@ void Session::finish_write(const Header& request) {
   if (request.outcome == Outcome::kGarbled) {
     return reply(request, Outcome::kGarbled);
   }
-  const std::optional<Outcome> outcome =
-      write_outcome_ == Outcome::kOk ? held_writes_.submit(*this, *tenant_, request, extents_)
-                                     : write_outcome_;
+  const std::optional<Outcome> outcome = write_outcome_ == Outcome::kOk
+                                             ? writes_.submit(*this, *tenant_, request, extents_)
+                                             : write_outcome_;
   if (outcome) {
     reply(request, *outcome);
   } else {
@@ -205,7 +204,7 @@ void Session::tell_of_slow_disk(const Slab& slab) {
 
 Load Session::load() const {
   Load load = ledger_.load_for(*tenant_);
-  load.strain = write_behind_.strain();
+  load.strain = writes_.strain();
   return load;
 }
 
@@ -221,7 +220,7 @@ Status Session::lease(const Header& request, Bytes body) {
 }
 
 Status Session::read(const Header& request, Bytes body) {
-  TRY(take_extents(body));
+  TRY(take_extents(request.slab, body));
   if ((request.flags & kFlagDemand) != 0) {
     const bool threaded = (request.flags & kFlagThreaded) != 0;
     ledger_.env().clock.stay_alert(threaded ? Waiter::kOneOfMany : Waiter::kWholeProgram);
@@ -275,13 +274,15 @@ void Session::read_parked(const Header& request, Slab& slab) {
     }
   };
   ++disk_reads_;
-  write_behind_.look_soon();
+  writes_.note_disk_read();
   ledger_.parked_reads().read(this, slab, extents_, (request.flags & kFlagDemand) != 0, done);
 }
 
-Status Session::take_extents(Bytes body) {
-  const auto is_outside = [this](const Extent& extent) {
-    return extent.size == 0 || uint64_t{extent.offset} + extent.size > ledger_.options().slab_size;
+Status Session::take_extents(SlabId id, Bytes body) {
+  const Slab* const slab = tenant_->find(id);
+  const uint64_t size = slab != nullptr ? slab->size : ledger_.largest_slab_size();
+  const auto is_outside = [size](const Extent& extent) {
+    return extent.size == 0 || uint64_t{extent.offset} + extent.size > size;
   };
   if (!decode_list(body, extents_) || extents_.empty() ||
       std::ranges::any_of(extents_, is_outside) || total_size(extents_) > kMaxPayloadSize) {

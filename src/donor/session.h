@@ -3,15 +3,14 @@
 #include <memory>
 #include <vector>
 
-#include "donor/held_writes.h"
 #include "donor/ledger.h"
-#include "donor/write_behind.h"
+#include "donor/write_policy.h"
 #include "protocol/channel.h"
 
 namespace spillway {
 
 // A donor's end of one connection: it admits the borrower, and serves its requests in order.
-class Session final : public Owner, private Channel::Receiver, private HeldWrites::Writer {
+class Session final : public Owner, private Channel::Receiver, private WritePolicy::Writer {
  public:
   class Host {
    public:
@@ -25,8 +24,8 @@ class Session final : public Owner, private Channel::Receiver, private HeldWrite
     ~Host() = default;
   };
 
-  Session(Ledger& ledger, WriteBehind& write_behind, HeldWrites& held_writes, Host& host,
-          uint64_t id, std::unique_ptr<Stream> stream);
+  Session(Ledger& ledger, WritePolicy& writes, Host& host, uint64_t id,
+          std::unique_ptr<Stream> stream);
   ~Session();
 
   uint64_t id() const { return id_; }
@@ -59,14 +58,13 @@ class Session final : public Owner, private Channel::Receiver, private HeldWrite
   Handover choose_handover();
   void hang_up_unless_drained();
   void read_parked(const Header& request, Slab& slab);
-  Status take_extents(Bytes body);
+  Status take_extents(SlabId id, Bytes body);
   std::span<const iovec> extents_within(Slab& slab);
   void reply(const Header& request, Outcome outcome, Bytes body = {},
              std::span<const iovec> payload = {}, Handover handover = Handover::kCopy);
 
   Ledger& ledger_;
-  WriteBehind& write_behind_;
-  HeldWrites& held_writes_;
+  WritePolicy& writes_;
   Host& host_;
   uint64_t id_;
   Challenge challenge_;

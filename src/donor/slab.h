@@ -19,11 +19,14 @@ static_assert(kBlocksPerSlab <= 8 * sizeof(BlockMask));
 struct Slab {
   Tenant& tenant;
   SlabId id;
+  uint64_t size;  // The donor's slab size, unless it has been kept from before a restart.
   std::unique_ptr<MemorySlab> memory;  // None once parked.
   std::unique_ptr<DiskSlab> disk;      // None on a donor that has no disk.
   Standing standing = Standing::kLent;
   bool parking = false;  // Its memory goes as soon as all of it is saved.
   uint64_t reads = 0;
+
+  std::shared_ptr<void> while_in_memory = std::make_shared<bool>();
 
   // For the Saver.
   uint32_t written_end = 0;  // All beyond this is zero.

@@ -29,7 +29,7 @@ struct DonorStats {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t saved_bytes = 0;
-  uint64_t delayed_writes = 0;  // Acknowledged only when the disk had caught up.
+  uint64_t delayed_writes = 0;  // Held up by a disk that had fallen behind.
   uint64_t leases_granted = 0;
   uint64_t leases_refused = 0;
   uint64_t leases_expired = 0;  // Counts volumes.

@@ -6,6 +6,7 @@
 
 #include "donor/slab.h"
 #include "env/address.h"
+#include "protocol/handshake.h"
 
 namespace spillway {
 
@@ -24,6 +25,10 @@ class Owner {
 
 // A volume, as a donor knows it.
 struct Tenant {
+  // A volume that has been silent for longer has most likely died with its host.
+  static constexpr Duration kLongestLikelyPause = 1h;
+
+  Token token{};
   std::string name;
   std::string host;  // Empty until its owner has called.
   std::map<SlabId, Slab> slabs;
@@ -32,11 +37,13 @@ struct Tenant {
   size_t sessions = 0;
   Duration silence{};  // How long since the owner last spoke, not counting the donor's own pauses.
   bool expired = false;
+  bool is_losing_slabs = false;
 
   Origin origin{};
   Duration need_left{};  // For this long it counts as in need of room.
   bool at_share = false;
 
+  bool is_presumed_dead() const { return silence > kLongestLikelyPause; }
   Slab* find(SlabId id) {
     const auto found = slabs.find(id);
     return found == slabs.end() ? nullptr : &found->second;

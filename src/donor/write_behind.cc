@@ -9,7 +9,7 @@
 namespace spillway {
 namespace {
 
-// Most pages that have stayed out this long will stay much longer; the rest are not worth the wear.
+// Within `unsaved_floor`. Most pages that have stayed out this long will stay much longer.
 constexpr Duration kQuietTime = 30s;
 constexpr Duration kShortQuietTime = 5s;
 // In flight at once: enough to keep a disk busy, and little for a reclaim or a read to wait behind.
@@ -35,6 +35,12 @@ WriteBehind::WriteBehind(Ledger& ledger, Host& host)
       clock_(ledger.env().clock),
       host_(host),
       gauge_(ledger.env().disk.board(), ledger.options().assumed_disk_rate),
+      probe_(ledger,
+             [this] {
+               over_budget_for_ = {};
+               ledger_.set_disk_fit(true);
+               host_.on_fitness_changed();
+             }),
       timer_(clock_.new_timer([this] { step(); })) {
   set_budget(0);
 }
@@ -140,10 +146,10 @@ void WriteBehind::save_some(Instant now, size_t other_savers) {
 
 // For how long a slab must not have been written before it is saved.
 Duration WriteBehind::quiet_time(Instant now) const {
-  if (unsaved() <= high_water_ && now >= spell_until_) {
-    return kQuietTime;
+  if (ledger_.stats().lent_bytes > ledger_.options().unsaved_floor) {
+    return 0s;
   }
-  return ledger_.stats().lent_bytes <= ledger_.options().unsaved_floor ? kShortQuietTime : 0s;
+  return unsaved() <= high_water_ && now >= spell_until_ ? kQuietTime : kShortQuietTime;
 }
 
 void WriteBehind::judge_disk(Instant now) {
@@ -156,7 +162,9 @@ void WriteBehind::judge_disk(Instant now) {
     over_budget_for_ = {};
   }
   if (!ledger_.disk_is_fit()) {
-    probe_disk(now);
+    if (unsaved() <= std::max(high_water_, ledger_.options().unsaved_floor / 2)) {
+      probe_.try_disk();
+    }
   } else if (ledger_.disk_is_failing() || over_budget_for_ >= kCatchUpTime) {
     spdlog::error(
         "the disk {}, so a reclaim could not save the {} that exist here only in memory. Granting "
@@ -166,33 +174,6 @@ void WriteBehind::judge_disk(Instant now) {
     ledger_.set_disk_fit(false);
     host_.on_fitness_changed();
   }
-}
-
-// The volumes may all have left, and then no save would ever show that the disk works again.
-void WriteBehind::probe_disk(Instant now) {
-  if (probe_ || now < probe_at_ ||
-      unsaved() > std::max(high_water_, ledger_.options().unsaved_floor / 2)) {
-    return;
-  }
-  probe_at_ = now + kIdleStep;
-  const uint64_t size = std::min(ledger_.options().slab_size, kPageSize);
-  auto probe = ledger_.env().disk.allocate(size);
-  if (!probe) {
-    return;
-  }
-  probe_ = *std::move(probe);
-  const auto zeros = std::make_shared<Buffer>(size);
-  std::ranges::fill(zeros->bytes(), std::byte{0});
-  const Extent all{0, static_cast<uint32_t>(size)};
-  probe_->write({&all, 1}, zeros, [this](const Status& written) {
-    if (written && !ledger_.disk_is_failing()) {
-      spdlog::info("the disk keeps up again: lending resumes");
-      over_budget_for_ = {};
-      ledger_.set_disk_fit(true);
-      host_.on_fitness_changed();
-    }
-    probe_.reset();
-  });
 }
 
 }  // namespace spillway

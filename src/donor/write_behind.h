@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "donor/disk_gauge.h"
+#include "donor/disk_probe.h"
 #include "donor/ledger.h"
 
 namespace spillway {
@@ -11,8 +12,8 @@ namespace spillway {
 // Keeps a donor able to park all that it holds within a reclaim's deadline, so that no reclaim has
 // to choose between that deadline and a last copy.
 //
-// The budget is what the disk, as measured, writes in half that time. Slabs are saved when they
-// have been quiet for a while, and at once when most of the budget is unsaved. Beyond the budget,
+// The budget is what the disk, as measured, writes in half that time. Slabs are saved at once,
+// the longest unwritten first. Beyond the budget,
 // writes are acknowledged only as the disk catches up, a repair's first. If it fails or doesn't
 // catch up, it is unfit: the donor grants nothing, and asks its volumes to leave, until it is fit.
 //
@@ -70,7 +71,6 @@ class WriteBehind {
   void save_some(Instant now, size_t other_savers);
   Duration quiet_time(Instant now) const;
   void judge_disk(Instant now);
-  void probe_disk(Instant now);
 
   Ledger& ledger_;
   Clock& clock_;
@@ -86,8 +86,7 @@ class WriteBehind {
   Instant last_step_{};
   Duration over_budget_for_{};
   uint64_t saved_when_over_ = 0;
-  std::unique_ptr<DiskSlab> probe_;
-  Instant probe_at_{};
+  DiskProbe probe_;
   std::unique_ptr<Timer> timer_;
 };
 

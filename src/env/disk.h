@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -37,9 +38,10 @@ struct FilePlace {
   uint64_t position;
 };
 
-// A slab's worth of disk, which lasts no longer than the process. Its operations take effect in
+// A slab's worth of disk. Its operations take effect in
 // the order they were asked for and report later, never from inside the call. Destroying it, which
-// a callback may do, frees the space and silences the callbacks that are still due.
+// a callback may do, silences the callbacks that are still due, and frees the space unless it is a
+// lasting one.
 class DiskSlab {
  public:
   using Written = std::function<void(Status)>;
@@ -64,16 +66,32 @@ class DiskSlab {
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;
 
+  // Makes a lasting slab an ordinary one, which no later process will find.
+  virtual void erase() = 0;
+
   // For other threads to read it by, in no order with the above. Only a real disk has one.
   virtual std::optional<FilePlace> place() const { return std::nullopt; }
+};
+
+// A lasting slab that an earlier process has left. Its contents may be old or damaged.
+struct KeptSlab {
+  std::vector<std::byte> label;
+  uint64_t size;
+  std::unique_ptr<DiskSlab> slab;
 };
 
 class Disk {
  public:
   virtual ~Disk() = default;
 
-  // Fails, saying why, if the disk or its quota is full.
+  // Never waits for the disk. Fails, saying why, and with ENOSPC if the disk or its quota is full.
   virtual Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) = 0;
+  // The same for a slab that outlasts the process, with a label of up to a KiB, until it is erased.
+  virtual Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) = 0;
+  // Call it once, before allocating.
+  virtual std::vector<KeptSlab> take_kept() = 0;
+  // Of the erased slabs that a later process would still find, if this one died now.
+  virtual uint64_t erasing_bytes() const { return 0; }
 
   // Null unless other donors share this disk.
   virtual DiskBoard* board() { return nullptr; }

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 #include <atomic>
-#include <cstdlib>
+#include <sstream>
+#include <thread>
 
 #include "os/direct_io.h"
 #include "os/slab_area.h"
@@ -15,8 +17,10 @@
 namespace spillway {
 namespace {
 
-// Growing a file makes the event loop wait for the writes in flight, so it should never happen.
-constexpr uint64_t kFirstFileSize = 1024 * kGiB;
+// A process that has been killed holds its lock for a moment.
+constexpr Duration kLockPatience = 2s;
+constexpr Duration kHeaderPatience = 2s;
+constexpr Duration kDiskPollInterval = 5ms;
 // What is left to the disk's other users: this much, or this part of a small disk.
 constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
@@ -31,24 +35,67 @@ uint64_t usable_bytes(const struct statvfs& usage) {
   return minus_or_zero(usage.f_bavail * usage.f_frsize, spared);
 }
 
+template <typename Condition>
+bool poll_until(Duration patience, Condition condition) {
+  for (const Instant end = monotonic_now() + patience; !condition();
+       std::this_thread::sleep_for(kDiskPollInterval)) {
+    if (monotonic_now() >= end) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string lasting_file_name(uint64_t slab_size, size_t lane) {
+  return fmt::format("{}.{}", slab_size, lane);
+}
+
 }  // namespace
 
 class DirectDisk::Slab final : public DiskSlab {
  public:
-  Slab(DirectDisk& disk, Lane& lane, uint64_t position, uint64_t size)
+  // It lasts if the header has a label.
+  Slab(DirectDisk& disk, Lane& lane, SlabFile& file, SlabFile::Header header)
       : disk_(disk),
         lane_(lane),
-        size_(size),
-        positions_{position},
-        area_(std::make_shared<SlabArea>(FilePlace{lane.file.get(), position}, size)) {}
+        file_(file),
+        header_(std::move(header)),
+        area_(std::make_shared<SlabArea>(FilePlace{file.descriptor(), header_.position},
+                                         file.slab_size())) {
+    if (!header_.slots.empty()) {
+      area_->gather_into(header_.spare_position, std::exchange(header_.slots, {}));
+      is_gathering_ = true;
+    }
+  }
 
   ~Slab() override {
-    *wanted_ = *saves_wanted_ = false;
-    for (const uint64_t position : positions_) {
-      disk_.allocated_ -= size_;
-      // A reclaim releases hundreds of slabs while it is parking others.
-      lane_.worker.add_chore(
-          [&lane = lane_, position, size = size_] { lane.give_back(position, size); });
+    *wanted_ = false;
+    Slab::abandon_saves();
+    if (header_.label.empty()) {
+      give_back(header_.position);
+      if (is_gathering_) {
+        give_back(header_.spare_position);
+      }
+    }
+  }
+
+  // For a place that has just been set aside.
+  void prepare() {
+    lane_.worker.add_task([&disk = disk_, &file = file_, header = header_, ready = readiness_] {
+      *ready = disk.prepare(file, header.position);
+      if (*ready && !header.label.empty()) {
+        *ready = file.write_header(header);
+      }
+    });
+  }
+
+  void erase() override {
+    if (!std::exchange(header_.label, {}).empty()) {
+      disk_.erasing_ += file_.slab_size();
+      lane_.worker.add_task([&disk = disk_, &file = file_, position = header_.position] {
+        file.erase_header(position);
+        disk.erasing_ -= file.slab_size();
+      });
     }
   }
 
@@ -80,21 +127,37 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   bool start_gathering() override {
-    if (!SlabArea::can_gather(size_) || !disk_.has_plenty(lane_, size_)) {
+    if (!SlabArea::can_gather(file_.slab_size()) || !disk_.has_plenty(file_)) {
       return false;
     }
-    const Result<uint64_t> spare = disk_.set_aside(lane_, size_);
+    const Result<uint64_t> spare = disk_.set_aside(file_);
     if (spare) {
-      positions_.push_back(*spare);
-      lane_.worker.add_task([area = area_, position = *spare] { area->gather_into(position); });
+      is_gathering_ = true;
+      header_.spare_position = *spare;
+      lane_.worker.add_task([&disk = disk_, &file = file_, area = area_, position = *spare] {
+        if (disk.prepare(file, position)) {
+          area->gather_into(position);
+        }
+      });
     }
-    return static_cast<bool>(spare);
+    return is_gathering_;
   }
 
-  void abandon_saves() override { *saves_wanted_ = false; }
+  // Gathered pages move no more, so the next process can be told where they are.
+  void abandon_saves() override {
+    if (saves_wanted_->exchange(false) && is_gathering_ && !header_.label.empty()) {
+      ++disk_.headers_due_;
+      lane_.worker.add_task(
+          [&disk = disk_, &file = file_, area = area_, header = header_]() mutable {
+            header.slots = area->slots();
+            std::ignore = file.write_header(header);
+            --disk.headers_due_;
+          });
+    }
+  }
 
   std::optional<FilePlace> place() const override {
-    return FilePlace{lane_.file.get(), positions_.front()};
+    return FilePlace{file_.descriptor(), header_.position};
   }
 
  private:
@@ -105,65 +168,175 @@ class DirectDisk::Slab final : public DiskSlab {
     return {extents.begin(), extents.end()};
   }
 
+  // As a chore, since a reclaim releases hundreds of slabs while it is parking others.
+  void give_back(uint64_t position) {
+    disk_.allocated_ -= file_.slab_size();
+    lane_.worker.add_chore([&file = file_, position] { file.give_back(position); });
+  }
+
   // An idle donor keeps none of its host's memory.
   void free_buffer_when_idle() {
     lane_.worker.add_chore([] { ::madvise(disk_buffer().data(), kDiskBufferSize, MADV_DONTNEED); });
   }
 
   void submit(Work work, Written done, const Flag& wanted) {
-    lane_.worker.add_task(
-        [&loop = disk_.loop_, wanted, work = std::move(work), done = std::move(done)]() mutable {
+    lane_.worker.add_task([&loop = disk_.loop_, wanted, ready = readiness_, work = std::move(work),
+                           done = std::move(done)]() mutable {
+      if (*wanted) {
+        loop.post([wanted, status = *ready ? work() : *ready, done = std::move(done)] {
           if (*wanted) {
-            loop.post([wanted, status = work(), done = std::move(done)] {
-              if (*wanted) {
-                done(status);
-              }
-            });
+            done(status);
           }
         });
+      }
+    });
   }
 
   DirectDisk& disk_;
   Lane& lane_;
-  uint64_t size_;
-  std::vector<uint64_t> positions_;
+  SlabFile& file_;
+  SlabFile::Header header_;
+  bool is_gathering_ = false;
+  std::shared_ptr<Status> readiness_ = std::make_shared<Status>();  // The worker's.
   std::shared_ptr<SlabArea> area_;
   Flag wanted_ = std::make_shared<std::atomic<bool>>(true);
   Flag saves_wanted_ = std::make_shared<std::atomic<bool>>(true);
 };
 
+DirectDisk::DirectDisk(EventLoop& loop, Path directory, uint64_t limit)
+    : loop_(loop), directory_(std::move(directory)), limit_(limit) {}
+
+DirectDisk::~DirectDisk() {
+  poll_until(kHeaderPatience, [this] { return erasing_ == 0 && headers_due_ == 0; });
+}
+
+Status DirectDisk::keep_in(const Path& folder) {
+  TRY(make_private_directory(folder));
+  TRY_ASSIGN(Fd lock, open_file(folder, O_RDONLY | O_DIRECTORY));
+  if (!poll_until(kLockPatience, [&] {
+        return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+      })) {
+    return failure("another process is using {}", folder.string());
+  }
+  folder_lock_ = std::move(lock);
+  lasting_folder_ = folder;
+  for (const Path& path : files_in_private_directory(folder)) {
+    uint32_t size = 0;
+    size_t lane = 0;
+    char dot = 0;
+    std::istringstream(path.filename()) >> size >> dot >> lane;
+    if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
+        path.filename() == lasting_file_name(size, lane)) {
+      load(lane, size);
+    }
+  }
+  return {};
+}
+
+void DirectDisk::load(size_t lane, uint64_t size) {
+  SlabFile& file = file_for(lane, size, /*lasting=*/true);
+  std::vector<uint64_t> unused;
+  Result<std::vector<SlabFile::Header>> headers = file.load(unused);
+  if (!headers) {
+    return spdlog::error("cannot take up the slabs in a file: {}", headers.error().message);
+  }
+  for (SlabFile::Header& header : *headers) {
+    allocated_ += header.slots.empty() ? size : 2 * size;
+    std::vector<std::byte> label = header.label;
+    kept_.push_back({std::move(label), size,
+                     std::make_unique<Slab>(*this, lanes_[lane], file, std::move(header))});
+  }
+  for (const uint64_t position : unused) {
+    lanes_[lane].worker.add_chore([&file, position] { file.give_back(position); });
+  }
+}
+
+SlabFile& DirectDisk::file_for(size_t lane, uint64_t size, bool lasting) {
+  return lanes_[lane]
+      .files
+      .try_emplace({size, lasting}, lasting ? lasting_folder_ : directory_,
+                   lasting ? lasting_file_name(size, lane) : "", size)
+      .first->second;
+}
+
 Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size) {
+  return allocate(size, {});
+}
+
+Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate_lasting(uint64_t size, Bytes label) {
+  return allocate(size, lasting_folder_.empty() ? Bytes() : label);
+}
+
+Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size, Bytes label) {
   if (limit_ == 0) {
     return failure("no disk is configured");
   }
   if (allocated_ + size > limit_) {
-    return failure("the limit of {} in {} is reached", format_size(limit_), directory_.string());
+    return Error{ENOSPC, fmt::format("the limit of {} in {} is reached", format_size(limit_),
+                                     directory_.string())};
   }
-  Lane& lane = lanes_[next_lane_++ % lanes_.size()];
-  TRY(open(lane));
-  const uint64_t room = room_for(lane);
-  if (room < size) {
-    return failure("the disk of {} is full", directory_.string());
+  for (size_t tries = 1; true; ++tries) {
+    const size_t index = next_lane_++ % lanes_.size();
+    Lane& lane = lanes_[index];
+    SlabFile& file = file_for(index, size, !label.empty());
+    TRY(file.reserve_descriptor());
+    TRY(check_for_open_failure(lane, file));
+    const uint64_t room = room_for(file);
+    if (room < size) {
+      return Error{ENOSPC, fmt::format("the disk of {} is full", directory_.string())};
+    }
+    most_room_ = std::max(most_room_, room);
+    const Result<uint64_t> position = set_aside(file);
+    if (position) {
+      auto slab = std::make_unique<Slab>(*this, lane, file,
+                                         SlabFile::Header{*position, {label.begin(), label.end()}});
+      slab->prepare();
+      return slab;
+    }
+    if (tries == lanes_.size()) {
+      return position.error();
+    }
   }
-  most_room_ = std::max(most_room_, room);
-  TRY_ASSIGN(const uint64_t position, set_aside(lane, size));
-  return std::make_unique<Slab>(*this, lane, position, size);
 }
 
-Result<uint64_t> DirectDisk::set_aside(Lane& lane, uint64_t size) {
-  const uint64_t position = lane.take_position(size);
-  if (lane.end > lane.file_size) {
-    const uint64_t larger = std::max(2 * lane.end, 2 * std::min(limit_, kFirstFileSize));
-    if (::ftruncate(lane.file.get(), static_cast<off_t>(larger)) != 0) {
-      lane.end = position;
-      return errno_failure("grow a file in {}", directory_.string());
-    }
-    lane.file_size = larger;
+// A slab is given out before its file is made. Once that has failed, no more are until it works.
+Status DirectDisk::check_for_open_failure(Lane& lane, SlabFile& file) {
+  const std::lock_guard lock(mutex_);
+  if (file.is_open() || open_status_) {
+    return {};
   }
-  allocated_ += size;
-  unreserved_ += size;
-  lane.worker.add_task([this, &lane, position, size] { reserve(lane, position, size); });
+  if (!is_trying_to_open_.exchange(true)) {
+    lane.worker.add_task([this, &file] {
+      std::ignore = open(file);
+      is_trying_to_open_ = false;
+    });
+  }
+  return open_status_;
+}
+
+Status DirectDisk::open(SlabFile& file) {
+  if (file.is_open()) {
+    return {};
+  }
+  const Status opened = file.open();
+  const std::lock_guard lock(mutex_);
+  return open_status_ = opened;
+}
+
+Result<uint64_t> DirectDisk::set_aside(SlabFile& file) {
+  TRY_ASSIGN(const uint64_t position, file.take_position());
+  allocated_ += file.slab_size();
+  unreserved_ += file.slab_size();
   return position;
+}
+
+Status DirectDisk::prepare(SlabFile& file, uint64_t position) {
+  Status prepared = open(file);
+  if (prepared) {
+    prepared = file.prepare(position);
+  }
+  unreserved_ -= file.slab_size();
+  return prepared;
 }
 
 Status DirectDisk::share_through(const Path& board_file) {
@@ -171,27 +344,12 @@ Status DirectDisk::share_through(const Path& board_file) {
   return {};
 }
 
-Status DirectDisk::open(Lane& lane) {
-  if (lane.file) {
-    return {};
-  }
-  TRY(make_directories(directory_));
-  std::string name = directory_ / "slabs-XXXXXX";
-  lane.file.reset(::mkostemp(name.data(), O_CLOEXEC));
-  if (!lane.file) {
-    return errno_failure("create a file in {}", directory_.string());
-  }
-  ::unlink(name.c_str());
-  if (::fcntl(lane.file.get(), F_SETFL, O_DIRECT) != 0 && &lane == lanes_.data()) {
-    spdlog::warn("{} has no direct I/O, so what is written there also takes up memory",
-                 directory_.string());
-  }
-  return {};
-}
-
-uint64_t DirectDisk::room_for(const Lane& lane) const {
+// A local file system answers this from memory, even while it is frozen or its disk hangs.
+uint64_t DirectDisk::room_for(const SlabFile& file) const {
   struct statvfs usage {};
-  if (::fstatvfs(lane.file.get(), &usage) != 0 || usage.f_blocks == 0) {
+  const int failed = file.is_open() ? ::fstatvfs(file.descriptor(), &usage)
+                                    : ::statvfs(directory_.c_str(), &usage);
+  if (failed != 0 || usage.f_blocks == 0) {
     return limit_;
   }
   return minus_or_zero(usable_bytes(usage), unreserved_);
@@ -206,36 +364,10 @@ Result<uint64_t> DirectDisk::room_in(const Path& directory) {
 }
 
 // It goes by what is left of the file system too, since other donors may be filling that.
-bool DirectDisk::has_plenty(const Lane& lane, uint64_t size) const {
+bool DirectDisk::has_plenty(const SlabFile& file) const {
+  const uint64_t size = file.slab_size();
   return allocated_ + size <= limit_ / kPlentyDivisor &&
-         minus_or_zero(most_room_, room_for(lane)) + size <= most_room_ / kPlentyDivisor;
-}
-
-uint64_t DirectDisk::Lane::take_position(uint64_t size) {
-  const std::lock_guard lock(mutex);
-  std::vector<uint64_t>& unused = free[size];
-  if (unused.empty()) {
-    return std::exchange(end, end + size);
-  }
-  const uint64_t position = unused.back();
-  unused.pop_back();
-  return position;
-}
-
-// Where the file system can't do this, or has filled up in the last moment, a write may still fail.
-void DirectDisk::reserve(const Lane& lane, uint64_t position, uint64_t size) {
-  ::fallocate(lane.file.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(position),
-              static_cast<off_t>(size));
-  unreserved_ -= size;
-}
-
-void DirectDisk::Lane::give_back(uint64_t position, uint64_t size) {
-  // A place that cannot be cleared is never given to another tenant.
-  if (::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(position), static_cast<off_t>(size)) == 0) {
-    const std::lock_guard lock(mutex);
-    free[size].push_back(position);
-  }
+         minus_or_zero(most_room_, room_for(file)) + size <= most_room_ / kPlentyDivisor;
 }
 
 }  // namespace spillway

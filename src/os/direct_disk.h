@@ -8,19 +8,27 @@
 
 #include "env/disk.h"
 #include "os/event_loop.h"
-#include "os/file.h"
+#include "os/slab_file.h"
 #include "os/worker.h"
 
 namespace spillway {
 
-// Keeps slabs in nameless files, bypassing the page cache: both of its users turn to the disk
-// because memory is short. Each slab belongs to one worker, which keeps its I/O in order.
+// Keeps slabs in files, bypassing the page cache: both of its users turn to the disk because memory
+// is short. Each slab belongs to one worker, which keeps its I/O in order. Once started, only the
+// workers touch the files, so a disk that hangs holds up nothing but its own slabs.
 class DirectDisk final : public Disk {
  public:
-  DirectDisk(EventLoop& loop, Path directory, uint64_t limit)
-      : loop_(loop), directory_(std::move(directory)), limit_(limit) {}
+  DirectDisk(EventLoop& loop, Path directory, uint64_t limit);
+  ~DirectDisk() override;
+
+  // Has lasting slabs kept in this folder, and reads what an earlier process has left there. Call
+  // it first, if at all. It fails if another process is using the folder.
+  Status keep_in(const Path& folder);
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
+  Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
+  std::vector<KeptSlab> take_kept() override { return std::exchange(kept_, {}); }
+  uint64_t erasing_bytes() const override { return erasing_; }
 
   // How much more could be allocated in `directory` by all its users together.
   static Result<uint64_t> room_in(const Path& directory);
@@ -32,37 +40,42 @@ class DirectDisk final : public Disk {
  private:
   class Slab;
 
-  // A worker and its file. Reserving or freeing space locks a file and waits for all its I/O, so in
-  // a shared one every lease and release would stop every worker.
+  // A worker and its files. Reserving or freeing space locks a file and waits for all its I/O, so
+  // in a shared one every lease and release would stop every worker.
   struct Lane {
-    uint64_t take_position(uint64_t size);
-    // On the worker, once nothing more can be written there.
-    void give_back(uint64_t position, uint64_t size);
-
-    Fd file;
-    uint64_t end = 0;
-    uint64_t file_size = 0;
-    std::mutex mutex;
-    std::map<uint64_t, std::vector<uint64_t>> free;  // Positions by size. Guarded by the mutex.
+    std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
     Worker worker{"disk"};
   };
 
-  Status open(Lane& lane);
-  uint64_t room_for(const Lane& lane) const;  // In its file system.
-  bool has_plenty(const Lane& lane, uint64_t size) const;
-  Result<uint64_t> set_aside(Lane& lane, uint64_t size);             // Returns the position.
-  void reserve(const Lane& lane, uint64_t position, uint64_t size);  // On its worker.
+  Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
+  SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
+  void load(size_t lane, uint64_t size);
+  Status check_for_open_failure(Lane& lane, SlabFile& file);
+  Status open(SlabFile& file);                    // On its worker.
+  uint64_t room_for(const SlabFile& file) const;  // In its file system.
+  bool has_plenty(const SlabFile& file) const;
+  Result<uint64_t> set_aside(SlabFile& file);         // Returns the position.
+  Status prepare(SlabFile& file, uint64_t position);  // On its worker, after each set_aside().
 
   EventLoop& loop_;
   Path directory_;
+  Path lasting_folder_;
+  Fd folder_lock_;
   uint64_t limit_;
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
+  std::atomic<uint64_t> erasing_ = 0;
+  std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
   std::shared_ptr<void> board_;
+
+  std::mutex mutex_;
+  Status open_status_;  // Of the last file that was to be made. Guarded by the mutex.
+  std::atomic<bool> is_trying_to_open_ = false;
 
   size_t next_lane_ = 0;
   std::array<Lane, 8> lanes_;
+  std::vector<KeptSlab> kept_;
 };
 
 }  // namespace spillway

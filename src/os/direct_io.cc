@@ -13,60 +13,45 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kLargestGap = 8 * kPageSize;
-constexpr size_t kMaxReads = 64;
-
-struct Read {
-  uint64_t position;
-  MutableBytes space;
-};
-
-// The kernel's queue for reads that are under way together. There are only so many on a host.
-class ReadQueue {
+// The kernel's queue for transfers that are under way together. There are only so many on a host.
+class TransferQueue {
  public:
-  ReadQueue() { ::syscall(SYS_io_setup, kMaxReads, &id_); }
-  ReadQueue(const ReadQueue&) = delete;
-  ~ReadQueue() { ::syscall(SYS_io_destroy, id_); }
+  TransferQueue() { ::syscall(SYS_io_setup, kMaxTransfers, &id_); }
+  TransferQueue(const TransferQueue&) = delete;
+  ~TransferQueue() { ::syscall(SYS_io_destroy, id_); }
 
-  // Leaves in the list the reads that it did not get whole, for whatever reason.
-  void try_to_read(int file, std::vector<Read>& reads) const {
-    std::array<iocb, kMaxReads> requests{};
-    std::array<iocb*, kMaxReads> list{};
-    for (size_t i = 0; i < reads.size(); ++i) {
+  // Leaves in the list the transfers that it did not finish, for whatever reason.
+  void try_all(int file, uint16_t operation, std::vector<Transfer>& transfers) const {
+    std::array<iocb, kMaxTransfers> requests{};
+    std::array<iocb*, kMaxTransfers> list{};
+    for (size_t i = 0; i < transfers.size(); ++i) {
       iocb& request = *(list[i] = &requests[i]);
       request.aio_data = i;
-      request.aio_lio_opcode = IOCB_CMD_PREAD;
+      request.aio_lio_opcode = operation;
       request.aio_fildes = file;
-      request.aio_buf = reinterpret_cast<uintptr_t>(reads[i].space.data());
-      request.aio_nbytes = reads[i].space.size();
-      request.aio_offset = static_cast<int64_t>(reads[i].position);
+      request.aio_buf = reinterpret_cast<uintptr_t>(transfers[i].space.data());
+      request.aio_nbytes = transfers[i].space.size();
+      request.aio_offset = static_cast<int64_t>(transfers[i].position);
     }
-    for (long left = ::syscall(SYS_io_submit, id_, reads.size(), list.data()); left > 0;) {
-      std::array<io_event, kMaxReads> events{};
+    for (long left = ::syscall(SYS_io_submit, id_, transfers.size(), list.data()); left > 0;) {
+      std::array<io_event, kMaxTransfers> events{};
       const long count = ::syscall(SYS_io_getevents, id_, left, left, events.data(), nullptr);
       CHECK(count >= 0 || errno == EINTR);
       for (long i = 0; i < count; ++i, --left) {
-        MutableBytes& space = reads[events[i].data].space;
+        MutableBytes& space = transfers[events[i].data].space;
         space = std::cmp_equal(events[i].res, space.size()) ? MutableBytes() : space;
       }
     }
-    std::erase_if(reads, [](const Read& read) { return read.space.empty(); });
+    std::erase_if(transfers, [](const Transfer& one) { return one.space.empty(); });
   }
 
  private:
   aio_context_t id_ = 0;
 };
 
-Status read_at(int file, uint64_t position, MutableBytes data) {
-  while (!data.empty()) {
-    const ssize_t count = ::pread(file, data.data(), data.size(), static_cast<off_t>(position));
-    if (count <= 0) {
-      return count == 0 ? failure("the disk file was cut short") : errno_failure("read from disk");
-    }
-    position += count;
-    data = data.subspan(count);
-  }
-  return {};
+const TransferQueue& own_transfer_queue() {
+  thread_local const TransferQueue queue;
+  return queue;
 }
 
 Status read_run(FilePlace slab, std::span<const Extent> run, MutableBytes data,
@@ -84,12 +69,11 @@ Status read_run(FilePlace slab, std::span<const Extent> run, MutableBytes data,
   return {};
 }
 
-Status read_at_once(int file, std::vector<Read> reads) {
+Status read_at_once(int file, std::vector<Transfer> reads) {
   if (reads.size() > 1) {
-    thread_local const ReadQueue queue;
-    queue.try_to_read(file, reads);
+    own_transfer_queue().try_all(file, IOCB_CMD_PREAD, reads);
   }
-  for (const Read& read : reads) {
+  for (const Transfer& read : reads) {
     TRY(read_at(file, read.position, read.space));
   }
   return {};
@@ -98,7 +82,7 @@ Status read_at_once(int file, std::vector<Read> reads) {
 // Reads as many of the pages in `order` as fit the buffer, and returns how many.
 Result<size_t> read_some(int file, std::span<const uint64_t> positions,
                          std::span<const size_t> order, MutableBytes data) {
-  std::vector<Read> reads;
+  std::vector<Transfer> reads;
   std::vector<const std::byte*> sources;
   MutableBytes room = disk_buffer();
   uint64_t end = 0;
@@ -106,7 +90,7 @@ Result<size_t> read_some(int file, std::span<const uint64_t> positions,
     const uint64_t position = positions[index];
     const bool joins = !reads.empty() && position <= end + kLargestGap;
     const uint64_t growth = joins ? position + kPageSize - end : kPageSize;
-    if (growth > room.size() || (!joins && reads.size() == kMaxReads)) {
+    if (growth > room.size() || (!joins && reads.size() == kMaxTransfers)) {
       break;
     }
     if (!joins) {
@@ -131,6 +115,18 @@ MutableBytes disk_buffer() {
   return buffer.bytes();
 }
 
+Status read_at(int file, uint64_t position, MutableBytes data) {
+  while (!data.empty()) {
+    const ssize_t count = ::pread(file, data.data(), data.size(), static_cast<off_t>(position));
+    if (count <= 0) {
+      return count == 0 ? failure("the disk file was cut short") : errno_failure("read from disk");
+    }
+    position += count;
+    data = data.subspan(count);
+  }
+  return {};
+}
+
 Status write_at(int file, uint64_t position, Bytes data) {
   while (!data.empty()) {
     const ssize_t count = ::pwrite(file, data.data(), data.size(), static_cast<off_t>(position));
@@ -139,6 +135,16 @@ Status write_at(int file, uint64_t position, Bytes data) {
     }
     position += count;
     data = data.subspan(count);
+  }
+  return {};
+}
+
+Status write_at_once(int file, std::vector<Transfer> writes) {
+  if (writes.size() > 1) {
+    own_transfer_queue().try_all(file, IOCB_CMD_PWRITE, writes);
+  }
+  for (const Transfer& write : writes) {
+    TRY(write_at(file, write.position, write.space));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 // be aligned to a page.
 
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/size.h"
@@ -16,7 +17,20 @@ namespace spillway {
 constexpr size_t kDiskBufferSize = 512 * kKiB;
 MutableBytes disk_buffer();
 
+Status read_at(int file, uint64_t position, MutableBytes data);
 Status write_at(int file, uint64_t position, Bytes data);
+
+struct Transfer {
+  uint64_t position;
+  MutableBytes space;
+};
+
+constexpr size_t kMaxTransfers = 64;  // At once.
+// Between two places that are better taken as one.
+constexpr uint64_t kLargestGap = 8 * kPageSize;
+
+// Writes that overlap must agree.
+Status write_at_once(int file, std::vector<Transfer> writes);
 
 // As many of the first extents as ascend within `reach` bytes, and at least one. They go as one,
 // gaps and all: on a busy disk they would otherwise each wait their turn in its queue.

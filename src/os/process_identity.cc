@@ -51,11 +51,12 @@ bool ProcessIdentity::is_from_earlier_boot() const {
   return !boot.empty() && !this_boot.empty() && boot != this_boot;
 }
 
+bool ProcessIdentity::is_in_sight() const {
+  return !is_from_earlier_boot() && namespaces == own_point_of_view().namespaces && pid > 0;
+}
+
 bool ProcessIdentity::has_exited() const {
-  if (is_from_earlier_boot()) {
-    return true;
-  }
-  if (namespaces != own_point_of_view().namespaces || pid <= 0) {
+  if (!is_in_sight()) {
     return false;
   }
   const Result<Fd> process = open_pidfd(pid);

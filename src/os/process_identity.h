@@ -17,7 +17,9 @@ struct ProcessIdentity {
   static ProcessIdentity of(pid_t pid);
 
   bool is_from_earlier_boot() const;
-  // True only if that is certain.
+  // Whether its id means the same here and now.
+  bool is_in_sight() const;
+  // True only if it is in sight, and that is certain.
   bool has_exited() const;
 
   bool operator==(const ProcessIdentity&) const = default;

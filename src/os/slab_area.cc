@@ -40,15 +40,28 @@ Result<std::vector<uint32_t>> pages_in(SlabArea::Extents extents) {
   return pages;
 }
 
+std::vector<Extent> with_small_gaps_filled(SlabArea::Extents extents) {
+  std::vector<Extent> runs;
+  for (const Extent& next : extents) {
+    if (!runs.empty() && next.offset >= runs.back().end() &&
+        next.offset - runs.back().end() <= kLargestGap) {
+      runs.back().size = next.end() - runs.back().offset;
+    } else {
+      runs.push_back(next);
+    }
+  }
+  return runs;
+}
+
 }  // namespace
 
 bool SlabArea::can_gather(uint64_t size) {
   return size % kDiskBufferSize == 0 && size <= SlotMap::kMaxPages * kPageSize;
 }
 
-void SlabArea::gather_into(uint64_t spare_position) {
+void SlabArea::gather_into(uint64_t spare_position, std::vector<uint16_t> slots) {
   spare_position_ = spare_position;
-  map_.emplace(size_ / kPageSize);
+  map_ = slots.empty() ? SlotMap(size_ / kPageSize) : SlotMap(std::move(slots));
 }
 
 uint64_t SlabArea::position_of_slot(uint32_t slot) const {
@@ -82,19 +95,26 @@ Status SlabArea::save(Extents extents, Bytes memory, const std::atomic<bool>& wa
 
 Status SlabArea::save_in_place(Extents extents, Bytes memory,
                                const std::atomic<bool>& wanted) const {
-  while (!extents.empty()) {
-    const Extents run = first_run(extents, kDiskBufferSize);
-    for (size_t at = run.front().offset; at < run.back().end() && wanted; at += kDiskBufferSize) {
-      const MutableBytes copy =
-          disk_buffer().first(std::min(kDiskBufferSize, run.back().end() - at));
-      copy_from_slab(&memory[at], copy.size(), copy.data());
-      if (wanted) {
-        TRY(write_at(place_.file, place_.position + at, copy));
+  std::vector<Transfer> writes;
+  MutableBytes room = disk_buffer();
+  const auto flush = [&] {
+    room = disk_buffer();
+    return wanted ? write_at_once(place_.file, std::exchange(writes, {})) : Status();
+  };
+  for (Extent rest : with_small_gaps_filled(extents)) {
+    while (rest.size > 0 && wanted) {
+      const MutableBytes copy = room.first(std::min<size_t>(room.size(), rest.size));
+      copy_from_slab(&memory[rest.offset], copy.size(), copy.data());
+      writes.push_back({place_.position + rest.offset, copy});
+      room = room.subspan(copy.size());
+      rest.offset += copy.size();
+      rest.size -= copy.size();
+      if (room.empty() || writes.size() == kMaxTransfers) {
+        TRY(flush());
       }
     }
-    extents = extents.subspan(run.size());
   }
-  return {};
+  return flush();
 }
 
 // No write is smaller than a block, which is what the donor takes it for when it measures the disk.

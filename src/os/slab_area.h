@@ -18,7 +18,9 @@ class SlabArea {
 
   static bool can_gather(uint64_t size);
   // From now on pages lie wherever a SlotMap puts them, here or in as much room again there.
-  void gather_into(uint64_t spare_position);
+  // `slots` is empty, or what slots() gave in an earlier process.
+  void gather_into(uint64_t spare_position, std::vector<uint16_t> slots = {});
+  std::vector<uint16_t> slots() const { return map_ ? map_->slots() : std::vector<uint16_t>(); }
 
   Status read(Extents extents, MutableBytes data) const;
   Status write(Extents extents, Bytes data) const;

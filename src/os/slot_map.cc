@@ -13,6 +13,14 @@ SlotMap::SlotMap(uint32_t pages) : slots_(pages), fill_(2 * pages / kSegmentSlot
   std::fill_n(fill_.begin(), pages / kSegmentSlots, kSegmentSlots);
 }
 
+SlotMap::SlotMap(std::vector<uint16_t> slots)
+    : slots_(std::move(slots)), fill_(2 * slots_.size() / kSegmentSlots) {
+  for (uint16_t& slot : slots_) {
+    slot %= 2 * slots_.size();
+    ++fill_[slot / kSegmentSlots];
+  }
+}
+
 SlotMap::Write SlotMap::plan(std::span<const uint32_t> pages, size_t least_slots) const {
   const auto segment = static_cast<uint32_t>(std::ranges::min_element(fill_) - fill_.begin());
   Write write{segment * kSegmentSlots, std::vector(kSegmentSlots, kNoPage), 0};

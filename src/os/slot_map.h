@@ -26,7 +26,10 @@ class SlotMap {
 
   // Each page starts in the slot of its own number. They must fill whole segments.
   explicit SlotMap(uint32_t pages);
+  // Takes up where another left off.
+  explicit SlotMap(std::vector<uint16_t> slots);
 
+  const std::vector<uint16_t>& slots() const { return slots_; }
   uint32_t slot_of(uint32_t page) const { return slots_[page]; }
   // Finds slots for the first of these pages, as many as fit. The write covers `least_slots` or
   // more.

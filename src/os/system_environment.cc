@@ -1,5 +1,7 @@
 #include "os/system_environment.h"
 
+#include <spdlog/spdlog.h>
+
 #include "os/direct_disk.h"
 #include "os/huge_page_memory.h"
 #include "os/shaped_links.h"
@@ -16,6 +18,11 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.disk_board.empty()) {
     TRY(disk->share_through(options.disk_board));
+  }
+  if (const Status kept =
+          options.slab_folder.empty() ? Status() : disk->keep_in(options.slab_folder);
+      !kept) {
+    spdlog::error("slabs will not survive a restart: {}", kept.error().message);
   }
   system->disk_ = std::move(disk);
   system->random_ = std::make_unique<SystemRandom>();

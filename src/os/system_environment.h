@@ -20,14 +20,15 @@ struct LinkOptions {
 };
 
 struct SystemOptions {
-  // Where a donor parks slabs and a volume keeps what no donor has room for, in one nameless file
-  // that is made on first use and vanishes with the process.
+  // Where a donor parks slabs and a volume keeps what no donor has room for, in files that are
+  // made on first use. They have no names, and vanish with the process, but for `slab_folder`.
   Path disk_directory;
   uint64_t disk_limit = 0;  // Zero for no disk at all.
 
   Site site;  // Matters only to link caps.
   LinkOptions links;
-  Path disk_board;  // One file for all the donors that share a disk; else empty.
+  Path disk_board;   // One file for all the donors that share a disk; else empty.
+  Path slab_folder;  // For slabs that are to outlast the process; else empty.
 };
 
 // The real world: TCP, a disk with direct I/O, and memory on huge pages, all reporting to one

@@ -12,6 +12,7 @@
 #include <climits>
 #include <cstring>
 
+#include "os/limits.h"
 #include "os/splicer.h"
 
 namespace spillway {
@@ -61,6 +62,8 @@ msghdr message_of(std::span<const iovec> parts) {
           .msg_iovlen = std::min<size_t>(parts.size(), IOV_MAX)};
 }
 
+constexpr Duration kTurningAwayLogInterval = 1min;
+
 class TcpListener final : public Listener {
  public:
   TcpListener(EventLoop& loop, Fd socket, Address address, Network::Acceptor accept)
@@ -88,7 +91,19 @@ class TcpListener final : public Listener {
         }
         return;
       }
+      if (is_short_of_descriptors()) {
+        note_turned_away();
+        continue;
+      }
       accept_(std::make_unique<TcpStream>(std::move(socket), peer.to_address(), &loop_));
+    }
+  }
+
+  void note_turned_away() {
+    if (loop_.now() >= quiet_until_) {
+      quiet_until_ = loop_.now() + kTurningAwayLogInterval;
+      spdlog::warn("turning callers away from {} for want of descriptors; raise `ulimit -Hn`",
+                   address_.to_string());
     }
   }
 
@@ -104,6 +119,7 @@ class TcpListener final : public Listener {
   Network::Acceptor accept_;
   std::unique_ptr<EventLoop::Watch> watch_;
   std::unique_ptr<Timer> resume_;
+  Instant quiet_until_ = Instant::min();
 };
 
 }  // namespace
@@ -248,6 +264,16 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address, Acc
                                                 std::move(accept));
   TRY(listener->start());
   return listener;
+}
+
+std::string own_address_towards(const Address& peer) {
+  SocketAddress address = SocketAddress::from(peer);
+  const Fd socket(::socket(address.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (::connect(socket.get(), &address.any, address.size) != 0 ||
+      ::getsockname(socket.get(), &address.any, &address.size) != 0) {
+    return "";
+  }
+  return Address{address.to_address().ip}.to_string();
 }
 
 }  // namespace spillway

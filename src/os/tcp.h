@@ -47,6 +47,9 @@ class TcpStream final : public Stream {
   std::unique_ptr<Timer> failure_;  // Reports the end of a stream that could not be watched.
 };
 
+// The IP address, with no port, from which this host would call `peer`. Empty if it has no route.
+std::string own_address_towards(const Address& peer);
+
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(EventLoop& loop) : loop_(loop) {}

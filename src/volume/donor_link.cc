@@ -9,7 +9,7 @@ namespace {
 
 // How long a link without slabs lives on: as a warning to placement, or to deliver releases.
 constexpr Duration kRememberTrouble = 30s;
-constexpr Duration kRememberDebts = 10min;
+constexpr Duration kRememberDebts = 7 * 24h;  // A donor that restarts still has its slabs.
 // Trying such a donor again costs a fraction of a second.
 constexpr Duration kRememberSlowDisk = 10s;
 
@@ -131,7 +131,7 @@ uint64_t DonorLink::leased_bytes() const {
 
 bool DonorLink::is_dispensable() const {
   const Duration unused = context_.now() - last_used_;
-  if (!requests_.empty() || (owes_releases_ && !refused_ && unused < kRememberDebts)) {
+  if (!requests_.empty() || (owes_releases_ && unused < kRememberDebts)) {
     return false;
   }
   return unused > kRememberTrouble ||

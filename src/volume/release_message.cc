@@ -13,7 +13,7 @@ constexpr Duration kResendAfter = 250ms;
 class Messenger final : private Call::Caller {
  public:
   Messenger(const Environment& env, std::string secret, const VolumeCredential& credential,
-            const Address& donor, std::function<void(bool confirmed)> delivered)
+            const Address& donor, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
         // The last possible epoch fences whatever the dead volume still had on the wire.
@@ -38,22 +38,21 @@ class Messenger final : private Call::Caller {
   }
 
   Status on_reply(const Header& /*reply*/, Bytes /*body*/) override {
-    finish(true);
+    finish();
     return {};
   }
 
-  void on_end(const Channel::Ending& ending) override {
-    if (ending.state == StreamState::kRefused) {
-      finish(false);
-    } else if (delivered_) {
+  // One that refuses may be behind a firewall, or come back with the slabs on its disk.
+  void on_end(const Channel::Ending& /*ending*/) override {
+    if (delivered_) {
       retry_->set(env_.clock.now() + kResendAfter);
     }
     call_.reset();
   }
 
-  void finish(bool confirmed) {
+  void finish() {
     if (delivered_) {
-      std::exchange(delivered_, nullptr)(confirmed);
+      std::exchange(delivered_, nullptr)();
     }
   }
 
@@ -61,7 +60,7 @@ class Messenger final : private Call::Caller {
   std::string secret_;
   Claim claim_;
   Address donor_;
-  std::function<void(bool)> delivered_;
+  std::function<void()> delivered_;
   std::unique_ptr<Call> call_;
   std::unique_ptr<Timer> retry_;
 };
@@ -71,17 +70,13 @@ class Messengers final : public ReleaseMessage {
   Messengers(const Environment& env, const ClusterSecrets& secrets,
              const VolumeCredential& credential, const std::vector<Address>& donors,
              Duration patience, std::function<void()> done)
-      : undelivered_(donors.size()),
-        unconfirmed_(donors.size()),
-        done_(std::move(done)),
-        end_(env.clock.new_timer([this] {
+      : undelivered_(donors.size()), done_(std::move(done)), end_(env.clock.new_timer([this] {
           messengers_.clear();
           std::exchange(done_, nullptr)();
         })) {
     end_->set(env.clock.now() + (donors.empty() ? 0s : patience));
     for (const Address& donor : donors) {
-      messengers_.emplace_back(env, secrets.front(), credential, donor, [this](bool confirmed) {
-        unconfirmed_ -= confirmed ? 1 : 0;
+      messengers_.emplace_back(env, secrets.front(), credential, donor, [this] {
         if (--undelivered_ == 0) {
           end_->set_soon();
         }
@@ -89,11 +84,10 @@ class Messengers final : public ReleaseMessage {
     }
   }
 
-  bool is_confirmed() const override { return unconfirmed_ == 0; }
+  bool is_confirmed() const override { return undelivered_ == 0; }
 
  private:
   size_t undelivered_;
-  size_t unconfirmed_;
   std::function<void()> done_;
   std::list<Messenger> messengers_;
   std::unique_ptr<Timer> end_;

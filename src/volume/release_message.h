@@ -13,7 +13,7 @@ namespace spillway {
 // parking them. Send one only when the volume's process is known to have exited.
 class ReleaseMessage {
  public:
-  // Keeps trying each donor until it confirms or refuses the call. Calls `done`, later, when all
+  // Keeps trying each donor until it confirms. Calls `done`, later, when all
   // have or after `patience`; `done` may destroy the message. Destroying it gives up.
   static std::unique_ptr<ReleaseMessage> send(const Environment& env, const ClusterSecrets& secrets,
                                               const VolumeCredential& credential,

@@ -63,6 +63,12 @@ class Host(Daemon):
             text = re.sub(rf"^{key} = (\[.*?\]|.*?)\n", "", text, flags=re.MULTILINE | re.DOTALL)
         self.config.write_text(text + to_toml(settings) + "\n")
 
+    def wipe(self):
+        """Kills the agent if it runs, and removes the slabs that it has left on its disk."""
+        self.kill()
+        for folder in (self.directory / "disk").glob("slabs-*"):
+            shutil.rmtree(folder)
+
     def restart(self, wrapper=()):
         """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
         self.kill()

@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from harness import MIB, wait_until
-from harness.checks import assert_same
+from harness import MIB, process, wait_until
+from harness.checks import assert_same, needs_root
 
 SIZE = 8 * MIB
 SOON = 12  # Seconds, and less than a lease.
@@ -88,6 +88,39 @@ def test_a_copy_of_another_hosts_disk_frees_nothing(cluster, start_device):
     assert cluster[1].status()["borrowers"] == []
     assert "has exited" not in cluster[1].log.read_text()
     assert_same(device.read(), data)
+
+
+def test_a_copy_of_this_hosts_disk_frees_nothing_at_another_address(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    reboot_records(cluster[0], own_address="192.0.2.1:0")
+    cluster[0].restart()
+    device.status()
+    assert "has exited" not in cluster[0].log.read_text()
+    assert_same(device.read(), data)
+
+
+@needs_root
+def test_an_agent_that_cannot_see_its_borrowers_process_knows_whether_it_lives(
+        cleanup, cluster, start_device):
+    def restart_in_a_pid_namespace():
+        inside = process.children(cluster[0].pid)
+        cluster[0].kill()
+        wait_until(lambda: not any(map(process.state, inside)), "the last agent has ended")
+        cluster[0].restart(["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"])
+
+    restart_in_a_pid_namespace()
+    cleanup.callback(cluster[0].kill)
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.kill)
+    restart_in_a_pid_namespace()
+    assert cluster[0].status()["borrowers"][0]["degraded_bytes"] > 0
+    assert held_bytes(cluster) > 0
+    device.kill()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+    assert cluster[0].status()["borrowers"] == []
 
 
 def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_device):

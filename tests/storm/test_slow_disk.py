@@ -62,6 +62,26 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
 
 @needs_root
 @pytest.mark.alone
+@pytest.mark.parametrize("disk_rate", [SLOW // 10, HUNG])
+def test_a_reclaim_keeps_a_paused_borrowers_last_copies_on_any_disk(disk_rate):
+    with Cluster(hosts=3, lend="1G", slab="32M") as cluster:
+        borrower, donor, other = cluster.hosts
+        with Load([borrower], SIZE, processes=1) as load:
+            load.fill()
+            with throttled([donor.pid], donor.directory, disk_rate):
+                load.pause(load.processes[0])
+                other.wipe()
+                start = time.monotonic()
+                donor.reclaim()
+                assert time.monotonic() - start < 2
+                assert donor.status()["dropped_bytes"] == 0
+            load.resume()
+            figures = read_back(cluster, load)
+    assert (figures["wrong_pages"], figures["lost_pages"], figures["crashes"]) == (0, 0, 0)
+
+
+@needs_root
+@pytest.mark.alone
 def test_disks_that_were_slow_from_the_start_lose_nothing():
     with Cluster(hosts=3, lend="1G") as cluster, contextlib.ExitStack() as throttles:
         borrower, *donors = cluster.hosts

@@ -15,6 +15,8 @@ const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
 // Two donors hold everything, and a third and fourth have room.
 class LastCopy : public testing::Test {
  protected:
+  explicit LastCopy(const DonorOptions& donor = {}) : cluster_({.donor = donor}) {}
+
   void SetUp() override {
     cluster_.donor(2).set_offer(0);
     cluster_.donor(3).set_offer(0);
@@ -49,9 +51,39 @@ TEST_F(LastCopy, IsNotMadeByAReclaim) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, IsNotMadeByAReclaimThatCannotPark) {
+TEST_F(LastCopy, IsNotMadeByAReclaimWhileTheDiskHangs) {
   volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
   cluster_.machine(1).disk().set_hung(true);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  cluster_.crash(0);
+  cluster_.world().run_for(1min);
+  EXPECT_EQ(volume_.stats().lost_bytes, 0);
+  cluster_.machine(1).disk().set_hung(false);
+  EXPECT_TRUE(volume_.read_all(1min));
+}
+
+// The disk of donor 1 has hung from the start.
+class UnsavedLastCopy : public LastCopy {
+ protected:
+  UnsavedLastCopy() : LastCopy({.write_behind = true}) {
+    cluster_.machine(1).disk().set_hung(true);
+  }
+};
+
+TEST_F(UnsavedLastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
+  cluster_.crash(0);
+  volume_.machine().pause();
+  EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
+  cluster_.machine(1).disk().writes_fail = true;
+  cluster_.machine(1).disk().set_hung(false);
+  volume_.machine().resume();
+  cluster_.start(0);  // Until it is back without its copies, they are waited for.
+  EXPECT_FALSE(volume_.read_all());
+  EXPECT_EQ(volume_.lost_pages(), kPages);
+}
+
+TEST_F(UnsavedLastCopy, IsNotMadeByAReclaimThatCannotPark) {
+  volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
   EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
   cluster_.crash(0);
   EXPECT_TRUE(volume_.read_all());
@@ -97,15 +129,13 @@ TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
+TEST_F(LastCopy, IsKeptByADiskThatHasStoppedTakingWrites) {
   cluster_.machine(1).disk().writes_fail = true;
   cluster_.crash(0);
   volume_.machine().pause();
-  EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
   volume_.machine().resume();
-  cluster_.start(0);  // Until it is back without its copies, they are waited for.
-  EXPECT_FALSE(volume_.read_all());
-  EXPECT_EQ(volume_.lost_pages(), kPages);
+  EXPECT_TRUE(volume_.read_all());
 }
 
 TEST_F(LastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {

@@ -49,7 +49,7 @@ class ThreeBadHolders : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(LostBytes, ThreeBadHolders, testing::Values(1, 2, 3));
 
 TEST_P(ThreeBadHolders, CountAsSoonAsAReadHasFailed) {
-  TestCluster cluster({.donors = 6, .racks = 6});
+  TestCluster cluster({.donors = 6, .racks = 6, .donor = {.write_behind = true}});
   CheckedVolume volume(cluster, "4+2");
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
   cluster.world().run_for(1min);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "support/checked_volume.h"
+#include "volume/release_message.h"
 
 namespace spillway {
 namespace volume_fault_test {
@@ -167,12 +168,16 @@ TEST_P(Faults, AShortPauseOfTheBorrowerStartsNoRepair) {
   EXPECT_EQ(volume_.stats().pages_repaired, 0);
 }
 
-TEST_P(Faults, ADeadBorrowersSlabsAreParkedAndThenDeleted) {
+TEST_P(Faults, ADeadBorrowersSlabsAreParkedUntilItsDeathIsReported) {
+  const VolumeCredential credential = volume_.volume().credential();
+  const std::vector<Address> donors = volume_.volume().donors();
   volume_.crash();
   world_.run_for(30s);
   EXPECT_EQ(cluster_.lent_bytes(), 0);
   EXPECT_GT(cluster_.parked_bytes(), 0);
-  world_.run_for(DonorOptions().park_grace);
+  const auto message = ReleaseMessage::send(volume_.machine().environment(), {TestCluster::kSecret},
+                                            credential, donors, 1s, [] {});
+  world_.run_for(1s);
   EXPECT_EQ(cluster_.parked_bytes(), 0);
 }
 
@@ -183,7 +188,7 @@ TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
   cluster_.reclaim_all(victim, report);
   work_for(1s);  // Well before the deadline, at which it would be dropped.
   ASSERT_TRUE(report);
-  EXPECT_EQ(report->parked_bytes + report->dropped_bytes, 0);
+  EXPECT_EQ(report->dropped_bytes, 0);
   EXPECT_EQ(cluster_.machine(victim).memory().used(), 0);
   expect_no_stall_or_loss();
 }

@@ -1,4 +1,4 @@
-// A donor never holds more only in memory than a reclaim could park in time.
+// A donor that writes behind never holds more only in memory than a reclaim could park in time.
 
 #include <gtest/gtest.h>
 
@@ -11,12 +11,13 @@ constexpr uint32_t kSlabs = 60;
 constexpr uint32_t kPages = kSlabs * kTestSlabPages;
 constexpr uint64_t kDiskRate = 6 * kTestSlabSize;  // Ten seconds for all of it.
 const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
+const DonorOptions kBehind{.write_behind = true};
 
 // Donors 0 and 1 hold everything, and the others have no room.
 class WriteBehind : public testing::Test {
  protected:
   explicit WriteBehind(Duration overtime = 0s, bool disks_known = true)
-      : cluster_({.donor = {.reclaim_overtime = overtime},
+      : cluster_({.donor = {.reclaim_overtime = overtime, .write_behind = true},
                   .disk_rate = kDiskRate,
                   .disks_known = disks_known}) {}
 
@@ -72,11 +73,10 @@ TEST_F(WriteBehind, SavesAgainWhatChangedUnderASave) {
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, LeavesTheDiskAloneUntilASmallLoanHasBeenQuiet) {
+TEST_F(WriteBehind, SavesEvenASmallLoanAtOnce) {
   ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kTestSlabPages / 4)));
-  cluster_.world().run_for(5s);
-  EXPECT_EQ(stats().saved_bytes + stats().delayed_writes, 0);
-  cluster_.world().run_for(30s);
+  EXPECT_EQ(stats().delayed_writes, 0);
+  cluster_.world().run_for(100ms);
   EXPECT_EQ(stats().unsaved_bytes, 0);
 }
 
@@ -279,7 +279,7 @@ class ScatteredPages : public testing::TestWithParam<bool> {};
 TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
   constexpr uint32_t kSlabPages = 1023;  // No multiple of a real page, so that blocks are small.
   constexpr uint64_t kSize = kSlabPages * kTestPageSize;
-  TestCluster cluster({.donors = 2, .slabs_each = 1, .slab_size = kSize});
+  TestCluster cluster({.donors = 2, .slabs_each = 1, .slab_size = kSize, .donor = kBehind});
   cluster.machine(0).disk().limit = GetParam() ? 4 * kSize : kSize;
   CheckedVolume volume(cluster);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, kSlabPages)));
@@ -307,7 +307,7 @@ INSTANTIATE_TEST_SUITE_P(Room, ScatteredPages, testing::Bool());
 
 TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
   const auto board = std::make_unique<DiskBoard>();
-  TestCluster cluster({.donors = 3, .racks = 3, .disk_rate = kDiskRate});
+  TestCluster cluster({.donors = 3, .racks = 3, .donor = kBehind, .disk_rate = kDiskRate});
   for (size_t i = 0; i < cluster.size(); ++i) {
     cluster.machine(i).disk().shared_board = board.get();
     cluster.machine(i).disk().rate = i == 0 ? kDiskRate : 10 * kDiskRate;
@@ -326,7 +326,7 @@ TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
 
 TEST(SharedDisk, IsGivenWorkByOnlyAFewDonorsAtATime) {
   const auto board = std::make_unique<DiskBoard>();
-  TestCluster cluster({.donors = 16, .racks = 16});
+  TestCluster cluster({.donors = 16, .racks = 16, .donor = kBehind});
   for (size_t i = 0; i < cluster.size(); ++i) {
     cluster.machine(i).disk().shared_board = board.get();
     cluster.machine(i).disk().latency = 100ms;
@@ -345,7 +345,7 @@ TEST(SharedDisk, IsGivenWorkByOnlyAFewDonorsAtATime) {
 }
 
 TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
-  TestCluster cluster({.donors = 2});
+  TestCluster cluster({.donors = 2, .donor = kBehind});
   std::list<CheckedVolume> volumes;
   for (int i = 0; i < 5; ++i) {
     ASSERT_TRUE(volumes.emplace_back(cluster).write(CheckedVolume::range(0, 1)));
@@ -365,7 +365,7 @@ TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
 
 TEST(Rescue, GetsTheUnsavedPagesAwayWhileReadsOfParkedOnesWaitForAHungDisk) {
   constexpr uint32_t kSlabPages = 8 * kMaxBatchPages;
-  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize});
+  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize, .donor = kBehind});
   cluster.donor(2).set_offer(0);
   cluster.donor(3).set_offer(0);
   CheckedVolume volume(cluster);

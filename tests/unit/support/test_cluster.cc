@@ -23,7 +23,9 @@ TestCluster::TestCluster(ClusterShape shape)
 }
 
 void TestCluster::start(size_t i) {
-  donors_[i].reset();
+  if (is_running(i)) {
+    crash(i);
+  }
   DonorOptions options = shape_.donor;
   options.site = site_of(i);
   options.listen = machines_[i].address(kPort);

@@ -41,7 +41,13 @@ class TestCluster {
   Donor& donor(size_t i) { return *donors_[i]; }
   bool is_running(size_t i) const { return donors_[i] != nullptr; }
 
-  void crash(size_t i) { donors_[i].reset(); }
+  // A donor that is stopped keeps its disk, and one that crashes loses that too.
+  void stop(size_t i) { donors_[i].reset(); }
+  void crash(size_t i) {
+    stop(i);
+    machines_[i].disk().left.clear();
+  }
+  // If it is running, it crashes first.
   void start(size_t i);
   // Sets `report` when done.
   void reclaim_all(size_t i, std::optional<ReclaimReport>& report);

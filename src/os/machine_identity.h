@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string>
+
+namespace spillway {
+
+// The firmware's id for this machine, and its network cards' addresses. A reboot keeps them, and a
+// copy of its disk does not take them along.
+std::string hardware_identity();
+
+}  // namespace spillway

@@ -1,0 +1,225 @@
+#include "os/slab_file.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+#include "os/direct_io.h"
+#include "os/slab_area.h"
+
+namespace spillway {
+namespace {
+
+constexpr std::array<char, 8> kHeaderMagic = {'s', 'p', 'w', 's', 'l', 'a', 'b', '1'};
+
+// The first page of a header. The slots follow in the next.
+struct FirstPage {
+  uint64_t checksum;  // Of the rest of this structure, and the slots.
+  std::array<char, 8> magic;
+  uint64_t position;
+  uint64_t spare_position;
+  uint32_t slot_count;
+  uint32_t label_size;
+  std::array<std::byte, SlabFile::kMaxLabelSize> label;
+};
+
+// FNV-1a. It is for accidents: what a slab holds is checked by its borrower.
+uint64_t checksum_of(const FirstPage& page, std::span<const uint16_t> slots) {
+  uint64_t sum = 0xcbf29ce484222325;
+  for (const Bytes part : {bytes_of(page).subspan(sizeof page.checksum), std::as_bytes(slots)}) {
+    for (const std::byte byte : part) {
+      sum = (sum ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
+    }
+  }
+  return sum;
+}
+
+// On btrfs, the room that is set aside would otherwise serve only the first write of each block.
+void avoid_copy_on_write(const Fd& empty_file) {
+  if (int flags = 0; ::ioctl(empty_file.get(), FS_IOC_GETFLAGS, &flags) == 0) {
+    flags |= FS_NOCOW_FL;
+    ::ioctl(empty_file.get(), FS_IOC_SETFLAGS, &flags);
+  }
+}
+
+uint64_t header_size_for(uint64_t slots) {
+  return kPageSize + round_up(slots * sizeof(uint16_t), kPageSize);
+}
+
+uint64_t most_slots_for(uint64_t slab_size) {
+  return SlabArea::can_gather(slab_size) ? slab_size / kPageSize : 0;
+}
+
+}  // namespace
+
+SlabFile::SlabFile(Path directory, std::string name, uint64_t slab_size)
+    : directory_(std::move(directory)),
+      name_(std::move(name)),
+      slab_size_(slab_size),
+      header_size_(name_.empty() ? 0 : header_size_for(most_slots_for(slab_size))) {}
+
+Status SlabFile::reserve_descriptor() {
+  if (!file_) {
+    file_.reset(::eventfd(0, EFD_CLOEXEC));  // It keeps a number until the worker has the file.
+  }
+  if (!file_) {
+    return errno_failure("open a file in {}", directory_.string());
+  }
+  return {};
+}
+
+Result<uint64_t> SlabFile::take_position() {
+  if (const std::lock_guard lock(mutex_); !free_.empty()) {
+    const uint64_t position = free_.back();
+    free_.pop_back();
+    return position;
+  }
+  if (rlimit most{}; ::getrlimit(RLIMIT_FSIZE, &most) == 0 && end_ + stride() > most.rlim_cur) {
+    return Error{ENOSPC, fmt::format("the files in {} have reached `ulimit -f`, which is {}",
+                                     directory_.string(), format_size(most.rlim_cur))};
+  }
+  end_ += stride();
+  return end_ - slab_size_;
+}
+
+Status SlabFile::open() {
+  if (is_open_) {
+    return {};
+  }
+  if (!name_.empty()) {
+    TRY(make_private_directory(directory_));
+    // One that is there already could not be loaded, and may yet be wanted.
+    TRY_ASSIGN(Fd file, open_file(directory_ / name_, O_RDWR | O_CREAT | O_EXCL, 0600));
+    avoid_copy_on_write(file);
+    return adopt(std::move(file));
+  }
+  TRY(make_directories(directory_));
+  std::string name = directory_ / "pages-XXXXXX";
+  Fd file(::mkostemp(name.data(), O_CLOEXEC));
+  if (!file) {
+    return errno_failure("create a file in {}", directory_.string());
+  }
+  ::unlink(name.c_str());
+  avoid_copy_on_write(file);
+  return adopt(std::move(file));
+}
+
+Status SlabFile::adopt(Fd file) {
+  static std::atomic<bool> has_warned = false;
+  if (::fcntl(file.get(), F_SETFL, O_DIRECT) != 0 && !has_warned.exchange(true)) {
+    spdlog::warn("{} has no direct I/O, so what is written there also takes up memory",
+                 directory_.string());
+  }
+  if (::dup3(file.get(), file_.get(), O_CLOEXEC) < 0) {
+    return errno_failure("open a file in {}", directory_.string());
+  }
+  is_open_ = true;
+  return {};
+}
+
+Status SlabFile::prepare(uint64_t position) {
+  if (const uint64_t end = position + slab_size_; end > file_size_) {
+    if (::ftruncate(file_.get(), static_cast<off_t>(end)) != 0) {
+      return errno_failure("grow a file in {}", directory_.string());
+    }
+    file_size_ = end;
+  }
+  // Where the file system can't do this, or has filled up in the last moment, a write may fail.
+  ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(position - header_size_),
+              static_cast<off_t>(stride()));
+  return {};
+}
+
+Status SlabFile::write_header(const Header& header) const {
+  CHECK(header.label.size() <= kMaxLabelSize &&
+        header_size_for(header.slots.size()) <= header_size_);
+  FirstPage page{.magic = kHeaderMagic,
+                 .position = header.position,
+                 .spare_position = header.spare_position,
+                 .slot_count = static_cast<uint32_t>(header.slots.size()),
+                 .label_size = static_cast<uint32_t>(header.label.size())};
+  std::ranges::copy(header.label, page.label.begin());
+  page.checksum = checksum_of(page, header.slots);
+  const MutableBytes all = disk_buffer().first(header_size_for(header.slots.size()));
+  std::ranges::fill(all, std::byte{0});
+  std::ranges::copy(bytes_of(page), all.begin());
+  std::ranges::copy(std::as_bytes(std::span(header.slots)), all.subspan(kPageSize).begin());
+  return write_at(file_.get(), header.position - header_size_, all);
+}
+
+void SlabFile::erase_header(uint64_t position) const {
+  const MutableBytes zeros = disk_buffer().first(kPageSize);
+  std::ranges::fill(zeros, std::byte{0});
+  if (is_open_) {
+    std::ignore = write_at(file_.get(), position - header_size_, zeros);
+  }
+}
+
+void SlabFile::give_back(uint64_t position) {
+  // A place that cannot be cleared is never given to another tenant.
+  if (!is_open_ ||
+      ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(position - header_size_), static_cast<off_t>(stride())) == 0) {
+    const std::lock_guard lock(mutex_);
+    free_.push_back(position);
+  }
+}
+
+Result<std::optional<SlabFile::Header>> SlabFile::read_header(uint64_t position) const {
+  const Buffer all(header_size_);
+  TRY(read_at(file_.get(), position - header_size_, all.bytes()));
+  FirstPage page{};
+  std::memcpy(&page, all.data(), sizeof page);
+  if (page.magic != kHeaderMagic || page.position != position || page.label_size > kMaxLabelSize ||
+      (page.slot_count != 0 && page.slot_count != most_slots_for(slab_size_))) {
+    return std::optional<Header>();
+  }
+  Header header{position,
+                {page.label.begin(), page.label.begin() + page.label_size},
+                page.spare_position,
+                std::vector<uint16_t>(page.slot_count)};
+  const MutableBytes slots = std::as_writable_bytes(std::span(header.slots));
+  std::ranges::copy(all.bytes().subspan(kPageSize, slots.size()), slots.begin());
+  return page.checksum == checksum_of(page, header.slots) ? std::optional(std::move(header))
+                                                          : std::nullopt;
+}
+
+Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unused) {
+  Result<Fd> file = open_file(directory_ / name_, O_RDWR | O_NOFOLLOW);
+  if (!file) {
+    TRY_ASSIGN(file, open_file(directory_ / name_, O_RDONLY | O_NOFOLLOW));
+  }
+  file_size_ = std::max<off_t>(::lseek(file->get(), 0, SEEK_END), 0);
+  TRY(reserve_descriptor());
+  TRY(adopt(*std::move(file)));
+  std::vector<Header> headers;
+  std::set<uint64_t> blank;
+  for (; end_ < file_size_; end_ += stride()) {
+    // A place whose header cannot be read just now is left as it is.
+    if (const auto header = read_header(end_ + header_size_); !header) {
+      spdlog::warn("passing over a slab in {}: {}", (directory_ / name_).string(),
+                   header.error().message);
+    } else if (const std::optional<Header>& sound = *header) {
+      headers.push_back(*sound);
+    } else {
+      blank.insert(end_ + header_size_);
+    }
+  }
+  // Without its second place, a gathered slab still has the pages that never moved.
+  for (Header& header : headers) {
+    if (!header.slots.empty() && blank.erase(header.spare_position) == 0) {
+      header.slots.clear();
+    }
+  }
+  unused.assign(blank.begin(), blank.end());
+  return headers;
+}
+
+}  // namespace spillway

@@ -1,0 +1,176 @@
+"""What a donor's disk keeps through a restart, and what its limits and troubles may cost."""
+
+import os
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+
+from harness import MIB, PAGE, wait_until
+from harness.checks import assert_same, needs_root
+
+SIZE = 8 * MIB
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=3, lend="64M", slab="4M")
+
+
+def slab_folder(host):
+    [folder] = (host.directory / "disk").glob("slabs-*")
+    return folder
+
+
+def wait_until_whole(cluster, device):
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole")
+    wait_until(lambda: all(host.status()["parked_bytes"] == 0 for host in cluster.serving()),
+               "nothing is parked")
+
+
+@pytest.mark.threaded
+@pytest.mark.parametrize("slab", ["4M", "1M"])
+def test_every_holder_may_be_killed_and_restarted_at_once(cluster, start_device, slab):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    data = device.fill()
+    for host in cluster[1:]:
+        host.kill()
+    for host in cluster[1:]:
+        host.configure(slab=slab)
+        host.restart()
+    assert_same(device.read(), data)
+    wait_until_whole(cluster, device)
+    cluster[1].restart()
+    assert_same(device.read(), data)
+
+
+def test_a_donor_that_writes_behind_keeps_what_it_has_gathered_and_parked(start_cluster,
+                                                                          start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", write_behind=True)
+    device = start_device(cluster[0], SIZE)
+    for _ in range(4):
+        data = device.fill()
+        wait_until(lambda: all(host.status()["unsaved_bytes"] == 0 for host in cluster[1:]),
+                   "all is saved")
+    device.process.send_signal(signal.SIGSTOP)
+    for host in cluster[1:]:
+        host.reclaim()
+        os.kill(host.pid, signal.SIGTERM)
+        wait_until(lambda: not host.serving, "it has stopped")
+        host.restart()
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("harm", ["old", "scrambled", "noise", "cut short", "foreign"])
+def test_a_bad_disk_counts_for_nothing(cluster, start_device, harm):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    folder, copy = slab_folder(cluster[1]), cluster.directory / "copy"
+    shutil.copytree(slab_folder(cluster[2 if harm == "foreign" else 1]), copy)
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    cluster[1].wipe()
+    copy.rename(folder)
+    for path in folder.iterdir():
+        with path.open("r+b") as file:
+            size = path.stat().st_size
+            if harm == "cut short":
+                file.truncate(size // 2 + 1)
+            elif harm in ("scrambled", "noise"):
+                file.seek(PAGE if harm == "scrambled" else 100)
+                file.write(os.urandom(size - PAGE))
+    cluster[1].restart()
+    device.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole")
+    cluster[2].wipe()
+    assert_same(device.read(), data)
+
+
+def test_a_drained_host_restarts_empty(cluster, start_device):
+    start_device(cluster[0], SIZE).fill()
+    cluster[1].command("drain")
+    cluster[1].restart()
+    assert "has kept" not in cluster[1].log.read_text()
+
+
+def test_a_limit_on_the_size_of_files_kills_nobody(cluster, start_device):
+    limited = ["prlimit", f"--fsize={5 * MIB}", "--"]
+    cluster[1].restart(limited)
+    cluster[2].lend(0)
+    device = start_device(cluster[0], 2 * SIZE, wrapper=limited)
+    data = device.fill()
+    assert device.status()["disk_bytes"] > 0 and cluster[1].lent_bytes() > 0
+    cluster[1].kill()
+    assert_same(device.read(), data)
+
+
+def test_connections_leave_an_agent_the_descriptors_for_a_reclaim(cleanup, cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    resource.prlimit(cluster[1].pid, resource.RLIMIT_NOFILE, (80, 80))
+    ip, port = cluster[1].status()["listen"].split(":")
+    for _ in range(100):
+        cleanup.enter_context(socket.create_connection((ip, int(port))))
+    cluster[1].command("reclaim", "1T", timeout=5)
+    assert_same(device.read(), data)
+
+
+@pytest.fixture
+def freezable_disk(cleanup, cluster):
+    """Takes a host, and restarts it on a file system of its own. Gives a call that hangs that."""
+
+    def give(host):
+        image, mount = host.directory / "image", host.directory / "mount"
+        mount.mkdir()
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image, "256M"], check=True,
+                       stdout=subprocess.DEVNULL)
+        subprocess.run(["mount", "-o", "loop", image, mount], check=True)
+        cleanup.callback(subprocess.run, ["umount", "-l", mount])
+        host.configure(disk_directory=str(mount), disk_board=None)
+        host.restart()
+
+        def freeze():
+            # This thaws it when its input closes, even if the test itself is killed.
+            cleanup.enter_context(subprocess.Popen(
+                ["sh", "-c", 'read _; fsfreeze -u "$0"', mount], stdin=subprocess.PIPE,
+                start_new_session=True))
+            subprocess.run(["fsfreeze", "-f", mount], check=True)
+
+        return freeze
+
+    return give
+
+
+@needs_root
+def test_a_hung_disk_stops_neither_the_agent_nor_its_reclaim(cluster, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[1])
+    device, other = start_device(cluster[0], SIZE), start_device(cluster[0], MIB)
+    data = device.fill()
+    leases = cluster[1].status()["leases_granted"]
+    freeze()
+    other.fill()
+    assert cluster[1].status()["leases_granted"] > leases
+    start = time.monotonic()
+    cluster[1].reclaim()
+    assert time.monotonic() - start < 5
+    assert cluster[1].status()["dropped_bytes"] == 0
+    assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_borrowers_hung_disk_stops_no_read_from_a_donor(cluster, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[0])
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    freeze()
+    cluster[2].kill()
+    wait_until(lambda: "refuses connections" in device.log.read_text(), "the repair has begun")
+    assert device.status()["degraded_bytes"] > 0
+    assert_same(device.read(), data)
