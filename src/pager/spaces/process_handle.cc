@@ -104,7 +104,7 @@ std::shared_ptr<const MemoryView> ProcessHandle::lasting_view() {
       seen != name_) {
     return nullptr;
   }
-  early_view_ = opened;
+  early_view_.store(opened);
   return opened;
 }
 

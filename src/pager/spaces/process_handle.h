@@ -4,6 +4,7 @@
 #include <bit>
 #include <memory>
 
+#include "base/guarded.h"
 #include "container/cgroups/cgroup.h"
 #include "container/tracing/tracer.h"
 #include "pager/spaces/uffd_handles.h"
@@ -53,7 +54,7 @@ class ProcessHandle {
   // Null until the pager has attached to the process.
   std::shared_ptr<const InjectedContext> injected() const { return injected_.load(); }
   void set_injected(std::shared_ptr<const InjectedContext> injected) {
-    injected_ = std::move(injected);
+    injected_.store(std::move(injected));
   }
   // These give nothing once the process has gone.
   std::optional<pid_t> any_thread();
@@ -88,8 +89,8 @@ class ProcessHandle {
   std::atomic<bool> named_ = false;
   std::atomic<pid_t> pid_ = 0;
   std::atomic<uint64_t> moves_read_ = 0;
-  std::atomic<std::shared_ptr<const InjectedContext>> injected_;
-  std::atomic<std::shared_ptr<const MemoryView>> early_view_;  // From before it had a helper.
+  Guarded<std::shared_ptr<const InjectedContext>> injected_;
+  Guarded<std::shared_ptr<const MemoryView>> early_view_;  // From before it had a helper.
 };
 
 }  // namespace spillway::pager
