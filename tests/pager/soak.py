@@ -2,8 +2,8 @@
 
     PYTHONPATH=tests /usr/bin/python3 tests/pager/soak.py --minutes 60 --lanes 4 --keep /var/tmp/soak
 
-A run fails if its program does, if it hangs, or if the pager logs an error. The log of each failure
-is kept, with the command and the harms done to it.
+A run fails if its program does, if it hangs, if a page is lost, or if the pager logs an error or a
+kill. The log of each failure is kept, with the command and the harms done to it.
 """
 
 import argparse
@@ -11,6 +11,7 @@ import collections
 import contextlib
 import os
 import random
+import re
 import signal
 import sys
 import time
@@ -23,9 +24,7 @@ from harness.puppet import PROGRAMS, hazard_names
 from test_stress import TOOLS, WITHOUT_LOCKING
 
 HUNG_AFTER_SECONDS = 180
-MAY_LOSE_PAGES = ("forks_race_each_other_and_remaps", "fork_during_mremap_dontunmap",
-                  "fail_to_map_then_merge", "fail_to_map_while_another_thread_moves",
-                  "moves_under_a_debugger")
+COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
@@ -97,15 +96,14 @@ def run_once(cluster, limit_mib, command):
                 harm(cluster, container)
                 done[harm.__name__] += 1
         outcome = container.finish()
-    complained = "spillway error" in outcome.log and command[1] not in MAY_LOSE_PAGES
-    if outcome.status != 0 or "FAILED" in outcome.log or complained:
+    if outcome.status != 0 or COMPLAINT.search(outcome.log) or outcome.report["lost_pages"] != 0:
         return done, f"status {outcome.status}\n{outcome.report}\n{outcome.log}"
     done["pages in"] = outcome.report["paged_in_bytes"] // 4096
     return done, None
 
 
-def run_lane(until, keep, only):
-    random.seed()
+def run_lane(until, keep, only, seed):
+    random.seed(seed)
     totals = collections.Counter()
     with Cluster(hosts=5, lend="1G", slab="4M") as cluster:
         while time.time() < until:
@@ -116,7 +114,7 @@ def run_lane(until, keep, only):
             if trouble:
                 heading = f"{limit_mib}M: {' '.join(map(str, command))} {dict(harms)}"
                 (keep / f"{time.time_ns()}.log").write_text(f"{heading}\n{trouble}")
-                print(heading, trouble.splitlines()[0], flush=True)
+                print(heading, trouble[-3000:], flush=True)
     return totals
 
 
@@ -127,12 +125,15 @@ def main():
     parser.add_argument("--lanes", type=int, default=2, help="runs at once, each on its own cluster")
     parser.add_argument("--keep", type=Path, required=True, help="a folder for the failures' logs")
     parser.add_argument("--only", default="", help="run only the hazards with this in their names")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9),
+                        help="of the first draws; timing decides the later ones")
     options = parser.parse_args()
+    print(f"--seed {options.seed}", flush=True)
     options.keep.mkdir(parents=True, exist_ok=True)
     until = time.time() + 60 * options.minutes
     with ProcessPoolExecutor(options.lanes) as pool:
-        lanes = [pool.submit(run_lane, until, options.keep, options.only)
-                 for _ in range(options.lanes)]
+        lanes = [pool.submit(run_lane, until, options.keep, options.only, options.seed + lane)
+                 for lane in range(options.lanes)]
     totals = sum((lane.result() for lane in lanes), collections.Counter())
     print(dict(sorted(totals.items())))
     return 1 if totals["failures"] else 0

@@ -21,6 +21,9 @@ BESIDE_FUSE = PROGRAMS / "beside_fuse"
 AS_IF_IT_WERE_NFS = ["sh", "-c", 'umount /sys/fs/fuse/connections && exec "$@" 9>&-', "sh"]
 STATIC_HAZARDS = ["write_then_read", "brk_shrinks_and_grows", "static_data", "fork_and_both_write",
                   "thread_stacks", "exec_forgets_pages"]
+SANITIZED_HAZARDS = ["write_then_read", "fork_and_both_write", "thread_stacks", "exec_forgets_pages",
+                     "mremap_grow_and_shrink", "fork_while_another_thread_remaps",
+                     "cold_shared_pages_match_a_model_in_several_processes"]
 COSTLY_SHARED_HAZARDS = ["lose_no_write_of_processes_that_come_and_go",
                          "that_were_only_read_take_writes_through_any_mapping",
                          "survive_discards_among_those_of_other_threads", "take_direct_reads",
@@ -51,7 +54,8 @@ def expect_pass(container):
 
 def hazard_case(name):
     costly = name.removeprefix("cold_shared_pages_") in COSTLY_SHARED_HAZARDS
-    return pytest.param(name, marks=[pytest.mark.repeats] if costly else [])
+    marks = [pytest.mark.repeats] * costly + [pytest.mark.threaded] * (name in SANITIZED_HAZARDS)
+    return pytest.param(name, marks=marks)
 
 
 @pytest.mark.parametrize("hazard", map(hazard_case, hazard_names()))
