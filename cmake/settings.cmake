@@ -12,6 +12,8 @@ add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=ggc-min-heapsize=52
 
 add_compile_options(-mpopcnt)  # Sets of pages are bitmaps.
 
+# Both this and SPILLWAY_FUZZ find bugs, and are off because they slow the program down; by how much
+# was not measured. `make test-sanitized` and `make fuzz` turn them on. See journal/security.md.
 set(SPILLWAY_SANITIZE "" CACHE STRING "Passed to -fsanitize=, such as address,undefined or thread")
 if(SPILLWAY_SANITIZE)
   # Less optimised, which halves the time to build.

@@ -20,15 +20,29 @@ struct AgentConfig {
   std::optional<Address> metrics;
   DonorOptions donor;  // With no rack, if Serf is to supply it.
   uint64_t park_limit = 1024 * kGiB;
-  Path disk_board;  // Empty unless other agents share the disk.
-  Terms terms;      // But for the candidates, which membership supplies.
+  // Has agents that share a disk share its queue and its rate. The gain was not measured. Off
+  // because a real host has one agent; `cluster up` turns it on. See journal/write-behind.md.
+  Path disk_board;
+  Terms terms;  // But for the candidates, which membership supplies.
   MembershipOptions membership;
   Governor::Settings governor;
   LocalLoans::Settings local_loans;
-  Path watched_cgroup;  // Empty to watch the whole host.
+  // Reclaims when this cgroup runs short, as well as when the host does. The gain was not measured.
+  // Off because an agent usually has no limit of its own; turn it on if it runs under one. See
+  // journal/headroom.md.
+  Path watched_cgroup;
+  // Pages containers that have no hook, as under Docker. The gain was not measured. Off because it
+  // takes over every container beneath its roots; turn it on where there can be no hook. See
+  // journal/containers.md.
   AttachScope attach_scope;
   uint32_t total_multiple = 8;  // Zero for no total.
+  // Bounds the processor time that a pager takes from its neighbours: 0.95 CPUs for `jvm` under a
+  // cap of 1, against 1.99. Off because faults then wait, and that job took 66 s, not 22. Turn it
+  // on where neighbours matter more than the paged job. See journal/cpu-cap.md.
   Cpus pager_cpus;
+  // Both are off. They go to the pagers that this agent starts: pager/options.h says what each
+  // gains and risks, and when to turn it on. See journal/restricted-rings.md and
+  // journal/what-the-kernel-does-not-tell.md.
   bool trust_io_uring = false;
   bool partial_cores = false;
 };

@@ -17,7 +17,10 @@ class Governor {
     std::optional<uint64_t> headroom;  // By default, a twentieth of the memory.
     uint32_t pressure_percent = 10;    // The share of time stalled that is too much; 0 is off.
     Duration calm_period = 30s;
-    bool keep_active_cache = false;  // Whether active page cache counts as used.
+    // Counts active page cache as used, as the kubelet does, so that lending cannot make it evict
+    // pods. Off because the kernel can drop that cache, and the offer shrinks: from 4,199 MiB to
+    // 2,977 on a node of 6 GiB. Turn it on for a Kubernetes node. See journal/kubernetes.md.
+    bool keep_active_cache = false;
   };
 
   enum class Shortage : uint8_t { kNone, kLowMemory, kPressure };

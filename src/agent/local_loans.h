@@ -21,8 +21,15 @@ namespace spillway {
 class LocalLoans {
  public:
   struct Settings {
+    // `lend_locally`. A job that fits its loan is not paged: the engines ran at 0.99 to 1.05 times
+    // their unconstrained time, against about 1.5 when paged. Off because a loan can come back
+    // later than 2 s. Turn it on where hosts have idle memory and quick disks of their own. See
+    // journal/local-loans.md.
     uint64_t limit = 0;
-    // Bytes a second that this host's pagers can page out to local disk. Zero to measure it.
+    // Bytes a second that this host's pagers can page out to local disk. Zero to measure it, which
+    // is the default because too high a figure makes loans late. Setting it allows larger loans, by
+    // how much was not measured; do so for a disk whose rate is guaranteed. See
+    // journal/local-loans.md.
     uint64_t return_rate = 0;
     // What the pagers are given.
     SystemOptions system;
