@@ -48,6 +48,11 @@ def test_a_process_with_no_mapping_to_spare_is_paged(contain):
     play(contain, "no_mapping_is_left")
 
 
+@pytest.mark.parametrize("call", ["brk", "mmap_with_few_mappings_left"])
+def test_growing_memory_gains_no_mappings(contain, call):
+    play(contain, f"memory_grows_by_{call}")
+
+
 @pytest.mark.parametrize("scene", ["debugger_needs_memory", "debugger_comes_during_evictions"])
 def test_a_debugger_that_stops_the_helper_holds_up_no_other_process(contain, scene):
     play(contain, scene)

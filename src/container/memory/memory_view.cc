@@ -152,6 +152,7 @@ std::optional<Mapping> MemoryView::find_mapping(uintptr_t address, uint64_t requ
       .range = query.found,
       .protection = static_cast<int>(query.found_flags) & (PROT_READ | PROT_WRITE | PROT_EXEC),
       .anonymous = fileless && (query.found_flags & MapQuery::kShared) == 0,
+      .heap = text == "[heap]",
       .vdso = text == "[vdso]",
       .ring = text == kRingName,
       .shared_inode = anonymous_shared ? query.inode : 0,

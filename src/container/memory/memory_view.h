@@ -20,6 +20,7 @@ struct Mapping {
   Range range;
   int protection = 0;      // PROT_ bits.
   bool anonymous = false;  // Private and backed by no file: the kind that can be paged.
+  bool heap = false;       // Of brk().
   bool vdso = false;
   bool ring = false;  // Of an io_uring.
   // Only for anonymous shared memory: the inode of its nameless file, and the offset in that.

@@ -10,6 +10,7 @@
 #include "container/dumps/core_warning.h"
 #include "container/helper/obstacles.h"
 #include "container/procfs.h"
+#include "pager/limit/growing_edge.h"
 
 namespace spillway::pager {
 namespace {
@@ -173,17 +174,39 @@ bool register_stretch(PagedSpace& space, const MemoryView& view, const Stretch& 
   return complete;
 }
 
-uint64_t unregistered_bytes_of(const PagedSpace& space, const InjectedContext& injected,
-                               const ChurnExemptions& churn) {
-  uint64_t bytes = 0;
+// For an unregistered mapping at the end of the last stretch. No stretch takes in what `part`
+// lacks.
+void add_part(std::vector<Stretch>& stretches, Range mapping, Range part) {
+  if (part.start > mapping.start) {
+    stretches.back().with_holes.end = mapping.start;
+    stretches.push_back({.with_holes = part});
+  }
+  if (!part.empty()) {
+    stretches.back().unregistered.push_back(part);
+  }
+  if (part.end < mapping.end) {
+    stretches.back().with_holes.end = part.end;
+    stretches.emplace_back();
+  }
+}
+
+struct MappingCount {
+  size_t mappings = 0;
+  uint64_t unregistered_bytes = 0;
+};
+
+MappingCount count_mappings(const PagedSpace& space, const InjectedContext& injected,
+                            const ChurnExemptions& churn) {
+  MappingCount count;
   for (auto mapping = injected.view.mapping_from(0); mapping;
        mapping = injected.view.mapping_from(mapping->range.end)) {
+    ++count.mappings;
     if (space.process().pageable(*mapping, injected) && !churn.exempts(mapping->range) &&
         !space.process().is_surely_registered(mapping->range)) {
-      bytes += mapping->range.bytes();
+      count.unregistered_bytes += without_growing_edge(*mapping, injected.view, false).bytes();
     }
   }
-  return bytes;
+  return count;
 }
 
 }  // namespace
@@ -235,9 +258,11 @@ bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
                            const ChurnExemptions& churn) {
   const auto injected = space.process().injected();
   // Mostly there is nothing to do, and finding that out need hold up no fault.
-  if (unregistered_bytes_of(space, *injected, churn) <= negligible_bytes) {
+  const MappingCount count = count_mappings(space, *injected, churn);
+  if (count.unregistered_bytes <= negligible_bytes) {
     return true;
   }
+  const bool short_of_mappings = is_short_of_mappings(count.mappings);
   const std::lock_guard lock(space.layout_lock());
   // Registering a mapping in the place of one whose unmapping lies unread would leave a fork under
   // way unable to tell the two apart.
@@ -262,8 +287,9 @@ bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
     }
     stretch.with_holes.end = next;
     if (!space.process().is_surely_registered(mapping->range)) {
-      stretch.unregistered.push_back(mapping->range);
-      unregistered_bytes += mapping->range.bytes();
+      const Range part = without_growing_edge(*mapping, injected->view, short_of_mappings);
+      add_part(stretches, mapping->range, part);
+      unregistered_bytes += part.bytes();
     }
   }
   bool complete = true;
