@@ -42,7 +42,7 @@ def test_every_holder_may_be_killed_and_restarted_at_once(cluster, start_device,
         host.kill()
     for host in cluster[1:]:
         host.configure(slab=slab)
-        host.restart()
+        host.restart(keep_slabs=True)
     assert_same(device.read(), data)
     wait_until_whole(cluster, device)
     cluster[1].restart()
@@ -62,7 +62,7 @@ def test_a_donor_that_writes_behind_keeps_what_it_has_gathered_and_parked(start_
         host.reclaim()
         os.kill(host.pid, signal.SIGTERM)
         wait_until(lambda: not host.serving, "it has stopped")
-        host.restart()
+        host.restart(keep_slabs=True)
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
 
@@ -86,17 +86,17 @@ def test_a_bad_disk_counts_for_nothing(cluster, start_device, harm):
             elif harm in ("scrambled", "noise"):
                 file.seek(PAGE if harm == "scrambled" else 100)
                 file.write(os.urandom(size - PAGE))
-    cluster[1].restart()
+    cluster[1].restart(keep_slabs=True)
     device.process.send_signal(signal.SIGCONT)
     wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole")
-    cluster[2].wipe()
+    cluster[2].restart()
     assert_same(device.read(), data)
 
 
 def test_a_drained_host_restarts_empty(cluster, start_device):
     start_device(cluster[0], SIZE).fill()
     cluster[1].command("drain")
-    cluster[1].restart()
+    cluster[1].restart(keep_slabs=True)
     assert "has kept" not in cluster[1].log.read_text()
 
 

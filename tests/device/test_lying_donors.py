@@ -113,7 +113,7 @@ def test_a_lie_is_never_believed(pair, start_device, lie, liars):
 def test_with_every_copy_destroyed_reads_fail_and_writes_go_on(pair, start_device):
     device = start_device(pair[0], SIZE)
     data = device.fill()
-    for fault in (Host.pause, Host.wipe, Host.restart):
+    for fault in (Host.pause, Host.kill, Host.restart):
         for donor in pair[1:]:
             fault(donor)
     assert count_failures(device, data) == SIZE // PAGE

@@ -69,9 +69,14 @@ class Host(Daemon):
         for folder in (self.directory / "disk").glob("slabs-*"):
             shutil.rmtree(folder)
 
-    def restart(self, wrapper=()):
-        """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves."""
+    def restart(self, wrapper=(), keep_slabs=False):
+        """Kills the agent if it runs, starts it again under `wrapper`, and waits until it serves.
+
+        By default that is the worst case, in which its disk has lost the slabs too.
+        """
         self.kill()
+        if not keep_slabs:
+            self.wipe()
         self._start([*wrapper, self.program, "agent", "--config", self.config])
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
 

@@ -3,11 +3,13 @@
 import json
 import shutil
 import signal
+import time
 
 import pytest
 
 from harness import MIB, process, wait_until
 from harness.checks import assert_same, needs_root
+from harness.repeat import Repeat
 
 SIZE = 8 * MIB
 SOON = 12  # Seconds, and less than a lease.
@@ -35,6 +37,24 @@ def reboot_records(host, **changes):
     shutil.rmtree(host.directory / "agent.sock.enrolments")
     for path in records_on_disk(host):
         path.write_text(json.dumps({**json.loads(path.read_text()), "boot": "earlier", **changes}))
+
+
+@pytest.mark.parametrize("protection", ["2", "2+1"])
+def test_all_donors_may_be_killed_and_restarted_again_and_again_under_load(
+        start_cluster, start_device, start_puppet, verified_traffic, protection):
+    cluster = start_cluster(hosts=5, lend="1G", slab="4M", protection=protection)
+    device = start_device(cluster[0], 2 * SIZE)
+    data = device.fill()
+    _, puppet = start_puppet(cluster[0])
+    with verified_traffic(device), Repeat(lambda: puppet.do("check", "write")):
+        for turn in range(6):
+            for host in cluster[1:]:
+                host.kill()
+            for host in cluster[1:]:
+                host.restart(keep_slabs=True)
+            time.sleep(turn / 5)
+    puppet.do("check")
+    assert_same(device.read()[SIZE:], data[SIZE:])
 
 
 def test_a_paused_borrower_counts_as_degraded_until_it_returns(cleanup, cluster, start_device):

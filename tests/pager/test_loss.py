@@ -114,7 +114,7 @@ def test_a_page_with_no_copy_left_raises_sigbus(cluster, contain, protection):
     container = contain(64 * MIB, PUPPET, protection=protection)
     puppet = Puppet(container.pager)
     puppet.do("pin", "grow 128")
-    for harm in ("pause", "wipe", "restart"):
+    for harm in ("pause", "restart"):
         for donor in cluster.hosts[1:]:
             getattr(donor, harm)()
 

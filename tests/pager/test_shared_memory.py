@@ -43,7 +43,7 @@ def test_a_page_with_no_copy_left_raises_sigbus(cluster, contain):
     container = contain(LIMIT, PUPPET)
     puppet = Puppet(container.pager)
     puppet.do("pin", "share 128")
-    for harm in ("pause", "wipe", "restart"):
+    for harm in ("pause", "restart"):
         for donor in cluster.hosts[1:]:
             getattr(donor, harm)()
     assert puppet.ask("check").startswith("SIGBUS")
