@@ -164,6 +164,26 @@ def test_a_failed_call_gives_no_zeros_though_a_thread_was_missed(contain, hazard
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=surprised))
 
 
+@pytest.mark.parametrize("hazard", ["change_pages_as_they_leave", "threads_map_over_cold_pages",
+                                    "threads_reallocate_trim_and_fork",
+                                    "fail_to_map_again_and_again", "replace_during_eviction"])
+def test_a_change_may_come_between_an_eviction_and_its_markers(contain, hazard):
+    command = (PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_marking")))
+
+
+def test_a_new_mapping_gets_no_old_pages_though_it_is_registered_too_soon(contain):
+    command = (PROGRAMS / "hazards", "threads_map_over_cold_pages", LIMIT_MIB)
+    surprised = (*preloading("slow_reading"), f"HIDDEN_CALL={MMAP}")
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=surprised))
+
+
+@pytest.mark.xfail(reason="bug 28: a page looks empty between its eviction and its marker", strict=False)
+def test_pagemap_shows_cold_pages_to_a_process_that_has_only_just_opened_it(contain):
+    command = ("env", "REOPEN=1", PROGRAMS / "hazards", "pagemap_shows_cold_pages", LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_marking")))
+
+
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     crowded = ("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
     hazard = "faults_are_served_while_another_thread_never_stops_remapping"
@@ -206,6 +226,11 @@ def test_a_hazard_fails_unless_its_pages_were_out(contain):
                          ids=["fuse_server", "network_file_system"])
 def test_a_page_that_the_kernel_holds_by_a_plain_reference_stays(contain, wrapper):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "spliced", 2 * LIMIT_MIB, wrapper=wrapper))
+
+
+def test_a_page_that_the_kernel_holds_follows_a_move_and_survives_a_fork(contain):
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "spliced", 2 * LIMIT_MIB, "restless",
+                        wrapper=[BESIDE_FUSE, *AS_IF_IT_WERE_NFS]))
 
 
 def test_vetted_pages_match_the_model(contain):

@@ -17,6 +17,7 @@ class EvictedPages {
   // Gives each page an unread slot. `note_evicted` must pass its argument to
   // Region::note_evicted().
   void record(const PageSet& pages, const std::function<void(Region::SlotOfPage&)>& note_evicted);
+  Slot slot_of(size_t page) const { return new_slots_[page]; }
   void check_old_slots();
   // Where the unused part of the buffer begins.
   std::byte* free_space() const { return buffer_ + to_write_.size() * kPageSize; }

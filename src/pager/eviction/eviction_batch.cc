@@ -11,7 +11,13 @@ namespace spillway::pager {
 namespace {
 
 constexpr size_t kPagesReadAtOnce = 32;
-constexpr int kMostTriesToRead = 10'000;
+constexpr Duration kRetryPause = 1ms;
+constexpr int kMostMovesBack = 2000;
+
+void warn_of_vanished_pages(pid_t process) {
+  spdlog::error("process {} has tampered with its staging area, so the pages there are lost",
+                process);
+}
 
 }  // namespace
 
@@ -36,6 +42,9 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   if (open_staging() && (may_be_held_by_plain_references(space_.process().pid()) ||
                          !try_beside_faults(pages - kept, grain))) {
     move_exclusively(pages - kept, grain);
+  } else if (reference_check_) {
+    const std::lock_guard lock(space_.layout_lock());
+    put_back_claimed_pages();
   }
   end_move();
   took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);
@@ -93,6 +102,7 @@ void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
   }
   space_.evictions().finish();
   mark_the_rest(space_.map(), space_.process().uffd());
+  put_back_claimed_pages();
 }
 
 // The kernel would move a page out of any anonymous mapping. If that were not registered, the
@@ -160,8 +170,8 @@ void EvictionBatch::check_references(const std::function<void()>& settle_layout)
 
 void EvictionBatch::record(Region& region) {
   if (reference_check_) {
-    reference_check_->wait_for_claims();
-    moved_ = reference_check_->taken() | reference_check_->lost();
+    reference_check_->take_the_rest();
+    moved_ = reference_check_->taken() | reference_check_->vanished();
   } else if (moved_.empty()) {
     return;
   }
@@ -172,42 +182,101 @@ void EvictionBatch::record(Region& region) {
   if (!reference_check_) {
     return;
   }
-  if (const PageSet lost = reference_check_->lost(); !lost.empty() && injected_.helper->alive()) {
-    spdlog::error(
-        "{} pages from {:#x} of process {} are lost: the kernel was still using them when they "
-        "were evicted, and their mapping changed before they could go back (see docs/limits.md)",
-        lost.size(), base_ + lost.next(0) * kPageSize, space_.process().pid());
+  if (!reference_check_->vanished().empty() && injected_.helper->alive()) {
+    warn_of_vanished_pages(space_.process().pid());
   }
   evicted_.check_old_slots();
-  (reference_check_->taken() - reference_check_->lost()).for_each([&](size_t page) {
+  (reference_check_->taken() - reference_check_->vanished()).for_each([&](size_t page) {
     evicted_.classify(page, buffer_ + page * kPageSize);
   });
   publish();
 }
 
+// They are on the map as out, so they have followed the layout, and a forked child has their copy.
+// But the kernel may yet write to them, so this process must get the very pages back. If their
+// mapping is no longer writable, it gets what they hold after about two seconds.
+void EvictionBatch::put_back_claimed_pages() {
+  const Userfaultfd& faults = space_.process().uffd();
+  PageSet left = reference_check_ ? reference_check_->claimed() : PageSet();
+  for (int tries = 0; !left.empty() && injected_.helper->alive(); ++tries) {
+    space_.reader().settle_layout();
+    const auto places = places_of(std::exchange(left, {}));
+    for (const auto& [page, address] : places) {
+      const Range from = Range::of_pages(staging_.start + page * kPageSize, 1);
+      const Range to = Range::of_pages(address, 1);
+      bool back = true;
+      if (tries < kMostMovesBack) {
+        faults.allow_writes(to);  // A move is refused where there is a marker.
+        (void)injected_.helper->move(std::array{Helper::Move{from, address}});
+        while (!injected_.view.scan(from, [&](Range, Residence) { back = false; }) &&
+               !space_.process().gone()) {
+        }
+      } else {
+        std::array<std::byte, kPageSize> latest;
+        back = read(PageSet::only(page), latest.data()) && faults.copy(to, latest.data()).pages > 0;
+      }
+      Region& region = *space_.map().find(address);
+      const PageSet one = PageSet::only(index_in_region(address));
+      if (back) {
+        region.note_arrived(one, false);
+        faults.wake(to);
+      } else {
+        mark(space_.map(), region_of(address), region, one, faults);
+        left |= tries < 2 * kMostMovesBack ? PageSet::only(page) : PageSet();
+      }
+    }
+    if (!left.empty() && !space_.process().layout_is_changing()) {
+      std::this_thread::sleep_for(kRetryPause);
+    }
+  }
+}
+
+// The address of each of these pages of the batch that is still out.
+std::map<size_t, uintptr_t> EvictionBatch::places_of(const PageSet& pages) {
+  std::map<Slot, size_t> wanted;
+  pages.for_each([&](size_t page) { wanted[evicted_.slot_of(page)] = page; });
+  std::map<size_t, uintptr_t> places;
+  space_.map().for_each(kUserAddresses, [&](uintptr_t base, const Region& region) {
+    region.unclaimed().for_each([&](size_t index) {
+      if (const auto found = wanted.find(region.slot(index)); found != wanted.end()) {
+        places[found->second] = base + index * kPageSize;
+      }
+    });
+  });
+  return places;
+}
+
 // Reads a few pages at a time, over those in the buffer that need not be paged out, so that the
-// data stays in the processor's cache. Reading fails if the process has gone, while the kernel has
-// no memory to do it with, or if the program has unmapped the staging area.
+// data stays in the processor's cache.
 void EvictionBatch::read_staging() {
   evicted_.check_old_slots();
   for (PageSet left = moved_; !left.empty();) {
     const PageSet lot = left.first(kPagesReadAtOnce);
     left -= lot;
     std::byte* data = evicted_.free_space();
-    for (int tries = 0; !injected_.read(lot.runs(staging_.start), data); ++tries) {
-      if (space_.process().gone()) {
-        return;
+    if (!read(lot, data)) {
+      if (!space_.process().gone() && injected_.helper->alive()) {
+        warn_of_vanished_pages(space_.process().pid());
       }
-      if (tries == kMostTriesToRead) {
-        spdlog::error("cannot read evicted pages of process {}, so they are lost",
-                      space_.process().pid());
-        return;
-      }
-      std::this_thread::sleep_for(1ms);
+      return;
     }
     lot.for_each(
         [&](size_t page) { evicted_.classify(page, std::exchange(data, data + kPageSize)); });
   }
+}
+
+// The kernel may have no memory to do it with, so it keeps trying for as long as they are there.
+bool EvictionBatch::read(const PageSet& pages, std::byte* into) const {
+  while (!injected_.read(pages.runs(staging_.start), into)) {
+    PageSet missing = pages;
+    const bool seen = injected_.view.scan(
+        staging_, [&](Range run, Residence) { missing -= PageSet::within(staging_.start, run); });
+    if (space_.process().gone() || (seen && !missing.empty())) {
+      return false;
+    }
+    std::this_thread::sleep_for(kRetryPause);
+  }
+  return true;
 }
 
 void EvictionBatch::publish() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/bytes.h"
 #include "pager/eviction/evicted_pages.h"
 #include "pager/eviction/reference_check.h"
@@ -53,9 +55,12 @@ class EvictionBatch {
   void end_move();
   void check_references(const std::function<void()>& settle_layout);
   void record(Region& region);
+  void put_back_claimed_pages();
+  std::map<size_t, uintptr_t> places_of(const PageSet& pages);
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
   void read_staging();
+  bool read(const PageSet& pages, std::byte* into) const;
   void publish();
   void page_out();
 

@@ -34,15 +34,11 @@ void ReferenceCheck::run(const std::function<void()>& settle_layout) {
   }
 }
 
-void ReferenceCheck::wait_for_claims() {
-  while (undecided()) {
-    wait_and_try_again();
-  }
-  // The program has ended, and the pages as they are now will do for its core dump.
-  if (!staged_.empty() && !injected_.helper->alive()) {
-    copy(staged_ & look());
-    taken_ |= std::exchange(staged_, {});
-  }
+void ReferenceCheck::take_the_rest() {
+  vanished_ |= staged_ - look();
+  copy(staged_ - vanished_);
+  claimed_ = std::exchange(staged_, {});
+  taken_ |= claimed_;
 }
 
 bool ReferenceCheck::undecided() const {
@@ -85,8 +81,13 @@ void ReferenceCheck::give_up_and_copy() {
 
 void ReferenceCheck::copy(PageSet pages) {
   pages.for_each_run(staging_.start, [&](Range run) {
-    if (!injected_.read(std::array{run}, buffer_ + (run.start - staging_.start))) {
-      vanished_ |= PageSet::within(staging_.start, run);
+    const PageSet wanted = PageSet::within(staging_.start, run);
+    while (!injected_.read(std::array{run}, buffer_ + (run.start - staging_.start))) {
+      if (!injected_.helper->alive() || !(wanted - look()).empty()) {
+        vanished_ |= wanted;
+        return;
+      }
+      std::this_thread::sleep_for(kPause);  // The kernel has no memory to do it with.
     }
   });
   staged_ -= vanished_;

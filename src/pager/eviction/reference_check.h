@@ -24,16 +24,17 @@ class ReferenceCheck {
       : injected_(injected), base_(base), staging_(staging), buffer_(buffer), staged_(staged) {}
 
   // Takes what it can, and moves the rest back. An unread event prevents that, so it then calls
-  // `settle_layout`, which must call wait_for_claims() if the region is concerned.
+  // `settle_layout`, which must call take_the_rest() if the region is concerned.
   void run(const std::function<void()>& settle_layout);
-  // For when pages can no longer be moved back: waits for the kernel to let go of them, and gives
-  // up after some seconds.
-  void wait_for_claims();
+  // For when pages can no longer go back to where they were: copies them as they are.
+  void take_the_rest();
 
-  // These are in the buffer, and nowhere else.
+  // These are in the buffer.
   const PageSet& taken() const { return taken_; }
-  // These could be neither taken nor moved back.
-  PageSet lost() const { return staged_ | vanished_; }
+  // Those of them that the kernel may still write to. They are in the staging area as well.
+  const PageSet& claimed() const { return claimed_; }
+  // The program has taken these out of the staging area, or has ended.
+  const PageSet& vanished() const { return vanished_; }
 
  private:
   bool undecided() const;
@@ -52,6 +53,7 @@ class ReferenceCheck {
 
   PageSet staged_;
   PageSet taken_;
+  PageSet claimed_;
   PageSet vanished_;
   int waits_ = 0;
 };

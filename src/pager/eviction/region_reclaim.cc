@@ -46,6 +46,10 @@ RegionReclaim::Outcome RegionReclaim::run() {
   shared_ &= resident_;
   const bool stopped =
       thorough_ && !((unwritable_ | discard_pending_) & resident_).empty() && stop_threads();
+  if (!stopped && space_.page_table_readers.has_any(space_.process().pid())) {
+    stop_.emplace(space_.process().stop_threads());
+    stop_->wait_until_quiet(kQuietPatience);
+  }
   const PageSet costly =
       (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
   kept_ |= costly;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/spaces/page_table_readers.h"
 #include "pager/spaces/shared_places.h"
 #include "pager/spaces/thread_policies.h"
 #include "pager/spaces/uffd_reader.h"
@@ -55,6 +56,7 @@ class PagedSpace {
   }
 
   ThreadPolicies policies;
+  PageTableReaders page_table_readers;
   SharedPlaces shared_places;
   std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.
   // Since when its faults have found no room under the limit, if it has no helper yet.

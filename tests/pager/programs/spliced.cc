@@ -1,13 +1,15 @@
-// Usage: spliced MIB
+// Usage: spliced MIB [restless]
 //
 // A pipe holds the pages that vmsplice() gives it by plain references, as NFS holds the buffer of a
 // direct read, and for as long as a test likes. So it shows whether the kernel and the program
 // still mean the same page after the MIB around it have been paged, while the layout kept changing.
+// If restless, it also moves those very pages, and forks, as they are being evicted.
 
 #include <fcntl.h>
 #include <sys/uio.h>
 
 #include <thread>
+#include <utility>
 
 #include "kit/expect.h"
 #include "kit/pages.h"
@@ -15,10 +17,32 @@
 
 using namespace programs;
 
+namespace {
+
+// The child does without the subject, or the next write would copy it away from the pipe.
+void move_and_fork(Pages& subject) {
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP;
+  SYS(madvise(subject.at(0), subject.bytes(), MADV_DONTFORK));
+  char* other = Pages::map(subject.count()).at(0);
+  for (size_t page = 0; page < 2 * subject.count(); ++page) {
+    subject.write(page % subject.count());
+    if (page % kPagesPerMiB == 0) {
+      void* const place = std::exchange(other, subject.at(0));
+      subject.now_at(SYS(mremap(other, subject.bytes(), subject.bytes(), kFlags, place)),
+                     subject.count());
+    } else if (page % (4 * kPagesPerMiB) == kPagesPerMiB / 2) {
+      join_child(in_child([] {}));
+    }
+  }
+  subject.check_all();
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
   constexpr size_t kSpliced = 128;
   constexpr int kRounds = 4;
-  EXPECT(argc == 2, "usage: spliced MIB");
+  EXPECT(argc == 2 || argc == 3, "usage: spliced MIB [restless]");
   Pages subject = Pages::map(std::stoul(argv[1]) * kPagesPerMiB);
   const size_t stride = subject.count() / kSpliced;
   const Pipe pipe;
@@ -39,6 +63,9 @@ int main(int argc, char** argv) {
   for (int round = 0; round < kRounds; ++round) {
     subject.check_all();
     subject.write_all();
+  }
+  if (argc == 3) {
+    move_and_fork(subject);
   }
   expect_were_out(subject.pages_out(), subject.count() / 3);
 
