@@ -46,7 +46,7 @@ Path proc_path(pid_t thread, std::string_view file) {
 
 std::optional<TaskStat> read_stat(const Fd& file) {
   std::array<char, 1024> buffer;
-  const ssize_t length = ::pread(file.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t length = read_at(file, buffer.data(), buffer.size(), 0);
   const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
   // The name, which is the second field, may hold anything.
   const auto fields = split(text.substr(text.rfind(')') + 1), ' ');
@@ -167,7 +167,7 @@ Fd open_sleeping_call(pid_t thread) {
 
 std::optional<SleepingCall> read_sleeping_call(const Fd& file) {
   std::array<char, 256> text{};
-  if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) {
+  if (read_at(file, text.data(), text.size() - 1, 0) <= 0) {
     return SleepingCall{.gone = true};
   }
   char* rest = nullptr;

@@ -50,6 +50,10 @@ Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
   return file;
 }
 
+ssize_t read_at(const Fd& file, void* into, size_t bytes, off_t offset) {
+  return despite_shortage([&] { return ::pread(file.get(), into, bytes, offset); });
+}
+
 Path path_to(const Fd& file) {
   return fmt::format("/proc/self/fd/{}", file.get());
 }
@@ -59,9 +63,8 @@ Result<std::string> read_file(const Path& path) {
   std::string contents;
   std::array<char, 16384> buffer;
   while (true) {
-    const ssize_t got = despite_shortage([&] {
-      return ::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(contents.size()));
-    });
+    const ssize_t got =
+        read_at(file, buffer.data(), buffer.size(), static_cast<off_t>(contents.size()));
     if (got == 0) {
       return contents;
     }

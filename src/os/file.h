@@ -15,10 +15,13 @@ namespace spillway {
 
 using Path = std::filesystem::path;
 
-// open(2), always with O_CLOEXEC. These three and read_file() go through despite_shortage().
+// open(2), always with O_CLOEXEC. These three go through despite_shortage().
 Result<Fd> open_file(const Path& path, int flags, mode_t mode = 0644);
 Fd open_or_nothing(const Path& path, int flags, mode_t mode = 0644);
 Result<std::vector<Path>> list_folder(const Path& folder);
+
+// pread(2), through despite_shortage().
+ssize_t read_at(const Fd& file, void* into, size_t bytes, off_t offset = 0);
 
 // A path that leads to the open file, whatever has become of its name.
 Path path_to(const Fd& file);

@@ -1,11 +1,17 @@
 """Eviction copes with whatever the program does to its own process. See programs/scenes."""
 
+import ctypes
+import os
+import time
+from pathlib import Path
+
 import pytest
 
-from harness import MIB
+from harness import MIB, wait_until
 from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 64
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
 
 def play(contain, scene, **options):
@@ -70,3 +76,23 @@ def test_nor_does_a_debugger_that_comes_during_a_reference_check(contain):
     container = contain(LIMIT_MIB * MIB, PROGRAMS / "beside_fuse", PROGRAMS / "scenes",
                         "debugger_comes_during_evictions", LIMIT_MIB)
     assert container.finish(seconds=20).status == 0
+
+
+@pytest.mark.idle
+def test_a_container_that_waits_for_a_stopped_helper_is_not_killed_as_hopeless(spilling):
+    container, puppet = spilling
+    helper = next(int(thread.name) for thread in Path(f"/proc/{puppet.pid}/task").iterdir()
+                  if (thread / "comm").read_text() == "spillway-helper\n")
+
+    def ptrace(request):
+        return ctypes.CDLL(None).ptrace(request, helper, None, None) == 0
+
+    wait_until(lambda: ptrace(PTRACE_SEIZE), "the helper is traced")
+    assert ptrace(PTRACE_INTERRUPT)
+    os.waitpid(helper, WAIT_FOR_THREADS)
+    puppet.send("check")
+    time.sleep(20)
+    if not ptrace(PTRACE_DETACH):
+        os.waitpid(helper, WAIT_FOR_THREADS)  # It has been killed.
+    outcome = container.finish()
+    assert (outcome.status, outcome.output) == (0, "ok\n")

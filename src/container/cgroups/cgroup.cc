@@ -28,7 +28,7 @@ constexpr Duration kClaimPatience = 100ms;
 
 uint64_t read_number(const Fd& file) {
   std::array<char, 32> text;
-  const ssize_t length = ::pread(file.get(), text.data(), text.size(), 0);
+  const ssize_t length = read_at(file, text.data(), text.size(), 0);
   return to_number({text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))});
 }
 
@@ -141,7 +141,7 @@ bool Cgroup::is_claimed(const Path& path) {
 
 bool Cgroup::removed() const {
   char digit = 0;
-  return ::pread(usage_.get(), &digit, 1, 0) < 0 && errno == ENODEV;
+  return read_at(usage_, &digit, 1, 0) < 0 && errno == ENODEV;
 }
 
 uint64_t Cgroup::usage() const {
@@ -150,7 +150,7 @@ uint64_t Cgroup::usage() const {
 
 MemoryBreakdown Cgroup::breakdown() const {
   std::array<char, 4096> buffer;
-  const ssize_t length = ::pread(stat_.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t length = read_at(stat_, buffer.data(), buffer.size(), 0);
   const std::string_view text(buffer.data(), std::max<ssize_t>(length, 0));
   const auto field = [&](std::string_view v1_name, std::string_view v2_name) {
     const std::string_view name = version_ == 2 ? v2_name : v1_name;

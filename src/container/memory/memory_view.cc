@@ -12,6 +12,7 @@
 
 #include "base/text.h"
 #include "container/procfs.h"
+#include "os/descriptors.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -94,7 +95,8 @@ Status whole(ssize_t done, size_t wanted, pid_t thread, uintptr_t address) {
 
 dev_t anonymous_shared_device() {
   static const dev_t device = [] {
-    const Fd file(::memfd_create("spillway-probe", MFD_CLOEXEC));
+    const Fd file(static_cast<int>(
+        despite_shortage([] { return ::memfd_create("spillway-probe", MFD_CLOEXEC); })));
     struct stat status {};
     return ::fstat(file.get(), &status) == 0 ? status.st_dev : 0;
   }();
@@ -175,7 +177,8 @@ bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& 
   std::array<PageRun, 256> runs;
   while (!range.empty()) {
     PageScan scan{.range = range, .runs = runs.data(), .max_runs = runs.size()};
-    const int count = ::ioctl(pagemap_.get(), kPageScanIoctl, &scan);
+    const long count =
+        despite_shortage([&] { return ::ioctl(pagemap_.get(), kPageScanIoctl, &scan); });
     if (count < 0 || scan.stopped_at <= range.start) {
       return false;
     }
@@ -219,7 +222,7 @@ bool MemoryView::visit_entries(Range range,
   std::vector<uint64_t> entries(range.pages());
   const auto bytes = static_cast<ssize_t>(entries.size() * sizeof(uint64_t));
   const auto offset = static_cast<off_t>(range.start / kPageSize * sizeof(uint64_t));
-  if (::pread(pagemap_.get(), entries.data(), bytes, offset) != bytes) {
+  if (read_at(pagemap_, entries.data(), bytes, offset) != bytes) {
     return false;
   }
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -230,7 +233,7 @@ bool MemoryView::visit_entries(Range range,
 
 Status MemoryView::peek(std::span<const Range> ranges, std::byte* into) const {
   for (const Range range : ranges) {
-    if (::pread(memory_.get(), into, range.bytes(), static_cast<off_t>(range.start)) !=
+    if (read_at(memory_, into, range.bytes(), static_cast<off_t>(range.start)) !=
         static_cast<ssize_t>(range.bytes())) {
       return failure("cannot read {:#x}-{:#x}", range.start, range.end);
     }
@@ -241,7 +244,11 @@ Status MemoryView::peek(std::span<const Range> ranges, std::byte* into) const {
 
 std::vector<Range> ranges_not_inherited(pid_t thread) {
   // A line at a time: the whole can be many MiB.
-  std::ifstream smaps(proc_path(thread, "smaps"));
+  std::ifstream smaps;
+  despite_shortage([&] {
+    smaps.open(proc_path(thread, "smaps"));
+    return smaps.is_open() ? 0 : -1;
+  });
   std::vector<Range> ranges;
   Range current;
   for (std::string text; std::getline(smaps, text);) {
@@ -280,7 +287,7 @@ Status write_memory(pid_t thread, uintptr_t address, std::span<const std::byte> 
 
 Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into) {
   TRY_ASSIGN(const Fd memory, open_file(proc_path(thread, "mem"), O_RDONLY));
-  const ssize_t done = ::pread(memory.get(), into.data(), into.size(), static_cast<off_t>(address));
+  const ssize_t done = read_at(memory, into.data(), into.size(), static_cast<off_t>(address));
   return whole(done, into.size(), thread, address);
 }
 

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "container/procfs.h"
+#include "os/descriptors.h"
 #include "os/limits.h"
 #include "os/pidfd.h"
 
@@ -72,6 +73,7 @@ void kill_strays(const Watchdog::Watched& pager) {
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   ::setsid();
   raise_descriptor_limit();  // The pager keeps a little below it.
+  const DescriptorPatience patience([] {});
   ::prctl(PR_SET_NAME, "pager-watchdog");
   const sched_param lowest_real_time{.sched_priority = 1};
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);

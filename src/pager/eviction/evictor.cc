@@ -1,5 +1,6 @@
 #include "pager/eviction/evictor.h"
 
+#include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/eviction/held_mutexes.h"
 #include "pager/eviction/shared_reclaim.h"
@@ -62,13 +63,36 @@ void Evictor::work(const Lane& lane) {
       }
       const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
       if (first) {
-        budget.set_starved(fruitless > kStarvedAfter && reading.unpromised() < needed);
+        report_starvation(fruitless > kStarvedAfter && reading.unpromised() < needed);
       }
       if (budget.starved() || pause_wanted_) {
         std::this_thread::sleep_for(first ? 5ms : 50ms);
       }
     }
     budget.set_starved(false);
+  }
+}
+
+// Memory whose helper is held up can leave later, so it is no reason to kill the container. A
+// debugger may need the reserve before it lets go, but a frozen container will need it when it
+// thaws.
+void Evictor::report_starvation(bool starved) {
+  bool held_up = false;
+  bool debugged = false;
+  for (const SpaceRegistry::Pointer& space : starved ? spaces_.all() : decltype(spaces_.all())()) {
+    if (const auto injected = space->process().injected();
+        injected && injected->helper->is_held_up()) {
+      held_up = true;
+      debugged |= thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't';
+    }
+  }
+  if (debugged) {
+    page_out_.budget.give_up_reserve();
+  } else {
+    page_out_.budget.set_starved(starved && !held_up);
+  }
+  if (held_up) {
+    std::this_thread::sleep_for(5ms);
   }
 }
 

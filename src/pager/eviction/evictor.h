@@ -26,6 +26,7 @@ class Evictor {
 
  private:
   void work(const Lane& lane);
+  void report_starvation(bool starved);
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
   RegionReclaim::Outcome reclaim_private(const Victim& victim, const Lane& lane);
 

@@ -11,7 +11,9 @@ namespace spillway::pager {
 ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, const MessageReader& reader,
                              UffdHandles handles)
     : cgroup_(cgroup), tracer_(tracer), reader_(reader), handles_(std::move(handles)) {
-  CHECK(::getrandom(name_.data(), name_.size(), 0) == sizeof name_);
+  while (::getrandom(name_.data(), name_.size(), 0) < 0) {
+    CHECK(errno == EINTR);
+  }
   write_name();
 }
 
