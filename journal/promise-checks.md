@@ -87,9 +87,27 @@ Twelve scenarios of volumes and donors, after the fixes of 5, 6, 10 and 12: `los
 `full_rack`, `reclaim_then_loss`, `damage_then_reclaim`, `full`, `figures`, `rolling_restart`, `rejected` and `known_gone`. **30 held and none was broken.**
 `unknown_racks` now asks for `degraded_bytes` only if some page has no copy on local disk: it had assumed bug 6's placement.
 
+## While the fixes were landing
+
+Parts of the checker, on four shared cores, at loads of 35 to 160. **None of these is a whole run.** The bugs that
+are named were still open on that commit.
+
+| commit, seed | scenarios | broken |
+|---|---|---|
+| bda22fb, 6105 | `freed`, `herd`, `unread_logs`, `loan_and_restart`, the three attacks, and the triggers of 71, 73, 81 and 88 | B5, for a host that never returns (57); F1, F9 (71); F14 (73); F4 (81); B1, F14, F18 (88) |
+| b19b75c, 6106 | `smoke`, `double_losses`, `beyond`, `damage`, `maintenance`, `contract`, `device` | B7, G4: shared memory on a host that forks a lot (40). F5: a `churn` program made no progress for 10 s, at load 157; not explained |
+| b19b75c, 6106 | `storm`, `spike`, `outage`, `garbled`, `flapping`, `corners`, `loans`, `long_silence` | B1, G2 (25); B2, G4 (29); B1, F1 (22); B7 (59, 62); L1 (58). In the storm, at load 160, B3: reclaims took up to 7 s; and F5: 433 volumes were still degraded after 34 s |
+| b19b75c, 6106 | `storm` alone, at load 90 | S1, F1, F5, F9: pages were lost (20). B3: up to 5.1 s |
+| b583d3d, 6106 | The same, for comparison, at load 117 | B3, S1: up to 5.0 s |
+| f58a5b9, 6107 | `losses`, `device`, `rest_goes_on`, `departed_clients`, `no_threads`, `hung_local_disk`, `resource_limits` | B4 (47); B3, S1 (46); B1, F5, F14 (24) |
+| f58a5b9, 6107 | `smoke`, `corners`, `calls`, `crowded`, `paused_pager`, `contract` | B2, B7 (27); B2, G4 (29); B7 (43, 50, 59, 62). G2, B7: moves under a debugger now hang (95). No program got `SIGBUS` |
+| 2659e1f, 6108 | `stalls`, `busy_disks`, `slow_disk`, `hung_disk`, `full_copy_on_write_disks`, `herd_on_small_donors`, `resource_limits` | F14, F18 (88) |
+| 2659e1f, 6108 | `freed`, `figures`, `beyond`, `known_gone`, `hung_local_disk` | B5, for a host that never returns (57) |
+| 2659e1f, 6108 | `disturb`, `full`, `long_silence` | None |
+
 ## Searching for more
 
-Scenarios run singly, with seeds 1, 2 and 7. Those that are named are now part of the checker.
+Scenarios run singly, with seeds 1, 2, 7 and 6108. Those that are named are now part of the checker.
 
 | commit | scenario | result |
 |---|---|---|
@@ -100,4 +118,9 @@ Scenarios run singly, with seeds 1, 2 and 7. Those that are named are now part o
 | b583d3d, 5d377f4 | `herd_on_small_donors` | B1 and F14 broken in 4 of 4: both donors were OOM-killed (88). |
 | 1e9bc7f | An agent in a PID namespace of its own, and a device outside | F5 and M3 broken in 2 of 2 (85). They held on b583d3d. |
 | 1e9bc7f | 12 devices die while 160 or 240 peers are silent | B5 held. |
+| b19b75c, 2659e1f | `garbled_replies` | F5 broken on both (94). |
+| b583d3d, b19b75c, 2659e1f | One holder's large packets are dropped for 30 s | F5 broken in 1 of 2 runs on b19b75c (94), and held once on each of the others. It may matter which holder is read. |
+| f58a5b9 | Clients leave with writes stuck, and another writes or trims those pages, for a minute | B2 held. |
+| 2659e1f | Two programs move cold memory under a debugger | Both hung (95). |
+| 2659e1f | All six donors are killed at once and come back with their disks, again and again for 25 s, under load | No request failed or was wrong. |
 | b583d3d | Ten clusters with odd slabs, codes, leases and quotas, under the faults of `disturb` and a loss | All held. |

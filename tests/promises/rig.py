@@ -25,9 +25,11 @@ SPILLWAY = os.path.abspath(os.environ.get("SPILLWAY", "build/spillway"))
 FIREWALL = """table ip faults {
   set inbound { type ipv4_addr; }; set outbound { type ipv4_addr; }; set resetting { type ipv4_addr; }
   set unreachable { type ipv4_addr; }; set garbling { type ipv4_addr; }
+  set garbling_replies { type ipv4_addr; }
   chain input { type filter hook input priority 0
     ip daddr @inbound drop; ip saddr @outbound drop; ip daddr @resetting meta l4proto tcp reject with tcp reset
     ip daddr @unreachable meta l4proto tcp reject with icmp type host-unreachable
+    ip saddr @garbling_replies meta l4proto tcp meta length > 3000 @th,1920,8 set 0x55
     ip daddr @garbling meta l4proto tcp meta length > 8000 numgen random mod 8 0 @th,1920,8 set 0x55
   }
 }"""

@@ -210,6 +210,16 @@ def garbled(rig):
         donors[0].restart(empty_disk=True)
 
 
+def garbled_replies(rig):
+    """For 10 s both holders' replies are altered, and there is no room for a repair."""
+    _, donors = rig.cluster([0, 1, 2], slab=4 * M, lend=8 * M, disk_limit=0)
+    disk = Device(rig, 8 * M).do("fill")
+    with donors[0].cut("garbling_replies"), donors[1].cut("garbling_replies"):
+        disk.begin("sweep")
+        sleep(10)
+    rig.settle()
+
+
 def flapping(rig):
     """A holder's connections are reset twice a second. The others must take its place."""
     rig.cluster([0, 1, 2, 3])
@@ -380,6 +390,7 @@ ALL = [
     herd_on_small_donors,
     long_silence,
     garbled,
+    garbled_replies,
     flapping,
     stalls,
     busy_disks,
