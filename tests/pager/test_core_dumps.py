@@ -107,3 +107,43 @@ def test_a_pager_that_cannot_hear_of_dumps_allows_one_only_if_asked(doom, tmp_pa
     puppet.ask("crash")
     assert "PID namespace" in container.finish().log
     assert gdb_warns_of(tmp_path / "copy") if options else not list(tmp_path.glob("core*"))
+
+
+@pytest.fixture
+def tmpfs(cleanup, tmp_path):
+    if Path("/proc/sys/kernel/core_pattern").read_text() != "core\n":
+        pytest.skip("CORE DUMPS ARE TESTED ONLY UNDER QEMU: kernel.core_pattern is not `core`")
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", tmp_path], check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+    return tmp_path
+
+
+def crash_with_pages_out(contain, folder, mebibytes, final_limit):
+    """Leaves the core as `kept`, and a puppet in the container."""
+    crash = f"import os; held = b'x' * ({mebibytes} << 20); print(os.getpid(), flush=True); input(); os.abort()"
+    script = f'cd {folder}; ulimit -c unlimited; "$0" -c "$1"; mv core* kept; echo ended; exec {PUPPET}'
+    container = contain(64 * MIB, "sh", "-c", script, sys.executable, crash)
+    Cgroup.of(int(container.pager.stdout.readline())).limit_file.write_text(str(final_limit))
+    print(file=container.pager.stdin, flush=True)
+    assert container.pager.stdout.readline() == "ended\n"
+    return container
+
+
+def test_a_core_on_tmpfs_cannot_outgrow_the_limit(contain, tmpfs):
+    limit = 256 * MIB
+    container = crash_with_pages_out(contain, tmpfs, 448, limit)
+    assert (tmpfs / "kept").stat().st_blocks * 512 < limit
+    assert (tmpfs / "kept").read_bytes().startswith(b"PART")
+    wait_until(lambda: "have cores written to a disk" in container.log(), "the log says why")
+
+
+def test_a_core_on_tmpfs_counts_inside_the_limit_until_it_is_deleted(contain, tmpfs):
+    limit, core = 512 * MIB, tmpfs / "kept"
+    container = crash_with_pages_out(contain, tmpfs, 192, limit)
+    assert core.read_bytes().count(b"x" * MIB) == 192
+    puppet = Puppet(container.pager)
+    puppet.do("grow 400")
+    wait_until(lambda: 400 * MIB - puppet.bytes_out() + core.stat().st_blocks * 512 <= limit,
+               "the container has made room for the core", 10)
+    core.unlink()
+    wait_until(lambda: puppet.ask("check") == "ok" and puppet.bytes_out() == 0, "it has that room back")

@@ -3,8 +3,10 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <glob.h>
+#include <linux/magic.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <cstring>
 
@@ -177,7 +179,26 @@ Status CoreFile::read(uintptr_t address, std::span<std::byte> into) const {
 
 Status CoreFile::write(uintptr_t address, std::span<const std::byte> from) const {
   TRY_ASSIGN(const off_t offset, offset_of(address));
+  if (written_ + from.size() > most_written_) {
+    return failure(
+        "it lies in memory, where the container has room for only {} more of it; have cores "
+        "written to a disk",
+        format_size(most_written_));
+  }
+  written_ += from.size();
   return whole(::pwrite(file_.get(), from.data(), from.size(), offset), from.size());
+}
+
+bool CoreFile::is_in_memory() const {
+  struct statfs system {};
+  if (::fstatfs(file_.get(), &system) < 0) {
+    return false;
+  }
+  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
+}
+
+void CoreFile::discard_memory() const {
+  (void)!::ftruncate(file_.get(), static_cast<off_t>(notes_end_));
 }
 
 Status CoreFile::set_valid(bool valid) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include <span>
 #include <vector>
 
@@ -29,6 +31,15 @@ class CoreFile {
   Status read(uintptr_t address, std::span<std::byte> into) const;
   Status write(uintptr_t address, std::span<const std::byte> from) const;
 
+  // Whether its pages can leave memory only by being deleted, as on tmpfs.
+  bool is_in_memory() const;
+  Result<Fd> open_again() const { return open_file(path_to(file_), O_RDWR); }
+  // Beyond this, write() fails.
+  void limit_writes_to(uint64_t bytes) { most_written_ = bytes; }
+  uint64_t bytes_written() const { return written_; }
+  // Leaves only the headers and the notes.
+  void discard_memory() const;
+
   // A debugger refuses a file that is not valid.
   Status set_valid(bool valid) const;
   // See core_warning.h.
@@ -46,6 +57,8 @@ class CoreFile {
 
   Fd file_;
   uint64_t notes_end_ = 0;
+  uint64_t most_written_ = UINT64_MAX;
+  mutable uint64_t written_ = 0;
   std::vector<Segment> segments_;  // By address.
   std::vector<Segment> cut_off_;
 };

@@ -74,7 +74,7 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
   reading.unpageable_shared = shared;
   const int64_t coming_limit = std::max<int64_t>(reading.limit - reading.excess, 0);
   reading.watermarks = watermarks_for(coming_limit, shared, reserve_enlarged());
-  const int64_t more = allowance_ + overhead_ + reading.excess;
+  const int64_t more = allowance_ + overhead_ + core_bytes_ + reading.excess;
   for (const auto level : {&Watermarks::far, &Watermarks::attach, &Watermarks::registration,
                            &Watermarks::plenty, &Watermarks::reserve, &Watermarks::admit}) {
     reading.watermarks.*level += more;

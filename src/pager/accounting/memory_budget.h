@@ -65,6 +65,12 @@ class MemoryBudget {
   void set_slack(int64_t bytes) { slack_ = bytes; }
   // So much of the pager's own memory counts inside the limit, and is kept free too.
   void set_overhead(int64_t bytes) { overhead_ = bytes; }
+  // The rest of it, for which the limit has no room. It counts towards the total.
+  void set_overhead_beyond_limit(uint64_t bytes) { overhead_beyond_limit_ = bytes; }
+  uint64_t overhead_beyond_limit() const { return overhead_beyond_limit_; }
+  // See CoresInMemory. It is kept free under the limit, and counts towards the total.
+  void add_core_bytes(int64_t bytes) { core_bytes_ += bytes; }
+  uint64_t core_bytes() const { return core_bytes_; }
   // The limit is to be lowered by this much. Until then faults wait, and pages are evicted, as if
   // it had been.
   void set_excess(int64_t bytes) { excess_ = bytes; }
@@ -118,6 +124,8 @@ class MemoryBudget {
   std::atomic<int64_t> allowance_ = 0;
   std::atomic<int64_t> slack_ = 0;
   std::atomic<int64_t> overhead_ = 0;
+  std::atomic<uint64_t> overhead_beyond_limit_ = 0;
+  std::atomic<int64_t> core_bytes_ = 0;
   std::atomic<int64_t> excess_ = 0;
   std::atomic<int64_t> evictable_shared_ = 0;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.

@@ -110,7 +110,7 @@ Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
 }
 
 void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects& shared,
-                   BackingStore& backing) {
+                   BackingStore& backing, CoresInMemory& in_memory) {
   // Other processes may be using the shared memory. What is resident of it must stay only until it
   // has been read, and not for as long as it takes to fetch the rest.
   ++shared.dumps_under_way;
@@ -137,7 +137,7 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects
     }
     return;
   }
-  const Status completed = [&]() -> Status {
+  const Status completed = in_memory.account_for(*core, [&]() -> Status {
     BackingStore::Reader reader(backing);
     TRY(core->set_valid(false));  // Should we be killed, it must not pass for whole.
     TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
@@ -151,7 +151,7 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects
     }
     TRY(core->withdraw_warning());
     return core->set_valid(true);
-  }();
+  });
   if (!completed) {
     spdlog::error("the core dump of process {} is incomplete, and has been marked as invalid: {}",
                   process, completed.error().message);
@@ -161,12 +161,13 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects
 }  // namespace
 
 CoreDumps::CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
-                     BackingStore& backing, CoreBan& core_ban, const Counters& counters,
-                     bool partial_cores)
+                     BackingStore& backing, MemoryBudget& budget, CoreBan& core_ban,
+                     const Counters& counters, bool partial_cores)
     : cgroup_(cgroup),
       spaces_(spaces),
       shared_(shared),
       backing_(backing),
+      in_memory_(budget),
       core_ban_(core_ban),
       counters_(counters),
       partial_cores_(partial_cores),
@@ -199,6 +200,7 @@ void CoreDumps::listen() {
     if (const Instant now = monotonic_now(); now - reviewed_at >= kReviewInterval) {
       reviewed_at = now;
       review_ban();
+      in_memory_.release_deleted();
     }
   }
 }
@@ -239,7 +241,7 @@ void CoreDumps::repair_dump(pid_t thread, pid_t process) {
   if (death.dumped && !death.stopped) {
     report_missed(process);
   } else if (const auto space = death.dumped ? spaces_.identify(thread) : nullptr) {
-    complete_dump(thread, process, *space, shared_, backing_);
+    complete_dump(thread, process, *space, shared_, backing_, in_memory_);
   }
 }
 

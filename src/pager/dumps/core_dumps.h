@@ -9,6 +9,7 @@
 #include "container/dumps/dump_notices.h"
 #include "pager/accounting/counters.h"
 #include "pager/dumps/core_ban.h"
+#include "pager/dumps/cores_in_memory.h"
 #include "pager/pages/backing_store.h"
 #include "pager/shared/shared_objects.h"
 
@@ -21,7 +22,8 @@ namespace spillway::pager {
 class CoreDumps {
  public:
   CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
-            BackingStore& backing, CoreBan& core_ban, const Counters& counters, bool partial_cores);
+            BackingStore& backing, MemoryBudget& budget, CoreBan& core_ban,
+            const Counters& counters, bool partial_cores);
   // Finishes with the dumps that have begun, and lifts the ban.
   ~CoreDumps();
 
@@ -36,6 +38,7 @@ class CoreDumps {
   const SpaceRegistry& spaces_;
   SharedObjects& shared_;
   BackingStore& backing_;
+  CoresInMemory in_memory_;
   CoreBan& core_ban_;
   const Counters& counters_;
   const bool partial_cores_;

@@ -56,7 +56,7 @@ LimitMonitor::LimitMonitor(const AttachPath& path, ContainerSize& size, const Ba
       poller_(path.cgroup),
       scanner_(path, std::move(engage), [this] { poller_.interrupt(); }),
       throttle_(path.cgroup, path.budget, path.tracer, path.counters, scanner_),
-      overhead_(path.budget, feedback),
+      overhead_(path.budget, path.spaces, feedback),
       kernel_caches_(path.cgroup),
       nested_cgroups_(path.cgroup.nested()),
       limit_(static_cast<int64_t>(path.budget.limit())),

@@ -143,7 +143,8 @@ uint64_t SizeMonitor::without_surplus(uint64_t in_use) {
 
 // One count can be too high, if a process exits or discards memory in the middle of it.
 Duration SizeMonitor::enforce_total(uint64_t in_use) {
-  in_use = without_surplus(in_use);
+  in_use =
+      without_surplus(in_use) + path_.budget.overhead_beyond_limit() + path_.budget.core_bytes();
   path_.counters.peak_total = std::max(path_.counters.peak_total.load(), in_use);
   const uint64_t total = size_.total();
   if (std::exchange(was_past_total_, in_use > total) && in_use > total) {

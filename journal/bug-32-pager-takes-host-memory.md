@@ -1,0 +1,21 @@
+# Bug 32: a small container took a GiB of its host, through its pager
+
+Status: fixed. Found by: an outside review of b583d3d.
+
+**How it showed.** A container of 64 MiB touched and discarded one page in each of 100,000 regions and then forked; its pager grew to
+1 GiB. Another had children dump core on a tmpfs, and so held 1 GiB of files that were charged to the pager's cgroup.
+
+**Cause.** A discard left its region's record behind for good, and each fork copied it. The kernel charges a page of tmpfs to its writer.
+
+**Fix.** When the pager is over its allowance and has grown by 4 MiB, it drops the records of regions in which nothing is mapped or
+out. What it still needs beyond the quarter of the limit that counts inside it now counts towards the total. What it writes into a
+core on tmpfs or ramfs is kept free under the limit, and counts towards the total, until the file is deleted and closed.
+
+**Cost.** A core on tmpfs to which the pager would have to add more than half the limit is emptied and marked invalid, and the log
+says so. The pager holds such a core open, so its tmpfs cannot be unmounted until a second after the file is deleted. The time that
+dropping records takes was not measured.
+
+**Not covered.** An overlay whose upper layer is on tmpfs is taken for a disk. A container without a total has no bound on its pager,
+as it has none on its pages.
+
+**Tests.** `tests/pager/test_overhead.py`, and the two of a core on tmpfs in `test_core_dumps.py`; all three fail on b583d3d.

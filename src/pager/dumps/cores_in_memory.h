@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "container/dumps/core_file.h"
+#include "pager/accounting/memory_budget.h"
+
+namespace spillway::pager {
+
+// The kernel charges what the pager writes into a core on tmpfs to the pager, and can never drop
+// it. This counts it against the container instead, for as long as the file lasts. Thread-safe.
+class CoresInMemory {
+ public:
+  explicit CoresInMemory(MemoryBudget& budget) : budget_(budget) {}
+
+  // Runs `complete`, during which the core refuses to grow by more than the container can spare.
+  Status account_for(CoreFile& core, const std::function<Status()>& complete);
+  // Frees the cores that have been deleted and closed. It does not wait for account_for().
+  void release_deleted();
+
+ private:
+  struct Core {
+    Fd file;
+    uint64_t bytes;
+  };
+
+  void release_deleted_locked();
+
+  MemoryBudget& budget_;
+  std::mutex mutex_;
+  std::list<Core> cores_;
+};
+
+}  // namespace spillway::pager
