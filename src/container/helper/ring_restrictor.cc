@@ -75,7 +75,7 @@ class RingSetup {
     }));
     entries_ = stopped.rdi;
     parameters_ = stopped.rsi;
-    return call_number(stopped) == SYS_io_uring_setup && was_interrupted(stopped);
+    return call_number(stopped) == SYS_io_uring_setup && means_interrupted(call_result(stopped));
   }
 
   // Returns the ring's descriptor in the thread's table. An error's code is for the program.

@@ -15,6 +15,16 @@ inline int call_number(const Registers& registers) {
   return static_cast<int>(registers.orig_rax);
 }
 
+inline long call_result(const Registers& registers) {
+  return static_cast<long>(registers.rax);
+}
+
+// Whether the thread is on its way out of a system call of x86-64.
+inline bool in_system_call(const Registers& registers) {
+  constexpr uint64_t kCodeSegment64 = 0x33;
+  return registers.cs == kCodeSegment64 && call_number(registers) >= 0;
+}
+
 constexpr std::array kSyscallInstruction = {std::byte{0x0f}, std::byte{0x05}};
 constexpr uint64_t kSyscallInstructionBytes = kSyscallInstruction.size();
 

@@ -106,18 +106,16 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     trace(PTRACE_SYSCALL, id);
     return true;
   }
-  if (thread.state != State::kStopping) {
-    // An interrupt left over from the last stop can stop it before the call has begun. So can a
-    // signal that it ignores, which would not have reached it had it not been traced.
-    thread.unfinished =
-        stop.kind == Stop::kTrap || (stop.kind == Stop::kSignal && ignores_signal(id, stop.signal));
-    if (Registers now{};
-        thread.state == State::kInRemainder && trace(PTRACE_GETREGS, id, 0, &now)) {
-      add_remainder(thread.original, static_cast<long>(now.rax));
-      // There may be more buffers; and if a signal ended the call, the next try will meet it.
-      thread.unfinished = static_cast<long>(now.rax) > 0 || was_interrupted(now);
-    }
-    trace(PTRACE_SETREGS, id, 0, &thread.original);
+  if (Registers now{}; thread.state == State::kInRemainder && trace(PTRACE_GETREGS, id, 0, &now)) {
+    thread.remainder->end_step(call_result(now), thread.interrupted);
+  }
+  if (thread.state == State::kEnteringRemainder || thread.state == State::kInRemainder) {
+    trace(PTRACE_SETREGS, id, 0, &thread.remainder->outcome());
+  }
+  // A signal that it ignores would not have reached it had it not been traced. Any other would have
+  // ended the call.
+  if (thread.remainder && stop.kind == Stop::kSignal && !ignores_signal(id, stop.signal)) {
+    thread.remainder->abandon();
   }
   if (stop.kind == Stop::kSignal) {
     trace(PTRACE_INTERRUPT, id);
@@ -143,6 +141,25 @@ void TracedThreads::reap_killed() const {
   }
 }
 
+// Starts the next step of the call that the thread was stopped in, if there is one.
+bool TracedThreads::carry_on(pid_t id, Thread& thread, Registers& stopped) const {
+  if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
+    thread.remainder = thread.interrupted ? Remainder::of(id, stopped) : std::nullopt;
+  }
+  if (!thread.remainder || (cut_short_ && !thread.interrupted)) {
+    return false;
+  }
+  const std::optional<Registers> step = thread.remainder->begin_step();
+  stopped = step.value_or(thread.remainder->outcome());
+  trace(PTRACE_SETREGS, id, 0, &stopped);
+  if (step) {
+    thread.state = State::kEnteringRemainder;
+    thread.interrupted = false;
+    trace(PTRACE_SYSCALL, id);
+  }
+  return step.has_value();
+}
+
 void TracedThreads::release() {
   for (auto next = threads_.begin(); next != threads_.end();) {
     auto& [id, thread] = *next;
@@ -150,12 +167,7 @@ void TracedThreads::release() {
     if (thread.state != State::kStopped || !trace(PTRACE_GETREGS, id, 0, &registers)) {
       thread.state = thread.state == State::kStopped ? State::kStopping : thread.state;  // Killed.
       ++next;
-    } else if (auto remainder = thread.interrupted || (thread.unfinished && !cut_short_)
-                                    ? remainder_of_transfer(id, registers)
-                                    : std::nullopt) {
-      thread = {.state = State::kEnteringRemainder, .interrupted = false, .original = registers};
-      trace(PTRACE_SETREGS, id, 0, &*remainder);
-      trace(PTRACE_SYSCALL, id);
+    } else if (carry_on(id, thread, registers)) {
       ++next;
     } else {
       if (restart_if_interrupted(id, registers)) {

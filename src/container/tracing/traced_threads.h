@@ -12,7 +12,7 @@
 #include "base/result.h"
 #include "container/procfs.h"
 #include "container/thread_handle.h"
-#include "container/tracing/registers.h"
+#include "container/tracing/remainder.h"
 
 namespace spillway {
 
@@ -50,12 +50,12 @@ class TracedThreads {
   struct Thread {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
-    bool unfinished = false;  // The last remainder went well, so there may be another.
-    Registers original{};     // While it runs a remainder.
+    std::optional<Remainder> remainder;
   };
 
   Status seize(pid_t id);
   bool advance(pid_t id, Thread& thread);
+  bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;
 
   pid_t process_;
   std::map<pid_t, Thread> threads_;

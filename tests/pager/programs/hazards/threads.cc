@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "hazards/hazard.h"
+#include "hazards/stops.h"
 
 namespace programs {
 namespace {
@@ -171,22 +172,6 @@ HAZARD(waits_are_not_interrupted) {
     done.post();
   });
   SYS(epoll_wait(poller, &event, 1, -1));
-}
-
-// Moving cold pages makes a pager stop every thread.
-std::jthread provoke_stops(const Pages& pages, int rest_milliseconds = 10) {
-  return std::jthread([&pages, rest_milliseconds](const std::stop_token& token) {
-    void* here = pages.at(0);
-    // Far from where the kernel puts new stacks and arenas, which a move would destroy.
-    constexpr uintptr_t kRemote = 0x3000'0000'0000;
-    for (size_t move = 0; !token.stop_requested(); ++move) {
-      void* there = reinterpret_cast<void*>(kRemote + move % 2 * pages.bytes());
-      constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
-      EXPECT(mremap(here, pages.bytes(), pages.bytes(), kFlags, there) == there, "mremap failed");
-      here = there;
-      std::this_thread::sleep_for(std::chrono::milliseconds(rest_milliseconds));
-    }
-  });
 }
 
 void write_to_a_slow_reader(const std::function<void()>& after_each_page) {

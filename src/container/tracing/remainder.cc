@@ -1,0 +1,198 @@
+#include "container/tracing/remainder.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+
+#include "container/memory/memory_view.h"
+#include "container/tracing/interrupted_call.h"
+#include "container/tracing/ptrace_calls.h"
+#include "container/tracing/seccomp_filters.h"
+#include "container/tracing/timed_wait.h"
+
+namespace spillway {
+namespace {
+
+constexpr uint64_t kRedZoneBytes = 128;
+
+// To restart a call, the kernel puts its number back where the result goes, and steps back to the
+// instruction. A thread can be stopped again just then, and the number is no count of bytes.
+bool is_about_to_restart(pid_t thread, const Registers& call) {
+  std::array<std::byte, kSyscallInstructionBytes> next{};
+  return call.rax == call.orig_rax &&
+         (!peek_memory(thread, call.rip, next) || next == kSyscallInstruction);
+}
+
+// Replaces the word at `address` with what `change` makes of it.
+bool change_word(pid_t thread, uintptr_t address, const auto& change) {
+  uint64_t word = 0;
+  return read_arguments(thread, address, std::as_writable_bytes(std::span(&word, 1))) &&
+         trace(PTRACE_POKEDATA, thread, address, change(word));
+}
+
+// On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
+// error of the next call. This takes that out.
+bool was_cut_short(pid_t thread, const Registers& call) {
+  const auto next = next_transfer(thread, call);
+  if (!next || call_number(call) != SYS_recvmmsg) {
+    return next.has_value();
+  }
+  const int error = next->file->socket_option(SO_ERROR);
+  const bool has_own_timeout = call.r8 != 0;  // Nothing tells how much of that has passed.
+  return (error == 0 || means_interrupted(-error)) && !has_own_timeout;
+}
+
+}  // namespace
+
+std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
+  if (!in_system_call(stopped) || is_about_to_restart(thread, stopped)) {
+    return std::nullopt;
+  }
+  Remainder remainder(thread, stopped);
+  // With a timeout, that is. Started again, it would end in EALREADY instead of EINPROGRESS.
+  if (call_number(stopped) == SYS_connect && call_result(stopped) == -EINTR) {
+    remainder.step_ = Step::kConnect;
+  } else if (!was_cut_short(thread, stopped)) {
+    return std::nullopt;
+  }
+  remainder.start_timeout();
+  return remainder;
+}
+
+void Remainder::start_timeout() {
+  if (const auto timeout = timeout_of(thread_, outcome_)) {
+    deadline_ = monotonic_now() + timeout->after;
+    result_at_deadline_ = timeout->result;
+  }
+}
+
+bool Remainder::belongs_to(const Registers& stopped) const {
+  const auto place = [](const Registers& at) {
+    return std::tuple(at.rip, at.rsp, at.orig_rax, at.rax);
+  };
+  return place(stopped) == place(outcome_);
+}
+
+std::optional<Registers> Remainder::begin_step() {
+  if (!over_ && deadline_ && monotonic_now() > *deadline_) {
+    over_ = true;
+    outcome_.rax = step_ == Step::kConnect ? result_at_deadline_ : outcome_.rax;
+  }
+  const std::optional<SystemCall> call = over_ ? std::nullopt : choose_step();
+  if (!call) {
+    over_ = true;
+    return std::nullopt;
+  }
+  Registers step = outcome_;
+  step.rip -= kSyscallInstructionBytes;
+  step.orig_rax = -1;
+  step.rax = call->number;
+  std::tie(step.rdi, step.rsi, step.rdx, step.r10, step.r8, step.r9) =
+      std::tuple_cat(call->arguments);
+  return step;
+}
+
+std::optional<SystemCall> Remainder::choose_step() {
+  if (step_ == Step::kConnect) {
+    return SystemCall{SYS_connect, {outcome_.rdi, outcome_.rsi, outcome_.rdx}};
+  }
+  std::optional<NextTransfer> next = next_transfer(thread_, outcome_);
+  if (!next || (next->file && file_.value_or(next->file->identity()) != next->file->identity())) {
+    return std::nullopt;
+  }
+  step_ = Step::kTransfer;
+  count_address_ = next->count_address;
+  if (!next->file) {
+    return next->call;
+  }
+  const OpenFile& file = *next->file;
+  file_ = file.identity();
+  const int number = call_number(outcome_);
+  const bool reads = next->direction == OpenFile::Direction::kRead;
+  timeout_is_per_wait_ = (!reads && file.is_unix_socket()) || number == SYS_sendfile ||
+                         number == SYS_splice || number == SYS_sendmmsg || number == SYS_recvmmsg;
+  // A call that has moved something leaves the socket's error for the next, but a step that has
+  // moved nothing would take it. So a step begins only when it can move something.
+  takes_socket_error_ = file.is_socket() && number != SYS_sendmmsg &&
+                        (number == SYS_recvmmsg || !file.is_unix_socket());
+  const auto allowed = [filters = SeccompFilters::of(thread_), this](const SystemCall& call) {
+    return !filters.forbid(call, outcome_.rip);
+  };
+  if (takes_socket_error_ && !(reads && file.bytes_to_read() > 0)) {
+    const int events = file.events();
+    const int16_t wanted = reads ? POLLIN : POLLOUT;
+    // Other errors than those of a broken connection are notices, as of MSG_ZEROCOPY.
+    if ((events & POLLHUP) != 0 || ((events & POLLERR) != 0 && number == SYS_recvmmsg)) {
+      return std::nullopt;
+    }
+    const uint64_t descriptor = number == SYS_splice ? outcome_.rdx : outcome_.rdi;
+    const auto wait = (events & wanted) == 0 && !has_waited_ && file.is_blocking()
+                          ? wait_for(descriptor, wanted)
+                          : std::nullopt;
+    if (wait && allowed(*wait)) {
+      step_ = Step::kWait;
+      return wait;
+    }
+  }
+  // A strict filter of the program's own may know only the call that it made.
+  if (!allowed(next->call) && next->call.number == SYS_sendto) {
+    next->call.number = SYS_write;
+  }
+  return allowed(next->call) ? std::optional(next->call) : std::nullopt;
+}
+
+// Its argument lies on the stack, where the frame of a signal would.
+std::optional<SystemCall> Remainder::wait_for(uint64_t descriptor, int16_t event) const {
+  const uintptr_t address =
+      round_down(outcome_.rsp - kRedZoneBytes, sizeof(pollfd)) - sizeof(pollfd);
+  const auto wanted = std::bit_cast<uint64_t>(pollfd{static_cast<int>(descriptor), event});
+  if (!change_word(thread_, address, [&](uint64_t) { return wanted; })) {
+    return std::nullopt;
+  }
+  const int64_t milliseconds =
+      deadline_ ? std::clamp<int64_t>((*deadline_ - monotonic_now()) / 1ms + 1, 0, INT_MAX) : -1;
+  return SystemCall{SYS_poll, {address, 1, static_cast<uint64_t>(milliseconds)}};
+}
+
+void Remainder::end_step(long result, bool stopped_again) {
+  // A signal that ended the step is met before the next. And a stop is often made to find memory.
+  if (means_interrupted(result) || (stopped_again && (result == -EFAULT || result == -ENOMEM))) {
+    return;
+  }
+  has_waited_ = step_ == Step::kWait;
+  if (step_ == Step::kWait) {
+    over_ = result == 0;
+  } else if (step_ == Step::kConnect) {
+    outcome_.rax = result == -EALREADY ? -EINPROGRESS : result;
+    over_ = true;
+  } else if (result > 0) {
+    add_to_count(result);
+  } else {
+    // The connection broke just as the step began. A count would now hide that for good.
+    constexpr std::array kBreaks = {ECONNRESET, ECONNABORTED, ETIMEDOUT, EHOSTUNREACH, ENETUNREACH};
+    if (takes_socket_error_ && call_number(outcome_) != SYS_recvmmsg &&
+        std::ranges::count(kBreaks, -result) > 0) {
+      outcome_.rax = result;
+    }
+    over_ = true;
+  }
+}
+
+void Remainder::add_to_count(long result) {
+  if (count_address_ == 0) {
+    outcome_.rax = std::max(call_result(outcome_), 0L) + result;
+  } else if (!change_word(thread_, count_address_,
+                          [&](uint64_t count) { return count + result; })) {
+    outcome_.rax = -EIO;  // Told too little, the program would send those bytes twice.
+    over_ = true;
+  }
+  if (timeout_is_per_wait_) {
+    start_timeout();
+  }
+}
+
+}  // namespace spillway

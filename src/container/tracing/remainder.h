@@ -1,0 +1,58 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/clock.h"
+#include "container/tracing/next_transfer.h"
+#include "container/tracing/registers.h"
+
+namespace spillway {
+
+// What is left of a system call that a stop has cut short, and that cannot simply start again. The
+// thread's tracer has it make further calls, the steps, until the program can be given what Linux
+// would have returned. Every method needs the thread stopped.
+class Remainder {
+ public:
+  static std::optional<Remainder> of(pid_t thread, const Registers& stopped);
+
+  // The thread's registers for when it leaves the call now. It has these between steps.
+  const Registers& outcome() const { return outcome_; }
+  // False if the thread has since been given something else to do.
+  bool belongs_to(const Registers& stopped) const;
+
+  // The registers with which to make the next step. Nothing if the call is over.
+  std::optional<Registers> begin_step();
+  // `stopped_again` is whether another stop has begun meanwhile. A step that was never entered
+  // needs no end.
+  void end_step(long result, bool stopped_again);
+  // Leaves the call as far as it has come, as a signal does.
+  void abandon() { over_ = true; }
+
+ private:
+  enum class Step : uint8_t { kWait, kTransfer, kConnect };
+
+  Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
+
+  void start_timeout();
+  std::optional<SystemCall> choose_step();
+  std::optional<SystemCall> wait_for(uint64_t descriptor, int16_t event) const;
+  void add_to_count(long result);
+
+  pid_t thread_;
+  Registers outcome_;
+  bool over_ = false;
+  std::optional<OpenFile::Identity> file_;
+  std::optional<Instant> deadline_;
+  long result_at_deadline_ = 0;
+
+  // Of the step under way.
+  Step step_ = Step::kTransfer;
+  uintptr_t count_address_ = 0;
+  bool timeout_is_per_wait_ = false;
+  bool takes_socket_error_ = false;
+  bool has_waited_ = false;
+};
+
+}  // namespace spillway

@@ -1,0 +1,319 @@
+// A pager's stops cut into whatever calls the other threads are in. None may end differently.
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/errqueue.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <termios.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <vector>
+
+#include "hazards/hazard.h"
+#include "hazards/stops.h"
+
+namespace programs {
+
+std::jthread provoke_stops(const Pages& pages, int rest_milliseconds) {
+  return std::jthread([&pages, rest_milliseconds](const std::stop_token& token) {
+    void* here = pages.at(0);
+    // Far from where the kernel puts new stacks and arenas, which a move would destroy.
+    constexpr uintptr_t kRemote = 0x3000'0000'0000;
+    for (size_t move = 0; !token.stop_requested(); ++move) {
+      void* there = reinterpret_cast<void*>(kRemote + move % 2 * pages.bytes());
+      constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+      EXPECT(mremap(here, pages.bytes(), pages.bytes(), kFlags, there) == there, "mremap failed");
+      here = there;
+      std::this_thread::sleep_for(std::chrono::milliseconds(rest_milliseconds));
+    }
+  });
+}
+
+namespace {
+
+using std::chrono::milliseconds;
+using Ends = std::array<int, 2>;
+
+constexpr int kSmallBuffer = 16 << 10;
+constexpr ssize_t kLong = 512 << 10;
+
+// Long enough for several stops.
+void let_stops_come() {
+  std::this_thread::sleep_for(milliseconds(150));
+}
+
+Ends unix_pair(int type) {
+  Ends ends{};
+  SYS(socketpair(AF_UNIX, type, 0, ends.data()));
+  SYS(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &kSmallBuffer, sizeof kSmallBuffer));
+  return ends;
+}
+
+// A listening socket of that family, whose backlog has room for one.
+struct Server {
+  explicit Server(int family) : socket(SYS(::socket(family, SOCK_STREAM, 0))) {
+    const sockaddr_in any{static_cast<sa_family_t>(family), 0, {htonl(INADDR_LOOPBACK)}};
+    SYS(bind(socket, reinterpret_cast<const sockaddr*>(&any),
+             family == AF_UNIX ? sizeof any.sin_family : sizeof any));
+    SYS(listen(socket, 0));
+    SYS(getsockname(socket, reinterpret_cast<sockaddr*>(&name), &size));
+  }
+  int connect(int client) const {
+    return ::connect(client, reinterpret_cast<const sockaddr*>(&name), size);
+  }
+
+  int socket;
+  sockaddr_storage name{};
+  socklen_t size = sizeof name;
+};
+
+Ends tcp_pair() {
+  const Server server(AF_INET);
+  const int client = SYS(socket(AF_INET, SOCK_STREAM, 0));
+  SYS(setsockopt(client, SOL_SOCKET, SO_SNDBUF, &kSmallBuffer, sizeof kSmallBuffer));
+  SYS(server.connect(client));
+  return {client, SYS(accept(server.socket, nullptr, nullptr))};
+}
+
+void reset_connection(int socket) {
+  const linger at_once{1, 0};
+  SYS(setsockopt(socket, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once));
+  SYS(close(socket));
+}
+
+std::vector<char> counting_bytes(size_t count) {
+  std::vector<char> bytes(count);
+  for (size_t i = 0; i < count; ++i) {
+    bytes[i] = static_cast<char>(i % 251);
+  }
+  return bytes;
+}
+
+// Reads to the end, after a pause in which the writer is stuck.
+std::vector<char> read_late(int descriptor) {
+  let_stops_come();
+  std::vector<char> all;
+  std::array<char, 4096> some{};
+  while (const ssize_t got = SYS(read(descriptor, some.data(), some.size()))) {
+    all.insert(all.end(), some.begin(), some.begin() + got);
+  }
+  return all;
+}
+
+HAZARD(a_reset_follows_a_short_transfer_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  std::vector<char> bytes(8 * kLong);
+  const auto expect_reset = [](const char* name, const std::function<ssize_t(int)>& transfer) {
+    const Ends ends = tcp_pair();
+    SYS(write(ends[1], "0123456789", 10));
+    const std::jthread peer([&] {
+      let_stops_come();
+      reset_connection(ends[1]);
+    });
+    const ssize_t first = transfer(ends[0]);
+    const ssize_t second = first > 0 ? transfer(ends[0]) : first;
+    EXPECT(second < 0 && errno == ECONNRESET, "{} gave {}, then {}", name, first, second);
+  };
+  expect_reset("recv", [&](int socket) { return recv(socket, bytes.data(), 100, MSG_WAITALL); });
+  expect_reset("write", [&](int socket) { return write(socket, bytes.data(), bytes.size()); });
+}
+
+HAZARD(a_zero_copy_send_takes_one_notification_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  const Ends ends = tcp_pair();
+  const int on = 1;
+  SYS(setsockopt(ends[0], SOL_SOCKET, SO_ZEROCOPY, &on, sizeof on));
+  const std::vector<char> bytes = counting_bytes(2 * kLong);
+  std::jthread reader([&] { EXPECT(read_late(ends[1]) == bytes, "wrong bytes arrived"); });
+  EXPECT(SYS(send(ends[0], bytes.data(), bytes.size(), MSG_ZEROCOPY)) == 2 * kLong, "it was short");
+  SYS(shutdown(ends[0], SHUT_WR));
+  reader.join();
+  for (pollfd notice{ends[0], 0}; SYS(poll(&notice, 1, 200)) > 0;) {
+    alignas(cmsghdr) std::array<char, 256> control{};
+    msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+    SYS(recvmsg(ends[0], &message, MSG_ERRQUEUE));
+    sock_extended_err sends{};
+    std::memcpy(&sends, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof sends);
+    EXPECT(sends.ee_data == 0, "one send was told of as {}", sends.ee_data + 1);
+  }
+}
+
+HAZARD(a_write_stays_with_its_file_despite_stops) {
+  const Pages pages = spilled();
+  const std::vector<char> bytes = counting_bytes(kLong);
+  const Ends connection = tcp_pair();
+  alarm(60);
+  for (const int other : {scratch_file(), SYS(open("/dev/null", O_WRONLY)), connection[0]}) {
+    Ends ends{};
+    SYS(pipe(ends.data()));
+    size_t written = 0;
+    std::jthread writer([&] { written = SYS(write(ends[1], bytes.data(), bytes.size())); });
+    pollfd begun{ends[0], POLLIN};
+    SYS(poll(&begun, 1, -1));
+    SYS(dup2(other, ends[1]));
+    SYS(munmap(spilled().at(0), pages.bytes()));
+    const size_t arrived = read_late(ends[0]).size();
+    writer.join();
+    EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
+  }
+}
+
+HAZARD(sendfile_returns_at_a_full_pipe_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages, 1);
+  std::vector<char> bytes(kLong);
+  const int file = scratch_file();
+  SYS(write(file, bytes.data(), bytes.size()));
+  const Pipe pipe;
+  alarm(30);
+  for (const auto end = std::chrono::steady_clock::now() + milliseconds(1500);
+       std::chrono::steady_clock::now() < end;) {
+    off_t offset = 0;
+    pipe.receive(bytes.data(), SYS(sendfile(pipe.writing_end(), file, &offset, kLong)));
+  }
+}
+
+HAZARD(splice_and_sendmmsg_are_whole_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  std::vector<char> bytes = counting_bytes(kLong);
+  const auto expect_whole = [&](const char* name, Ends ends, const std::function<bool(int)>& send) {
+    const std::jthread reader([&] { EXPECT(read_late(ends[1]) == bytes, "{} sent others", name); });
+    EXPECT(send(ends[0]), "{} was short", name);
+    SYS(close(ends[0]));
+  };
+  const Pipe pipe;
+  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, kLong));
+  const auto from_pipe = [&](int socket) {
+    pipe.send(bytes.data(), kLong);
+    return SYS(splice(pipe.reading_end(), nullptr, socket, nullptr, 2 * kLong, 0)) == kLong;
+  };
+  const auto in_messages = [&](unsigned count, int socket) {
+    std::vector<iovec> parts(count);
+    std::vector<mmsghdr> messages(count);
+    for (size_t i = 0; i < count; ++i) {
+      parts[i] = {&bytes[i * kLong / count], bytes.size() / count};
+      messages[i].msg_hdr = {.msg_iov = &parts[i], .msg_iovlen = 1};
+    }
+    SYS(sendmmsg(socket, messages.data(), count, 0));
+    return std::ranges::all_of(messages, [&](auto& sent) { return sent.msg_len == kLong / count; });
+  };
+  expect_whole("splice", unix_pair(SOCK_STREAM), from_pipe);
+  expect_whole("splice by TCP", tcp_pair(), from_pipe);
+  expect_whole("sendmmsg", unix_pair(SOCK_SEQPACKET), std::bind_front(in_messages, 128));
+  expect_whole("sendmmsg on a stream", unix_pair(SOCK_STREAM), std::bind_front(in_messages, 4));
+}
+
+HAZARD(receives_wait_for_all_that_they_ask_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  std::array<char, 3> got{};
+  std::array parts = {iovec{&got[0], 1}, iovec{&got[1], 1}, iovec{&got[2], 1}};
+  const auto expect_all = [&](const char* name, Ends ends, const std::function<long(int)>& get) {
+    const std::jthread sender([&] {
+      for (const char letter : {'a', 'b', 'c'}) {
+        SYS(write(ends[0], &letter, 1));
+        let_stops_come();
+      }
+    });
+    got = {};
+    const long count = SYS(get(ends[1]));
+    EXPECT(count == 3 && got == (std::array{'a', 'b', 'c'}), "{} gave {}", name, count);
+    EXPECT(recv(ends[1], got.data(), 1, MSG_DONTWAIT) < 0 && errno == EAGAIN, "errno {}", errno);
+  };
+  const auto whole_message = [&](int socket) {
+    msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    return recvmsg(socket, &message, MSG_WAITALL);
+  };
+  expect_all("recvmsg", unix_pair(SOCK_STREAM), whole_message);
+  expect_all("recvmsg by TCP", tcp_pair(), whole_message);
+  expect_all("read with SO_RCVLOWAT", unix_pair(SOCK_STREAM), [&](int socket) {
+    const int least = 3;
+    SYS(setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least));
+    return read(socket, got.data(), got.size());
+  });
+  expect_all("recvmmsg", unix_pair(SOCK_DGRAM), [&](int socket) {
+    std::array<mmsghdr, 3> messages{};
+    for (size_t i = 0; i < messages.size(); ++i) {
+      messages[i].msg_hdr = {.msg_iov = &parts[i], .msg_iovlen = 1};
+    }
+    return recvmmsg(socket, messages.data(), messages.size(), 0, nullptr);
+  });
+}
+
+HAZARD(timeouts_of_sockets_and_terminals_expire_despite_stops) {
+  constexpr milliseconds kTimeout(300);
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  std::vector<std::jthread> waits;
+  alarm(30);
+  const auto expect = [&](const char* name, long wanted, const std::function<long()>& wait) {
+    waits.emplace_back([=] {
+      const auto start = std::chrono::steady_clock::now();
+      const long result = wait();
+      EXPECT((result < 0 ? -errno : result) == wanted, "{} gave {}, errno {}", name, result, errno);
+      EXPECT(std::chrono::steady_clock::now() - start > kTimeout * 0.9, "{} ended early", name);
+    });
+  };
+  const auto timed = [](int socket) {
+    const timeval timeout{.tv_usec = 300'000};
+    SYS(setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout));
+    SYS(setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout));
+    return socket;
+  };
+  for (const int family : {AF_UNIX, AF_INET}) {
+    expect("connect", family == AF_UNIX ? -EAGAIN : -EINPROGRESS, [=] {
+      const Server server(family);
+      SYS(server.connect(SYS(socket(family, SOCK_STREAM, 0))));
+      pollfd full{server.socket, POLLIN};
+      SYS(poll(&full, 1, -1));
+      return server.connect(timed(SYS(socket(family, SOCK_STREAM, 0))));
+    });
+  }
+  expect("recvmmsg", -EAGAIN, [=] {
+    mmsghdr message{};
+    return recvmmsg(timed(unix_pair(SOCK_DGRAM)[0]), &message, 1, 0, nullptr);
+  });
+  expect("recv of more than comes", 1, [=] {
+    const Ends ends = tcp_pair();
+    SYS(write(ends[0], "", 1));
+    std::array<char, 2> bytes{};
+    return recv(timed(ends[1]), bytes.data(), bytes.size(), MSG_WAITALL);
+  });
+  expect("splice", -EAGAIN, [=] {
+    Ends ends{};
+    SYS(pipe(ends.data()));
+    return splice(timed(tcp_pair()[0]), nullptr, ends[1], nullptr, 1, 0);
+  });
+  expect("io_pgetevents", 0, [] {
+    aio_context_t context = 0;
+    SYS(syscall(SYS_io_setup, 1, &context));
+    io_event event{};
+    const timespec timeout{.tv_nsec = 300'000'000};
+    return syscall(SYS_io_pgetevents, context, 1, 1, &event, &timeout, nullptr);
+  });
+  expect("read with VTIME", 0, [] {
+    const int master = SYS(posix_openpt(O_RDWR | O_NOCTTY));
+    SYS(unlockpt(master));
+    const int terminal = SYS(open(ptsname(master), O_RDWR | O_NOCTTY));
+    termios mode{.c_cflag = CS8 | CREAD | B38400};
+    mode.c_cc[VTIME] = 3;
+    SYS(tcsetattr(terminal, TCSANOW, &mode));
+    char byte = 0;
+    return read(terminal, &byte, 1);
+  });
+}
+
+}  // namespace
+}  // namespace programs
