@@ -14,13 +14,14 @@ constexpr uint64_t kPressureStepDivisor = 4;
 
 }  // namespace
 
-Governor::Verdict Governor::assess(Instant now, const MemoryReading& memory, uint64_t lent) {
+Governor::Verdict Governor::assess(Instant now, const MemoryReading& memory, uint64_t lent,
+                                   uint64_t untouched) {
   const uint64_t headroom = settings_.headroom.value_or(memory.total / kDefaultHeadroomDivisor);
   const uint64_t comfortable = headroom + headroom / 2;
   const uint64_t available = settings_.keep_active_cache
                                  ? std::min(memory.available, memory.free + memory.inactive_cache)
                                  : memory.available;
-  uint64_t affordable = minus_or_zero(lent + available, comfortable);
+  uint64_t affordable = minus_or_zero(lent + available, comfortable + untouched);
   // A container that stalls at its own limit counts in the host's pressure too. If the host has
   // plenty free, that is all it can be, and reclaiming wouldn't help.
   const bool pressed = stalled_too_long(now, memory.stalled) && memory.free < comfortable;

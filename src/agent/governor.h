@@ -32,7 +32,8 @@ class Governor {
 
   explicit Governor(const Settings& settings) : settings_(settings) {}
 
-  Verdict assess(Instant now, const MemoryReading& memory, uint64_t lent);
+  // `untouched` is the part of `lent` that was not yet resident, before `memory` was read.
+  Verdict assess(Instant now, const MemoryReading& memory, uint64_t lent, uint64_t untouched = 0);
 
  private:
   struct Sample {

@@ -86,6 +86,7 @@ void OfferKeeper::check_memory() {
   if (reclaims_running_ != 0) {
     return;  // The readings are in flux, and the donor is keeping its offer down.
   }
+  const uint64_t untouched = donor_.untouched_bytes();
   const Result<MemoryReading> memory = read_memory(cgroup_);
   if (const bool was_blind = std::exchange(blind_, !memory); blind_) {
     if (!was_blind) {
@@ -95,7 +96,8 @@ void OfferKeeper::check_memory() {
   }
   const uint64_t lent = donor_.stats().lent_bytes;
   const uint64_t local = loans_.stats().used_bytes;
-  const Governor::Verdict verdict = governor_.assess(clock_.now(), *memory, lent + local);
+  const Governor::Verdict verdict =
+      governor_.assess(clock_.now(), *memory, lent + local, untouched);
   const uint64_t offered_locally = loans_.stats().offer_bytes;
   share_affordable(verdict.affordable);
   if (const uint64_t left = loans_.stats().offer_bytes;

@@ -125,6 +125,7 @@ void Roster::take_over(Members::iterator member, Members::iterator absent) {
   if (add_donors(member->record.enrolment.donors, absent->record.enrolment.donors)) {
     records_.save(member->key, member->record);
   }
+  member->missed_survey = absent->question == Question::kOverdue || absent->missed_survey;
   if (absent->question == Question::kAsked) {
     member->question = std::exchange(absent->question, Question::kNone);
     member->channel->send(StatsRequest{});
@@ -253,6 +254,7 @@ void Roster::start_survey() {
   }
   awaiting_this_survey_ = std::exchange(awaiting_next_survey_, {});
   for (Member& member : members_) {
+    member.missed_survey = member.question == Question::kOverdue;
     if (member.is_listed() && member.question == Question::kNone) {
       member.question = Question::kAsked;
       ++unanswered_;
@@ -284,7 +286,8 @@ void Roster::finish_survey() {
                            .name = enrolment.name,
                            .pod = enrolment.pod,
                            .protection = enrolment.protection.to_string(),
-                           .responsive = member.channel && member.question == Question::kNone,
+                           .responsive = member.channel && member.question == Question::kNone &&
+                                         !member.missed_survey,
                            .volume = member.stats,
                            .loan = member.loan});
       // Nobody knows then whether its copies are still there, nor even how many pages it has.

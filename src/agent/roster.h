@@ -51,6 +51,7 @@ class Roster {
     VolumeStats stats;
     LocalLoan loan;
     Question question = Question::kNone;
+    bool missed_survey = false;  // It was not asked this time, so whatever it says may be old.
     uint64_t repair_share = 0;
 
     bool is_listed() const { return record.enrolled || !channel; }

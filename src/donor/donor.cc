@@ -73,6 +73,10 @@ class LeasingDonor final : public Donor, private Session::Host {
 
   void drain() override { reclaimer_.drain(); }
 
+  uint64_t untouched_bytes() const override {
+    return std::min(ledger_.env().memory.untouched_bytes(), ledger_.stats().lent_bytes);
+  }
+
   DonorStats stats() const override {
     DonorStats stats = ledger_.stats();
     stats.offer_bytes = ledger_.options().offer;

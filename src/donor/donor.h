@@ -35,6 +35,8 @@ class Donor {
   // protection. It has no deadline: it is over when nothing is lent or parked.
   virtual void drain() = 0;
 
+  // The part of what is lent that the system still counts as available.
+  virtual uint64_t untouched_bytes() const = 0;
   virtual DonorStats stats() const = 0;
   virtual std::vector<TenantStats> tenants() const = 0;
 };

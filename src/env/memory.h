@@ -23,6 +23,9 @@ class Memory {
 
   virtual Result<std::unique_ptr<MemorySlab>> allocate(uint64_t size) = 0;
 
+  // Of the slabs that exist, how much the system has yet to be asked for.
+  virtual uint64_t untouched_bytes() const { return 0; }
+
   // Calls `done`, later, once the system has the memory of every slab destroyed so far.
   virtual void after_returns(std::function<void()> done) = 0;
 };

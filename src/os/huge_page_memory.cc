@@ -17,6 +17,7 @@ class HugePageMemory::Slab final : public MemorySlab {
  public:
   Slab(HugePageMemory& memory, Worker& worker, MutableBytes space)
       : memory_(memory), worker_(worker), space_(space) {
+    memory_.untouched_ += space_.size();
     memory_.populate(worker_, space_, alive_);
   }
   ~Slab() override {
@@ -84,12 +85,13 @@ Result<MutableBytes> HugePageMemory::take_space(uint64_t size) {
 // One huge page at a time, so that a return never waits long, and all new slabs advance together.
 void HugePageMemory::populate(Worker& worker, MutableBytes rest, std::weak_ptr<void> while_alive) {
   worker.add_chore([this, &worker, rest, while_alive = std::move(while_alive)] {
-    if (while_alive.expired()) {
-      return;
-    }
     const size_t step = std::min<size_t>(rest.size(), kHugePageSize);
-    if (::madvise(rest.data(), step, MADV_POPULATE_WRITE) == 0 && step < rest.size()) {
+    if (!while_alive.expired() && ::madvise(rest.data(), step, MADV_POPULATE_WRITE) == 0 &&
+        step < rest.size()) {
+      untouched_ -= step;
       populate(worker, rest.subspan(step), while_alive);
+    } else {
+      untouched_ -= rest.size();
     }
   });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -25,6 +26,7 @@ class HugePageMemory final : public Memory {
 
   Result<std::unique_ptr<MemorySlab>> allocate(uint64_t size) override;
   void after_returns(std::function<void()> done) override;
+  uint64_t untouched_bytes() const override { return untouched_; }
 
  private:
   static constexpr const char* kWorkerName = "slab-memory";
@@ -43,6 +45,7 @@ class HugePageMemory final : public Memory {
   std::vector<std::unique_ptr<std::byte, Unmap>> arenas_;
   std::mutex mutex_;
   std::map<uint64_t, std::vector<std::byte*>> free_;  // By size. Guarded by mutex_.
+  std::atomic<uint64_t> untouched_ = 0;
   size_t slabs_ever_made_ = 0;
   std::array<Worker, 4> workers_{Worker(kWorkerName), Worker(kWorkerName), Worker(kWorkerName),
                                  Worker(kWorkerName)};

@@ -13,6 +13,7 @@ from bench.device import library
 from harness import MIB, process, spillway, wait_until
 from harness.cgroup import Cgroup
 from harness.checks import assert_same, needs_root
+from harness.load import Load
 
 
 def read_while_steady(lent_bytes, read):
@@ -134,6 +135,23 @@ def test_a_donor_makes_way_for_a_local_job_and_offers_again(cleanup, start_clust
     assert (job.returncode, cgroup.oom_kills()) == (0, 0)
     wait_until(lambda: donor.lent_bytes() >= device.size, "the donor lends again")
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_herd_is_lent_no_more_than_the_host_has(cleanup, start_cluster):
+    limit = 1024 * MIB
+    cgroup = cleanup.enter_context(Cgroup.create(limit))
+    cluster = start_cluster(hosts=2, lend="4G", slab="32M")
+    donor = cluster[1]
+    donor.configure(watch_cgroup=str(cgroup.path))
+    # On one core, it grants leases much faster than it takes their memory from the system.
+    donor.restart(cgroup.wrap(["taskset", "-c", str(min(os.sched_getaffinity(0)))]))
+    with Load([cluster[0]] * 64, MIB, processes=2, rate=2) as load:
+        load.fill()
+        for _ in range(40):
+            assert donor.status()["offer_bytes"] < limit
+            time.sleep(0.05)
+    assert donor.status()["reclaims"] == cgroup.oom_kills() == 0
 
 
 def test_memory_pressure_makes_a_donor_reclaim(cluster, start_device):

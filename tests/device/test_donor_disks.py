@@ -33,15 +33,16 @@ def wait_until_whole(cluster, device):
 
 
 @pytest.mark.threaded
-@pytest.mark.parametrize("slab", ["4M", "1M"])
-def test_every_holder_may_be_killed_and_restarted_at_once(cluster, start_device, slab):
+@pytest.mark.parametrize("changed", [None, "slab", "rack", "host"])
+def test_every_holder_may_be_killed_and_restarted_at_once(cluster, start_device, changed):
     device = start_device(cluster[0], SIZE)
     device.fill()
     data = device.fill()
     for host in cluster[1:]:
         host.kill()
     for host in cluster[1:]:
-        host.configure(slab=slab)
+        if changed:
+            host.configure(**{changed: "1M" if changed == "slab" else f"once-{host}"})
         host.restart(keep_slabs=True)
     assert_same(device.read(), data)
     wait_until_whole(cluster, device)

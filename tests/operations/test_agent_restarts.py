@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import threading
 import time
 
 import pytest
@@ -71,6 +72,24 @@ def test_a_paused_borrower_counts_as_degraded_until_it_returns(cleanup, cluster,
     wait_until(lambda: device.status()["degraded_bytes"] == 0, "it is whole")
     assert len(cluster[0].status()["borrowers"]) == 1
     assert_same(device.read(), data)
+
+
+def test_a_borrower_that_returns_during_a_status_is_not_shown_as_whole(cleanup, cluster,
+                                                                       start_device):
+    device, other = start_device(cluster[0], SIZE), start_device(cluster[0], MIB)
+    device.fill()
+    assert device.status()["degraded_bytes"] == 0
+    for each in (device, other):
+        cleanup.callback(each.process.send_signal, signal.SIGCONT)
+    device.process.send_signal(signal.SIGSTOP)
+    cluster[0].restart()
+    cluster[1].pause()
+    cleanup.callback(cluster[1].resume)
+    other.process.send_signal(signal.SIGSTOP)  # It keeps the status waiting.
+    threading.Timer(0.2, device.process.send_signal, [signal.SIGCONT]).start()
+    [entry] = [each for each in cluster[0].status()["borrowers"]
+               if each["pid"] == device.process.pid]
+    assert entry["degraded_bytes"] > 0
 
 
 @pytest.mark.parametrize("donors_found", ["before", "meanwhile"])

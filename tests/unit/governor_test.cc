@@ -30,6 +30,12 @@ class GovernorTest : public testing::Test {
   int reclaims_ = 0;
 };
 
+TEST(Governor, DoesNotOfferAgainWhatIsLentButNotYetResident) {
+  Governor governor({.headroom = 100});
+  const MemoryReading memory{.total = 1000, .free = 700, .available = 700};
+  EXPECT_EQ(governor.assess(Instant{1h}, memory, 800, 500).affordable, 850U);
+}
+
 TEST(Governor, CanCountActivePageCacheAsUsed) {
   const auto affordable = [](bool keep_active_cache) {
     Governor governor({.headroom = 100, .keep_active_cache = keep_active_cache});
