@@ -71,7 +71,7 @@ Status Session::on_greeting(Bytes greeting) {
   if (claim.role == Role::kOwner) {
     tenant.origin = tenant.slabs.empty() ? peer().ip : tenant.origin;
     superseded = std::exchange(tenant.owner, this);
-    tenant.host = claim.host.escaped();
+    tenant.host = claim.name.host_part().escaped();
     tenant.epoch = claim.epoch;
     tenant.silence = {};
   }

@@ -37,8 +37,7 @@ struct Claim {
   // An owner's session ends any with a lower epoch, and so fences that one's late writes.
   uint32_t epoch = 0;
   Role role = Role::kOwner;
-  Name name;
-  Name host;  // The borrower's, so that whoever watches the donors can find it.
+  Name name;  // See Name::of_volume().
 };
 
 // The same in every version, so that a mismatch can be told from noise.

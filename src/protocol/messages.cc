@@ -10,6 +10,17 @@ Name Name::from(std::string_view source) {
   return name;
 }
 
+Name Name::of_volume(std::string_view volume, std::string_view host) {
+  host = host.substr(0, sizeof(Name) / 2);
+  volume = volume.substr(0, std::min(volume.find('\0'), sizeof(Name) - host.size() - 1));
+  return from(std::string(volume) + '\0' + std::string(host));
+}
+
+Name Name::host_part() const {
+  const auto zero = std::ranges::find(text, '\0');
+  return zero == text.end() ? Name() : from({zero + 1, text.end()});
+}
+
 std::string Name::printable() const {
   std::string result(text.begin(), std::ranges::find(text, '\0'));
   std::ranges::replace_if(

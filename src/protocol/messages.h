@@ -84,6 +84,10 @@ struct Name {
   std::array<char, 128> text{};
 
   static Name from(std::string_view source);
+  // A volume's name, a zero, and the name of its host, by which whoever watches the donors finds
+  // it. The host gets up to half of the room.
+  static Name of_volume(std::string_view volume, std::string_view host);
+  Name host_part() const;
   // Anything that could upset a terminal or a log becomes '?'.
   std::string printable() const;
   // As harmless, but different names stay different. Hosts and racks are told apart by this.

@@ -64,7 +64,7 @@ std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
   const std::vector<const Sight*> all = sights();
   std::set<std::string> seen;
   for (const Sight* sight : all) {
-    seen.insert(Name::from(sight->name).escaped());
+    seen.insert(Name::of_volume("", sight->name).host_part().escaped());
   }
   std::vector<BorrowingHost> unseen;
   for (const Sight* sight : all) {

@@ -30,7 +30,7 @@ constexpr unsigned kTurnedAwayOnPurpose = 2;
 
 void DonorLink::connect() {
   const Claim claim{token_for(context_.credential, address_), context_.new_epoch(), Role::kOwner,
-                    Name::from(context_.options.name), Name::from(context_.options.site.host)};
+                    Name::of_volume(context_.options.name, context_.options.site.host)};
   Call::Caller& caller = *this;
   call_ =
       std::make_unique<Call>(context_.env.network.connect(address_),

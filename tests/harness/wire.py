@@ -18,7 +18,7 @@ DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB = range(4)
 OWNER = 1
 
 HEADER = struct.Struct("<BBHIIII")
-CLAIM = struct.Struct("<32sII128s128s")
+CLAIM = struct.Struct("<32sII128s")
 EXTENT = struct.Struct("<II")
 
 Frame = namedtuple("Frame", "kind outcome request slab body payload")
@@ -100,7 +100,7 @@ class Caller(Line):
         root = derive(secret, "connection", challenge, nonce)
         key = X25519PrivateKey.generate()
         session = session_secret(root, key, challenge[28:])
-        claim = CLAIM.pack(token or public_half(key), 2**31, OWNER, b"\x1b[2Jenemy", b"enemy")
+        claim = CLAIM.pack(token or public_half(key), 2**31, OWNER, b"\x1b[2Jenemy")
         proofs = b"".join(derive(each, "proof", claim)[:16] for each in (root, session))
         self.socket.sendall(nonce + claim + proofs)
         self.secure(session, "borrower", "donor")

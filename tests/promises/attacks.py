@@ -66,7 +66,7 @@ def stranger(rig):
     rig.log("fault", kind="a stranger")
     callers = [socket.create_connection((donor.ip, 7460)) for _ in range(600)]
     for caller in callers[:200]:
-        caller.sendall(rig.random.randbytes(rig.random.choice([1, 216, 344, 5000])))
+        caller.sendall(rig.random.randbytes(rig.random.choice([1, 216, 5000])))
     floods = [rig.spawn("floods", sys.executable, "-c", SCRAPE, donor.ip) for _ in range(3)]
     newcomer = Device(rig, 4 * M).do("fill")
     rig.saw("X1", "the besieged donor lends", donor in rig.holders(newcomer), "==", True)
