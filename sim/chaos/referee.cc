@@ -176,6 +176,12 @@ uint64_t Referee::held_for(const Resident& container) const {
   return held;
 }
 
+bool Referee::are_all_leases_held() const {
+  return std::ranges::all_of(cluster_.containers(), [this](const Resident& one) {
+    return !one.is_running() || held_for(one) >= one.volume().stats().leased_bytes;
+  });
+}
+
 bool Referee::leases_agree() const {
   return std::ranges::all_of(cluster_.containers(), [this](const Resident& one) {
     return !one.is_running() || held_for(one) == one.volume().stats().leased_bytes;

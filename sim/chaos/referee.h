@@ -45,6 +45,8 @@ class Referee {
   // What must hold once the cluster has been calm for a while: donors hold what volumes lease.
   void check_accounts();
   bool leases_agree() const;
+  // A lease that is on its way counts as one that is not held.
+  bool are_all_leases_held() const;
   void demand(bool holds, std::string_view promise, std::string_view complaint);
 
   const std::optional<std::string>& violation() const { return violation_; }

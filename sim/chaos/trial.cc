@@ -131,6 +131,9 @@ class Trial {
     const auto is_whole = [](const Resident& one) { return stats_of(one).degraded_bytes == 0; };
     referee_.demand(wait_for_all(is_whole, healed + kRecoveryTime - world_.now()), "P6",
                     "protection is not whole 30 s after the faults ended");
+    referee_.demand(
+        world_.run_until([this] { return referee_.are_all_leases_held(); }, kTimeInFlight), "P1",
+        "a container counts on a slab that no donor has");
     referee_.note_recovered();
   }
 
