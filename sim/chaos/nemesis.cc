@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/handshake.h"
+
 namespace spillway::sim {
 namespace {
 
@@ -65,11 +67,17 @@ void Nemesis::destroy(Host& host, bool by_power) {
 
 // Its slabs get flipped bits, one another's pages, or (a little later) what they hold now.
 void Nemesis::spoil(Host& host) {
+  if (!host.donor) {
+    return;
+  }
   spdlog::info("FAULT host{} lies", host.index);
   referee_.note_lying(host);
   auto& slabs = host.machine.memory().slabs();
   if (random_.chance(0.5)) {
-    world_.after(random_.between(0s, 20ms), [&slabs, old = slabs] {
+    world_.after(random_.between(0s, 20ms), [this, &host, &slabs, old = slabs] {
+      if (host.donor) {
+        referee_.note_lying(host);
+      }
       std::copy_n(old.begin(), std::min(old.size(), slabs.size()), slabs.begin());
     });
     return;
@@ -92,10 +100,15 @@ void Nemesis::choose_repertoire() {
                                          &Nemesis::partition,
                                          &Nemesis::reset_connections,
                                          &Nemesis::reset_connections,
+                                         &Nemesis::keep_resetting,
+                                         &Nemesis::reject,
+                                         &Nemesis::flip_bits,
+                                         &Nemesis::stall_briefly,
                                          &Nemesis::slow_down,
                                          &Nemesis::reclaim,
                                          &Nemesis::reclaim,
                                          &Nemesis::reclaim_together,
+                                         &Nemesis::corner_a_donor,
                                          &Nemesis::change_offer,
                                          &Nemesis::drain,
                                          &Nemesis::break_donor_disks,
@@ -114,8 +127,12 @@ void Nemesis::heal() {
   referee_.note_healed();
   world_.heal_cuts();
   slowness_.clear();
+  flip_chances_.clear();
+  hangs_up_ = nullptr;
+  ++heals_;
   for (Host& host : cluster_.hosts()) {
     mend(host.machine.disk());
+    host.machine.set_rejecting(false);
     host.machine.resume();
     if (!host.donor) {
       cluster_.start_agent(host);
@@ -123,6 +140,7 @@ void Nemesis::heal() {
     for (Resident* container : std::vector(host.residents)) {
       mend(container->machine().disk());
       container->machine().set_isolated(false);
+      container->machine().set_rejecting(false);
       container->machine().resume();
     }
   }
@@ -188,10 +206,72 @@ void Nemesis::cut(Resident& container, Host& host, bool outbound, bool inbound) 
 }
 
 void Nemesis::reset_connections() {
-  Resident* const container = random_.chance(0.5) ? running_container() : nullptr;
-  Machine& machine = container != nullptr ? container->machine() : cluster_.random_host().machine;
+  Machine& machine = random_machine();
   spdlog::info("FAULT connections of {} are reset", machine.address(0).to_string());
   machine.reset_connections();
+}
+
+void Nemesis::keep_resetting() {
+  Machine& machine = random_machine();
+  const Duration interval = random_.between(10ms, random_.chance(0.5) ? 100ms : 1500ms);
+  spdlog::info("FAULT connections of {} are reset every {} ms", machine.address(0).to_string(),
+               interval / 1ms);
+  reset_again(machine, interval);
+}
+
+void Nemesis::reset_again(Machine& machine, Duration interval) {
+  machine.reset_connections();
+  world_.after(interval, [this, &machine, interval, heals = heals_] {
+    if (heals == heals_) {
+      reset_again(machine, interval);
+    }
+  });
+}
+
+void Nemesis::reject() {
+  Machine& machine = random_machine();
+  spdlog::info("FAULT the firewall of {} rejects", machine.address(0).to_string());
+  machine.set_rejecting(true);
+  if (random_.chance(0.5)) {
+    world_.after(random_.between(0s, 500ms), [&machine] { machine.set_rejecting(false); });
+  }
+}
+
+void Nemesis::flip_bits() {
+  const Machine& machine = random_machine();
+  spdlog::info("FAULT the link of {} flips bits", machine.address(0).to_string());
+  flip_chances_[&machine] = random_.chance(0.5) ? 0.01 : 0.3;
+}
+
+void Nemesis::break_link() {
+  const Host& host = cluster_.random_host();
+  spdlog::info("FAULT host{} hangs up on every request", host.index);
+  hangs_up_ = &host.machine;
+}
+
+void Nemesis::tamper(const Machine& from, const Machine& to, MutableBytes bytes) {
+  if (&to == hangs_up_ && bytes.size() != sizeof(Hello)) {
+    bytes[std::min(sizeof(Header), bytes.size() - 1)] ^= std::byte{1};
+  }
+  for (const Machine* end : {&from, &to}) {
+    if (const auto found = flip_chances_.find(end);
+        found != flip_chances_.end() && random_.chance(found->second)) {
+      bytes[random_.below(bytes.size())] ^= std::byte{1};
+    }
+  }
+}
+
+// Too short for the donor to be taken for silent, and long enough for it to be gone round.
+void Nemesis::stall_briefly() {
+  if (Host* host = awake_donor()) {
+    spdlog::info("FAULT host{} stalls", host->index);
+    referee_.note_frozen(*host);
+    host->machine.pause();
+    world_.after(random_.between(0s, 1s), [this, host] {
+      referee_.note_thawed(*host);
+      host->machine.resume();
+    });
+  }
 }
 
 void Nemesis::slow_down() {
@@ -212,6 +292,19 @@ void Nemesis::reclaim_together() {
     if (host.donor && !host.machine.is_paused() && random_.chance(share)) {
       reclaim_from(host);
     }
+  }
+}
+
+// It reclaims with no help from its disk, or from one of its borrowers.
+void Nemesis::corner_a_donor() {
+  if (Host* host = awake_donor()) {
+    spdlog::info("FAULT the disk of host{} hangs", host->index);
+    if (host->options.write_behind) {
+      referee_.note_trouble(*host);
+    }
+    host->machine.disk().set_hung(true);
+    pause_container();
+    reclaim_from(*host);
   }
 }
 
@@ -238,7 +331,9 @@ void Nemesis::break_donor_disks() {
   for (Host& host : cluster_.hosts()) {
     if (random_.chance(0.4)) {
       spdlog::info("FAULT the disk of host{} fills, fails or hangs", host.index);
-      referee_.note_trouble(host);
+      if (host.options.write_behind) {
+        referee_.note_trouble(host);
+      }
       random_.chance(0.3) ? host.machine.disk().set_hung(true) : break_disk(host.machine.disk());
     }
   }
@@ -246,9 +341,9 @@ void Nemesis::break_donor_disks() {
 
 void Nemesis::break_container_disk() {
   if (Resident* container = running_container()) {
-    spdlog::info("FAULT the disk of {} fills or fails", container->name());
-    referee_.note_disk_trouble(*container);
-    break_disk(container->machine().disk());
+    spdlog::info("FAULT the disk of {} fills, fails or hangs", container->name());
+    SimulatedDisk& disk = container->machine().disk();
+    random_.chance(0.3) ? disk.set_hung(true) : break_disk(disk);
   }
 }
 
@@ -271,6 +366,11 @@ void Nemesis::end_container() {
 Host* Nemesis::awake_donor() {
   Host& host = cluster_.random_host();
   return host.donor && !host.machine.is_paused() ? &host : nullptr;
+}
+
+Machine& Nemesis::random_machine() {
+  Resident* const container = random_.chance(0.5) ? running_container() : nullptr;
+  return container != nullptr ? container->machine() : cluster_.random_host().machine;
 }
 
 Resident* Nemesis::running_container() {

@@ -17,6 +17,10 @@ class Nemesis {
   void disturb();
   // Ends every fault, and restarts every agent.
   void heal();
+  // Has one donor welcome its callers and hang up on them, until the next heal().
+  void break_link();
+  // Must see everything that is sent.
+  void tamper(const Machine& from, const Machine& to, MutableBytes bytes);
 
  private:
   void destroy(Host& host, bool by_power);
@@ -29,9 +33,15 @@ class Nemesis {
   void cut_one_way();
   void partition();
   void reset_connections();
+  void keep_resetting();
+  void reset_again(Machine& machine, Duration interval);
+  void reject();
+  void flip_bits();
+  void stall_briefly();
   void slow_down();
   void reclaim();
   void reclaim_together();
+  void corner_a_donor();
   void change_offer();
   void drain();
   void break_donor_disks();
@@ -40,6 +50,7 @@ class Nemesis {
 
   Host* awake_donor();
   Resident* running_container();
+  Machine& random_machine();
   void reclaim_from(Host& host);
   void cut(Resident& container, Host& host, bool outbound, bool inbound);
   void break_disk(SimulatedDisk& disk);
@@ -51,6 +62,9 @@ class Nemesis {
   uint64_t slab_size_;
   std::vector<void (Nemesis::*)()> repertoire_;
   std::map<const Host*, Duration> slowness_;
+  std::map<const Machine*, double> flip_chances_;  // For each send, to or from it.
+  const Machine* hangs_up_ = nullptr;
+  unsigned heals_ = 0;
 };
 
 }  // namespace spillway::sim

@@ -27,7 +27,11 @@ void Referee::note_destroyed(const Host& host) {
 }
 
 void Referee::note_lying(const Host& host) {
-  anyone_has_lied_ = true;
+  for (const Resident& container : cluster_.containers()) {
+    if (holdings_of(host.donor->tenants(), container).lent_bytes > 0) {
+      lied_to_.insert(&container);
+    }
+  }
   lying_.insert(&host);
   harmed_.insert(&host);
   excuse_the_unprotected();
@@ -47,18 +51,15 @@ void Referee::note_healed() {
 
 void Referee::note_recovered() {
   check();
+  for (const Resident* container : cluster_.running()) {
+    check_copies(*container);
+  }
   harmed_ = lying_;
   excused_.clear();
   excuse_the_unprotected();
 }
 
-// A reclaim uses up a spare copy but never the last, so by itself it excuses no loss. Unless a
-// donor lies: the copy that is left may then be a bad one.
 void Referee::reclaim(Host& host, uint64_t bytes) {
-  harmed_.insert(&host);
-  if (!lying_.empty()) {
-    excuse_the_unprotected();
-  }
   const uint64_t used = host.machine.memory().used();
   const auto entry = reclaims_.insert(reclaims_.end(), {host, now(), minus_or_zero(used, bytes)});
   host.donor->reclaim(bytes, [this, entry](const ReclaimReport& report) {
@@ -100,7 +101,7 @@ bool Referee::survives_harm(const Resident& container) const {
     }
   }
   return hosts <= container.protection().spare ||
-         (racks.size() == 1 && has_enough_racks(container) && !cornered_.contains(&container));
+         (racks.size() == 1 && has_enough_racks(container));
 }
 
 bool Referee::has_enough_racks(const Resident& container) const {
@@ -114,7 +115,7 @@ bool Referee::has_enough_racks(const Resident& container) const {
 }
 
 bool Referee::may_lose_pages(const Resident& container) const {
-  return excused_.contains(&container) || impatient_.contains(&container);
+  return excused_.contains(&container);
 }
 
 void Referee::check() {
@@ -124,6 +125,7 @@ void Referee::check() {
     // that writes behind.
     if (SimulatedDisk& disk = reclaim.host.machine.disk();
         reclaim.host.options.write_behind && (disk.writes_fail || disk.is_hung())) {
+      harmed_.insert(&reclaim.host);
       excuse_the_unprotected();
     }
   }
@@ -147,10 +149,40 @@ void Referee::check_pages(const Resident& container) {
   if (container.is_running()) {
     // These notice at once what a read might never come to, before it is overwritten.
     const VolumeStats stats = container.volume().stats();
-    demand(stats.lost_bytes == 0 || may_lose_pages(container), "P1",
+    const bool may_be_overdue = record.overdue_pages > 0 && stats.degraded_bytes > 0;
+    demand(stats.lost_bytes == 0 || may_lose_pages(container) || may_be_overdue, "P1",
            container.name() + " has pages with too few copies left");
-    demand(stats.pages_damaged == 0 || anyone_has_lied_, "P1",
+    demand(stats.pages_damaged == 0 || was_lied_to(container), "P1",
            container.name() + " counted on a copy that an honest donor does not have");
+    if (has_enough_racks(container)) {
+      check_racks(container);
+    }
+  }
+}
+
+void Referee::check_racks(const Resident& container) {
+  for (const StripePlacement& stripe : container.volume().placement()) {
+    std::map<size_t, unsigned> members;
+    for (const Address& donor : stripe.donors) {
+      if (++members[cluster_.host_at(donor).rack] > stripe.shape.spare && stripe.stored_bytes > 0) {
+        demand(false, "P1", container.name() + " has pages that one rack's loss would take");
+      }
+    }
+  }
+}
+
+// Of a container that says that it is whole.
+void Referee::check_copies(const Resident& container) {
+  std::map<Address, uint64_t> counted_on;
+  for (const StripePlacement& stripe : container.volume().placement()) {
+    for (const Address& donor : stripe.donors) {
+      counted_on[donor] += stripe.stored_bytes > 0 ? container.host.options.slab_size : 0;
+    }
+  }
+  for (const auto& [donor, bytes] : counted_on) {
+    const TenantStats here = holdings_of(cluster_.host_at(donor).donor->tenants(), container);
+    demand(here.lent_bytes + here.parked_bytes >= bytes, "P1",
+           container.name() + " counts on a slab that its donor does not have");
   }
 }
 
@@ -205,9 +237,8 @@ void Referee::check_accounts() {
     if (container.is_running()) {
       demand(held_for(container) == container.volume().stats().leased_bytes, "P5",
              container.name() + " and its donors disagree on what it has leased");
-    } else if (container.announced_at != Instant::max()) {
-      demand(held_for(container) == 0, "P5",
-             container.name() + " has slabs after its release message");
+    } else {
+      demand(held_for(container) == 0, "P5", container.name() + " has slabs although it is dead");
     }
   }
 }

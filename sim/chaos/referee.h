@@ -19,14 +19,12 @@ class Referee {
   void note_destroyed(const Host& host);
   // The donor holds wrong bytes, which nobody may notice until they are read.
   void note_lying(const Host& host);
-  // From now on the host is frozen, unreachable or has a bad disk, until note_healed().
+  // From now on the host is frozen, unreachable or cannot park, until note_healed().
   void note_trouble(const Host& host) { hosts_[host.index].calm_since = Instant::max(); }
   void note_frozen(const Host& host) { hosts_[host.index].thawed_at = Instant::max(); }
+  void note_thawed(const Host& host) { hosts_[host.index].thawed_at = now(); }
   void note_paused(const Resident& container);
-  // Its pages may from now on lie in one rack, for want of anywhere else.
-  void note_disk_trouble(const Resident& container) { cornered_.insert(&container); }
-  // No loss is held against this container, whose deadlines are shorter than the faults.
-  void note_impatient(const Resident& container) { impatient_.insert(&container); }
+  void note_launched() { excuse_the_unprotected(); }
   void note_healed();
   // Every volume is whole again, so earlier faults no longer count.
   void note_recovered();
@@ -38,7 +36,8 @@ class Referee {
   bool may_lose_pages(const Resident& container) const;
   // Whether the other hosts' racks are enough for no rack to hold more than it can spare.
   bool has_enough_racks(const Resident& container) const;
-  bool anyone_has_lied() const { return anyone_has_lied_; }
+  // Whether a donor has spoilt slabs while it had some of this container's.
+  bool was_lied_to(const Resident& container) const { return lied_to_.contains(&container); }
 
   // What must hold at every moment.
   void check();
@@ -66,6 +65,8 @@ class Referee {
   void finish(const Reclaim& reclaim, const ReclaimReport& report);
   void check_deadline(const Reclaim& reclaim);
   void check_pages(const Resident& container);
+  void check_racks(const Resident& container);
+  void check_copies(const Resident& container);
   void check_leases(const Host& host);
   void excuse_the_unprotected();
   uint64_t held_for(const Resident& container) const;
@@ -77,12 +78,10 @@ class Referee {
   std::list<Reclaim> reclaims_;
   ReclaimReport reclaimed_;
 
-  std::set<const Host*> harmed_;  // Destroyed, lying or reclaiming, since the last recovery.
+  std::set<const Host*> harmed_;  // The losses since the last recovery.
   std::set<const Host*> lying_;
-  bool anyone_has_lied_ = false;
+  std::set<const Resident*> lied_to_;
   std::set<const Resident*> excused_;
-  std::set<const Resident*> impatient_;
-  std::set<const Resident*> cornered_;
   std::map<const Resident*, uint64_t> forgiven_pages_;
   std::map<const Resident*, Instant> paused_at_;
   std::optional<std::string> violation_;

@@ -38,7 +38,10 @@ class Trial {
     world_.conditions.short_transfers = one_of(random_, {0.0, 0.0, 0.3});
     world_.conditions.window = one_of(random_, {2 * kKiB, kMiB, kMiB});
     world_.conditions.jitter = one_of<Duration>(random_, {5us, 20us, 200us, 3ms});
-    world_.wiretap = [this](const Machine&, const Machine&, Bytes bytes) { fingerprint(bytes); };
+    world_.wiretap = [this](const Machine& from, const Machine& to, MutableBytes bytes) {
+      nemesis_.tamper(from, to, bytes);
+      fingerprint(bytes);
+    };
     for (Host& host : cluster_.hosts()) {
       host.machine.disk().latency = one_of<Duration>(random_, {100us, 100us, 5ms});
       host.machine.disk().rate = disk_rate_;
@@ -53,6 +56,7 @@ class Trial {
     }
     if (!referee_.violation()) {
       demand_return_from_disk();
+      demand_repair_around_a_broken_link();
       wind_down();
     }
     return {referee_.violation(), fingerprint_, count()};
@@ -73,20 +77,7 @@ class Trial {
 
   void populate() {
     for (size_t count = running().size(); count < containers_wanted_; ++count) {
-      VolumeOptions options{
-          .protection = *Protection::parse(one_of(random_, {"2", "2", "3", "4+2", "4+2", "2+1"})),
-          .page_size = page_size_};
-      // Slow enough, at times, for faults to strike in the middle of a repair.
-      options.repair_rate = one_of(random_, {options.repair_rate, 8 * slab_pages_ * page_size_});
-      const bool impatient = random_.chance(0.05);
-      options.read_deadline = impatient ? kShortDeadline : options.read_deadline;
-      Resident& container =
-          cluster_.launch(cluster_.random_host(), options, kSlabsOfPages * slab_pages_);
-      spdlog::info("{} starts on host{} with protection {}", container.name(), container.host.index,
-                   options.protection.to_string());
-      if (impatient) {
-        referee_.note_impatient(container);
-      }
+      launch(cluster_.random_host());
     }
     for (Resident* container : running()) {
       if (random_.chance(0.5)) {
@@ -96,14 +87,42 @@ class Trial {
     work_for(random_.between(1ms, 1s));
   }
 
-  // Destruction mostly comes first, because after a reclaim it is often beyond the fault model.
+  void launch(Host& host) {
+    VolumeOptions options{
+        .protection = *Protection::parse(one_of(random_, {"2", "2", "3", "4+2", "4+2", "2+1"})),
+        .page_size = page_size_};
+    // Slow enough, at times, for faults to strike in the middle of a repair.
+    options.repair_rate = one_of(random_, {options.repair_rate, 8 * slab_pages_ * page_size_});
+    options.read_deadline = random_.chance(0.05) ? kShortDeadline : options.read_deadline;
+    options.candidates = random_.chance(0.5) ? hosts_without_racks() : nullptr;
+    Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_);
+    spdlog::info("{} starts on host{} with protection {}", container.name(), host.index,
+                 options.protection.to_string());
+    referee_.note_launched();
+  }
+
+  Candidates hosts_without_racks() {
+    auto list = std::make_shared<std::vector<Candidate>>();
+    for (const Host& host : cluster_.hosts()) {
+      list->push_back({host.options.listen, ""});
+    }
+    return list;
+  }
+
   void strike() {
-    for (uint64_t faults = 1 + random_.below(6), i = 0; i < faults; ++i) {
+    const uint64_t faults = 1 + random_.below(6);
+    const uint64_t likely_loss = random_.below(faults);
+    for (uint64_t i = 0; i < faults; ++i) {
       for (uint64_t burst = random_.below(4); burst > 0; --burst) {
         start_some_work();
         world_.run_for(random_.between(0s, world_.conditions.latency + world_.conditions.jitter));
       }
-      random_.chance(i == 0 ? 0.6 : 0.12) ? nemesis_.destroy() : nemesis_.disturb();
+      const bool is_loss = random_.chance(i == likely_loss ? 0.6 : 0.12);
+      is_loss ? nemesis_.destroy() : nemesis_.disturb();
+      if (Host& host = cluster_.random_host(); host.donor && running().size() <= kMostContainers &&
+                                               random_.chance(is_loss ? 0.4 : 0.05)) {
+        launch(host);
+      }
       referee_.check();
       work_for(random_.between(0s, one_of<Duration>(random_, {50us, 1ms, 200ms, 200ms, 4s})));
     }
@@ -128,7 +147,6 @@ class Trial {
         sweep(*container, &Container::page_out);  // The volume must go on, whatever it lost.
       }
     }
-    const auto is_whole = [](const Resident& one) { return stats_of(one).degraded_bytes == 0; };
     referee_.demand(wait_for_all(is_whole, healed + kRecoveryTime - world_.now()), "P6",
                     "protection is not whole 30 s after the faults ended");
     referee_.demand(
@@ -145,17 +163,39 @@ class Trial {
       return cluster_.hosts().size() <= one.protection().width() ||
              !referee_.has_enough_racks(one) || stats_of(one).disk_bytes == 0;
     };
-    const Duration limit = kRecoveryTime + (referee_.anyone_has_lied() ? kDistrust : 0s);
+    const Duration limit = kRecoveryTime + (anyone_was_lied_to() ? kDistrust : 0s);
     referee_.demand(wait_for_all(is_back, limit), "P4",
                     "pages stay on local disk although donors have room");
     for (Resident* container : running()) {
+      const uint64_t overdue = container->record().overdue_pages;
       sweep(*container, &Container::page_in);
+      referee_.demand(container->record().overdue_pages == overdue, "P1",
+                      container->name() + " misses its deadlines although all is well");
     }
+  }
+
+  // This fault does not end until protection is whole without that donor.
+  void demand_repair_around_a_broken_link() {
+    if (anyone_was_lied_to() || !random_.chance(0.2)) {
+      return;
+    }
+    nemesis_.break_link();
+    work_for(kTimeToNotice);
+    referee_.demand(wait_for_all(is_whole, kRecoveryTime), "P6",
+                    "protection is not whole although only one donor is at fault");
+    nemesis_.heal();
+    wait_for(kDistrust + kRecoveryTime);
+  }
+
+  static bool is_whole(const Resident& one) { return stats_of(one).degraded_bytes == 0; }
+
+  bool anyone_was_lied_to() {
+    return std::ranges::any_of(running(), [this](auto* one) { return referee_.was_lied_to(*one); });
   }
 
   void wind_down() {
     wait_for(kTimeToTidy);
-    if (referee_.anyone_has_lied()) {  // Pages move when it is trusted again, which may be now.
+    if (anyone_was_lied_to()) {  // Pages move when it is trusted again, which may be now.
       world_.run_until([this] { return referee_.leases_agree(); }, kTimeInFlight);
       referee_.check_accounts();
       wait_for(kDistrust);

@@ -48,6 +48,9 @@ void Cluster::start_agent(Host& host) {
   CHECK(!host.donor);
   host.machine.set_isolated(false);
   host.donor = *Donor::start(host.machine.environment(), host.options);
+  for (Resident* dead : host.unannounced) {
+    announce(*dead);
+  }
 }
 
 void Cluster::kill_agent(Host& host) {
@@ -86,6 +89,7 @@ void Cluster::kill(Resident& container) {
   container.kill();
   container.machine().resume();
   container.ended_at = world_.now();
+  container.host.unannounced.push_back(&container);
   container.host.machine.run([this, &container] { announce(container); });
 }
 
@@ -97,7 +101,7 @@ void Cluster::announce(Resident& dead) {
   const auto entry = host.release_messages.emplace(host.release_messages.end());
   *entry = ReleaseMessage::send(host.machine.environment(), host.options.secrets, dead.credential(),
                                 dead.donors(), kReleaseMessagePatience, [this, &dead, entry] {
-                                  dead.announced_at = world_.now();
+                                  std::erase(dead.host.unannounced, &dead);
                                   dead.host.release_messages.erase(entry);
                                 });
 }

@@ -19,7 +19,6 @@ struct Resident : Container {
 
   Host& host;
   Instant ended_at = Instant::max();
-  Instant announced_at = Instant::max();  // When its agent had told all its donors.
 };
 
 struct Host {
@@ -27,8 +26,9 @@ struct Host {
   size_t rack;
   Machine& machine;  // The agent's. Each container has one of its own.
   DonorOptions options;
-  std::unique_ptr<Donor> donor;      // None while the agent is down.
-  std::vector<Resident*> residents;  // Until their processes are gone.
+  std::unique_ptr<Donor> donor;        // None while the agent is down.
+  std::vector<Resident*> residents;    // Until their processes are gone.
+  std::vector<Resident*> unannounced;  // Dead, and not all their donors know. This is on disk.
   std::list<std::unique_ptr<ReleaseMessage>> release_messages;
 };
 

@@ -25,6 +25,7 @@ Container::Container(Machine& machine, VolumeOptions options, uint32_t page_coun
       name_(options.name),
       protection_(options.protection),
       page_size_(options.page_size),
+      read_deadline_(options.read_deadline),
       versions_(page_count),
       busy_(page_count) {
   options.on_donors_changed = [this] { donors_ = volume_->donors(); };
@@ -67,6 +68,7 @@ bool Container::start(Pages pages, uint32_t version, std::function<void()> done)
   Operation& operation = operations_.emplace_back();
   operation.owner = this;
   operation.version = version;
+  operation.start = machine_.now();
   operation.done = std::move(done);
   operation.data.resize(pages.size() * page_size_);
   for (size_t i = 0; version != 0 && i < pages.size(); ++i) {
@@ -94,7 +96,8 @@ void Container::finish(Operation& operation, PageMask lost) {
       record_.failed_page_outs += failed || !volume_->holds(page) ? 1 : 0;
       versions_[static_cast<size_t>(page)] = operation.version;
     } else if (failed) {
-      record_.lost_pages += holds(page) ? 1 : 0;
+      const bool is_overdue = machine_.now() - operation.start >= read_deadline_;
+      (is_overdue ? record_.overdue_pages : record_.lost_pages) += holds(page) ? 1 : 0;
     } else if (!is_latest(page, std::span(operation.data).subspan(i * page_size_, page_size_))) {
       ++record_.wrong_pages;
     }

@@ -19,8 +19,9 @@ class Container {
   using Pages = std::vector<PageNumber>;
 
   struct Record {
-    uint64_t wrong_pages = 0;  // Came back other than they were acknowledged.
-    uint64_t lost_pages = 0;   // Were acknowledged, and then failed visibly.
+    uint64_t wrong_pages = 0;    // Came back other than they were acknowledged.
+    uint64_t lost_pages = 0;     // Were acknowledged, and then failed visibly.
+    uint64_t overdue_pages = 0;  // The same, but only once the read had waited out its deadline.
     uint64_t failed_page_outs = 0;
   };
 
@@ -58,6 +59,7 @@ class Container {
     Container* owner;
     Pages pages;
     uint32_t version;  // Zero for a page-in.
+    Instant start;
     std::vector<std::byte> data;
     std::function<void()> done;
   };
@@ -71,6 +73,7 @@ class Container {
   std::string name_;
   Protection protection_;
   uint64_t page_size_;
+  Duration read_deadline_;
   bool running_ = true;
 
   std::vector<uint32_t> versions_;  // Zero for a page that holds nothing.

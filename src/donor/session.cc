@@ -74,6 +74,10 @@ Status Session::on_greeting(Bytes greeting) {
     tenant.host = claim.name.host_part().escaped();
     tenant.epoch = claim.epoch;
     tenant.silence = {};
+    // Or a release message whose farewell never gets through would keep renewing the lease.
+    if (claim.epoch == kLastEpoch) {
+      ledger_.release_all(tenant);
+    }
   }
   if (tenant.name.empty()) {
     tenant.name = claim.name.printable();

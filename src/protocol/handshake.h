@@ -31,6 +31,9 @@ enum class Role : uint32_t {
   kReader,     // May only read.
 };
 
+// That of a release message. It fences whatever the dead volume still had on the wire.
+constexpr uint32_t kLastEpoch = UINT32_MAX;
+
 // Who the borrower says it is.
 struct Claim {
   Token token;  // In a Hello or an Admission, only its public half.

@@ -71,12 +71,12 @@ void DonorLink::suspect(Reach reach, Duration quiet) {
   }
 }
 
-void DonorLink::distrust() {
-  distrusted_until_ = context_.now() + kRememberTrouble;
+void DonorLink::distrust(Duration time) {
+  distrusted_until_ = std::max(distrusted_until_, context_.now() + time);
 }
 
 void DonorLink::condemn() {
-  distrust();
+  distrust(kRememberTrouble);
   mark_all_damaged();
 }
 

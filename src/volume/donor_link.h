@@ -41,7 +41,9 @@ class DonorLink final : private Call::Caller {
   // It has lately broken the protocol or failed to keep a page. It gets no new slabs, and is read
   // last.
   bool is_distrusted() const { return distrusted_until_ != Instant::min(); }
-  void distrust();
+  // By default for less than the 30 s in which pages should be back from local disk: the fault may
+  // have been the network's.
+  void distrust(Duration time = 20s);
   // It has lately held up a page-out for its disk. Pages go elsewhere, if there is anywhere else.
   bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.

@@ -63,7 +63,7 @@ void DonorLink::note_failed_transfers() {
       spdlog::warn("{} keeps failing to carry pages; moving them elsewhere. Check the network",
                    describe());
       mark_all_damaged();
-      distrusted_until_ = std::max(distrusted_until_, context_.now() + kAvoidBadLink);
+      distrust(kAvoidBadLink);
     }
   }
   garbled_.reset();

@@ -230,6 +230,7 @@ Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
 
 void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
+    stripe.forget_overdue_if_all_are_back();
     stripe.exposed = context_.racks.suffice() && stripe.depends_on_one_rack();
     note_disks(stripe);
     recount(stripe);
@@ -306,8 +307,9 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
-    stats.degraded_bytes +=
-        stripe.is_degraded() || stripe.members_where(is_in_doubt) != 0 ? bytes : 0;
+    const bool is_whole = !stripe.is_degraded() && stripe.members_where(is_in_doubt) == 0 &&
+                          stripe.unreadable_pages() == 0;
+    stats.degraded_bytes += is_whole ? 0 : bytes;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =
         stripe.is_enough(left) ? uint64_t{stripe.unreadable_pages()} * page_size_ : bytes;

@@ -16,8 +16,7 @@ class Messenger final : private Call::Caller {
             const Address& donor, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
-        // The last possible epoch fences whatever the dead volume still had on the wire.
-        claim_{token_for(credential, donor), UINT32_MAX, Role::kOwner,
+        claim_{token_for(credential, donor), kLastEpoch, Role::kOwner,
                Name::from("a release message")},
         donor_(donor),
         delivered_(std::move(delivered)),

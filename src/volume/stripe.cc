@@ -138,12 +138,11 @@ void Stripe::vacate(Cell cell) {
   settle(cell.row);
 }
 
-uint32_t Stripe::unreadable_pages() const {
+void Stripe::forget_overdue_if_all_are_back() {
   const MemberMask away = members_where([](Member& one) { return one.reach() >= Reach::kStalled; });
-  const bool all_are_back = (away & members_left()) == 0;
-  return std::ranges::count_if(unreadable_, [all_are_back](const auto& entry) {
-    return entry.second != Outlook::kOverdue || !all_are_back;
-  });
+  if ((away & members_left()) == 0) {
+    std::erase_if(unreadable_, [](const auto& entry) { return entry.second == Outlook::kOverdue; });
+  }
 }
 
 bool Stripe::are_all_pages_lost() const {

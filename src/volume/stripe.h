@@ -96,7 +96,8 @@ class Stripe {
   };
   void note_unreadable(Cell cell, Outlook outlook) { unreadable_[position_of(cell)] = outlook; }
   void note_read(Cell cell) { unreadable_.erase(position_of(cell)); }
-  uint32_t unreadable_pages() const;
+  void forget_overdue_if_all_are_back();
+  uint32_t unreadable_pages() const { return unreadable_.size(); }
   bool are_all_pages_lost() const;
 
   // The page in the first live cell from `cursor` on, moving the cursor past it. It goes row by
