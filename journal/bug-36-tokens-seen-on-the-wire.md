@@ -11,7 +11,8 @@ and first, so a stranger costs the donor no exchange.
 
 A host that knows the secret and can take over donors' addresses can still pose as them, and keep nothing.
 
-**Cost.** Three multiplications for each connection, at 0.14 ms each. Protocol version 5. That made the
+**Cost.** Three multiplications for each connection, at 0.14 ms each; one is on the donor's thread,
+where a tester measured 1 ms for a whole handshake on a busy machine. Protocol version 5. That made the
 simulator five times slower, so it has a stand-in for the multiplication; unit tests use the real one.
 
 **Tests.** `test_a_token_that_it_has_seen_for_another_donor_is_of_no_use`, and

@@ -51,7 +51,7 @@ Reach DonorLink::reach() const {
   if (refused_) {
     return Reach::kRefused;
   }
-  if (silence_ >= context_.options.repair_after) {
+  if (silence_ >= context_.options.repair_after || fails_reads()) {
     return Reach::kSilent;
   }
   return is_up() ? suspicion_ : Reach::kStalled;
@@ -77,10 +77,6 @@ void DonorLink::distrust(Duration time) {
 
 void DonorLink::condemn() {
   distrust(kRememberTrouble);
-  mark_all_damaged();
-}
-
-void DonorLink::mark_all_damaged() {
   for (const auto& [slab, member] : members_) {
     member->damaged = true;
   }
@@ -97,6 +93,7 @@ bool DonorLink::confirm(Instant time) {
 }
 
 void DonorLink::adopt(Member& member) {
+  failed_reads_ = members_.empty() ? 0 : failed_reads_;  // There was nothing left to try.
   members_.emplace(member.slab(), &member);
   if (!std::exchange(has_leased_, true)) {
     context_.donors_changed = true;
@@ -144,13 +141,13 @@ void DonorLink::ping() {
 
 // After a transfer has failed, only a page shows that the way is clear.
 void DonorLink::probe() {
-  const auto in_memory = std::ranges::find_if(
-      members_, [](const auto& entry) { return entry.second->standing < Standing::kParked; });
-  if (failed_transfers_.empty() || in_memory == members_.end()) {
+  if (failed_reads_ + failed_writes_ == 0) {
     return ping();
   }
+  const auto least_parked =
+      std::ranges::min_element(members_, {}, [](const auto& one) { return one.second->standing; });
   const Extent first_page{0, static_cast<uint32_t>(context_.options.page_size)};
-  request({.kind = Kind::kRead, .slab = in_memory->first}, bytes_of(first_page), {},
+  request({.kind = Kind::kRead, .slab = least_parked->first}, bytes_of(first_page), {},
           first_page.size, [](Outcome, Bytes) {});
 }
 
@@ -268,10 +265,15 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
   const Request request = std::move(*found);
   requests_.erase(found);
   confirmed_at_ = std::max(confirmed_at_, request.sent_at);
-  if (reply.outcome == Outcome::kOk) {
-    failed_transfers_.erase(request.kind);
-  } else if (reply.outcome == Outcome::kGarbled && request.kind == Kind::kRead) {
+  if (request.kind == Kind::kWrite && reply.outcome == Outcome::kOk) {
+    failed_writes_ = 0;
+  } else if (request.kind == Kind::kRead && reply.outcome == Outcome::kGarbled) {
     note_garbled(request.kind);
+  } else if (request.kind == Kind::kRead) {
+    if (fails_reads()) {
+      context_.note_change();
+    }
+    failed_reads_ = 0;
   }
   request.done(reply.outcome, contents);
 }

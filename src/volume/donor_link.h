@@ -94,7 +94,6 @@ class DonorLink final : private Call::Caller {
   void tick();
   void ping();
   void probe();
-  void mark_all_damaged();
   void send_release(SlabId slab);
   void note_change();
   void note_heard();
@@ -102,6 +101,7 @@ class DonorLink final : private Call::Caller {
   void note_hang_up();
   void note_failed_transfers();
   bool is_flapping() const;
+  bool fails_reads() const;
   void end_refusal();
   void flush();
   void deliver(DelayLine::Frame frame);
@@ -138,7 +138,8 @@ class DonorLink final : private Call::Caller {
   unsigned turned_away_ = 0;  // Calls in a row that ended between the Hello and the welcome.
   unsigned hang_ups_ = 0;     // Calls in a row that were welcomed, and then soon ended.
   // Calls that have ended with a read, or a write, owed or garbled, since one last succeeded.
-  std::map<Kind, unsigned> failed_transfers_;
+  unsigned failed_reads_ = 0;
+  unsigned failed_writes_ = 0;
   std::optional<Kind> garbled_;  // On this call.
   Instant welcomed_at_{};
   Instant last_heard_{};

@@ -43,7 +43,7 @@ void DonorLink::flush() {
   if (!garbled_) {
     return call_->channel().flush();
   }
-  if (failed_transfers_.empty()) {
+  if (failed_reads_ + failed_writes_ == 0) {
     spdlog::warn("{}: pages were altered in transit, and are sent again. Check the network",
                  describe());
   }
@@ -55,18 +55,23 @@ void DonorLink::note_garbled(Kind kind) {
   flush_timer_->set_soon();
 }
 
-// A donor that answers pings but never gets a page across holds no copy worth counting on.
 void DonorLink::note_failed_transfers() {
-  for (const Kind kind : {Kind::kRead, Kind::kWrite}) {
+  const auto count = [this](Kind kind, unsigned& failures) {
     const bool failed = garbled_ == kind || std::ranges::count(requests_, kind, &Request::kind) > 0;
-    if (failed && ++failed_transfers_[kind] % kMaxHangUps == 0) {
-      spdlog::warn("{} keeps failing to carry pages; moving them elsewhere. Check the network",
+    if (failed && ++failures % kMaxHangUps == 0) {
+      spdlog::warn("{} keeps failing to carry pages; using other donors. Check the network",
                    describe());
-      mark_all_damaged();
       distrust(kAvoidBadLink);
     }
-  }
+  };
+  count(Kind::kRead, failed_reads_);
+  count(Kind::kWrite, failed_writes_);
   garbled_.reset();
+}
+
+// A donor that answers pings but never gets a page across holds no copy worth counting on.
+bool DonorLink::fails_reads() const {
+  return failed_reads_ >= kMaxHangUps && !members_.empty();
 }
 
 void DonorLink::disconnect() {
@@ -183,7 +188,7 @@ void DonorLink::note_answer() {
   if (is_steady) {
     hang_ups_ = 0;
   }
-  if (is_steady || (hang_ups_ < kMaxHangUps && failed_transfers_.empty())) {
+  if (is_steady || (hang_ups_ < kMaxHangUps && failed_reads_ + failed_writes_ == 0)) {
     failed_calls_ = 0;
   }
 }

@@ -98,6 +98,19 @@ TEST_F(BadLink, ThatAltersEveryPageIsRepairedAround) {
   expect_repair_around_the_bad_donor();
 }
 
+TEST_F(BadLink, ThatIsMendedIsWholeAgainWithNoRoomForARepair) {
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.donor(i).set_offer(0);
+  }
+  volume_.machine().disk().limit = 0;
+  world_.run_for(3s);  // The reserve goes back.
+  garble(10s, &cluster_.machine(bad_));
+  EXPECT_TRUE(volume_.read_all());
+  world_.run_for(8s);
+  EXPECT_EQ(volume_.stats().degraded_bytes, volume_.stored_bytes());
+  EXPECT_TRUE(volume_.becomes_whole(10s));
+}
+
 TEST_F(BadLink, ThatWelcomesAndHangsUpIsRepairedAround) {
   world_.wiretap = [this](const sim::Machine&, const sim::Machine& to, MutableBytes bytes) {
     if (&to == &cluster_.machine(bad_) && bytes.size() != sizeof(Hello)) {
