@@ -20,6 +20,8 @@ HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_
                      "cold_shared_pages_follow_advice_by_a_ring"],
                     ["flood_by_read", "shrink_while_moving_next_to_cold_pages", "one_large_populate",
                      "one_large_read"]]
+SPLIT_DISCARD = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_reading.so spillway run --memory 32M "
+                 "-- env -u LD_PRELOAD hazards discard_while_another_thread_splits_the_mapping 32")
 
 pytestmark = pytest.mark.guest
 slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
@@ -40,6 +42,16 @@ def test_run_attach_and_kill():
 def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections():
     assert run_in_vm(CHECKS + "hazard fork_and_both_write",
                      kernel_options="proc_mem.force_override=ptrace") == 0
+
+
+def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():
+    assert run_in_vm(SPLIT_DISCARD) == 0
+
+
+@pytest.mark.xfail(reason="bug 64: a thread that a debugger has cannot be made to call again",
+                   strict=False)
+def test_so_is_a_discard_under_a_debugger():
+    assert run_in_vm(f"DEBUGGED=1 {SPLIT_DISCARD}") == 0
 
 
 @slow

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -10,6 +11,7 @@
 
 #include "os/descriptors.h"
 #include "os/file.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -52,7 +54,41 @@ Fd new_userfaultfd() {
   return Fd(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
 }
 
+// Nothing if it could not be tried.
+std::optional<bool> try_a_split_discard() {
+  constexpr size_t kBytes = 2 * kPageSize;
+  void* const start =
+      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) {
+    return std::nullopt;
+  }
+  std::optional<bool> falls_short;
+  std::memset(start, 1, kBytes);
+  void* const tail = static_cast<std::byte*>(start) + kPageSize;
+  const Range range = Range::of_pages(reinterpret_cast<uintptr_t>(start), 2);
+  if (const auto events = Userfaultfd::enable(new_userfaultfd(), Userfaultfd::Events::kAll);
+      events && events->register_missing_only(range)) {
+    const auto discard =
+        start_task("discard-probe", [&] { ::madvise(start, kBytes, MADV_DONTNEED); });
+    while (discard.wait_for(std::chrono::microseconds(50)) != std::future_status::ready) {
+      if (events->has_message()) {
+        ::mprotect(tail, kPageSize, PROT_READ);
+        events->read();
+      }
+    }
+    (void)events->unregister_range(range);
+    falls_short = *static_cast<volatile char*>(tail) != 0;
+  }
+  ::munmap(start, kBytes);
+  return falls_short;
+}
+
 }  // namespace
+
+bool Userfaultfd::discards_can_fall_short() {
+  static const bool answer = try_a_split_discard().value_or(true);
+  return answer;
+}
 
 Status Userfaultfd::check_support() {
   Fd fresh = new_userfaultfd();

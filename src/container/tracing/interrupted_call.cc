@@ -45,6 +45,14 @@ bool restart_if_interrupted(pid_t thread, Registers& stopped) {
   return true;
 }
 
+bool restart_advice(Registers& stopped) {
+  if (!in_system_call(stopped) || call_number(stopped) != SYS_madvise || stopped.rax != 0) {
+    return false;
+  }
+  stopped.rax = kRestartAlways;
+  return true;
+}
+
 bool means_interrupted(long result) {
   return result == -EINTR || result == kRestartIfAsked || result == kRestartUnlessHandled ||
          result == kRestartWithTimeLeft;

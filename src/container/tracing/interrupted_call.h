@@ -14,6 +14,9 @@ namespace spillway {
 // Returns whether it changed the registers.
 bool restart_if_interrupted(pid_t thread, Registers& stopped);
 
+// The same for an madvise() that has succeeded.
+bool restart_advice(Registers& stopped);
+
 // Whether a call with this result did nothing, because of a signal or a stop.
 bool means_interrupted(long result);
 

@@ -64,6 +64,17 @@ Status TracedThreads::interrupt_all(pid_t spared) {
   return outcome;
 }
 
+Status TracedThreads::interrupt(pid_t id) {
+  const bool is_member = ::syscall(SYS_tgkill, process_, id, 0) == 0;
+  return has(id) || !is_member ? Status() : seize(id);
+}
+
+void TracedThreads::repeat_advice(pid_t id) {
+  if (has(id)) {
+    threads_[id].repeats_advice = true;
+  }
+}
+
 Status TracedThreads::seize(pid_t id) {
   being_seized_ = id;
   const Status seized =
@@ -170,7 +181,8 @@ void TracedThreads::release() {
     } else if (carry_on(id, thread, registers)) {
       ++next;
     } else {
-      if (restart_if_interrupted(id, registers)) {
+      if ((thread.repeats_advice && restart_advice(registers)) ||
+          restart_if_interrupted(id, registers)) {
         trace(PTRACE_SETREGS, id, 0, &registers);
       }
       next = trace(PTRACE_DETACH, id) ? threads_.erase(next) : std::next(next);

@@ -25,6 +25,10 @@ class TracedThreads {
   // Once this returns, no thread but `spared` will begin another system call. Those in the middle
   // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger.
   Status interrupt_all(pid_t spared);
+  // The same for one thread.
+  Status interrupt(pid_t id);
+  // If the thread stops after an madvise() that has succeeded, it will make that call again.
+  void repeat_advice(pid_t id);
   // Takes note of the threads that have stopped or died. Does not wait.
   void collect();
   // Clears away threads that have died. The one call that any thread may make.
@@ -50,6 +54,7 @@ class TracedThreads {
   struct Thread {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
+    bool repeats_advice = false;
     std::optional<Remainder> remainder;
   };
 

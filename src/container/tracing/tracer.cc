@@ -117,8 +117,7 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
-Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
-  const std::lock_guard lock(mutex_);
+Tracer::PtraceStop Tracer::join_session(pid_t process, std::string_view purpose) {
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
     entry = std::make_shared<Session>(*this, process);
@@ -136,13 +135,35 @@ Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
   if (const auto spared = spared_.find(process); spared != spared_.end()) {
     session->spared = spared->second;
   }
-  // Only the first PtraceStop queues a job: a later one must not wait behind a job that takes long.
   if (session->stops++ == 0) {
-    session->interrupted = session->queue_interruption();
+    session->interrupted = {};
   }
   session->purposes.push_back(purpose);
   session->stopped_since = session->stopped_since.value_or(monotonic_now());
   return {session, purpose};
+}
+
+Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
+  const std::lock_guard lock(mutex_);
+  PtraceStop stop = join_session(process, purpose);
+  // Only the first PtraceStop queues a job: a later one must not wait behind a job that takes long.
+  if (!stop.session_->interrupted.valid()) {
+    stop.session_->interrupted = stop.session_->queue_interruption();
+  }
+  return stop;
+}
+
+Tracer::PtraceStop Tracer::stop_thread(pid_t process, pid_t thread) {
+  std::unique_lock lock(mutex_);
+  PtraceStop stop = join_session(process, "while one of its threads discards memory");
+  Session& session = *stop.session_;
+  const std::shared_future<Status> done =
+      session.interrupted.valid()
+          ? session.interrupted
+          : session.queue([&session, thread] { return session.threads.interrupt(thread); }).share();
+  lock.unlock();
+  session.await(done);
+  return stop;
 }
 
 Tracer::PtraceStop Tracer::stop(pid_t process, std::string_view purpose) {
@@ -255,6 +276,14 @@ Status Tracer::PtraceStop::with_each_thread(Duration patience,
       outcome = job((*all)[i]);
     }
     return outcome;
+  });
+}
+
+void Tracer::PtraceStop::repeat_advice(pid_t thread) const {
+  const std::lock_guard lock(session_->tracer.mutex_);
+  session_->queue([&threads = session_->threads, thread] {
+    threads.repeat_advice(thread);
+    return Status();
   });
 }
 

@@ -41,6 +41,8 @@ class Tracer {
                        const std::function<Status(pid_t)>& job) const;
     // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
+    // See TracedThreads::repeat_advice().
+    void repeat_advice(pid_t thread) const;
     // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.
     void linger(Duration duration) const;
     // Leaves a thread out of this stop and all later ones, until forget().
@@ -69,6 +71,9 @@ class Tracer {
   PtraceStop begin_stop(pid_t process, std::string_view purpose);
   // Both at once.
   PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
+  // Stops only this thread of the process, at the end of its call. The result is good for nothing
+  // but repeat_advice().
+  PtraceStop stop_thread(pid_t process, pid_t thread);
   // The processes that are stopped. It waits for none of them.
   std::vector<StoppedProcess> stopped_processes();
   // Whether a PtraceStop on it exists.
@@ -77,6 +82,9 @@ class Tracer {
   void forget(pid_t process);
 
  private:
+  // Needs the lock.
+  PtraceStop join_session(pid_t process, std::string_view purpose);
+
   std::mutex mutex_;
   std::condition_variable session_ended_;
   std::map<pid_t, std::shared_ptr<Session>> sessions_;

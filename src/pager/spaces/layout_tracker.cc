@@ -1,9 +1,13 @@
 #include "pager/spaces/layout_tracker.h"
 
+#include <sys/syscall.h>
+
+#include <algorithm>
 #include <set>
 #include <thread>
 
 #include "container/memory/spinning_threads.h"
+#include "container/procfs.h"
 #include "pager/spaces/inheritance.h"
 
 namespace spillway::pager {
@@ -15,6 +19,8 @@ using Fault = Userfaultfd::Fault;
 constexpr size_t kMostEvents = 512;
 constexpr size_t kMostEventsAmidFaults = 32;
 constexpr int kMostLooks = 3;
+constexpr int kTriesBeforeFilling = 400;
+constexpr uintptr_t kLowestMapping = 64 * kKiB;
 
 constexpr Duration kLingerStep = 200us;
 constexpr Duration kTimeToServe = 400us;
@@ -31,29 +37,61 @@ void back_off(int tries) {
   }
 }
 
+bool waits_for_a_page_in_mremap(pid_t thread) {
+  const auto call = sleeping_call(thread);
+  return call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault";
+}
+
 }  // namespace
 
-void read_until_settled(const ProcessHandle& process,
-                        const std::function<void(const FaultTaker&)>& read_some) {
+// If mremap() moves a locked mapping and makes it longer, it fills the new part before it queues
+// its event. Those faults cannot wait for the layout to come to rest.
+void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker&)>& read_some,
+                                       const Changes& changes) {
   std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
-  SpinningThreads spinning(process.pid());
-  for (int tries = 0; process.layout_is_changing(); ++tries) {
-    if (process.uffd().has_message()) {
-      read_some([&](const Fault& fault) {
-        spinning.note_fault(fault.thread);
-        faulted.insert(fault.page);
-      });
+  SpinningThreads spinning(process_.pid());
+  bool filling = false;
+  const FaultTaker take_fault = [&](const Fault& fault) {
+    spinning.note_fault(fault.thread);
+    faulted.insert(fault.page);
+    if (filling) {
+      fill_with_zeros(fault.page, changes);
+    }
+  };
+  for (int tries = 1; process_.layout_is_changing(); ++tries) {
+    if (process_.uffd().has_message()) {
+      read_some(take_fault);
+      tries = filling ? 0 : tries;
     } else {
       back_off(tries);
     }
+    if (tries > 0 && tries % kTriesBeforeFilling == 0) {
+      const auto any = process_.any_thread();
+      filling = any && std::ranges::any_of(threads_of(*any), waits_for_a_page_in_mremap);
+      if (filling) {
+        process_.uffd().wake({kLowestMapping, kUserAddresses.end});  // Its fault has been read.
+      }
+    }
   }
   for (const uintptr_t page : faulted) {
-    process.uffd().wake(Range::of_pages(page, 1));
+    process_.uffd().wake(Range::of_pages(page, 1));
+  }
+}
+
+// Unless it has a marker. The fork barrier is not hindered by the event that is on its way.
+void LayoutTracker::fill_with_zeros(uintptr_t page, const Changes& changes) {
+  const Range one = Range::of_pages(page, 1);
+  const auto injected = process_.injected();
+  if ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() &&
+      !(injected && injected->helper->own_range().contains(page)) &&
+      process_.is_surely_registered(one) && process_.handles().fork_barrier.map_zero_page(one)) {
+    map_.note_mapped(one);
+    process_.uffd().wake(one);
   }
 }
 
 void LayoutTracker::follow(std::optional<Message> first) {
-  Round round;
+  Round round{DiscardCheck(process_)};
   if (first) {
     gather(*std::move(first), false, round);
   }
@@ -61,9 +99,13 @@ void LayoutTracker::follow(std::optional<Message> first) {
     if (looks == kMostLooks || has_unmarked_pages()) {
       hold(round);
     }
-    read_until_settled(process_,
-                       [&](const FaultTaker& take_fault) { read_one(round, take_fault); });
+    do {
+      read_until_settled([&](const FaultTaker& take_fault) { read_one(round, take_fault); },
+                         round.changes);
+      round.discard_check.await_calls();
+    } while (round.discard_check.has_callers() && process_.layout_is_changing());
   }
+  round.discard_check.repeat_short_ones(round.changes);
   mark_the_rest(map_, process_.uffd());
   if (round.hold) {
     // A thread that starts another change the moment it is let go would leave no time for faults.
@@ -90,6 +132,7 @@ void LayoutTracker::hold(Round& round) {
 }
 
 void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
+  round.discard_check.before_read();
   // A loose thread may fork the moment that its event has been read.
   const bool loose = round.hold && !round.hold->is_complete();
   if (loose && has_unmarked_pages()) {
@@ -106,6 +149,7 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
 }
 
 void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
+  round.discard_check.after_event();
   const bool amid_faults = round.has_faults || !fault_queue_.empty();
   if (auto* fork = std::get_if<Forked>(&event)) {
     forks_.receive(std::move(fork->child), round.children);

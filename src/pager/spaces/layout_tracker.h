@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/pages/trace.h"
+#include "pager/spaces/discard_check.h"
 #include "pager/spaces/discards.h"
 #include "pager/spaces/fault_queue.h"
 #include "pager/spaces/fork_handler.h"
@@ -10,11 +11,7 @@
 
 namespace spillway::pager {
 
-// Has `read_some` read messages until no event is on its way. The faults that it hands to its
-// argument are not served: their threads are woken at the end, and fault again.
 using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
-void read_until_settled(const ProcessHandle& process,
-                        const std::function<void(const FaultTaker&)>& read_some);
 
 // Keeps one page map true through fork, mremap, munmap and madvise. It reads events until none is
 // on its way, and then has the page table say what they did: see page_table.h. Unless it says
@@ -30,8 +27,13 @@ class LayoutTracker {
         trace_(trace),
         forks_(process, std::move(sink)) {}
 
-  // If so, no event may be read but by follow(). It is enough that ioctls are paused.
-  bool has_unmarked_pages() const { return map_.has_unmarked() || !evictions_.empty(); }
+  // If so, events should be left for follow() to read. It is enough that ioctls are paused.
+  bool must_act_before_reading() const { return has_unmarked_pages() || DiscardCheck::is_needed(); }
+  // Has `read_some` read messages until no event is on its way. The faults that it hands to its
+  // argument are not served: their threads are woken at the end, and fault again. `changes` are
+  // those that have been read, and that the map does not show.
+  void read_until_settled(const std::function<void(const FaultTaker&)>& read_some,
+                          const Changes& changes = {});
   // `first` is an event that has been read already.
   void follow(std::optional<Message> first);
   // The userfaultfd has been found to have no event left. It is enough to hold the lock for
@@ -47,6 +49,7 @@ class LayoutTracker {
  private:
   // All that has been read since the layout was last at rest.
   struct Round {
+    DiscardCheck discard_check;
     Changes changes;
     std::deque<ForkHandler::Child> children;
     std::optional<Hold> hold;
@@ -54,7 +57,9 @@ class LayoutTracker {
     bool has_faults = false;
   };
 
+  bool has_unmarked_pages() const { return map_.has_unmarked() || !evictions_.empty(); }
   bool has_forks(const Round& round) const;
+  void fill_with_zeros(uintptr_t page, const Changes& changes);
   void hold(Round& round);
   void read_one(Round& round, const FaultTaker& take_fault);
   void gather(Message event, bool precedes_forks, Round& round);

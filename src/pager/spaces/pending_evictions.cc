@@ -22,6 +22,14 @@ void PendingEvictions::finish(Range concerning) {
   });
 }
 
+RangeSet PendingEvictions::pages() const {
+  RangeSet all;
+  for (const Batch& batch : batches_) {
+    all |= Range{batch.runs.front().start, batch.runs.back().end};
+  }
+  return all;
+}
+
 void PendingEvictions::wait_until_all_read() const {
   while (staged_ > 0) {
     std::this_thread::sleep_for(50us);

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "container/range.h"
+#include "pager/spaces/range_set.h"
 
 namespace spillway::pager {
 
@@ -19,6 +19,7 @@ class PendingEvictions {
   // of them. It runs once, as soon as anybody needs the map to be right about that region.
   void begin(std::span<const Range> runs, std::function<void()> record);
   void finish(Range concerning = kUserAddresses);
+  RangeSet pages() const;
   bool empty() const { return batches_.empty(); }
 
   // These need no lock. They count the batches whose pages are on the map as out, but exist only

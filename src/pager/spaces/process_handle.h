@@ -63,6 +63,7 @@ class ProcessHandle {
   // that has left the cgroup.
   std::shared_ptr<const MemoryView> lasting_view();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
+  Tracer::PtraceStop stop_thread(pid_t thread) const { return tracer_.stop_thread(pid_, thread); }
   bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 
   // Whether no process uses this memory any more.

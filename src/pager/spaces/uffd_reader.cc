@@ -63,13 +63,13 @@ void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
 }
 
 void UffdReader::settle_layout() {
-  read_until_settled(process_, [this](const FaultTaker& take_fault) { read_one(take_fault); });
+  layout_.read_until_settled([this](const FaultTaker& take_fault) { read_one(take_fault); });
   layout_.note_at_rest();
 }
 
 // For when a message has just been seen. If it is an event, all that follow are read too.
 void UffdReader::read_one(const FaultTaker& take_fault) {
-  if (layout_.has_unmarked_pages() && process_.layout_is_changing()) {
+  if (layout_.must_act_before_reading() && process_.layout_is_changing()) {
     lock_.upgrade();
     layout_.follow(std::nullopt);
   } else if (auto message = process_.read_message();

@@ -32,6 +32,9 @@ void press_on_memory();
 // Writes these mapped pages, and then others until all of these are out, or failing that, half.
 Pages wholly_cold(void* base, size_t count);
 
+// Has a child trace the calling thread from now on, so that no pager can.
+void get_a_debugger();
+
 // Replaces this process with one that runs the named hazard under the same limit.
 [[noreturn]] void exec_hazard(const char* name);
 

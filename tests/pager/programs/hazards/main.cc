@@ -1,6 +1,9 @@
 // Usage: hazards NAME LIMIT_MIB, under a memory limit of that size. With no arguments, lists names.
 
 #include <signal.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <map>
@@ -72,6 +75,21 @@ Pages wholly_cold(void* base, size_t count) {
   }
   expect_were_out(pages.pages_out(), count / 2);
   return pages;
+}
+
+void get_a_debugger() {
+  const Pipe attached;
+  const pid_t traced = gettid();
+  in_child([&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    while (ptrace(PTRACE_SEIZE, traced, 0, 0) < 0) {  // The pager may have it just now.
+    }
+    attached.post();
+    for (int status = 0; waitpid(traced, &status, 0) > 0 && WIFSTOPPED(status);) {
+      ptrace(PTRACE_CONT, traced, 0, WSTOPSIG(status));
+    }
+  });
+  attached.await();
 }
 
 void exec_hazard(const char* name) {

@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <signal.h>
 #include <spawn.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -182,6 +183,28 @@ HAZARD(wipe_on_fork_is_set_too_late_for_a_fork_into_a_cgroup) {
       MADV_KEEPONFORK, [] { advise_subject(MADV_WIPEONFORK); },
       [&](int advice) { return bare_call(SYS_clone3, &arguments, advice); });
   SYS(rmdir(cgroup.c_str()));
+}
+
+// The arguments are the program's to forge, so they could name any cgroup of the host.
+HAZARD(a_fork_freezes_no_cgroup) {
+  const std::string cgroup = fmt::format("{}/hazard-{}", own_cgroup(), getpid());
+  SYS(mkdir(cgroup.c_str(), S_IRWXU));
+  const int writes = SYS(inotify_init1(IN_NONBLOCK));
+  SYS(inotify_add_watch(writes, (cgroup + "/cgroup.freeze").c_str(), IN_MODIFY));
+  const clone_args arguments{.flags = CLONE_INTO_CGROUP,
+                             .exit_signal = SIGCHLD,
+                             .cgroup = static_cast<uint64_t>(SYS(open(cgroup.c_str(), O_PATH)))};
+  const Pages pages = cold_subject();
+  const pid_t child = bare_call(SYS_clone3, &arguments, MADV_NORMAL);
+  if (child == 0) {
+    pages.check_all();
+    _exit(0);
+  }
+  join_child(child);
+  inotify_event event{};
+  const bool written = read(writes, &event, sizeof event) > 0;
+  SYS(rmdir(cgroup.c_str()));
+  EXPECT(!written, "the pager froze the cgroup that the fork named");
 }
 
 HAZARD(threads_make_bare_forks_at_once) {

@@ -210,6 +210,46 @@ HAZARD(fork_into_a_new_cgroup_namespace) {
   join_child(child);
 }
 
+// As realloc() does it under mlockall(). The kernel fills the new part before it reports the move.
+HAZARD(move_and_extend_a_locked_mapping) {
+  constexpr size_t kPages = 2 * kPagesPerMiB;
+  Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
+  const Pages ballast = spilled();
+  SYS(mlock(pages.at(0), pages.bytes()));
+  void* const place = Pages::map(2 * kPages).at(0);
+  alarm(30);
+  pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), 2 * pages.bytes(), kMoveTo, place)),
+               2 * kPages);
+  alarm(0);
+  EXPECT(pages.pages_out() == 0, "not all of it is in memory");
+  pages.check_all();
+  ballast.check_all();
+}
+
+// Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
+HAZARD(discard_while_another_thread_splits_the_mapping) {
+  constexpr size_t kPages = 64;
+  const Pages ballast = spilled();
+  if (getenv("DEBUGGED") != nullptr) {
+    get_a_debugger();
+  }
+  Pages pages(ballast.at(kPages), kPages);
+  pages.write_all();
+  std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
+  const std::jthread splitter([&] {
+    std::this_thread::sleep_for(200ms);
+    SYS(madvise(pages.at(kPages / 2), pages.bytes() / 2, MADV_DONTDUMP));
+  });
+  const char* trigger = getenv("STALL_TRIGGER");
+  std::this_thread::sleep_for(50ms);
+  if (trigger != nullptr) {
+    close(SYS(creat(trigger, S_IRUSR)));
+  }
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
+  pages.now_zeros();
+  pages.check_all();
+}
+
 // As a pooling allocator finds the pages that it has to clear.
 HAZARD(pagemap_shows_cold_pages) {
   const Pages pages = spilled();

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <signal.h>
-#include <sys/prctl.h>
-#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -171,18 +169,7 @@ HAZARD(moves_under_a_debugger) {
   constexpr int kMoves = 4;
   Pages pages = spilled_apart();
   std::thread(pause).detach();
-  const Pipe attached;
-  const pid_t mover = gettid();
-  in_child([&] {
-    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
-    while (ptrace(PTRACE_SEIZE, mover, 0, 0) < 0) {  // The pager may have it just now.
-    }
-    attached.post();
-    for (int status = 0; waitpid(mover, &status, 0) > 0 && WIFSTOPPED(status);) {
-      ptrace(PTRACE_CONT, mover, 0, WSTOPSIG(status));
-    }
-  });
-  attached.await();
+  get_a_debugger();
   for (int move = 0; move < kMoves; ++move) {
     pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(),
                             MREMAP_MAYMOVE | MREMAP_FIXED, pages.at(0) + 2 * pages.bytes())),

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "pager/spaces/changes.h"
+#include "pager/spaces/process_handle.h"
+
+namespace spillway::pager {
+
+// Makes up for a flaw of some kernels, Linux 6.12 among them. MADV_DONTNEED drops the mapping lock
+// while its event waits. If another thread splits the mapping meanwhile, the call skips the rest of
+// it, and succeeds. So its thread is held until it is done, and calls again if a page is left.
+// Every method needs the LayoutLock exclusively.
+class DiscardCheck {
+ public:
+  static bool is_needed() { return Userfaultfd::discards_can_fall_short(); }
+
+  explicit DiscardCheck(ProcessHandle& process) : process_(process) {}
+
+  // For when a message has just been seen.
+  void before_read();
+  void after_event() { --events_known_; }
+  bool has_callers() const { return !callers_.empty(); }
+  // Waits until the discards are done, unless another event comes first.
+  void await_calls() const;
+  void repeat_short_ones(const Changes& changes) const;
+
+ private:
+  struct Caller {
+    Tracer::PtraceStop stop;
+    Range range;
+  };
+
+  bool hold_callers(std::span<const pid_t> threads);
+
+  ProcessHandle& process_;
+  int events_known_ = 0;  // Unread ones whose threads have been seen.
+  std::map<pid_t, Caller> callers_;
+};
+
+}  // namespace spillway::pager
