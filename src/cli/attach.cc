@@ -171,7 +171,7 @@ Result<int> attach(AttachOptions& options) {
   {
     Pager pager(cgroup, *limit, options.size, options.pager_cpus, *loop, borrower->store(),
                 std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe,
-                std::move(listener));
+                {std::move(listener)});
     pager.introduce_to(watchdog);
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     Cgroup::mark_ready_for(claim, static_cast<pid_t>(options.first_process));

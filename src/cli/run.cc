@@ -52,7 +52,7 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   Pager pager(cgroup, options.memory, {.total = options.total, .lender = borrower.local_lender()},
               options.pager_cpus, loop, borrower.store(),
               std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,
-              job.take_listener(), std::move(debug));
+              {job.take_listener(), call_ban::Tenure::kForLife}, std::move(debug));
   pager.introduce_to(watchdog);
   const Job::Outcome outcome = job.wait({.have_ended = [&] { return pager.container_has_ended(); },
                                          .processes = [&] { return pager.processes(); }});

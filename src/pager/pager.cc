@@ -37,8 +37,8 @@ Status Pager::check_host() {
 }
 
 Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
-             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
-             DebugOptions debug)
+             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
+             Referrals::Source referred, DebugOptions debug)
     : cgroup_(cgroup),
       unsafe_(unsafe),
       demand_only_(debug.demand_only),
@@ -52,13 +52,13 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   keep_heap_small();
-  if (listener) {
-    ring_restrictor_.emplace(std::move(listener), tracer_);
+  if (referred.listener) {
+    referrals_.emplace(std::move(referred), tracer_, splices_);
   }
-  const AttachPath path{
-      cgroup_, tracer_,         spaces_,
-      budget_, core_ban_,       counters_,
-      shared_, unsafe_.rings(), ring_restrictor_ ? &ring_restrictor_->listener() : nullptr};
+  const AttachPath path{cgroup_, tracer_,         spaces_,
+                        budget_, core_ban_,       counters_,
+                        shared_, unsafe_.rings(), referrals_ ? &referrals_->listener() : nullptr,
+                        splices_};
   limit_monitor_.emplace(path, size_, backing_, feedback_, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);
@@ -75,7 +75,7 @@ Pager::~Pager() {
       ::kill(process, SIGKILL);
     }
   }
-  ring_restrictor_.reset();  // It may be waiting for a page.
+  referrals_.reset();  // It may be waiting for a page.
   stall_monitor_.stop();
   core_dumps_.reset();
   budget_.close();
@@ -105,7 +105,8 @@ void Pager::engage() {
     core_dumps_.emplace(cgroup_, spaces_, shared_, backing_, budget_, core_ban_, counters_,
                         unsafe_.partial_cores);
     const PageOutPath page_out{budget_,   backing_, exit_pages_,
-                               counters_, trace_,   twins_.emplace(backing_.slots())};
+                               counters_, trace_,   twins_.emplace(backing_.slots()),
+                               splices_};
     evictor_.emplace(spaces_, page_out, page_in_path(), feedback_,
                      std::clamp<size_t>(
                          usable_cpus() / 2, 1,

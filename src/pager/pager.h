@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "container/helper/ring_restrictor.h"
 #include "container/supervision/watchdog.h"
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
@@ -10,6 +9,7 @@
 #include "pager/limit/descriptor_budget.h"
 #include "pager/limit/size_monitor.h"
 #include "pager/options.h"
+#include "pager/referrals.h"
 #include "pager/stall_monitor.h"
 
 namespace spillway::pager {
@@ -22,11 +22,10 @@ class Pager {
   // Whether this host and these privileges will do. The error gives the remedy.
   static Status check_host();
 
-  // From now on the pager's own threads turn the loop and call the store. `listener` is
-  // what call_ban gave when it set the container's filter, if anything.
+  // From now on the pager's own threads turn the loop and call the store.
   Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
-        PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe, Fd listener,
-        DebugOptions debug = {});
+        PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
+        Referrals::Source referred, DebugOptions debug = {});
   ~Pager();
 
   // Lets the watchdog find the paged processes that leave the cgroup.
@@ -73,13 +72,14 @@ class Pager {
   SpaceRegistry spaces_;
   CoreBan core_ban_;
   ExitPages exit_pages_;
+  Splices splices_{shared_};
   std::optional<Twins> twins_;
 
   bool has_let_go_ = false;
 
   // The parts that have threads.
   DescriptorBudget descriptors_{spaces_};
-  std::optional<RingRestrictor> ring_restrictor_;
+  std::optional<Referrals> referrals_;
   StallMonitor stall_monitor_;
   std::once_flag engaged_;
   std::optional<FaultServer> fault_server_;

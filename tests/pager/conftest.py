@@ -1,6 +1,9 @@
+import subprocess
+
 import pytest
 
-from harness import MIB
+from harness import MIB, SPILLWAY
+from harness.cgroup import Cgroup
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
@@ -26,6 +29,28 @@ def contain(cluster, cleanup):
         return container
 
     return start
+
+
+@pytest.fixture
+def run_attached(cluster, cleanup):
+    """Runs a command in a cgroup that `attach` has just taken over, and returns its status."""
+
+    def run(limit, command, options=()):
+        cgroup = cleanup.enter_context(Cgroup.create(limit))
+        waiting = ["sh", "-c", 'read _ && exec "$@"', "sh", *map(str, command)]
+        program = cleanup.enter_context(subprocess.Popen(cgroup.wrap(waiting), stdin=subprocess.PIPE))
+        cleanup.callback(program.kill)
+        pager = cleanup.enter_context(subprocess.Popen(
+            [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path, "--announce",
+             *options], stdout=subprocess.PIPE, text=True))
+        cleanup.callback(pager.kill)
+        assert pager.stdout.readline() == "attached\n"
+        program.communicate(b"\n", timeout=120)
+        pager.terminate()
+        pager.wait(timeout=60)
+        return program.returncode
+
+    return run
 
 
 @pytest.fixture

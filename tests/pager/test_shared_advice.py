@@ -3,12 +3,9 @@
 These are the cases that need more than `test_hazard` gives them.
 """
 
-import subprocess
-
 import pytest
 
-from harness import MIB, SPILLWAY, wait_until
-from harness.cgroup import Cgroup
+from harness import MIB
 from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 48
@@ -35,16 +32,6 @@ def test_a_child_that_is_never_identified_costs_no_shared_page(contain):
 
 
 @pytest.mark.parametrize("way", ["a_ring", "pidfd"])
-def test_advice_under_attach(cluster, cleanup, way):
-    cgroup = cleanup.enter_context(Cgroup.create(LIMIT_MIB * MIB))
-    command = ["sh", "-c", 'read _ && exec "$@"', "sh", *TRUSTING, *hazard(f"follow_advice_by_{way}")]
-    program = cleanup.enter_context(subprocess.Popen(cgroup.wrap(command), stdin=subprocess.PIPE))
-    cleanup.callback(program.kill)
-    pager = cleanup.enter_context(subprocess.Popen(
-        [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path, "--announce",
-         "--trust-io-uring"], stdout=subprocess.PIPE, text=True))
-    cleanup.callback(pager.kill)
-    assert pager.stdout.readline() == "attached\n"
-    program.communicate(b"\n", timeout=120)
-    assert program.returncode == 0
-    wait_until(lambda: pager.poll() is not None, "the pager ends with its container")
+def test_advice_under_attach(run_attached, way):
+    command = (*TRUSTING, *hazard(f"follow_advice_by_{way}"))
+    assert run_attached(LIMIT_MIB * MIB, command, options=("--trust-io-uring",)) == 0

@@ -45,6 +45,14 @@ constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise,         51
 constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54, 397, 374, 257};
 constexpr uint32_t kI386Ipc = 117;
 
+// What a pager with Tenure::kForLife hears of, before it lets the call through.
+struct ReferredCall {
+  uint32_t native;
+  uint32_t on_x32;
+  uint32_t on_i386;
+};
+constexpr std::array kReferredCalls{ReferredCall{SYS_vmsplice, 532, 316}};
+
 // A test of an argument's low half, which is all that the kernel reads of these.
 struct Argument {
   size_t index;
@@ -112,10 +120,12 @@ Status check_never_used_ring(pid_t stopped_thread) {
 }
 
 // `install` makes the seccomp call with a filter and flags. Returns the listener's number, if any.
-Result<std::optional<int>> impose_early(Rings rings, bool may_restrict, const auto& install) {
-  if (on_this_kernel(rings) == Rings::kDenied && may_restrict) {
+Result<std::optional<int>> impose_early(Rings rings, bool may_restrict, Tenure tenure,
+                                        const auto& install) {
+  const bool restricted = on_this_kernel(rings) == Rings::kDenied && may_restrict;
+  if (restricted || (tenure == Tenure::kForLife && rings != Rings::kTrusted)) {
     const Result<uint64_t> listener =
-        install(filter(Rings::kRestricted),
+        install(filter(restricted ? Rings::kRestricted : rings, tenure),
                 SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_NEW_LISTENER);
     if (listener) {
       return std::optional(static_cast<int>(*listener));
@@ -152,13 +162,22 @@ Rings on_this_kernel(Rings wanted) {
   return has_guards ? wanted : Rings::kTrusted;
 }
 
-std::vector<sock_filter> filter(Rings rings) {
+std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
   rings = on_this_kernel(rings);
   std::vector<sock_filter> code;
   add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
            refusal(signature(rings)));
-  if (rings == Rings::kRestricted) {
+  if (rings == Rings::kRestricted || tenure == Tenure::kForLife) {
     add_rule(code, kNative, SYS_ioctl, {kIsNoDescriptor, kIsPassword}, SECCOMP_RET_USER_NOTIF);
+  }
+  if (tenure == Tenure::kForLife) {
+    for (const ReferredCall& call : kReferredCalls) {
+      add_rule(code, kNative, call.native, {}, SECCOMP_RET_USER_NOTIF);
+      add_rule(code, kX32, call.on_x32, {}, SECCOMP_RET_USER_NOTIF);
+      add_rule(code, kI386, call.on_i386, {}, SECCOMP_RET_USER_NOTIF);
+    }
+  }
+  if (rings == Rings::kRestricted) {
     add_rule(code, kNative, SYS_io_uring_setup, {kIsPassword}, SECCOMP_RET_ALLOW);
     add_rule(code, kNative, SYS_io_uring_setup, {}, SECCOMP_RET_USER_NOTIF);
   }
@@ -185,6 +204,16 @@ std::vector<sock_filter> filter(Rings rings) {
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
   return code;
+}
+
+long native_number(const CallListener::Call& call) {
+  const bool is_i386 = call.architecture == kI386.architecture;
+  for (const ReferredCall& referred : kReferredCalls) {
+    if (call.number == (is_i386 ? referred.on_i386 : kX32.base + referred.on_x32)) {
+      return referred.native;
+    }
+  }
+  return call.number;
 }
 
 Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {
@@ -215,7 +244,8 @@ Result<Fd> impose_on_self(Rings rings) {
   };
   // A ring that has been inherited has no restrictions.
   const bool has_ring = has_descriptor(::gettid(), kRingName);
-  TRY_ASSIGN(const std::optional<int> listener, impose_early(rings, !has_ring, install));
+  TRY_ASSIGN(const std::optional<int> listener,
+             impose_early(rings, !has_ring, Tenure::kForLife, install));
   return listener ? Fd(*listener) : Fd();
 }
 
@@ -224,7 +254,8 @@ Result<Fd> impose_on(const Tracer::PtraceStop& stop, Rings rings) {
   Fd listener;
   const auto impose = [&](Tracee& thread) -> Status {
     TRY_ASSIGN(const std::optional<int> theirs,
-               impose_early(rings, true, std::bind_front(install_in, std::ref(thread))));
+               impose_early(rings, true, Tenure::kMayLetGo,
+                            std::bind_front(install_in, std::ref(thread))));
     if (theirs) {
       Result<Fd> ours = borrow_descriptor(thread.id(), *theirs);
       TRY(thread.call({SYS_close, {static_cast<uint64_t>(*theirs)}}));

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "container/helper/call_listener.h"
 #include "container/tracing/tracee.h"
 #include "container/tracing/tracer.h"
 #include "os/fd.h"
@@ -37,7 +38,13 @@ enum class Rings : uint8_t {
 // On a kernel without MADV_GUARD_INSTALL a ring can do no harm, and so is always trusted.
 Rings on_this_kernel(Rings wanted);
 
-std::vector<sock_filter> filter(Rings rings);
+// A call that is referred to a listener fails for good once that has been closed. So only a pager
+// that stays for the life of its container can have those referred that must go on working.
+enum class Tenure : uint8_t { kMayLetGo, kForLife };
+
+std::vector<sock_filter> filter(Rings rings, Tenure tenure = Tenure::kMayLetGo);
+// The number that a referred call has on x86-64, whichever ABI it came through.
+long native_number(const CallListener::Call& call);
 
 // Whether the stopped process has yet to be given the filter. Fails, with any remedy, if the filter
 // would come too late to keep those calls out of its memory.
@@ -47,7 +54,8 @@ Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings);
 // Where rings would be denied, they are restricted instead if the process can have a listener, and
 // the result is then that listener. They need the process to have CAP_SYS_ADMIN or no_new_privs.
 
-// For this thread, and whatever it starts or becomes.
+// For this thread, and whatever it starts or becomes. If there is a listener, it is for life. There
+// is none if the operator trusts rings, which is also how a container can have one of its own.
 Result<Fd> impose_on_self(Rings rings);
 // For all the threads of a stopped process.
 Result<Fd> impose_on(const Tracer::PtraceStop& stop, Rings rings);

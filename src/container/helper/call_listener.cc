@@ -5,6 +5,8 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "os/descriptors.h"
 #include "os/threads.h"
 
@@ -24,6 +26,11 @@ CallListener::~CallListener() {
 
 bool CallListener::is_waiting(const Call& call) const {
   return ::ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_ID_VALID, &call.id) == 0;
+}
+
+void CallListener::let_through(const Call& call) const {
+  seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+  ::ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &answer);
 }
 
 void CallListener::refuse(const Call& call, int error) const {
@@ -66,7 +73,8 @@ void CallListener::listen() {
         ::ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &notice) < 0) {
       continue;
     }
-    const Call call{notice.id, static_cast<pid_t>(notice.pid)};
+    Call call{notice.id, static_cast<pid_t>(notice.pid), notice.data.arch, notice.data.nr, {}};
+    std::ranges::copy(notice.data.args, call.arguments.begin());
     if (!answer_with_descriptor(call)) {
       handler_ ? handler_(call) : refuse(call, ENOSYS);
     }

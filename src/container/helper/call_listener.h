@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -20,6 +21,9 @@ class CallListener {
   struct Call {
     uint64_t id;
     pid_t thread;
+    uint32_t architecture;
+    long number;  // In that architecture.
+    std::array<uint64_t, 6> arguments;
   };
   // Called on the listener's thread, so it must not block.
   using Handler = std::function<void(const Call&)>;
@@ -29,7 +33,8 @@ class CallListener {
   ~CallListener();
 
   bool is_waiting(const Call& call) const;
-  // Does nothing if the call has been withdrawn.
+  // These do nothing if the call has been withdrawn.
+  void let_through(const Call& call) const;
   void refuse(const Call& call, int error) const;
 
   // Puts a copy of `descriptor` into the thread's table. `make_call` must have that thread make a

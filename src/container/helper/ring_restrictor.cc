@@ -14,7 +14,6 @@ namespace spillway {
 namespace {
 
 constexpr Duration kCallerStopPatience = 1s;
-constexpr size_t kMostQueued = 4096;
 // From here on, the kernel's errors ask for the call to be made again. Only a tracer sees them.
 constexpr int kFirstRestartCode = 512;
 // The ring then lies in the program's own pages, which the kernel would have to wait for.
@@ -150,38 +149,14 @@ class RingSetup {
 
 }  // namespace
 
-RingRestrictor::RingRestrictor(Fd listener, Tracer& tracer)
-    : tracer_(tracer),
-      listener_(std::move(listener), std::bind_front(&RingRestrictor::enqueue, this)) {}
-
-// The worker uses the listener, whose thread uses the worker.
-RingRestrictor::~RingRestrictor() {
-  std::unique_lock lock(mutex_);
-  const std::unique_ptr<Worker> worker = std::move(worker_);
-  lock.unlock();
-}
-
-void RingRestrictor::enqueue(const CallListener::Call& call) {
-  const std::lock_guard lock(mutex_);
-  if (!worker_ || queued_ == kMostQueued) {
-    return listener_.refuse(call, ENOSYS);
-  }
-  ++queued_;
-  worker_->add_task([this, call] {
-    serve(call);
-    const std::lock_guard again(mutex_);
-    --queued_;
-  });
-}
-
 // The stop withdraws the call from the listener. Unless it is finished here, it comes again.
-void RingRestrictor::serve(const CallListener::Call& call) {
+void RingRestrictor::serve(const CallListener& listener, const CallListener::Call& call) {
   const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
   if (allowed_.empty()) {
     allowed_ = all_but_madvise().value_or({});
   }
-  if (allowed_.empty() || process == 0 || !listener_.is_waiting(call)) {
-    return listener_.refuse(call, ENOSYS);
+  if (allowed_.empty() || process == 0 || !listener.is_waiting(call)) {
+    return listener.refuse(call, ENOSYS);
   }
   const Tracer::PtraceStop stop = tracer_.stop(process, "while it sets up an io_uring");
   RingSetup setup(stop, call.thread);
@@ -196,7 +171,7 @@ void RingRestrictor::serve(const CallListener::Call& call) {
       (void)setup.finish(ring ? static_cast<int64_t>(*ring) : -error);
     }
   } else if (!in_call && in_call.error().code != ETIMEDOUT) {
-    listener_.refuse(call, ENOSYS);  // Another tracer has the thread.
+    listener.refuse(call, ENOSYS);  // Another tracer has the thread.
   }
 }
 

@@ -2,13 +2,10 @@
 
 #include <linux/io_uring.h>
 
-#include <memory>
-#include <mutex>
 #include <vector>
 
 #include "container/helper/call_listener.h"
 #include "container/tracing/tracer.h"
-#include "os/worker.h"
 
 namespace spillway {
 
@@ -21,23 +18,15 @@ namespace spillway {
 // restriction stays with the ring, and its operations never pass through the pager.
 class RingRestrictor {
  public:
-  // `listener` is that filter's. The tracer must outlive this.
-  RingRestrictor(Fd listener, Tracer& tracer);
-  ~RingRestrictor();
+  // The tracer must outlive this.
+  explicit RingRestrictor(Tracer& tracer) : tracer_(tracer) {}
 
-  // A process can have only one listener, so its helper has to use this one too.
-  CallListener& listener() { return listener_; }
+  // It may block. One thread at a time may call it.
+  void serve(const CallListener& listener, const CallListener::Call& call);
 
  private:
-  void enqueue(const CallListener::Call& call);
-  void serve(const CallListener::Call& call);
-
   Tracer& tracer_;
-  std::vector<io_uring_restriction> allowed_;  // Only the worker touches this.
-  std::mutex mutex_;                           // For the next two.
-  size_t queued_ = 0;
-  std::unique_ptr<Worker> worker_ = std::make_unique<Worker>("ring-setup");  // Null when closing.
-  CallListener listener_;
+  std::vector<io_uring_restriction> allowed_;
 };
 
 }  // namespace spillway

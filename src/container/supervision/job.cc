@@ -59,7 +59,7 @@ Fd ban_calls(call_ban::Rings rings, Fd to_parent) {
   return *std::move(listener);
 }
 
-// Without its listener, the filter denies io_uring.
+// Without its listener, the filter denies the calls that it would refer.
 Fd listener_of(pid_t child, const Fd& from_child) {
   int number = 0;
   if (::read(from_child.get(), &number, sizeof number) != sizeof number) {

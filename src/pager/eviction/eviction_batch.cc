@@ -39,8 +39,7 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
 void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   const std::lock_guard reservation(*injected_.helper);
   const PageSet kept = path_.exit_pages.in_region(space_.process().pid(), *injected_.helper, base_);
-  if (open_staging() && (may_be_held_by_plain_references(space_.process().pid()) ||
-                         !try_beside_faults(pages - kept, grain))) {
+  if (open_staging() && (needs_reference_check() || !try_beside_faults(pages - kept, grain))) {
     move_exclusively(pages - kept, grain);
   } else if (reference_check_) {
     const std::lock_guard lock(space_.layout_lock());
@@ -48,6 +47,11 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   }
   end_move();
   took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);
+}
+
+bool EvictionBatch::needs_reference_check() const {
+  return path_.splices.may_hold_private_pages() ||
+         may_be_held_by_plain_references(space_.process().pid());
 }
 
 // A move's destination must be registered. Since the pager serves no fault there, nothing but a
@@ -70,8 +74,7 @@ bool EvictionBatch::try_beside_faults(const PageSet& pages, Grain grain) {
   }
   const std::lock_guard lock(*region);
   move(safe_to_move(*region, pages), grain);
-  const bool needs_check =
-      may_be_held_by_plain_references(space_.process().pid());  // It may have changed.
+  const bool needs_check = needs_reference_check();  // It may have changed.
   find_moved_pages();
   if (moved_.empty()) {
     return !registered_ || !space_.process().layout_is_changing();
@@ -97,7 +100,7 @@ void EvictionBatch::move_exclusively(const PageSet& pages, Grain grain) {
   move(runs, grain);
   find_moved_pages();
   space_.evictions().begin(runs, [this] { record(*space_.map().find(base_)); });
-  if (!moved_.empty() && may_be_held_by_plain_references(space_.process().pid())) {
+  if (!moved_.empty() && needs_reference_check()) {
     check_references([this] { space_.reader().settle_layout(); });
   }
   space_.evictions().finish();
@@ -164,7 +167,11 @@ void EvictionBatch::end_move() {
 
 void EvictionBatch::check_references(const std::function<void()>& settle_layout) {
   end_move();
-  reference_check_.emplace(injected_, base_, staging_, moved_, buffer_);
+  // A debugger that waits for memory must not be waited for on the mere chance of a vmsplice().
+  const bool by_chance = !path_.splices.hears_every_process() &&
+                         !may_be_held_by_plain_references(space_.process().pid());
+  reference_check_.emplace(injected_, base_, staging_, moved_, buffer_,
+                           by_chance ? Helper::Patience::kBrief : Helper::Patience::kEndless);
   reference_check_->run(settle_layout);
 }
 

@@ -45,6 +45,7 @@ class EvictionBatch {
  private:
   // The first step: the pages leave the program's reach, and the page map records that.
   void move_to_staging(const PageSet& pages, Grain grain);
+  bool needs_reference_check() const;
   bool open_staging();
   bool try_beside_faults(const PageSet& pages, Grain grain);
   void move_exclusively(const PageSet& pages, Grain grain);

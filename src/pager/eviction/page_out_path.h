@@ -3,6 +3,7 @@
 #include "pager/accounting/counters.h"
 #include "pager/accounting/memory_budget.h"
 #include "pager/eviction/exit_pages.h"
+#include "pager/eviction/splices.h"
 #include "pager/pages/backing_store.h"
 #include "pager/pages/trace.h"
 #include "pager/pages/twins.h"
@@ -17,6 +18,7 @@ struct PageOutPath {
   Counters& counters;
   Trace& trace;
   Twins& twins;
+  Splices& splices;
 };
 
 }  // namespace spillway::pager

@@ -58,25 +58,32 @@ void ReferenceCheck::take_unclaimed() {
     taken_ |= staged_ - left;
     staged_ &= left;
   };
-  give_up_and_copy();
-  (void)injected_.helper->advise(std::array{staging_}, MADV_PAGEOUT);
+  bool answered = give_up_and_copy() && advise(std::array{staging_}, MADV_PAGEOUT);
   take_dropped();
   // The rest must count as written again, or reclaim could still drop them.
-  if (const auto pinned = pin()) {
+  if (const auto pinned = answered ? pin() : std::nullopt) {
     take_dropped();
-    (void)injected_.helper->advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE);
+    answered = advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE);
+  }
+  if (!answered) {
+    taken_ |= std::exchange(staged_, {});
   }
 }
 
-void ReferenceCheck::give_up_and_copy() {
+// This and give_up_and_copy() are false if the helper is held up, and is not waited for.
+bool ReferenceCheck::advise(std::span<const Range> ranges, int advice) const {
+  const Status done = injected_.helper->advise(ranges, advice, patience_);
+  return done || done.error().code != ETIMEDOUT || patience_ == Helper::Patience::kEndless;
+}
+
+bool ReferenceCheck::give_up_and_copy() {
   const auto pinned = pin();
   const PageSet before = look();
-  if (pinned) {
-    (void)injected_.helper->advise(std::array{staging_}, MADV_FREE);
-  }
+  const bool answered = !pinned || advise(std::array{staging_}, MADV_FREE);
   copy(staged_);
   vanished_ |= before - look();  // None, unless a kernel should pin less than it reads.
   staged_ -= vanished_;
+  return answered;
 }
 
 void ReferenceCheck::copy(PageSet pages) {

@@ -18,10 +18,17 @@ namespace spillway::pager {
 class ReferenceCheck {
  public:
   // `staged` came from the region at `base`, and `staging` is no longer registered. Each page is
-  // copied to its own place in `buffer`, which is as large as a region.
+  // copied to its own place in `buffer`, which is as large as a region. With kBrief, a helper that
+  // is held up has the rest taken unchecked, which is only for pages that the kernel does not write
+  // to.
   ReferenceCheck(const InjectedContext& injected, uintptr_t base, Range staging,
-                 const PageSet& staged, std::byte* buffer)
-      : injected_(injected), base_(base), staging_(staging), buffer_(buffer), staged_(staged) {}
+                 const PageSet& staged, std::byte* buffer, Helper::Patience patience)
+      : injected_(injected),
+        base_(base),
+        staging_(staging),
+        buffer_(buffer),
+        patience_(patience),
+        staged_(staged) {}
 
   // Takes what it can, and moves the rest back. An unread event prevents that, so it then calls
   // `settle_layout`, which must call take_the_rest() if the region is concerned.
@@ -39,7 +46,8 @@ class ReferenceCheck {
  private:
   bool undecided() const;
   void take_unclaimed();
-  void give_up_and_copy();
+  bool give_up_and_copy();
+  bool advise(std::span<const Range> ranges, int advice) const;
   void copy(PageSet pages);
   void move_back();
   void wait_and_try_again();
@@ -50,6 +58,7 @@ class ReferenceCheck {
   const uintptr_t base_;
   const Range staging_;
   std::byte* const buffer_;
+  const Helper::Patience patience_;
 
   PageSet staged_;
   PageSet taken_;

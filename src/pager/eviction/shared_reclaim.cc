@@ -61,8 +61,10 @@ Status SharedReclaim::evict() {
     // cannot write to a protected page, so those of mutexes that are held are released at once.
     const PageSet needed = writable_.empty() ? PageSet() : pages_needed_at_exit() & chosen_;
     unprotect(needed);
-    const PageSet leaving = chosen_ - needed - staying_;
-    held = file.find_free_to_go(leaving, some_process_pins_ ? leaving : leaving & writable_);
+    const PageSet leaving = chosen_ - needed - staying_ - path_.splices.awaited(object_, base_);
+    // Write protection does not keep a pipe or a device from taking a page only to read it.
+    const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
+    held = file.find_free_to_go(leaving, all_suspect ? leaving : leaving & writable_);
     left_behind_ |= chosen_ - held;
     // So that arming them all, once they have left, needs no memory.
     TRY(detector_->arm(base_ - SharedObject::kOrigin, held.first(1)));

@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include <future>
 #include <set>
 #include <thread>
 
 #include "container/dumps/core_warning.h"
 #include "container/helper/obstacles.h"
 #include "container/procfs.h"
+#include "os/threads.h"
 #include "pager/limit/growing_edge.h"
 
 namespace spillway::pager {
@@ -55,8 +55,8 @@ Status empty_name_page(Helper& helper, const Userfaultfd& faults, const MemoryVi
   if (view.scan(page, [&](Range, Residence) { filled = true; }) && !filled) {
     return {};
   }
-  auto emptied = std::async(std::launch::async,
-                            [&] { return helper.advise(std::array{page}, MADV_DONTNEED); });
+  auto emptied =
+      start_task("name-page", [&] { return helper.advise(std::array{page}, MADV_DONTNEED); });
   while (emptied.wait_for(kNamePause) != std::future_status::ready) {
     faults.read();
   }
@@ -213,7 +213,8 @@ MappingCount count_mappings(const PagedSpace& space, const InjectedContext& inje
 
 Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
                                       SpaceRegistry& spaces, call_ban::Rings rings,
-                                      CallListener* listener, AttachExtent extent) {
+                                      CallListener* listener, Splices& splices,
+                                      AttachExtent extent) {
   stop.wait_until_begun();
   std::unique_ptr<Helper> helper;
   bool filtered = false;
@@ -226,6 +227,9 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     return has_handles ? Status() : obstacles::check_page_tables_unread(thread);
   }));
   const auto needs_ban = call_ban::examine(stop, rings);
+  if (needs_ban && *needs_ban) {
+    splices.note_unheard_process();
+  }
   const auto inject = [&](pid_t thread) -> Status {
     TRY_ASSIGN(helper, Helper::inject(thread));
     stop.spare(helper->id());

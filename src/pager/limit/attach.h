@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/eviction/splices.h"
 #include "pager/limit/churn_exemptions.h"
 #include "pager/spaces/space_registry.h"
 
@@ -17,7 +18,8 @@ enum class AttachExtent : uint8_t {
 // after all, and ENOMEM or ETIMEDOUT if another try may succeed. `listener` may be null.
 Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& stop,
                                       SpaceRegistry& spaces, call_ban::Rings rings,
-                                      CallListener* listener, AttachExtent extent);
+                                      CallListener* listener, Splices& splices,
+                                      AttachExtent extent);
 
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map. It
 // leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in small

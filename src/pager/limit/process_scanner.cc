@@ -293,7 +293,8 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
     member.attaching = start_task(
         "attach", [this, process, extent,
                    stop = path_.tracer.begin_stop(process, "until the pager has attached")] {
-          auto space = attach(process, stop, path_.spaces, path_.rings, path_.listener, extent);
+          auto space = attach(process, stop, path_.spaces, path_.rings, path_.listener,
+                              path_.splices, extent);
           if (space) {
             path_.core_ban.admit(process);
           }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "container/helper/call_ban.h"
+#include "container/helper/ring_restrictor.h"
+#include "os/worker.h"
+#include "pager/eviction/splices.h"
+
+namespace spillway::pager {
+
+// Takes the calls that the container's filter refers to the pager, and hands each to the part that
+// deals with it. To add one, list it in call_ban.cc and give it a case in dispatch().
+class Referrals {
+ public:
+  // What call_ban gave when it set the container's filter, if anything.
+  struct Source {
+    Fd listener;
+    call_ban::Tenure tenure = call_ban::Tenure::kMayLetGo;
+  };
+
+  // It needs a listener. The others must outlive this.
+  Referrals(Source source, Tracer& tracer, Splices& splices);
+  ~Referrals();
+
+  // A process can have only one listener, so its helper has to use this one too.
+  CallListener& listener() { return listener_; }
+
+ private:
+  void dispatch(const CallListener::Call& call);
+  // Has the worker run `serve`, unless too many calls wait for that.
+  void enqueue(const CallListener::Call& call, std::function<void()> serve);
+
+  Splices& splices_;
+  RingRestrictor ring_restrictor_;
+  std::mutex mutex_;  // For the next two.
+  size_t queued_ = 0;
+  std::unique_ptr<Worker> worker_ = std::make_unique<Worker>("referred-calls");  // Null at the end.
+  CallListener listener_;
+};
+
+}  // namespace spillway::pager

@@ -1,0 +1,24 @@
+"""A pipe sees what is written after vmsplice(), also where the pager does not hear of that call."""
+
+import pytest
+
+from harness import MIB
+from harness.puppet import PROGRAMS
+
+LIMIT_MIB = 48
+UNSEEN_RACE = pytest.mark.xfail(
+    reason="bug 27: under attach and the hook, a pipe can take a shared page just as it leaves",
+    strict=False)
+
+
+@pytest.mark.parametrize("hazard", [
+    "a_pipe_sees_writes_after_vmsplice",
+    "cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten",
+    pytest.param("cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave", marks=UNSEEN_RACE)])
+def test_under_attach(run_attached, hazard):
+    assert run_attached(LIMIT_MIB * MIB, (PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
+
+
+def test_the_check_does_not_wait_for_a_debugger(run_attached):
+    scene = (PROGRAMS / "scenes", "debugger_comes_during_evictions", LIMIT_MIB)
+    assert run_attached(LIMIT_MIB * MIB, scene) == 0
