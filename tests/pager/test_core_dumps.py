@@ -2,17 +2,19 @@
 
 import array
 import os
+import resource
 import signal
 import struct
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import MIB, process, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet
+from harness.puppet import PUPPET, Puppet, preloading
 
 PT_LOAD = 1
 
@@ -68,6 +70,23 @@ def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path, grow
     assert not gdb_warns_of(tmp_path / "copy")
 
 
+@pytest.mark.parametrize("grow", ["grow", "share"], ids=["private", "shared"])
+def test_a_core_that_the_kernel_cut_short_is_finished(doom, tmp_path, grow):
+    """A limit that is lifted after the dump stands in for the kernel's lack of memory."""
+    trigger = tmp_path / "trigger"
+    trigger.touch()
+    container, puppet = doom(
+        grow, wrapper=(*preloading("slow_core_search"), f"STALL_TRIGGER={trigger}"))
+    resource.prlimit(puppet.pid, resource.RLIMIT_CORE, (16 * MIB, resource.RLIM_INFINITY))
+    address, length, total = map(int, puppet.ask("crash").split())
+    wait_until(lambda: any(tmp_path.glob("core*")), "the kernel has begun the core")
+    resource.prlimit(puppet.pid, resource.RLIMIT_CORE, (resource.RLIM_INFINITY,) * 2)
+    trigger.unlink()
+    assert "core dump of" not in container.finish().log
+    assert sum(array.array("Q", memory_in(tmp_path / "copy", address, length))) % 2**64 == total
+    assert not gdb_warns_of(tmp_path / "copy")
+
+
 def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contain, tmp_path):
     victim = ("import os, time; data = os.urandom(96 << 20); print(os.getpid(), flush=True); "
               "time.sleep(120)")
@@ -98,6 +117,18 @@ def test_a_dump_that_the_pager_slept_through_is_reported(doom, tmp_path):
     container.pager.send_signal(signal.SIGCONT)
     assert f"process {puppet.pid} dumped core" in container.finish().log
     assert gdb_warns_of(tmp_path / "copy")
+
+
+@pytest.mark.xfail(reason="bug 30: the kernel does not wait for a pager that is paused", strict=False)
+def test_a_dump_that_the_pager_slept_through_is_whole(doom, tmp_path):
+    container, puppet = doom()
+    container.pager.send_signal(signal.SIGSTOP)
+    os.kill(puppet.pid, signal.SIGABRT)
+    wait_until(lambda: any(tmp_path.glob("core*")), "the kernel has begun the core")
+    time.sleep(1)
+    container.pager.send_signal(signal.SIGCONT)
+    container.finish()
+    assert not gdb_warns_of(tmp_path / "copy")
 
 
 @pytest.mark.parametrize("options", [[], ["--partial-cores"]], ids=["by_default", "partial_cores"])

@@ -4,15 +4,19 @@
 #include <fcntl.h>
 #include <glob.h>
 #include <linux/magic.h>
+#include <sys/procfs.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <bit>
 #include <cstring>
 
 #include "base/size.h"
 #include "container/dumps/core_warning.h"
 #include "container/procfs.h"
+#include "container/tracing/ptrace_calls.h"
+#include "container/tracing/registers.h"
 
 namespace spillway {
 namespace {
@@ -84,12 +88,34 @@ Result<CoreFile> CoreFile::find(pid_t thread, uintptr_t address, std::span<const
   std::vector<std::byte> seen(mark.size());
   for (const Path& path : paths) {
     auto core = open(path, owner);
-    if (core && core->read(address, seen) && std::ranges::equal(seen, mark)) {
+    if (core &&
+        (core->read(address, seen) ? std::ranges::equal(seen, mark) : core->has_notes_of(thread))) {
       TRY_ASSIGN(core->file_, open_file(path_to(core->file_), O_RDWR));
       return core;
     }
   }
   return failure("the file cannot be found");
+}
+
+// The first note has the id and the registers of the thread that dumped. A program that is started
+// again in a container may have had the same, so the file must also be new.
+bool CoreFile::has_notes_of(pid_t thread) const {
+  constexpr uint64_t kNoteHeaderBytes = sizeof(Elf64_Nhdr) + 8;  // With its name, "CORE".
+  constexpr time_t kMostSecondsOld = 60;
+  if (!first_note_) {
+    return false;
+  }
+  const auto header = read_at<Elf64_Nhdr>(file_, *first_note_);
+  const auto noted = read_at<elf_prstatus>(file_, *first_note_ + kNoteHeaderBytes);
+  Registers registers{};
+  struct stat status {};
+  if (!header || header->n_type != NT_PRSTATUS || !noted ||
+      !trace(PTRACE_GETREGS, thread, 0, &registers) || ::fstat(file_.get(), &status) < 0) {
+    return false;
+  }
+  const auto then = std::bit_cast<user_regs_struct>(noted->pr_reg);
+  return noted->pr_pid == inner_id_of(thread) && then.rip == registers.rip &&
+         then.rsp == registers.rsp && ::time(nullptr) - status.st_mtime < kMostSecondsOld;
 }
 
 // The container chooses what lies at the path, so it must be a file that it could write itself.
@@ -116,6 +142,9 @@ Result<CoreFile> CoreFile::open(const Path& path, uid_t owner) {
                read_at<Elf64_Phdr>(core.file_, header.e_phoff + i * sizeof(Elf64_Phdr)));
     if (part.p_type == PT_NOTE) {
       core.notes_end_ = std::min({part.p_offset + part.p_filesz, size, kMostNoteBytes});
+      if (part.p_offset + part.p_filesz <= size) {
+        core.first_note_ = part.p_offset;
+      }
     }
     const uint64_t pages = std::min(part.p_filesz, minus_or_zero(size, part.p_offset)) / kPageSize;
     if (part.p_type == PT_LOAD && pages > 0) {

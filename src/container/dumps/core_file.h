@@ -16,8 +16,9 @@ class CoreFile {
   // Fails unless kernel.core_pattern names a file.
   static Result<std::string> pattern();
 
-  // Looks wherever kernel.core_pattern may have put the core of `thread`, which must not have
-  // exited yet, for the one in which `address` holds `mark`. That must be unique to the process.
+  // Looks wherever kernel.core_pattern may have put the core of `thread`, which the caller must
+  // hold in a ptrace stop, for the one in which `address` holds `mark`. That must be unique to the
+  // process. A core that was cut short before that address is known by its notes.
   static Result<CoreFile> find(pid_t thread, uintptr_t address, std::span<const std::byte> mark);
 
   // The memory that the file holds. It lacks what was filtered out, or cut off by a limit.
@@ -26,6 +27,7 @@ class CoreFile {
   // The kernel gives up on a dump for whose page cache the container has no room. This gives the
   // file its full length, unless the process's own limits forbid, and returns what is now blank.
   Result<std::vector<Range>> extend(pid_t thread);
+  bool is_cut_short() const { return !cut_off_.empty(); }
 
   // The bytes must lie within one of those.
   Status read(uintptr_t address, std::span<std::byte> into) const;
@@ -52,11 +54,13 @@ class CoreFile {
   };
 
   static Result<CoreFile> open(const Path& path, uid_t owner);
+  bool has_notes_of(pid_t thread) const;
   void sort_segments();
   Result<off_t> offset_of(uintptr_t address) const;
 
   Fd file_;
   uint64_t notes_end_ = 0;
+  std::optional<uint64_t> first_note_;  // Only if they are all there.
   uint64_t most_written_ = UINT64_MAX;
   mutable uint64_t written_ = 0;
   std::vector<Segment> segments_;  // By address.

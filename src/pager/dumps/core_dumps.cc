@@ -97,8 +97,8 @@ Status put_remainder(CoreFile& core, pid_t thread, const MemoryView& view) {
   for (const Range range : blank) {
     if (const auto mapping = view.mapping_from(range.start); mapping && !mapping->anonymous) {
       wanted.push_back(range & mapping->range);
-    } else {
-      view.scan(range, [&](Range run, Residence) { wanted.push_back(run); });
+    } else if (mapping && !view.scan(range, [&](Range run, Residence) { wanted.push_back(run); })) {
+      return failure("the memory from {:#x} on cannot be looked at", range.start);
     }
   }
   for (const Range range : wanted) {
@@ -149,7 +149,7 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects
     for (const Range range : core->ranges()) {
       TRY(put_evicted_pages(*core, map, range, reader));
     }
-    TRY(core->withdraw_warning());
+    TRY(core->is_cut_short() ? Status() : core->withdraw_warning());
     return core->set_valid(true);
   });
   if (!completed) {
