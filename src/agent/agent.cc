@@ -103,6 +103,7 @@ Status Agent::start_lending() {
 }
 
 Status Agent::start_discovery() {
+  pager_cleanup_.emplace(loop_, config_.socket);
   launcher_.emplace(loop_, config_);
   for (const Path& root : config_.attach_scope.roots) {
     TRY_ASSIGN(discoveries_.emplace_back(),

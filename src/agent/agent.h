@@ -9,6 +9,7 @@
 #include "agent/launcher.h"
 #include "agent/metrics_server.h"
 #include "agent/offer_keeper.h"
+#include "agent/pager_cleanup.h"
 #include "agent/roster.h"
 
 namespace spillway {
@@ -58,6 +59,7 @@ class Agent {
   std::optional<Roster> roster_;
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
+  std::optional<PagerCleanup> pager_cleanup_;
   std::optional<Launcher> launcher_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;
   std::unique_ptr<ControlServer> control_;

@@ -1,4 +1,6 @@
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
@@ -8,6 +10,7 @@
 #include "cli/unsafe_flags.h"
 #include "container/supervision/kill_notice.h"
 #include "container/supervision/watchdog.h"
+#include "container/tracing/tracee.h"
 #include "control/messages.h"
 #include "oci/bundle.h"
 #include "pager/pager.h"
@@ -137,8 +140,31 @@ Fd ban_calls_early(const Cgroup& cgroup, pid_t process, call_ban::Rings rings) {
   return *std::move(listener);
 }
 
+// For a container that has not begun. All that it starts inherits the setting.
+void turn_huge_pages_off(const Cgroup& cgroup, pid_t process) {
+  if (std::ranges::count(cgroup.processes(), process) == 0) {
+    return;
+  }
+  const auto turn_off = [](Tracee& thread) -> Status {
+    TRY(thread.call({SYS_prctl, {PR_SET_THP_DISABLE, 1}}));
+    return {};
+  };
+  Tracer tracer;
+  const Status done = tracer.stop(process, "while its huge pages are turned off")
+                          .with_stopped_thread(2s, [&](pid_t thread) {
+                            return Tracee::borrow(thread, Tracee::Filter::kSuspended, turn_off);
+                          });
+  if (!done) {
+    spdlog::warn("process {} keeps its huge pages, so a burst may get it killed: {}", process,
+                 done.error().message);
+  }
+}
+
 Result<int> attach(AttachOptions& options) {
   TRY(Pager::check_host());
+  // Or the settings that a killed pager has left would be taken for the cgroup's own.
+  PagerRecord::clean_up_abandoned(PagerRecord::folder_beside(options.borrower.agent_socket),
+                                  options.cgroup);
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
   const auto limit = cgroup.limit();
   if (!limit) {
@@ -157,22 +183,27 @@ Result<int> attach(AttachOptions& options) {
   copy_kill_reasons_to(cgroup, bundle.termination_log);
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
   const sigset_t stop_signals = block_stop_signals();
-  TRY_ASSIGN(const Watchdog watchdog,
-             Watchdog::start(cgroup, Watchdog::Afterwards::kRestoreCgroup));
-  TRY(cgroup.throttle(*limit - *limit / 64));
   options.size.margin = options.borrower.pod.empty() ? 0 : kPodMargin;
   // A loan would be of no use to a container that may never pass its limit.
   if (options.borrower.pod.empty() || options.size.resident != 0) {
     options.size.lender = borrower->local_lender();
   }
-  options.size.on_configured = std::bind_front(&Watchdog::restore_limit_to, &watchdog);
+  // With a resident size, a loan stays within the cgroup's own limit.
+  const bool may_raise_limit = options.size.lender != nullptr && options.size.resident == 0;
+  TRY_ASSIGN(const auto watchdog,
+             Watchdog::start(cgroup, {Watchdog::Afterwards::kRestoreCgroup,
+                                      options.borrower.agent_socket, may_raise_limit}));
+  TRY(cgroup.throttle(*limit - *limit / 64));
+  if (!cgroup.can_hold_huge_pages_under(options.size.resident != 0 ? options.size.resident
+                                                                   : *limit)) {
+    turn_huge_pages_off(cgroup, static_cast<pid_t>(options.first_process));
+  }
   Fd listener =
       ban_calls_early(cgroup, static_cast<pid_t>(options.first_process), options.unsafe.rings());
   {
-    Pager pager(cgroup, *limit, options.size, options.pager_cpus, *loop, borrower->store(),
-                std::bind_front(&Borrower::set_stalls, borrower.get()), options.unsafe,
-                {std::move(listener)});
-    pager.introduce_to(watchdog);
+    Pager pager(cgroup, *watchdog, *limit, options.size, options.pager_cpus, *loop,
+                borrower->store(), std::bind_front(&Borrower::set_stalls, borrower.get()),
+                options.unsafe, {std::move(listener)});
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(*limit));
     Cgroup::mark_ready_for(claim, static_cast<pid_t>(options.first_process));
     announce(options, kAttachedAnnouncement);

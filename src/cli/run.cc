@@ -18,9 +18,6 @@ using pager::Pager;
 
 constexpr const char* kCgroupPrefix = "spillway-";
 constexpr uint64_t kSmallestLimit = 8 * kMiB;
-// Each thread takes a whole huge page before version 2 can slow it down. A limit below this leaves
-// too small a reserve for that, and the kernel would kill the command.
-constexpr uint64_t kSmallestLimitForHugePages = 256 * kMiB;
 
 struct RunOptions {
   uint64_t memory = 0;
@@ -39,8 +36,10 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
                    Borrower& borrower) {
   TRY_ASSIGN(const Fd claim, cgroup.claim());
   TRY(cgroup.throttle(options.memory - options.memory / 64));
-  TRY_ASSIGN(const Watchdog watchdog, Watchdog::start(cgroup, Watchdog::Afterwards::kRemoveCgroup));
-  if (cgroup.version() == 2 && options.memory < kSmallestLimitForHugePages) {
+  TRY_ASSIGN(const auto watchdog, Watchdog::start(cgroup, {Watchdog::Afterwards::kRemoveCgroup,
+                                                           options.borrower.agent_socket,
+                                                           borrower.local_lender() != nullptr}));
+  if (!cgroup.can_hold_huge_pages_under(options.memory)) {
     ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // The command inherits it.
   }
   pager::DebugOptions debug{.demand_only = options.demand_only};
@@ -49,11 +48,10 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   }
   const Instant start = monotonic_now();
   TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
-  Pager pager(cgroup, options.memory, {.total = options.total, .lender = borrower.local_lender()},
-              options.pager_cpus, loop, borrower.store(),
-              std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,
+  Pager pager(cgroup, *watchdog, options.memory,
+              {.total = options.total, .lender = borrower.local_lender()}, options.pager_cpus, loop,
+              borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,
               {job.take_listener(), call_ban::Tenure::kForLife}, std::move(debug));
-  pager.introduce_to(watchdog);
   const Job::Outcome outcome = job.wait({.have_ended = [&] { return pager.container_has_ended(); },
                                          .processes = [&] { return pager.processes(); }});
   const Duration wall = monotonic_now() - start;

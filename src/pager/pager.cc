@@ -28,6 +28,11 @@ void keep_heap_small() {
   ::mallopt(M_MMAP_THRESHOLD, kMappedFrom);
 }
 
+SizeOptions with_record_of_limit(SizeOptions size, const PagerRecord& record) {
+  size.on_configured = [&record](uint64_t limit) { record->configured_limit = limit; };
+  return size;
+}
+
 }  // namespace
 
 Status Pager::check_host() {
@@ -36,14 +41,14 @@ Status Pager::check_host() {
   return MemoryView::check_support();
 }
 
-Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
-             PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
-             Referrals::Source referred, DebugOptions debug)
+Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, SizeOptions size,
+             Cpus cpus, EventLoop& loop, PageStore& store, StallMonitor::Listener on_stalls,
+             UnsafeOptions unsafe, Referrals::Source referred, DebugOptions debug)
     : cgroup_(cgroup),
       unsafe_(unsafe),
       demand_only_(debug.demand_only),
       trace_(std::move(debug.trace)),
-      size_(std::move(size), limit),
+      size_(with_record_of_limit(std::move(size), watchdog.record()), limit),
       cpu_cap_(cpus),
       budget_(cgroup, limit),
       backing_(loop, store),
@@ -52,6 +57,9 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   keep_heap_small();
+  if (const auto keep_alive = spaces_.keep_alive()) {
+    watchdog.record()->ring = (*keep_alive)->id();
+  }
   if (referred.listener) {
     referrals_.emplace(std::move(referred), tracer_, splices_);
   }
@@ -59,7 +67,7 @@ Pager::Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, 
                         budget_, core_ban_,       counters_,
                         shared_, unsafe_.rings(), referrals_ ? &referrals_->listener() : nullptr,
                         splices_};
-  limit_monitor_.emplace(path, size_, backing_, feedback_, [this] { engage(); });
+  limit_monitor_.emplace(path, size_, backing_, feedback_, watchdog, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);
   }
@@ -82,12 +90,6 @@ Pager::~Pager() {
   backing_.abandon();
   evictor_.reset();
   fault_server_.reset();
-}
-
-void Pager::introduce_to(const Watchdog& watchdog) {
-  if (const auto keep_alive = spaces_.keep_alive()) {
-    watchdog.kill_holders_of(**keep_alive);
-  }
 }
 
 std::vector<pid_t> Pager::processes() const {

@@ -23,13 +23,10 @@ class Pager {
   static Status check_host();
 
   // From now on the pager's own threads turn the loop and call the store.
-  Pager(const Cgroup& cgroup, uint64_t limit, SizeOptions size, Cpus cpus, EventLoop& loop,
-        PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
+  Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, SizeOptions size, Cpus cpus,
+        EventLoop& loop, PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
         Referrals::Source referred, DebugOptions debug = {});
   ~Pager();
-
-  // Lets the watchdog find the paged processes that leave the cgroup.
-  void introduce_to(const Watchdog& watchdog);
 
   // Whether the cgroup is empty, and no process that has left it needs the pager still.
   bool container_has_ended() const { return cgroup_.is_empty() && spaces_.have_all_ended(); }

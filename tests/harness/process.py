@@ -5,7 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from .program import KIB
+from .program import KIB, wait_until
 
 
 def _stat(pid):
@@ -76,3 +76,16 @@ def fate(child):
 def unique_name(pid):
     """As in the names of a pager's cgroups, if it shares our PID namespace."""
     return f"{pid}-{os.stat('/proc/self/ns/pid').st_ino}"
+
+
+def watchdog_of(pager):
+    (watchdog,) = (child for child in children(pager)
+                   if Path(f"/proc/{child}/comm").read_text() == "pager-watchdog\n")
+    return watchdog
+
+
+def stop(*pids):
+    """Returns when they have all stopped."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(state(pid) == "T" for pid in pids), "they have stopped")

@@ -212,3 +212,39 @@ core_patterns() {
   grep "has zeros for" /tmp/log || fail "nothing was said of a piped core"
   grep -q "READS AS ZEROS" /tmp/piped || fail "the piped core bears no warning"
 }
+
+large_read_during_a_pause() {
+  start_puppet spillway run --memory 600M -- puppet
+  tell grow 100
+  kill -STOP "$started"
+  echo load 600 >&3
+  eventually "the container stops growing" is_frozen_or_killed
+  kill -CONT "$started"
+  read -r answer <&4 || fail "the puppet died while its pager was paused"
+  eventually "its immunity has ended" grep -qx 0 "/proc/$(ask pid)/oom_score_adj"
+}
+
+uses_over() {
+  [ "$(cat "$container/memory.current")" -gt "$1" ]
+}
+
+# As systemd does when it reloads. The container also begins as under the hook.
+limit_is_rewritten_during_a_loan() {
+  local host=/var/tmp/lending/host0 puppet
+  spillway cluster up --dir ${host%/*} --hosts 3 --racks 3 --lend 256M --slab 4M \
+    --set "$(printf 'lend_locally = "128M"\nloan_return_rate = "512M"')" >/dev/null
+  mkdir $cgroups/lent
+  echo 64M >$cgroups/lent/memory.max
+  start_puppet start_inside $cgroups/lent puppet
+  puppet=$(ask pid)
+  spillway attach --agent $host/agent.sock --cgroup $cgroups/lent --first-process "$puppet" 3>&- 4<&- &
+  eventually "its huge pages are off" grep -Eq "^THP_enabled:.0" "/proc/$puppet/status"
+  tell grow 40
+  eventually "it has a loan" has_limit $((192 << 20))
+  tell grow 60
+  tell check
+  uses_over $((80 << 20)) || fail "it does not use its loan"
+  echo 64M >>"$container/memory.max"
+  tell check
+  grep -qx "oom_kill 0" "$container/memory.events" || fail "something was OOM-killed"
+}

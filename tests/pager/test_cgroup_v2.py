@@ -59,6 +59,15 @@ def test_a_paused_pager_only_costs_time():
     assert run_in_vm(CHECKS + "paused_pager") == 0
 
 
+@slow
+def test_a_large_read_outlasts_a_paused_pager():
+    assert run_in_vm(CHECKS + "large_read_during_a_pause") == 0
+
+
+def test_a_limit_can_be_rewritten_during_a_loan():
+    assert run_in_vm(CHECKS + "limit_is_rewritten_during_a_loan") == 0
+
+
 @pytest.mark.parametrize(
     "hazards", [[name] for name in hazard_names()] if "SPILLWAY_TEST_EXHAUSTIVE" in os.environ
     else HAZARDS_BY_GUEST, ids="+".join)

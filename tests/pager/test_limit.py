@@ -1,5 +1,6 @@
 """The limit is real, and the pager does not hide the overflow in its own memory."""
 
+import os
 import signal
 import time
 
@@ -49,11 +50,13 @@ def test_a_process_that_waits_at_the_limit_is_freed_though_its_page_cache_looks_
     container = contain(LIMIT, PUPPET)
     puppet = Puppet(container.pager)
     puppet.do("pin-cache")
-    container.pager.send_signal(signal.SIGSTOP)
-    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager is paused")
+    watchdog = process.watchdog_of(container.pager.pid)  # It would keep the puppet from the limit.
+    process.stop(container.pager.pid, watchdog)
     puppet.send("grow 96 check")
     wait_until(lambda: "under_oom 1" in puppet.cgroup.troubles(), "the puppet waits at the limit")
     container.pager.send_signal(signal.SIGCONT)
+    wait_until(lambda: process.state(container.pager.pid) != "T", "the pager runs")
+    os.kill(watchdog, signal.SIGCONT)
     outcome = container.finish(seconds=30)
     assert (outcome.status, outcome.output.split()) == (0, ["ok", "ok"])
 

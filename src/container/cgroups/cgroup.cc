@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/size.h"
 #include "base/text.h"
 #include "container/cgroups/delegation.h"
 #include "container/cgroups/hierarchy.h"
@@ -103,8 +104,7 @@ Result<Cgroup> Cgroup::open(const Path& path) {
   TRY_ASSIGN(cgroup.usage_,
              open_file(path / (v2 ? "memory.current" : "memory.usage_in_bytes"), O_RDONLY));
   TRY_ASSIGN(cgroup.stat_, open_file(path / "memory.stat", O_RDONLY));
-  TRY_ASSIGN(cgroup.limit_,
-             open_file(path / (v2 ? "memory.max" : "memory.limit_in_bytes"), O_RDWR));
+  TRY_ASSIGN(cgroup.limit_, open_file(cgroup.limit_file(), O_RDWR));
   TRY_ASSIGN(const std::string setting, read_file(path / cgroup.throttle_file()));
   cgroup.unthrottled_ = split(split(setting, '\n').front(), ' ').back();
   return cgroup;
@@ -137,6 +137,14 @@ Result<Path> Cgroup::path_of(pid_t process) {
 bool Cgroup::is_claimed(const Path& path) {
   const Result<Fd> lock = open_claim(path);
   return lock && ::flock(lock->get(), LOCK_SH | LOCK_NB) < 0;
+}
+
+uint64_t Cgroup::id() const {
+  return inode_of(here_);
+}
+
+Path Cgroup::limit_file() const {
+  return here_ / (version_ == 2 ? "memory.max" : "memory.limit_in_bytes");
 }
 
 bool Cgroup::removed() const {
@@ -189,6 +197,10 @@ Status Cgroup::throttle(uint64_t from_bytes) const {
   return write_file(here_ / throttle_file(), version_ == 2 ? std::to_string(from_bytes) : "1");
 }
 
+bool Cgroup::can_hold_huge_pages_under(uint64_t limit) const {
+  return version_ == 1 || limit >= 256 * kMiB;
+}
+
 bool Cgroup::is_throttled() const {
   return to_number(read_file(here_ / throttle_file()).value_or("")) != 0;
 }
@@ -198,8 +210,8 @@ bool Cgroup::has_oom_waiters() const {
          read_file(here_ / throttle_file()).value_or("").find("under_oom 1") != std::string::npos;
 }
 
-void Cgroup::unthrottle() const {
-  (void)write_file(here_ / throttle_file(), unthrottled_);
+void Cgroup::unthrottle_to(std::string_view setting) const {
+  (void)write_file(here_ / throttle_file(), setting);
 }
 
 std::set<ino_t> Cgroup::nested() const {

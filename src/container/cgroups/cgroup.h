@@ -38,6 +38,9 @@ class Cgroup {
 
   const Path& path() const { return path_; }
   int version() const { return version_; }
+  // No other cgroup of the memory controller has it before the host reboots.
+  uint64_t id() const;
+  Path limit_file() const;
 
   bool removed() const;
   // Zero once the cgroup has been removed.
@@ -50,6 +53,9 @@ class Cgroup {
   // `from_bytes` on, but hardly at all until they are 2% past that, and it still kills at the
   // limit; version 1 only at the limit, and only for faults outside system calls.
   Status throttle(uint64_t from_bytes) const;
+  // Each thread takes a whole huge page before version 2 can slow it down. A small limit leaves too
+  // small a reserve for that, and the kernel would kill.
+  bool can_hold_huge_pages_under(uint64_t limit) const;
   // Version 2 only.
   bool is_throttled() const;
   // Whether a thread sleeps because the kernel found no memory for it. Version 1 only.
@@ -59,7 +65,10 @@ class Cgroup {
   void unthrottle_nested(std::set<ino_t>& seen) const;
   std::set<ino_t> nested() const;
   // Puts back what throttle() found.
-  void unthrottle() const;
+  void unthrottle() const { unthrottle_to(unthrottled_); }
+  // For another process to do the same.
+  const std::string& unthrottled() const { return unthrottled_; }
+  void unthrottle_to(std::string_view setting) const;
 
   // Has the kernel drop cached files, names and inodes: on version 2 about `bytes` of them, and on
   // version 1 all. It can take as long as writing them back does.

@@ -2,8 +2,8 @@
 
 #include <sys/types.h>
 
-#include "container/cgroups/cgroup.h"
-#include "container/helper/fd_keep_alive.h"
+#include "container/supervision/limit_gate.h"
+#include "container/supervision/pager_record.h"
 
 namespace spillway {
 
@@ -13,43 +13,38 @@ namespace spillway {
 // table of descriptors, so every one stays open, even that of a child forked a moment ago, until no
 // process is left to read them.
 //
-// On cgroup v2 it also stands in for a pager that has been stopped: a container that then reaches
-// memory.high is frozen until the pager runs again, or it would be OOM-killed.
+// Until then it does what must be done even while the pager is stopped: see StandIn and LimitGate.
 //
 // Destroying this object dismisses the watchdog.
 class Watchdog {
  public:
-  enum class Afterwards : uint8_t { kRemoveCgroup, kRestoreCgroup };
+  using Afterwards = PagerRecord::Afterwards;
 
-  struct Watched {
-    pid_t process;
-    Fd handle;
-    Fd frozen;  // An eventfd, which is set while the container is frozen on this pager's account.
-    Fd limit;   // A memfd with what restore_limit_to() was last told.
-    Fd ring;    // The same for kill_holders_of().
+  struct Options {
+    Afterwards afterwards;
+    Path agent_socket;
+    bool may_take_loans = false;
   };
 
   // Call it before starting any thread.
-  static Result<Watchdog> start(const Cgroup& cgroup, Afterwards afterwards);
-
-  Watchdog(Watchdog&& other) noexcept
-      : cgroup_(other.cgroup_),
-        process_(std::exchange(other.process_, 0)),
-        pager_(std::move(other.pager_)) {}
+  static Result<std::unique_ptr<Watchdog>> start(const Cgroup& cgroup, const Options& options);
   ~Watchdog();
 
-  // With kRestoreCgroup, the limit that the cgroup gets back should the pager die. Thread-safe.
-  void restore_limit_to(uint64_t bytes) const;
-  // Paged processes that have left the cgroup are known by this, and killed with the rest.
-  void kill_holders_of(const FdKeepAlive& keep_alive) const;
+  const PagerRecord& record() const { return record_; }
+  // Null if there are no loans.
+  const LimitGate* limit_gate() const { return gate_ ? &*gate_ : nullptr; }
 
  private:
-  Watchdog(const Cgroup& cgroup, pid_t process, Watched pager)
-      : cgroup_(cgroup), process_(process), pager_(std::move(pager)) {}
+  Watchdog(const Cgroup& cgroup, PagerRecord record, Fd pager_handle)
+      : cgroup_(cgroup), record_(std::move(record)), pager_handle_(std::move(pager_handle)) {}
+
+  [[noreturn]] void guard(pid_t pager) const;
 
   const Cgroup& cgroup_;
-  pid_t process_;
-  Watched pager_;
+  const PagerRecord record_;
+  const Fd pager_handle_;
+  std::optional<LimitGate> gate_;
+  pid_t process_ = 0;
 };
 
 }  // namespace spillway

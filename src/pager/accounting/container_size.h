@@ -45,6 +45,7 @@ class ContainerSize {
 
   uint64_t configured() const { return configured_; }
   LocalLender* lender() const { return options_.lender; }
+  bool configured_is_total() const { return options_.resident != 0; }
   bool has_total() const {
     return options_.total != 0 || options_.total_multiple != 0 || options_.resident != 0;
   }

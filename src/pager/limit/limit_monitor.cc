@@ -21,6 +21,7 @@ constexpr Duration kNestedCheckInterval = 250ms;
 // The kernel drops page cache as the limit falls, and this thread must not wait long for that.
 constexpr int64_t kLimitLoweringStep = 32 * kMiB;
 
+constexpr Duration kPatienceWithWatchdog = 5s;
 constexpr Duration kDeadlockAfter = 20ms;
 constexpr Duration kPatienceWithCall = 10s;
 constexpr int64_t kLimitRaiseStep = 2 * kMiB;
@@ -48,11 +49,16 @@ std::string cause_and_remedy(const MemoryBudget::Reading& reading,
 }  // namespace
 
 LimitMonitor::LimitMonitor(const AttachPath& path, ContainerSize& size, const BackingStore& backing,
-                           const EvictionFeedback& feedback, std::function<void()> engage)
+                           const EvictionFeedback& feedback, const Watchdog& watchdog,
+                           std::function<void()> engage)
     : cgroup_(path.cgroup),
       size_(size),
       budget_(path.budget),
       backing_(backing),
+      tracer_(path.tracer),
+      watchdog_(watchdog),
+      limit_writes_(size.configured_is_total() ? std::optional<LimitWrites>(path.cgroup)
+                                               : std::nullopt),
       poller_(path.cgroup),
       scanner_(path, std::move(engage), [this] { poller_.interrupt(); }),
       throttle_(path.cgroup, path.budget, path.tracer, path.counters, scanner_),
@@ -75,6 +81,7 @@ LimitMonitor::~LimitMonitor() {
   if (limit_ + limit_raised_by_ != static_cast<int64_t>(size_.configured())) {
     (void)cgroup_.set_limit(size_.configured());
   }
+  set_gate(0);
 }
 
 void LimitMonitor::work() {
@@ -83,10 +90,14 @@ void LimitMonitor::work() {
     follow_limit(monotonic_now());
     approach_allowed_size();
     ++rounds_;
+    std::vector<Tracer::PtraceStop> thawed = take_over_from_watchdog();
     const MemoryBudget::Reading reading = budget_.measure_without_waiting();
     const Instant now = monotonic_now();
     throttle_.consider(reading, now);
-    engaged |= throttle_.applied() || reading.free < reading.watermarks.attach;
+    thawed.clear();
+    if (!engaged && (throttle_.applied() || reading.free < reading.watermarks.attach)) {
+      engaged = watchdog_.record()->engaged = true;
+    }
     if (engaged) {
       scanner_.request(scan_needed_for(reading));
       overhead_.review(now);
@@ -121,20 +132,47 @@ ProcessScanner::Call LimitMonitor::scan_needed_for(const MemoryBudget::Reading& 
 
 // A limit that somebody else has set also replaces what break_deadlock() has added.
 void LimitMonitor::follow_limit(Instant now) {
-  const auto limit = static_cast<int64_t>(cgroup_.limit().value_or(MemoryBudget::kUnlimited));
-  if (limit != limit_ + limit_raised_by_) {
-    size_.set_configured(limit);
-    limit_ = limit;
+  const auto expected = static_cast<uint64_t>(limit_ + limit_raised_by_);
+  const std::optional<uint64_t> limit = limit_writes_
+                                            ? limit_writes_->new_limit(expected)
+                                            : cgroup_.limit().value_or(MemoryBudget::kUnlimited);
+  if (limit && (limit_writes_ || limit != expected)) {
+    size_.set_configured(*limit);
+    limit_ = static_cast<int64_t>(*limit);
+    set_gate(limit_);
     limit_raised_by_ = 0;
     had_room_at_ = now;
   }
   budget_.set_limit(limit_);
 }
 
+// The watchdog has frozen the container while the pager was stopped. Stopping its threads before
+// they run again lets the Tracer complete the calls that were cut short.
+std::vector<Tracer::PtraceStop> LimitMonitor::take_over_from_watchdog() {
+  using Frozen = PagerRecord::Frozen;
+  const PagerRecord& record = watchdog_.record();
+  std::vector<Tracer::PtraceStop> stops;
+  if (record->frozen == Frozen::kNo) {
+    return stops;
+  }
+  for (const Instant deadline = monotonic_now() + kPatienceWithWatchdog;
+       record->frozen == Frozen::kUnderWay && monotonic_now() < deadline;) {
+    std::this_thread::sleep_for(1ms);
+  }
+  for (const pid_t process : cgroup_.processes()) {
+    stops.push_back(tracer_.stop(process, "until there is room under the limit"));
+  }
+  record.thaw(cgroup_);
+  had_room_at_ = pageable_at_ = monotonic_now();
+  return stops;
+}
+
 // A limit below what is in use would have the kernel kill (v2) or refuse (v1). So the evictor makes
 // the room first, and the limit follows.
 void LimitMonitor::approach_allowed_size() {
-  const auto allowed = static_cast<int64_t>(size_.allowed());
+  const bool writer_waits = monotonic_now() < watchdog_.record()->limit_wanted_back_until.load();
+  const auto allowed = static_cast<int64_t>(
+      std::min(size_.allowed(), writer_waits ? size_.configured() : MemoryBudget::kUnlimited));
   if (allowed > limit_) {
     change_limit(allowed);
   } else if (allowed < limit_) {
@@ -158,9 +196,27 @@ void LimitMonitor::change_limit(int64_t limit) {
       return;
     }
   }
-  if (cgroup_.set_limit(limit + limit_raised_by_)) {
+  set_gate(std::max(limit, limit_));
+  if (write_limit(limit + limit_raised_by_)) {
     limit_ = limit;
     budget_.set_limit(limit);
+  }
+  set_gate(limit_);
+}
+
+bool LimitMonitor::write_limit(int64_t limit) {
+  const bool written = static_cast<bool>(cgroup_.set_limit(limit));
+  if (written && limit_writes_) {
+    limit_writes_->note_own_write();
+  }
+  return written;
+}
+
+void LimitMonitor::set_gate(int64_t limit) {
+  const bool raised = limit > static_cast<int64_t>(size_.configured());
+  if (const LimitGate* gate = watchdog_.limit_gate();
+      gate != nullptr && std::exchange(gate_is_set_, raised) != raised) {
+    gate->set_raised(raised);
   }
 }
 
@@ -197,7 +253,7 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
     wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
     had_room_at_ = now;
   }
-  if (wanted != limit_raised_by_ && cgroup_.set_limit(limit_ + wanted)) {
+  if (wanted != limit_raised_by_ && write_limit(limit_ + wanted)) {
     spdlog::debug("the limit is now raised by {}", format_size(wanted));
     limit_raised_by_ = wanted;
   }

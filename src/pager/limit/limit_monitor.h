@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "container/cgroups/limit_writes.h"
+#include "container/supervision/watchdog.h"
 #include "pager/accounting/container_size.h"
 #include "pager/limit/kernel_caches.h"
 #include "pager/limit/overhead.h"
@@ -18,7 +20,8 @@ class LimitMonitor {
  public:
   // `engage` is called once, when the container first nears its limit.
   LimitMonitor(const AttachPath& path, ContainerSize& size, const BackingStore& backing,
-               const EvictionFeedback& feedback, std::function<void()> engage);
+               const EvictionFeedback& feedback, const Watchdog& watchdog,
+               std::function<void()> engage);
   // Gives the cgroup its configured limit back.
   ~LimitMonitor();
 
@@ -31,7 +34,10 @@ class LimitMonitor {
   void work();
   ProcessScanner::Call scan_needed_for(const MemoryBudget::Reading& reading) const;
   void follow_limit(Instant now);
+  std::vector<Tracer::PtraceStop> take_over_from_watchdog();
   void approach_allowed_size();
+  bool write_limit(int64_t limit);
+  void set_gate(int64_t limit);
   void change_limit(int64_t limit);
   void keep_memory_high(const MemoryBudget::Reading& reading, Instant now);
   void break_deadlock(const MemoryBudget::Reading& reading, Instant now);
@@ -41,6 +47,9 @@ class LimitMonitor {
   ContainerSize& size_;
   MemoryBudget& budget_;
   const BackingStore& backing_;
+  Tracer& tracer_;
+  const Watchdog& watchdog_;
+  std::optional<LimitWrites> limit_writes_;  // Only if the configured limit is the total.
   UsagePoller poller_;
   ProcessScanner scanner_;
   Throttle throttle_;
@@ -53,6 +62,7 @@ class LimitMonitor {
   int64_t memory_high_ = 0;
   Instant memory_high_checked_at_{};
   int64_t limit_raised_by_ = 0;
+  bool gate_is_set_ = false;
   bool cache_is_stuck_ = false;
   Instant had_room_at_ = monotonic_now();
   Instant pageable_at_ = monotonic_now();

@@ -6,6 +6,8 @@
 //   grow MIB    maps and writes that much private memory
 //   share MIB   the same, shared
 //   memfd MIB   the same, in a memfd
+//   load MIB    reads that much into a new mapping, in one call, which must not come back short
+//   load-by-parts MIB   the same, 64 KiB at a time
 //   scatter N   maps and writes N lone pages, 2 MiB apart
 //   write       rewrites every page
 //   check       reads every page back
@@ -209,6 +211,16 @@ void scatter(size_t count, std::vector<Pages>& memory) {
   }
 }
 
+void load(size_t bytes, size_t at_once) {
+  const int zeros = SYS(open("/dev/zero", O_RDONLY));
+  auto* into = static_cast<char*>(SYS(mmap(nullptr, bytes, kReadWrite, kPrivate, -1, 0)));
+  for (size_t done = 0; done < bytes; done += at_once) {
+    const ssize_t got = SYS(read(zeros, into + done, at_once));
+    EXPECT(got == static_cast<ssize_t>(at_once), "read {} bytes of {}", got, at_once);
+  }
+  SYS(close(zeros));
+}
+
 [[noreturn]] void crash(const Pages& pages) {
   const auto* words = reinterpret_cast<const uint64_t*>(pages.at(0));
   const uint64_t sum = std::accumulate(words, words + pages.bytes() / sizeof sum, uint64_t{0});
@@ -265,6 +277,13 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
     const int file = SYS(memfd_create("puppet", 0));
     SYS(ftruncate(file, static_cast<off_t>(mib * kPagesPerMiB * kPage)));
     memory.emplace_back(Pages::map(mib * kPagesPerMiB, MAP_SHARED, file)).write_all();
+    return "ok";
+  }
+  if (command == "load" || command == "load-by-parts") {
+    size_t mib = 0;
+    std::cin >> mib;
+    const size_t bytes = mib * kPagesPerMiB * kPage;
+    load(bytes, command == "load" ? bytes : 16 * kPage);
     return "ok";
   }
   if (command == "scatter") {

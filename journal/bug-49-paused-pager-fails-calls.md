@@ -1,0 +1,23 @@
+# Bug 49: a paused or starved pager made system calls fail, or had its container killed
+
+Status: partly fixed. Found by: an outside review of b583d3d.
+
+**How it showed.** With its pager stopped for 3 s, a job on cgroup v1 ran into its limit, and `read` failed with `EFAULT`. On v2 a large
+call that had begun was OOM-killed. Small containers under the hook could be killed by a burst of huge pages.
+
+**Cause.** The watchdog stood in for a stopped pager only on v2, and neither shielded a running call nor had it completed.
+
+**Fix.** The watchdog freezes the container near the limit on v1 too. Moving a process to a freezer cgroup takes the kernel many
+milliseconds, so it first stops every thread with ptrace. On v2 it also keeps the OOM killer off. It is the pager that thaws, after it has
+stopped the threads itself, so the calls that were cut short are completed as after a throttle. The hook turns huge pages off as `run` does.
+
+**Cost.** On v1 a frozen container cannot be killed until its pager runs or dies. The watchdog wakes four times a second, and some
+hundred times as it starts. Neither was measured.
+
+**Still open: a pager that gets no processor.** Its watchdog shares its cgroup and its priority, so it would get none either. Only the kernel
+could hold the program then, and [it cannot be made to](holding-the-limit.md#how-often-the-race-is-lost). A hard limit above the one that
+is promised would only move the race. Nothing new was tried.
+
+**Tests.** `test_no_call_fails_at_the_limit_while_the_pager_is_paused` in `tests/pager/test_absent_pager.py` fails on b583d3d in all four
+forms. `test_no_call_fails_while_the_watchdog_is_paused_too` is expected to fail. Under qemu: `test_a_large_read_outlasts_a_paused_pager`,
+and for huge pages `test_a_limit_can_be_rewritten_during_a_loan`.

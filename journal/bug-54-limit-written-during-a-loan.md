@@ -1,0 +1,21 @@
+# Bug 54: writing a container's limit during a local loan killed it, or failed
+
+Status: partly fixed. Found by: an outside review of b583d3d.
+
+**How it showed.** A loan raises the cgroup's limit. When systemd wrote its own limit again, cgroup v2 killed the container. On v1,
+`runc update` from 128 to 160 MiB failed with `EBUSY`.
+
+**Cause.** The pager and the cgroup's owner write one file, and the kernel acts on the owner's write before the pager can.
+
+**Fix.** While the limit is raised, the file has a fanotify mark that holds whoever opens it. The watchdog lets readers through at once. For
+a writer, it has the pager page the loan out first. The loan comes back a second later.
+
+**Cost.** Such a write takes as long as paging the loan out, and the program then faults it back in. If the watchdog is stopped or
+frozen during a loan, all who open that file wait. A container that may borrow takes one of the host's 128 fanotify groups; without one, it
+warns and behaves as before.
+
+**Still open.** While the pager is stopped, nothing can leave. The write is then refused after 3 s, on v2 as well, and the container lives.
+A writer that has kept the file open since before the loan is not held.
+
+**Tests.** `test_a_limit_can_be_written_during_a_loan` in `tests/pager/test_written_limit.py` fails on b583d3d; its variant with a paused
+pager is expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.

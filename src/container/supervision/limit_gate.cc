@@ -1,0 +1,111 @@
+#include "container/supervision/limit_gate.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/fanotify.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
+#include "base/size.h"
+#include "container/memory/memory_view.h"
+#include "container/procfs.h"
+#include "container/supervision/stand_in.h"
+
+namespace spillway {
+namespace {
+
+// The writer may be slow to write once it is let through.
+constexpr Duration kKeepLoanAwayFor = 1s;
+constexpr Duration kPatienceWithoutProgress = 3s;
+constexpr Duration kLongestHold = 20s;
+constexpr int kCheckEveryMilliseconds = 5;
+constexpr int kMostLooksAtAThread = 1000;
+
+// The event does not say. Cgroup::open() asks for both reading and writing, and is no writer.
+bool opens_to_write(pid_t thread) {
+  std::optional<SleepingCall> call;
+  for (int looks = 0; looks < kMostLooksAtAThread && !(call = sleeping_call(thread)); ++looks) {
+    std::this_thread::sleep_for(100us);
+  }
+  uint64_t flags = O_RDONLY;
+  switch (call ? call->number : -1) {
+    case SYS_creat:
+      return true;
+    case SYS_open:
+      flags = call->arguments[1];
+      break;
+    case SYS_openat:
+      flags = call->arguments[2];
+      break;
+    case SYS_openat2:
+      (void)peek_memory(thread, call->arguments[2], std::as_writable_bytes(std::span(&flags, 1)));
+      break;
+    default:
+      break;
+  }
+  return (flags & (O_WRONLY | O_TRUNC)) != 0;
+}
+
+}  // namespace
+
+Result<LimitGate> LimitGate::create(const Cgroup& cgroup, const PagerRecord& record, pid_t pager) {
+  Fd events(::fanotify_init(FAN_CLASS_CONTENT | FAN_REPORT_TID | FAN_CLOEXEC | FAN_NONBLOCK,
+                            O_RDONLY | O_CLOEXEC));
+  if (!events) {
+    return errno_failure("use fanotify");
+  }
+  return LimitGate(cgroup, record, pager, std::move(events));
+}
+
+void LimitGate::set_raised(bool raised) const {
+  ::fanotify_mark(events_.get(), raised ? FAN_MARK_ADD : FAN_MARK_REMOVE, FAN_OPEN_PERM, AT_FDCWD,
+                  cgroup_.limit_file().c_str());
+}
+
+void LimitGate::answer(const Fd& opened, uint32_t verdict) const {
+  const fanotify_response response{opened.get(), verdict};
+  (void)!::write(events_.get(), &response, sizeof response);
+}
+
+void LimitGate::serve() const {
+  std::vector<Fd> writers;
+  Instant held_since{};
+  Instant progress_at{};
+  uint64_t least_usage = 0;
+  for (pollfd wait{events_.get(), POLLIN}; true;) {
+    ::poll(&wait, 1, writers.empty() ? -1 : kCheckEveryMilliseconds);
+    const Instant now = monotonic_now();
+    if (writers.empty()) {
+      held_since = progress_at = now;
+      least_usage = cgroup_.usage();
+    }
+    if (fanotify_event_metadata event{}; ::read(events_.get(), &event, sizeof event) > 0) {
+      if (Fd opened(event.fd); opens_to_write(event.pid)) {
+        writers.push_back(std::move(opened));
+      } else {
+        answer(opened, FAN_ALLOW);
+      }
+    }
+    if (writers.empty()) {
+      continue;
+    }
+    record_->limit_wanted_back_until = now + kKeepLoanAwayFor;
+    if (const uint64_t usage = cgroup_.usage(); usage + kMiB < least_usage) {
+      least_usage = usage;
+      progress_at = now;
+    }
+    const bool is_back = cgroup_.limit() <= record_->configured_limit.load();
+    if (is_back || now - progress_at > kPatienceWithoutProgress ||
+        now - held_since > kLongestHold) {
+      // What cannot be paged would not have fitted without a pager either, and the writer may have
+      // come to make room for it.
+      const bool would_kill_for_a_pause = !is_back && cgroup_.version() == 2 && is_stopped(pager_);
+      for (const Fd& writer : std::exchange(writers, {})) {
+        answer(writer, would_kill_for_a_pause ? FAN_DENY : FAN_ALLOW);
+      }
+    }
+  }
+}
+
+}  // namespace spillway

@@ -1,0 +1,115 @@
+"""A pager that is paused costs only time. One that is killed with its watchdog leaves nothing behind."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import MIB, SPILLWAY, process, wait_until
+from harness.cgroup import V2, Cgroup
+from harness.puppet import PUPPET, Puppet, preloading
+
+LIMIT = 256 * MIB
+
+
+def freezer_of(puppet):
+    lines = Path(f"/proc/{puppet.pid}/cgroup").read_text().splitlines()
+    return next((line for line in lines if ":freezer:" in line), lines[-1])
+
+
+def is_frozen(puppet):
+    if V2:
+        return "frozen 1" in (puppet.cgroup.path / "cgroup.events").read_text()
+    return "spillway-frozen" in freezer_of(puppet)
+
+
+def load_during_a_pause(container, puppet, command, also=()):
+    process.stop(container.pager.pid, *also)
+    puppet.send(command, "check")
+    time.sleep(1)
+    for pid in (container.pager.pid, *also):
+        os.kill(pid, signal.SIGCONT)
+    assert [container.pager.stdout.readline() for _ in range(2)] == ["ok\n"] * 2
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("grown", [32, 300], ids=["far from the limit", "paged"])
+@pytest.mark.parametrize("load", ["load", "load-by-parts"])
+def test_no_call_fails_at_the_limit_while_the_pager_is_paused(contain, load, grown):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do(f"grow {grown}")
+    before = freezer_of(puppet)
+    load_during_a_pause(container, puppet, f"{load} 300")
+    assert freezer_of(puppet) == before
+    assert container.finish().status == 0
+
+
+@pytest.mark.xfail(reason="bug 49: nobody holds a container whose pager and watchdog both stand still",
+                   strict=False)
+def test_no_call_fails_while_the_watchdog_is_paused_too(contain):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    load_during_a_pause(container, puppet, "load-by-parts 300", [process.watchdog_of(container.pager.pid)])
+
+
+def kill_both(pager):
+    both = pager, process.watchdog_of(pager)
+    process.stop(*both)
+    for pid in both:
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("victims", ["the pager", "both"])
+def test_a_frozen_container_ends_with_its_paused_pager(contain, victims):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("grow 300")
+    process.stop(container.pager.pid)
+    puppet.send("grow 300")
+    wait_until(lambda: is_frozen(puppet), "the watchdog has frozen it", 10)
+    name = f"spillway-frozen-{puppet.cgroup.path.stat().st_ino}"
+    kill_both(container.pager.pid) if victims == "both" else container.pager.kill()
+    wait_until(lambda: not puppet.cgroup.path.exists(), "the cgroup is removed", 20)
+    assert not any(name in folders for _, folders, _ in os.walk("/sys/fs/cgroup"))
+
+
+def test_no_child_is_left_hanging_when_both_are_killed(contain):
+    container = contain(32 * MIB, PUPPET, wrapper=preloading("slow_naming"))
+    puppet = Puppet(container.pager)
+    puppet.do("grow 48", "churn")
+    wait_until(lambda: len(puppet.cgroup.pids()) > 1, "it has forked")
+    kill_both(container.pager.pid)
+    try:
+        wait_until(lambda: not puppet.cgroup.path.exists(), "the agent has removed the cgroup", 20)
+    finally:
+        puppet.cgroup.remove()
+    assert "wrong data" not in container.finish().log
+
+
+@pytest.mark.parametrize("grown", [1, 400], ids=["never entered", "paged"])
+def test_the_next_agent_puts_the_limit_back_when_all_three_are_killed(cleanup, cluster, grown):
+    total = 4 * LIMIT
+    cgroup = cleanup.enter_context(Cgroup.create(total))
+    throttle = cgroup.path / ("memory.high" if V2 else "memory.oom_control")
+    before = throttle.read_text().splitlines()[0]
+    pipes = cleanup.enter_context(subprocess.Popen(
+        cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    puppet = Puppet(pipes)
+    pager = cleanup.enter_context(subprocess.Popen(
+        [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path, "--memory", "256M"]))
+    cleanup.callback(pager.kill)
+    wait_until(lambda: int(cgroup.limit_file.read_text()) == LIMIT, "the limit is the resident size")
+    puppet.do(f"grow {grown}")
+    cluster[0].kill()
+    kill_both(pager.pid)
+    cluster[0].restart()
+    wait_until(lambda: int(cgroup.limit_file.read_text()) == total, "the limit is back", 10)
+    assert throttle.read_text().splitlines()[0] == before
+    if grown == 1:
+        puppet.do("grow 300", "check")
+    else:
+        assert not cgroup.pids()
