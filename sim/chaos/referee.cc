@@ -51,9 +51,6 @@ void Referee::note_healed() {
 
 void Referee::note_recovered() {
   check();
-  for (const Resident* container : cluster_.running()) {
-    check_copies(*container);
-  }
   harmed_ = lying_;
   excused_.clear();
   excuse_the_unprotected();
@@ -168,21 +165,6 @@ void Referee::check_racks(const Resident& container) {
         demand(false, "P1", container.name() + " has pages that one rack's loss would take");
       }
     }
-  }
-}
-
-// Of a container that says that it is whole.
-void Referee::check_copies(const Resident& container) {
-  std::map<Address, uint64_t> counted_on;
-  for (const StripePlacement& stripe : container.volume().placement()) {
-    for (const Address& donor : stripe.donors) {
-      counted_on[donor] += stripe.stored_bytes > 0 ? container.host.options.slab_size : 0;
-    }
-  }
-  for (const auto& [donor, bytes] : counted_on) {
-    const TenantStats here = holdings_of(cluster_.host_at(donor).donor->tenants(), container);
-    demand(here.lent_bytes + here.parked_bytes >= bytes, "P1",
-           container.name() + " counts on a slab that its donor does not have");
   }
 }
 

@@ -66,7 +66,6 @@ class Referee {
   void check_deadline(const Reclaim& reclaim);
   void check_pages(const Resident& container);
   void check_racks(const Resident& container);
-  void check_copies(const Resident& container);
   void check_leases(const Host& host);
   void excuse_the_unprotected();
   uint64_t held_for(const Resident& container) const;

@@ -94,10 +94,10 @@ FrameSigner::Signature FrameSigner::sign_next(Bytes header, Bytes body) {
 }
 
 PayloadTagger::PayloadTagger(const Digest& key)
-    : mac_(GCRY_MAC_GMAC_AES, derive(key, "payload", {})) {}
+    : mac_(GCRY_MAC_POLY1305_AES, derive(key, "payload", {})) {}
 
 PayloadTagger::Tag PayloadTagger::tag(uint64_t number, std::span<const iovec> payload) {
-  std::array<std::byte, 12> nonce{};
+  std::array<std::byte, 16> nonce{};
   std::ranges::copy(bytes_of(number), nonce.begin());
   mac_.set_nonce(nonce);
   for (const iovec& part : payload) {

@@ -76,8 +76,8 @@ class FrameSigner {
   uint64_t position_ = 0;
 };
 
-// Tags the payloads that go one way over one connection, with AES-GMAC, which is several times
-// faster. No two payloads may be given one number.
+// Tags the payloads that go one way over one connection, with Poly1305-AES, which is several
+// times faster. No two payloads may be given one number.
 class PayloadTagger {
  public:
   using Tag = std::array<std::byte, 16>;

@@ -1,6 +1,8 @@
 // Any bytes arrive on the control socket, from root or from another user. The other user must get
 // nothing done and learn no secret, and whatever is understood must survive being sent on.
 
+#include <filesystem>
+
 #include "agent/control_server.h"
 #include "agent/metrics.h"
 #include "agent/roster.h"
@@ -31,13 +33,27 @@ void check_metrics(const std::vector<BorrowerStatus>& borrowers) {
   CHECK(borrowers.empty() || lines(borrowers) == kLinesForOne);
 }
 
+// So that no input finds the records of another.
+struct ScratchFolder {
+  ScratchFolder() {
+    std::string name = std::filesystem::temp_directory_path() / "spillway-fuzz-XXXXXX";
+    CHECK(::mkdtemp(name.data()) != nullptr);
+    path = name;
+  }
+  ~ScratchFolder() { std::filesystem::remove_all(path); }
+
+  Path path;
+};
+
 void converse(const std::string& bytes, uid_t user, size_t most_at_once) {
   static const std::unique_ptr<EventLoop> loop = *EventLoop::create();
   sim::World world(0);
   sim::Machine machine(world, 0);
   Peer caller;
   LocalLoans loans(*loop, {.limit = kGiB, .return_rate = kGiB});
-  Roster roster(*loop, machine.environment(), loans, "/dev/null");
+  const ScratchFolder folder;
+  const auto records = *BorrowerRecords::open(folder.path / "socket", folder.path, "host");
+  Roster roster(machine.environment(), loans, *records);
   roster.set_terms({.secrets = {std::string(kSecret)}});
   const auto obey = [user](const Message& request, const ControlServer::Reply& reply) {
     CHECK(user == 0 || std::holds_alternative<StatusRequest>(request));

@@ -7,9 +7,10 @@ import struct
 from collections import namedtuple
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers import Cipher, modes
 from cryptography.hazmat.primitives.ciphers.algorithms import AES
 from cryptography.hazmat.primitives.cmac import CMAC
+from cryptography.hazmat.primitives.poly1305 import Poly1305
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL = range(1, 8)
@@ -62,9 +63,11 @@ class Line:
     def _tag(self, direction, payload):
         if not payload:
             return b""
-        nonce = struct.pack("<Q4x", self._payloads[direction])
+        nonce = struct.pack("<Q8x", self._payloads[direction])
         self._payloads[direction] += 1
-        return AESGCM(derive(self._keys[direction], "payload")).encrypt(nonce, b"", payload)
+        key = derive(self._keys[direction], "payload")
+        pad = Cipher(AES(key[:16]), modes.ECB()).encryptor().update(nonce)
+        return Poly1305.generate_tag(key[16:] + pad, payload)
 
     def take(self, size):
         data = b""

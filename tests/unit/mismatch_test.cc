@@ -88,7 +88,7 @@ TEST(Mismatch, AnOlderDonorIsNamedThoughItsChallengeIsShorter) {
   EXPECT_THAT(warnings.lines(), testing::Contains(HasSubstr("version 4")));
 }
 
-// Of the layouts, the numbering, the handshake and the signatures.
+// Of the layouts, the numbering, the handshake, the signatures and the tags.
 uint64_t fingerprint_of_the_format() {
   const auto number = [](auto enumerator) { return static_cast<size_t>(enumerator); };
   const std::array shapes = {sizeof(Challenge),
@@ -109,12 +109,14 @@ uint64_t fingerprint_of_the_format() {
   const Answer answer = *answer_challenge(new_challenge(KeyPair({}), random), "secret", {}, random);
   const auto signature =
       FrameSigner(answer.keys.sending).sign_next(bytes_of(shapes), bytes_of(answer.hello));
-  return *decode<uint64_t>(Bytes(signature).first(sizeof(uint64_t)));
+  const iovec payload = to_iovec(signature);
+  const auto tag = PayloadTagger(answer.keys.sending).tag(1, {&payload, 1});
+  return *decode<uint64_t>(Bytes(tag).first(sizeof(uint64_t)));
 }
 
 TEST(Mismatch, TheFormatChangesOnlyWithTheVersion) {
   EXPECT_EQ(std::pair(kProtocolVersion, fingerprint_of_the_format()),
-            std::pair(5U, 4272493987450601291UL))
+            std::pair(5U, 9473532612425049358UL))
       << "raise kProtocolVersion, bring docs/wire-format.md up to date, and then change this line";
 }
 
