@@ -141,10 +141,11 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   // Only the thread that we trace can be taken, so the handle that was opened before is of that.
   Result<ThreadHandle> handle = ThreadHandle::open(borrowed.cloned_thread());
   TRY_ASSIGN(Tracee thread, Tracee::take(borrowed.cloned_thread(), instruction));
-  if (handle) {
-    helper->thread_ = *std::move(handle);
-  }
-  if (const Status started = handle ? helper->start(thread) : handle.error(); !started) {
+  const Status started = [&]() -> Status {
+    TRY_ASSIGN(helper->thread_, std::move(handle));
+    return helper->start(thread);
+  }();
+  if (!started) {
     (void)thread.call({SYS_munmap, {helper->own_range_.start, kOwnRangeBytes}});
     (void)thread.call({SYS_exit});
     return started.error();

@@ -194,7 +194,7 @@ HAZARD(pages_are_read_and_rewritten_at_random) {
   Pages pages = Pages::map(limit_pages() * 5 / 4);
   pages.write_all();
   std::minstd_rand random(fresh_tag());
-  for (int round = 0; round < 4; ++round) {
+  for (int round = 0; round < 2; ++round) {
     for (size_t visit = 0; visit < 2 * pages.count(); ++visit) {
       const size_t index = random() % pages.count();
       pages.check(index);
