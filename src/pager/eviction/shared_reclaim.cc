@@ -182,7 +182,8 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
   const std::shared_lock no_event(objects_.event_lock);
   const std::lock_guard lock(region_);
   const PageSet read_only = object_.read_only(base_);
-  const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0;
+  const bool postponed = region_.copies_in_flight > 0 || objects_.dumps_under_way > 0 ||
+                         !object_.is_evictable() || object_.detector() != detector_;
   punched_ = postponed ? PageSet() : file.punch((held & read_only) - region_.arriving());
   // An unarmed page that is out counts as removed.
   while (!detector_->arm(base_ - SharedObject::kOrigin, punched_)) {

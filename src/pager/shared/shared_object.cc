@@ -23,9 +23,44 @@ SharedObject::Detector SharedObject::detector() {
   return detector_;
 }
 
-void SharedObject::set_detector(Detector detector) {
+bool SharedObject::is_evictable() {
   const std::lock_guard lock(mutex_);
-  detector_.swap(detector);  // Freeing the file takes too long to do it under the lock.
+  return detector_ && !being_opened_;
+}
+
+bool SharedObject::make_evictable(Detector detector, uint64_t opens) {
+  const std::lock_guard lock(mutex_);
+  if (opens != opens_ || being_opened_ || detector_) {
+    return false;
+  }
+  detector_ = std::move(detector);
+  return true;
+}
+
+void SharedObject::drop_detector() {
+  Detector dropped;  // Freeing the file takes too long to do it under the lock.
+  const std::lock_guard lock(mutex_);
+  detector_.swap(dropped);
+}
+
+bool SharedObject::begin_open() {
+  const std::lock_guard lock(mutex_);
+  being_opened_ = true;
+  ++opens_;
+  return detector_ != nullptr;
+}
+
+void SharedObject::end_open(bool allowed) {
+  if (allowed) {
+    drop_detector();
+  }
+  const std::lock_guard lock(mutex_);
+  being_opened_ = false;
+}
+
+uint64_t SharedObject::opens() {
+  const std::lock_guard lock(mutex_);
+  return opens_;
 }
 
 PageSet SharedObject::read_only(uintptr_t base) {

@@ -34,8 +34,16 @@ class SharedObject {
   // it.
   using Detector = std::shared_ptr<const PunchDetector>;
   Detector detector();
-  void set_detector(Detector detector);
-  bool is_evictable() { return detector() != nullptr; }
+  bool is_evictable();
+  // Fails if its file has been opened since opens() said that.
+  bool make_evictable(Detector detector, uint64_t opens);
+  void drop_detector();
+
+  // For the OpenGuard. It is not evictable from the first call on, nor after the second if the open
+  // is allowed. The first says whether it was.
+  bool begin_open();
+  void end_open(bool allowed);
+  uint64_t opens();
 
   // A page is *read-only* while every mapping has it write-protected, so that no I/O into it can
   // begin. An eviction makes its pages so, and may take only those that still are when it commits.
@@ -80,6 +88,8 @@ class SharedObject {
 
   SpinMutex mutex_;  // Guards what is below.
   Detector detector_;
+  bool being_opened_ = false;
+  uint64_t opens_ = 0;
   std::map<uintptr_t, PageSet> read_only_;  // By region, as is the next.
   std::set<uintptr_t> being_evicted_;
   std::multimap<uint64_t, Waiter> waiters_;  // By position.

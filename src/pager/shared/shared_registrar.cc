@@ -133,7 +133,7 @@ void SharedRegistrar::release_unmapped_objects() {
   };
   if (!unseen.empty() && visit_every_space(spaces_, kQuietWithin, look_again)) {
     for (const SharedObjects::Pointer& object : unseen) {
-      object->set_detector(nullptr);
+      object->drop_detector();
     }
   }
 }
@@ -148,7 +148,7 @@ std::set<uint64_t> SharedRegistrar::due_candidates() {
          injected ? injected->view.anonymous_shared_mappings() : std::vector<Mapping>()) {
       const uint64_t inode = mapping.shared_inode;
       const SharedObjects::Pointer object = objects_.find(inode);
-      if (object ? !object->is_evictable() : mapping.range.bytes() >= kSmallestSharedMapping) {
+      if (object ? !object->detector() : mapping.range.bytes() >= kSmallestSharedMapping) {
         Candidate& candidate = candidates_[inode];
         candidate = before.contains(inode) ? before.at(inode) : Candidate{now};
         candidate.seen_in = space;
@@ -256,7 +256,10 @@ bool SharedRegistrar::register_in(PagedSpace& space, const MemoryView& view,
 
 Result<SharedObject::Detector> SharedRegistrar::take_on(uint64_t inode) {
   TRY(FileRegion::check_support());
-  const Candidate& candidate = candidates_.at(inode);
+  if (!open_guard_) {
+    TRY_ASSIGN(open_guard_, OpenGuard::start(objects_, spaces_, budget_));
+  }
+  Candidate& candidate = candidates_.at(inode);
   const SpaceRegistry::Pointer space = candidate.seen_in.lock();
   const auto thread = space ? space->process().any_thread() : std::nullopt;
   TRY_ASSIGN(const Fd file, open_shared_file(thread.value_or(0), candidate.seen_as));
@@ -264,6 +267,8 @@ Result<SharedObject::Detector> SharedRegistrar::take_on(uint64_t inode) {
   if (!object) {
     TRY_ASSIGN(object, objects_.add(file));
   }
+  candidate.opens = object->opens();
+  TRY(open_guard_->guard(file));
   return PunchDetector::create(file, object->bytes());
 }
 
@@ -276,7 +281,9 @@ Status SharedRegistrar::make_evictable(SharedObject& object, SharedObject::Detec
   });
   TRY(armed);
   ++objects_.ever_made_evictable;
-  object.set_detector(std::move(detector));
+  if (!object.make_evictable(std::move(detector), candidates_.at(object.inode()).opens)) {
+    return failure("a process has just opened it through /proc/PID/map_files");
+  }
   spdlog::debug("{} of shared memory can now be paged", format_size(object.bytes()));
   return {};
 }

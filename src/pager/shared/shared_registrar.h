@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "pager/accounting/memory_budget.h"
-#include "pager/shared/sharers.h"
+#include "pager/shared/open_guard.h"
 
 namespace spillway::pager {
 
@@ -46,6 +46,7 @@ class SharedRegistrar {
     bool reported = false;
     std::weak_ptr<PagedSpace> seen_in;
     Mapping seen_as;
+    uint64_t opens = 0;  // Its object's, when nobody had the file open.
   };
 
   void work();
@@ -64,7 +65,8 @@ class SharedRegistrar {
   SharedObjects& objects_;
   const SpaceRegistry& spaces_;
   MemoryBudget& budget_;
-  // Only its own thread touches these two.
+  // Only its own thread touches these three.
+  std::unique_ptr<OpenGuard> open_guard_;
   std::map<uint64_t, Candidate> candidates_;  // By inode.
   std::string last_reported_;                 // One reason may apply to thousands.
 

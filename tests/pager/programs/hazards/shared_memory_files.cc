@@ -1,0 +1,71 @@
+// A privileged process can open the file behind an anonymous shared mapping, in which a cold page
+// is a hole.
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+int open_file_of(const Pages& pages) {
+  const std::string path =
+      fmt::format("/proc/self/map_files/{:x}-{:x}", reinterpret_cast<uintptr_t>(pages.at(0)),
+                  reinterpret_cast<uintptr_t>(pages.at(pages.count())));
+  return open(path.c_str(), O_RDONLY);
+}
+
+void check_file(int file, const Pages& pages) {
+  Pages copy = Pages::map(1);
+  for (size_t i = 0; i < pages.count(); ++i) {
+    EXPECT(SYS(pread(file, copy.at(0), kPage, static_cast<off_t>(i * kPage))) == kPage, "short");
+    copy.now_holds(0, pages.tag(i));
+    copy.check(0);
+  }
+}
+
+void press_until_some_are_out(const Pages& pages) {
+  constexpr int kMostRounds = 20;
+  for (int round = 0; round < kMostRounds && pages.pages_out() == 0; ++round) {
+    press_on_memory();
+  }
+  expect_were_out(pages.pages_out(), 1);
+}
+
+HAZARD(cold_shared_pages_are_in_their_file_for_as_long_as_it_is_open) {
+  Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
+  pages.write_all();
+  press_until_some_are_out(pages);
+  const int file = SYS(open_file_of(pages));
+  check_file(file, pages);
+  Pages second = pages;
+  second.now_at(SYS(mmap(nullptr, pages.bytes(), PROT_READ, MAP_PRIVATE, file, 0)), pages.count());
+  SYS(close(file));
+  press_on_memory();
+  second.check_all();
+  SYS(munmap(second.at(0), second.bytes()));
+  press_until_some_are_out(pages);
+  pages.check_all();
+}
+
+HAZARD(cold_shared_pages_are_none_of_those_whose_file_was_open_from_the_start) {
+  Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
+  const int file = SYS(open_file_of(pages));
+  pages.write_all();
+  press_on_memory();
+  check_file(file, pages);
+}
+
+HAZARD(cold_shared_pages_that_cannot_all_come_back_keep_their_file_shut) {
+  const Pages pages = spilled_shared();
+  if (const int file = open_file_of(pages); file >= 0) {
+    check_file(file, pages);
+  } else {
+    EXPECT(errno == EPERM, "open: {}", std::strerror(errno));
+  }
+  pages.check_all();
+}
+
+}  // namespace
+}  // namespace programs
