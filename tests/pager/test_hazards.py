@@ -184,6 +184,14 @@ def test_pagemap_shows_cold_pages_to_a_process_that_has_only_just_opened_it(cont
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_marking")))
 
 
+@pytest.mark.parametrize("hazard", [
+    "brief_threads_on_stacks_in_the_heap_can_be_joined",
+    "robust_mutexes_are_marked_though_their_owners_die_during_evictions"])
+def test_no_thread_outruns_a_pager_that_stalls_before_it_moves_pages(contain, hazard):
+    command = (PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_moving")))
+
+
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     crowded = ("taskset", "--cpu-list", min(os.sched_getaffinity(0)))
     hazard = "faults_are_served_while_another_thread_never_stops_remapping"

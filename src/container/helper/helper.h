@@ -42,6 +42,8 @@ class Helper {
   // The word that the kernel clears when the thread that it was made from exits, or zero. Under
   // musl, that is one word for all threads.
   uintptr_t exit_word() const { return exit_word_; }
+  // The same for any thread of its process, which the caller must have stopped.
+  Result<uintptr_t> exit_word_of(pid_t stopped_thread) const;
   // All the memory that it added to the process. Forked children do not inherit it.
   Range own_range() const { return own_range_; }
   // An aligned 2 MiB of that, and a mapping of its own, into which pages are moved on their way

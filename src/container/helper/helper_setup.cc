@@ -153,6 +153,26 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   return helper;
 }
 
+// The answer goes where no list reaches, since that page is sure to be there.
+Result<uintptr_t> Helper::exit_word_of(pid_t stopped_thread) const {
+  const uintptr_t answer = spare_range().start - sizeof(uintptr_t);
+  if (!thread_.lives()) {
+    return failure("its helper has gone");
+  }
+  TRY_ASSIGN(Tracee thread,
+             Tracee::take(stopped_thread, own_range_.start + helper_code::syscall_offset()));
+  // A filter of the program's own might kill it for asking.
+  const bool may_ask = thread.unfiltered() || status_number(stopped_thread, "Seccomp_filters") <=
+                                                  status_number(::getpid(), "Seccomp_filters") + 1;
+  const auto asked =
+      may_ask ? thread.call({SYS_prctl, {PR_GET_TID_ADDRESS, answer}}) : failure("not asked");
+  TRY(thread.give_back());
+  TRY(asked);
+  uintptr_t word = 0;
+  TRY(thread_.read(answer, std::as_writable_bytes(std::span(&word, 1))));
+  return word;
+}
+
 Status Helper::remove_remains(pid_t stopped_thread) const {
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));

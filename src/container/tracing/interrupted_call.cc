@@ -1,5 +1,6 @@
 #include "container/tracing/interrupted_call.h"
 
+#include <linux/futex.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -9,11 +10,6 @@
 
 namespace spillway {
 namespace {
-
-constexpr long kRestartWithTimeLeft = -516;   // The kernel's ERESTART_RESTARTBLOCK.
-constexpr long kRestartUnlessHandled = -514;  // Its ERESTARTNOHAND.
-constexpr long kRestartAlways = -513;         // Its ERESTARTNOINTR.
-constexpr long kRestartIfAsked = -512;        // Its ERESTARTSYS.
 
 // These change nothing when they fail, and at the limit of cgroup v1 they fail at once.
 bool failed_for_want_of_memory(const Registers& call) {
@@ -56,6 +52,18 @@ bool restart_advice(Registers& stopped) {
 bool means_interrupted(long result) {
   return result == -EINTR || result == kRestartIfAsked || result == kRestartUnlessHandled ||
          result == kRestartWithTimeLeft;
+}
+
+std::optional<uintptr_t> mutex_awaited_by(long call, const std::array<uint64_t, 6>& arguments) {
+  switch (call == SYS_futex ? static_cast<int>(arguments[1]) & FUTEX_CMD_MASK : -1) {
+    case FUTEX_LOCK_PI:
+    case FUTEX_LOCK_PI2:
+      return arguments[0];
+    case FUTEX_WAIT_REQUEUE_PI:
+      return arguments[4];
+    default:
+      return std::nullopt;
+  }
 }
 
 }  // namespace spillway

@@ -2,12 +2,19 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "container/tracing/registers.h"
 
 // Stopping a thread disturbs the system call that it is in. Most calls restart by themselves, but
 // some fail with EINTR or get their whole timeout again. These functions undo that. For the calls
 // that return half done, see remainder.h.
 namespace spillway {
+
+constexpr long kRestartWithTimeLeft = -516;   // The kernel's ERESTART_RESTARTBLOCK.
+constexpr long kRestartUnlessHandled = -514;  // Its ERESTARTNOHAND.
+constexpr long kRestartAlways = -513;         // Its ERESTARTNOINTR.
+constexpr long kRestartIfAsked = -512;        // Its ERESTARTSYS.
 
 // Makes a call start again that failed with EINTR, unless a signal handler is about to run or its
 // timeout has passed; or that failed for want of memory, which the stop may have been made to find.
@@ -19,5 +26,8 @@ bool restart_advice(Registers& stopped);
 
 // Whether a call with this result did nothing, because of a signal or a stop.
 bool means_interrupted(long result);
+
+// The address of the priority-inheriting mutex that such a call waits for, or will go on to.
+std::optional<uintptr_t> mutex_awaited_by(long call, const std::array<uint64_t, 6>& arguments);
 
 }  // namespace spillway

@@ -1,5 +1,6 @@
 #include "container/tracing/remainder.h"
 
+#include <linux/futex.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -46,6 +47,10 @@ bool was_cut_short(pid_t thread, const Registers& call) {
   return (error == 0 || means_interrupted(-error)) && !has_own_timeout;
 }
 
+std::optional<uintptr_t> awaited_mutex(const Registers& call) {
+  return mutex_awaited_by(call_number(call), {call.rdi, call.rsi, call.rdx, call.r10, call.r8});
+}
+
 }  // namespace
 
 std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
@@ -56,6 +61,8 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
   // With a timeout, that is. Started again, it would end in EALREADY instead of EINPROGRESS.
   if (call_number(stopped) == SYS_connect && call_result(stopped) == -EINTR) {
     remainder.step_ = Step::kConnect;
+  } else if (awaited_mutex(stopped) && call_result(stopped) == kRestartAlways) {
+    remainder.step_ = Step::kTouchMutex;
   } else if (!was_cut_short(thread, stopped)) {
     return std::nullopt;
   }
@@ -99,6 +106,12 @@ std::optional<Registers> Remainder::begin_step() {
 std::optional<SystemCall> Remainder::choose_step() {
   if (step_ == Step::kConnect) {
     return SystemCall{SYS_connect, {outcome_.rdi, outcome_.rsi, outcome_.rdx}};
+  }
+  // The wait starts again by itself, but fails if its page is out. This only reads the word.
+  if (const auto word = step_ == Step::kTouchMutex ? awaited_mutex(outcome_) : std::nullopt) {
+    const SystemCall touch{SYS_futex, {*word, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0, *word, ~0U}};
+    return SeccompFilters::of(thread_).forbid(touch, outcome_.rip) ? std::nullopt
+                                                                   : std::optional(touch);
   }
   std::optional<NextTransfer> next = next_transfer(thread_, outcome_);
   if (!next || (next->file && file_.value_or(next->file->identity()) != next->file->identity())) {
@@ -166,6 +179,8 @@ void Remainder::end_step(long result, bool stopped_again) {
   has_waited_ = step_ == Step::kWait;
   if (step_ == Step::kWait) {
     over_ = result == 0;
+  } else if (step_ == Step::kTouchMutex) {
+    over_ = !stopped_again;
   } else if (step_ == Step::kConnect) {
     outcome_.rax = result == -EALREADY ? -EINPROGRESS : result;
     over_ = true;

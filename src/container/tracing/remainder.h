@@ -31,7 +31,7 @@ class Remainder {
   void abandon() { over_ = true; }
 
  private:
-  enum class Step : uint8_t { kWait, kTransfer, kConnect };
+  enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex };
 
   Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 

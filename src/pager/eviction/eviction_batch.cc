@@ -11,6 +11,8 @@ namespace spillway::pager {
 namespace {
 
 constexpr size_t kPagesReadAtOnce = 32;
+// Enough for a clone() or an exit that is under way to end.
+constexpr Duration kQuietWithin = 2ms;
 constexpr Duration kRetryPause = 1ms;
 constexpr int kMostMovesBack = 2000;
 
@@ -38,12 +40,24 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
 
 void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   const std::lock_guard reservation(*injected_.helper);
-  const PageSet kept = path_.exit_pages.in_region(space_.process().pid(), *injected_.helper, base_);
+  PageSet kept = exit_pages();
+  // A thread could come to need a page just as it leaves, and exit before it is back.
+  if (path_.exit_pages.may_appear_anywhere()) {
+    stop_.emplace(space_.process().stop_threads());
+    stop_->wait_until_quiet(kQuietWithin);
+    kept = exit_pages();
+  }
   if (open_staging() && (needs_reference_check() || !try_beside_faults(pages - kept, grain))) {
     move_exclusively(pages - kept, grain);
   } else if (reference_check_) {
     const std::lock_guard lock(space_.layout_lock());
     put_back_claimed_pages();
+  }
+  taken_exit_pages_ = moved_.empty() ? PageSet() : exit_pages() & moved_;
+  if (taken_exit_pages_.empty()) {
+    stop_.reset();
+  } else if (!stop_) {
+    stop_.emplace(space_.process().stop_threads());
   }
   end_move();
   took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);
@@ -52,6 +66,11 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
 bool EvictionBatch::needs_reference_check() const {
   return path_.splices.may_hold_private_pages() ||
          may_be_held_by_plain_references(space_.process().pid());
+}
+
+PageSet EvictionBatch::exit_pages() const {
+  return path_.exit_pages.in_region(space_.process().pid(), injected_, base_,
+                                    ExitPages::Age::kCurrent);
 }
 
 // A move's destination must be registered. Since the pager serves no fault there, nothing but a

@@ -41,11 +41,16 @@ class EvictionBatch {
   PageSet run(const PageSet& pages, Grain grain);
   // Whether mlockall() came just as the pages were moving, so that they must be fetched back.
   bool took_locked_pages() const { return took_locked_pages_; }
+  // Those that became ExitPages just as they were moving. If there are any, the process has been
+  // stopped, and must stay so until they have been fetched back.
+  const PageSet& taken_exit_pages() const { return taken_exit_pages_; }
+  std::optional<Tracer::PtraceStop> take_stop() { return std::move(stop_); }
 
  private:
   // The first step: the pages leave the program's reach, and the page map records that.
   void move_to_staging(const PageSet& pages, Grain grain);
   bool needs_reference_check() const;
+  PageSet exit_pages() const;
   bool open_staging();
   bool try_beside_faults(const PageSet& pages, Grain grain);
   void move_exclusively(const PageSet& pages, Grain grain);
@@ -76,6 +81,8 @@ class EvictionBatch {
   bool registered_ = false;  // Whether the staging area is registered.
   PageSet moved_;
   bool took_locked_pages_ = false;
+  PageSet taken_exit_pages_;
+  std::optional<Tracer::PtraceStop> stop_;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
   EvictedPages evicted_{path_, base_, buffer_};
 };

@@ -124,9 +124,12 @@ RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane
     page_out_.twins.note_fork();
   }
   const auto injected = victim.space->process().injected();
-  const RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
+  page_out_.exit_pages.survey(victim.space->process(), *injected);
+  RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
+  page_out_.exit_pages.survey(victim.space->process(), *injected);
   fetch_back(page_in_, victim.space, victim.base, outcome.locked);
-  fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected->helper);
+  fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected);
+  outcome.stops.clear();
   return outcome;
 }
 

@@ -26,12 +26,12 @@ void fetch_back(const PageInPath& path, const SpaceRegistry::Pointer& space, uin
 }
 
 void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
-                        const SpaceRegistry::Pointer& space, const Helper& helper) {
+                        const SpaceRegistry::Pointer& space, const InjectedContext& injected) {
   std::map<uintptr_t, PageSet> tried;  // A page that is lost stays out.
   // Each mutex that comes back may lead to others.
   while (true) {
     std::vector<Transfer> transfers;
-    for (const auto& [base, pages] : exit_pages.of_mutexes(space->process().pid(), helper)) {
+    for (const auto& [base, pages] : exit_pages.found_late(space->process().pid(), injected)) {
       claim_pages_out(space, base, pages - tried[base], path.backing.slots(), transfers);
     }
     if (transfers.empty()) {

@@ -11,10 +11,9 @@ namespace spillway::pager {
 void fetch_back(const PageInPath& path, const SpaceRegistry::Pointer& space, uintptr_t base,
                 const PageSet& pages);
 
-// Pages in the robust mutexes that the process holds (see ExitPages). None is evicted knowingly,
-// but a thread can lock one just before its page is moved. Call it after each RegionReclaim,
-// without the LayoutLock.
+// Pages in what ExitPages has found too late. None is evicted knowingly, but a thread can lock a
+// mutex just before its page is moved. Call it after each RegionReclaim, without the LayoutLock.
 void fetch_held_mutexes(const PageInPath& path, ExitPages& exit_pages,
-                        const SpaceRegistry::Pointer& space, const Helper& helper);
+                        const SpaceRegistry::Pointer& space, const InjectedContext& injected);
 
 }  // namespace spillway::pager

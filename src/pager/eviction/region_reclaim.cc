@@ -11,16 +11,6 @@ namespace {
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 constexpr Duration kQuietPatience = 20ms;
 constexpr int kMostTriesToRestore = 60'000;  // Longer than the LimitMonitor takes to make room.
-constexpr uint64_t kSmallestStack = 64 * kKiB;
-
-// The record of a thread too new to be among the ExitPages lies at the top of its stack.
-bool is_thread_stack(const Mapping& mapping, const MemoryView& view) {
-  if (mapping.range.bytes() < kSmallestStack) {
-    return false;
-  }
-  const auto below = view.mapping_from(mapping.range.start - 1);
-  return below && below->range.end == mapping.range.start && below->protection == PROT_NONE;
-}
 
 }  // namespace
 
@@ -33,7 +23,8 @@ RegionReclaim::RegionReclaim(const PageOutPath& path, const Victim& victim,
       thorough_(victim.thorough()),
       sample_(victim.extent == Extent::kSample),
       lane_(lane),
-      kept_(path.exit_pages.in_region(space_.process().pid(), *injected.helper, base_)) {}
+      kept_(path.exit_pages.in_region(space_.process().pid(), injected, base_,
+                                      ExitPages::Age::kRecent)) {}
 
 RegionReclaim::Outcome RegionReclaim::run() {
   // The caller may have waited behind a slow page-out, and there may be room by now.
@@ -80,7 +71,7 @@ RegionReclaim::Outcome RegionReclaim::run() {
       resident_.size(), shared_.size(), (unwritable_ & resident_).size(), discard_pending_.size(),
       chosen.size(), evicted.size());
   remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
-  return {evicted.size(), !(evicted & shared_).empty(), locked_};
+  return {evicted.size(), !(evicted & shared_).empty(), locked_, std::move(exit_stops_)};
 }
 
 // Brings the region's hints up to date. False if there is nothing to evict.
@@ -178,7 +169,10 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   const auto evict_batch = [&](const PageSet& some, EvictionBatch::Grain grain) {
     EvictionBatch batch(path_, space_, injected_, base_, lane_);
     const PageSet evicted = batch.run(some, grain);
-    locked_ |= batch.took_locked_pages() ? evicted : PageSet();
+    if (auto stop = batch.take_stop()) {
+      exit_stops_.push_back(*std::move(stop));
+    }
+    locked_ |= batch.took_locked_pages() ? evicted : batch.taken_exit_pages();
     return evicted;
   };
   PageSet left = pages;

@@ -12,7 +12,9 @@ class RegionReclaim {
   struct Outcome {
     size_t evicted = 0;
     bool some_were_shared = false;
-    PageSet locked;  // Evicted just as the program locked them. The caller must fetch them back.
+    PageSet locked;  // Evicted just as they had to stay. The caller must fetch them back.
+    // No thread may exit until it has, and the mutexes that are held too.
+    std::vector<Tracer::PtraceStop> stops;
   };
 
   RegionReclaim(const PageOutPath& path, const Victim& victim, const InjectedContext& injected,
@@ -46,6 +48,7 @@ class RegionReclaim {
   PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
   std::vector<Mapping> unwritable_mappings_;
   std::optional<Tracer::PtraceStop> stop_;
+  std::vector<Tracer::PtraceStop> exit_stops_;
 };
 
 }  // namespace spillway::pager

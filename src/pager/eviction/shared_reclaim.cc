@@ -12,6 +12,14 @@ namespace {
 // For a child that is being forked to become known.
 constexpr Duration kNewChildPatience = 20ms;
 
+// A stop would only wake it, and make its waits page their words in again.
+bool is_idle(pid_t process) {
+  return std::ranges::all_of(threads_of(process), [](pid_t thread) {
+    const auto call = sleeping_call(thread);
+    return call && call->number >= 0;
+  });
+}
+
 }  // namespace
 
 SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces,
@@ -61,6 +69,7 @@ Status SharedReclaim::evict() {
     // cannot write to a protected page, so those of mutexes that are held are released at once.
     const PageSet needed = writable_.empty() ? PageSet() : pages_needed_at_exit() & chosen_;
     unprotect(needed);
+    stops_.clear();
     const PageSet leaving = chosen_ - needed - staying_ - path_.splices.awaited(object_, base_);
     // Write protection does not keep a pipe or a device from taking a page only to read it.
     const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
@@ -75,6 +84,7 @@ Status SharedReclaim::evict() {
   path_.budget.measure();
   publish(static_cast<bool>(read));
   unprotect(chosen_ - punched_);
+  stops_.clear();
   evicted_.page_out();
   return read;
 }
@@ -102,14 +112,33 @@ void SharedReclaim::choose(FileRegion& file) {
 PageSet SharedReclaim::pages_needed_at_exit() const {
   PageSet needed;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
-    const auto view = space->process().lasting_view();
-    const auto mappings =
-        view ? mappings_of(object_, objects_, *space, *view) : std::vector<SharedMapping>();
-    for (const Range pages :
-         mappings.empty() ? std::vector<Range>() : find_exit_pages(space->process().pid(), *view)) {
-      for (const SharedMapping& mapping : mappings) {
-        needed |= PageSet::within(base_, mapping.positions_of(pages));
+    if (const auto view = space->process().lasting_view()) {
+      needed |= pages_needed_by(*space, *view);
+    }
+  }
+  return needed;
+}
+
+PageSet SharedReclaim::pages_needed_by(PagedSpace& space, const MemoryView& view) const {
+  const std::vector<SharedMapping> mappings = mappings_of(object_, objects_, space, view);
+  if (mappings.empty()) {
+    return {};
+  }
+  const pid_t process = space.process().pid();
+  const std::vector<Range> at_exit = find_exit_pages(process, view);
+  AwaitedMutexes& awaited = path_.exit_pages.awaited_mutexes();
+  awaited.look_at(process);
+  PageSet needed;
+  for (const SharedMapping& mapping : mappings) {
+    for (const Range pages : at_exit) {
+      needed |= PageSet::within(base_, mapping.positions_of(pages));
+      if (pages.overlaps(mapping.addresses)) {
+        object_.has_robust_mutexes = true;
       }
+    }
+    for (const uintptr_t word : awaited.of(process)) {
+      needed |= PageSet::within(
+          base_, mapping.positions_of(Range::of_pages(round_down(word, kPageSize), 1)));
     }
   }
   return needed;
@@ -133,6 +162,16 @@ PageSet SharedReclaim::within_reach_of_growth(std::span<const SharedMapping> map
 bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
   bool complete = false;
   PageSet unprotected;
+  PageSet spared;
+  // An exiting thread cannot write to a protected page, and so could not mark its mutex.
+  if (object_.has_robust_mutexes && !writable_.empty() &&
+      !mappings_of(object_, objects_, space, view).empty()) {
+    if (!is_idle(space.process().pid())) {
+      stops_.push_back(space.process().stop_threads());
+    }
+    spared = pages_needed_by(space, view);
+    staying_ |= spared;
+  }
   with_steady_layout(space, [&] {
     complete = true;
     unprotected = {};
@@ -140,7 +179,7 @@ bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
     staying_ |= within_reach_of_growth(mappings);
     for (const SharedMapping& mapping : mappings) {
       const PageSet mapped = PageSet::within(base_, mapping.positions());
-      (writable_ & mapped).for_each_run(base_, [&](Range run) {
+      ((writable_ - spared) & mapped).for_each_run(base_, [&](Range run) {
         complete &= space.process().uffd().write_protect(mapping.addresses_of(run));
       });
       if (PageSet unseen = (chosen_ - writable_) & mapped; !unseen.empty()) {

@@ -26,6 +26,7 @@ class SharedReclaim {
   Status evict();
   void choose(FileRegion& file);
   PageSet pages_needed_at_exit() const;
+  PageSet pages_needed_by(PagedSpace& space, const MemoryView& view) const;
   PageSet within_reach_of_growth(std::span<const SharedMapping> mappings) const;
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;
@@ -46,6 +47,7 @@ class SharedReclaim {
   PageSet writable_;  // Those of them that were not read-only.
   PageSet staying_;   // Those that are protected, but must stay after all.
   bool some_process_pins_ = false;
+  std::vector<Tracer::PtraceStop> stops_;  // Until the pages of held mutexes are known writable.
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.
   PageSet punched_;
   EvictedPages evicted_{path_, base_, buffer_};

@@ -75,6 +75,7 @@ class SharedObject {
   void wake_waiters(uintptr_t base, const PageSet& pages);
 
   ThreadPolicies policies;
+  std::atomic<bool> has_robust_mutexes = false;  // A thread has been seen to hold one in it.
 
  private:
   struct Waiter {

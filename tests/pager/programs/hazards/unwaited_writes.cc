@@ -1,0 +1,183 @@
+// Words that the kernel writes to without waiting for a pager.
+
+#include <pthread.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/rseq.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+constexpr size_t kSpots = 32;
+
+pthread_mutex_t* spot(const Pages& pages, size_t number) {
+  return reinterpret_cast<pthread_mutex_t*>(pages.at(number * (pages.count() / kSpots) + 1));
+}
+
+void make_mutex(pthread_mutex_t* mutex, int protocol, int robustness) {
+  pthread_mutexattr_t kind;
+  pthread_mutexattr_init(&kind);
+  pthread_mutexattr_setprotocol(&kind, protocol);
+  pthread_mutexattr_setrobust(&kind, robustness);
+  pthread_mutexattr_setpshared(&kind, robustness == PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(mutex, &kind);
+}
+
+// A stop of the pager's, or a signal, makes the wait start again.
+void wait_for_an_inheriting_mutex(const Pages& pages) {
+  pthread_mutex_t* const mutex = spot(pages, kSpots / 2);
+  make_mutex(mutex, PTHREAD_PRIO_INHERIT, PTHREAD_MUTEX_STALLED);
+  signal(SIGUSR1, [](int) {});
+  pthread_mutex_lock(mutex);
+  std::jthread waiter([&] { EXPECT(pthread_mutex_lock(mutex) == 0, "it was not locked"); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  for (int round = 0; round < 6; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+    pthread_kill(waiter.native_handle(), SIGUSR1);
+  }
+  expect_overflow_out(pages.pages_out());
+  pthread_mutex_unlock(mutex);
+}
+
+HAZARD(a_wait_for_a_priority_inheriting_mutex_outlasts_evictions) {
+  wait_for_an_inheriting_mutex(spilled());
+}
+
+HAZARD(a_wait_for_a_priority_inheriting_mutex_in_shared_memory_outlasts_evictions) {
+  wait_for_an_inheriting_mutex(spilled_shared());
+}
+
+// As a runtime does that makes its threads itself, and keeps in its heap the word that it joins on.
+HAZARD(exit_word_of_a_bare_thread_is_cleared) {
+  const Pages pages = spilled();
+  auto* const word = reinterpret_cast<volatile pid_t*>(spot(pages, kSpots / 2));
+  const Pages stack = Pages::map(16);
+  Pipe go;
+  const auto await_word = [](void* pipe) {
+    char byte = 0;
+    return static_cast<int>(syscall(SYS_read, static_cast<Pipe*>(pipe)->reading_end(), &byte, 1));
+  };
+  constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                         CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
+  const pid_t thread = SYS(clone(await_word, stack.at(15), kFlags, &go, word, nullptr, word));
+  for (int round = 0; round < 3; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+  }
+  expect_overflow_out(pages.pages_out());
+  go.post();
+  while (syscall(SYS_tgkill, getpid(), thread, 0) == 0) {
+    usleep(1000);
+  }
+  EXPECT(*word == 0, "the word was not cleared, so a join would hang");
+}
+
+// The kernel clears a word in the thread's record, which lies on the stack that it is given.
+HAZARD(brief_threads_on_stacks_in_the_heap_can_be_joined) {
+  constexpr size_t kStackPages = 16;
+  constexpr size_t kAtOnce = 64;
+  const Pages pages = spilled();
+  const auto read_all = [](void* all) -> void* {
+    for (size_t page = 0; page < static_cast<Pages*>(all)->count(); ++page) {
+      (void)*reinterpret_cast<volatile char*>(static_cast<Pages*>(all)->at(page));
+    }
+    return nullptr;
+  };
+  // As when a thread loses its processor between its last look at its record and its exit.
+  const auto linger = [](void*) -> void* {
+    // Or the kernel would touch the record as the thread wakes.
+    syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
+            RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+    const timespec moment{.tv_nsec = 3'000'000};
+    syscall(SYS_nanosleep, &moment, nullptr);
+    syscall(SYS_exit, 0);
+    return nullptr;
+  };
+  const auto start = [&](size_t number, void* (*body)(void*)) {
+    pthread_attr_t place;
+    pthread_attr_init(&place);
+    pthread_attr_setstack(&place, pages.at(number * (pages.count() / kAtOnce)),
+                          kStackPages * kPage);
+    pthread_t thread;
+    EXPECT(pthread_create(&thread, &place, body, const_cast<Pages*>(&pages)) == 0, "no thread");
+    return thread;
+  };
+  const auto join = [](pthread_t thread) {
+    const timespec deadline{.tv_sec = time(nullptr) + 30};
+    EXPECT(pthread_timedjoin_np(thread, nullptr, &deadline) == 0, "its word was not cleared");
+  };
+  // The first lives long enough for a pager to see that the program has such threads.
+  join(start(0, read_all));
+  const std::jthread reader([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      read_all(const_cast<Pages*>(&pages));
+    }
+  });
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+       std::chrono::steady_clock::now() < end;) {
+    std::array<pthread_t, kAtOnce> threads{};
+    for (size_t number = 0; number < kAtOnce; ++number) {
+      threads[number] = start(number, linger);
+    }
+    usleep(4000);
+    std::ranges::for_each(threads, join);
+  }
+}
+
+// `die_after` runs its argument in a thread or a process, which then ends.
+void die_holding_mutexes(const Pages& pages, const auto& die_after) {
+  const auto lock_all = [&] {
+    for (size_t number = 0; number < kSpots; ++number) {
+      make_mutex(spot(pages, number), PTHREAD_PRIO_NONE, PTHREAD_MUTEX_ROBUST);
+      pthread_mutex_lock(spot(pages, number));
+    }
+  };
+  const auto expect_marked = [&] {
+    for (size_t number = 0; number < kSpots; ++number) {
+      EXPECT(pthread_mutex_trylock(spot(pages, number)) == EOWNERDEAD, "{} stays locked", number);
+      pthread_mutex_unlock(spot(pages, number));
+    }
+  };
+  const auto write_between = [&] {
+    for (size_t page = 0; page < pages.count(); ++page) {
+      if (page % (pages.count() / kSpots) > 2) {
+        *reinterpret_cast<volatile uint64_t*>(pages.at(page)) = page + 1;
+      }
+    }
+  };
+  // The first owner lives long enough for a pager to see that the program has such mutexes.
+  die_after([&] {
+    lock_all();
+    write_between();
+  });
+  expect_marked();
+  const std::jthread writer([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      write_between();
+    }
+  });
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(4);
+       std::chrono::steady_clock::now() < end;) {
+    die_after(lock_all);
+    expect_marked();
+  }
+}
+
+HAZARD(robust_mutexes_are_marked_though_their_owners_die_during_evictions) {
+  die_holding_mutexes(spilled(), [](const auto& body) { std::jthread{body}.join(); });
+}
+
+HAZARD(shared_robust_mutexes_are_marked_though_their_owners_die_during_evictions) {
+  die_holding_mutexes(spilled_shared(), [](const auto& body) { join_child(in_child(body)); });
+}
+
+}  // namespace
+}  // namespace programs

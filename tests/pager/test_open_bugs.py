@@ -1,0 +1,20 @@
+"""The known issues of what a program's calls can notice. See programs/scenes/open_bugs.cc."""
+
+import pytest
+
+from harness import MIB
+from harness.puppet import PROGRAMS
+
+LIMIT_MIB = 32
+OPEN = {
+    "futex_calls_write_to_a_cold_page": "bug 43: the kernel does not wait for a pager there",
+    "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
+    "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
+}
+
+
+@pytest.mark.parametrize("scene", [
+    pytest.param(scene, marks=pytest.mark.xfail(reason=reason, strict=False))
+    for scene, reason in OPEN.items()])
+def test_a_call_ends_as_without_a_pager(contain, scene):
+    assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0
