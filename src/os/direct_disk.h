@@ -30,6 +30,9 @@ class DirectDisk final : public Disk {
   std::vector<KeptSlab> take_kept() override { return std::exchange(kept_, {}); }
   uint64_t erasing_bytes() const override { return erasing_; }
 
+  // What is allocated beyond it stays.
+  void set_limit(uint64_t limit) { limit_ = limit; }
+
   // How much more could be allocated in `directory` by all its users together.
   static Result<uint64_t> room_in(const Path& directory);
 

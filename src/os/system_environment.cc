@@ -33,4 +33,8 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   return system;
 }
 
+void SystemEnvironment::set_disk_limit(uint64_t limit) {
+  static_cast<DirectDisk&>(*disk_).set_limit(limit);
+}
+
 }  // namespace spillway

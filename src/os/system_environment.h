@@ -42,6 +42,7 @@ class SystemEnvironment {
   Environment environment() {
     return {loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};
   }
+  void set_disk_limit(uint64_t limit);
 
  private:
   explicit SystemEnvironment(EventLoop& loop) : loop_(loop) {}

@@ -56,6 +56,17 @@ def test_a_fault_that_waits_for_paused_donors(cluster, spilling):
     expect_recovery(container)
 
 
+def test_a_job_that_waits_for_dead_donors_can_be_ended(cluster, spilling):
+    container, puppet = spilling
+    for harm in ("pause", "kill"):
+        for donor in cluster[1:]:
+            getattr(donor, harm)()
+    puppet.send("check")
+    expect_stall(container, "stalled_faults", "slow page-in")
+    container.pager.terminate()
+    assert container.finish().status in (-signal.SIGTERM, 128 + signal.SIGTERM)
+
+
 def test_a_fault_whose_pager_is_stuck(faulty, trigger):
     container, puppet = faulty("BLOCK_COPIES")
     puppet.do("grow 48")

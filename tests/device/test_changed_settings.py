@@ -1,0 +1,50 @@
+"""A running volume goes by the settings of agents that have been restarted under it."""
+
+import nbd
+import pytest
+
+from harness import MIB, PAGE, wait_until
+from harness.checks import assert_same
+
+
+def test_more_disk_frees_a_write_that_waits_for_room(start_cluster, start_device):
+    cluster = start_cluster(hosts=2, lend=0, slab="1M", disk_limit=0)
+    device = start_device(cluster[0], MIB)
+    client = device.connect()
+    write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(PAGE)), 0)
+    wait_until(lambda: device.status()["waiting_for_room"], "the write waits")
+    cluster[0].configure(disk_limit="64M")
+    cluster[0].restart()
+    wait_until(lambda: client.poll(100) and client.aio_command_completed(write), "the write ends")
+
+
+def test_a_new_deadline_ends_a_read_that_waits_for_dead_donors(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="1M", disk_limit=0)
+    device = start_device(cluster[0], MIB)
+    device.fill()
+    for donor in cluster[1:]:
+        donor.kill()
+    client = device.connect()
+    read = client.aio_pread(nbd.Buffer(PAGE), 0)
+    wait_until(lambda: device.status()["unreachable_bytes"] == MIB, "the read waits")
+    cluster[0].configure(refusal_grace_seconds=1)
+    cluster[0].restart()
+    with pytest.raises(nbd.Error):
+        wait_until(lambda: client.poll(100) and client.aio_command_completed(read), "the read ends")
+    assert device.status()["lost_bytes"] > 0
+
+
+@pytest.mark.parametrize("slab, seconds", [
+    ("4M", 60),
+    pytest.param("128M", 5, marks=pytest.mark.xfail(
+        reason="bug 70: a volume uses no slabs over 64 times its own size", strict=False))])
+def test_pages_return_to_donors_that_lend_another_size(start_cluster, start_device, slab, seconds):
+    cluster = start_cluster(hosts=3, slab="1M")
+    device = start_device(cluster[0], MIB)
+    data = device.fill()
+    for donor in cluster[1:]:
+        donor.configure(slab=slab)
+        donor.restart()
+        wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave the disk", seconds)
+    assert_same(device.read(), data)
