@@ -40,7 +40,9 @@ class Heir {
     const RangeSet unmarked = map_.unmarked();
     const RangeSet marked = map_.pages_out(kUserAddresses) - unmarked;
     RangeSet kept = child_.with_markers(marked & touched_);
+    // One marker shows that its mapping was not wiped. One that is missing shows nothing of others.
     kept |= in_mappings(marked - touched_, [&](Range span) { return has_page(span.start); });
+    kept |= child_.with_markers(in_mappings(marked - touched_ - kept, [](Range) { return true; }));
     kept |= in_mappings(unmarked - left_out_,
                         [&](Range span) { return !is_wiped(span, marked - left_out_); });
     map_.forget((marked | unmarked) - kept);

@@ -180,6 +180,9 @@ bool LayoutTracker::try_to_apply(Round& round) {
   const Outcome outcome(round.changes, map_, table, [&](Range range) {
     return round.hold && round.hold->was_mapped_over(range);
   });
+  if (!outcome.is_known()) {
+    return false;
+  }
   std::optional<RangeSet> not_inherited;
   const auto ask_flags = [&] {
     const auto thread = not_inherited ? std::nullopt : process_.any_thread();
@@ -194,10 +197,9 @@ bool LayoutTracker::try_to_apply(Round& round) {
   for (ForkHandler::Child& child : round.children) {
     child.map.emplace(inherit(map_, outcome, table, child.table, ask_flags));
   }
-  const bool rests_on_markers =
-      outcome.rests_on_markers() ||
-      (!round.children.empty() && (has_unmarked_pages() || !outcome.moves().empty()));
-  if (rests_on_markers && process_.layout_is_changing()) {
+  // The children's maps may rest on what the parent's page table has shown since.
+  if (!round.children.empty() && (has_unmarked_pages() || !outcome.moves().empty()) &&
+      table.is_changing()) {
     return false;
   }
   if (!round.children.empty()) {

@@ -1,12 +1,17 @@
 #include "pager/spaces/move_order.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace spillway::pager {
 namespace {
 
 using Move = Changes::Move;
 using Moves = std::vector<Move>;
+
+// A thread that cannot be held may make any number of moves before the layout is seen at rest.
+constexpr ptrdiff_t kMostPlacesOutOfOrder = 256;
+constexpr ptrdiff_t kMostMovesTried = 200'000;
 
 bool meet(const Move& one, const Move& other) {
   return one.from.overlaps(other.from) || one.from.overlaps(other.destination()) ||
@@ -19,8 +24,10 @@ bool made_room(const Move& leaving, const Move& arriving, const Changes& changes
                const RangeSet& marked) {
   RangeSet unexplained = marked & (leaving.from & arriving.destination());
   for (const Changes::Erasure& erasure : changes.erasures()) {
-    if (erasure.kind != Changes::Erasure::kDiscard &&
-        erasure.reading.number < leaving.first.number) {
+    if (unexplained.empty() || erasure.reading.number > leaving.first.number) {
+      break;
+    }
+    if (erasure.kind != Changes::Erasure::kDiscard) {
       unexplained -= erasure.range;
     }
   }
@@ -59,34 +66,37 @@ bool goes_before(const Move& one, const Move& other, const Changes& changes,
 }
 
 Moves expected_order(const Changes& changes, const RangeSet& marked) {
-  Moves order;
-  for (Moves left = changes.moves(); !left.empty();) {
-    auto next = std::ranges::find_if(left, [&](const Move& move) {
-      return std::ranges::none_of(left, [&](const Move& other) {
+  Moves order = changes.moves();
+  for (auto first = order.begin(); first != order.end(); ++first) {
+    const auto last = first + std::min(order.end() - first, kMostPlacesOutOfOrder);
+    const auto next = std::find_if(first, last, [&](const Move& move) {
+      return std::none_of(first, last, [&](const Move& other) {
         return &other != &move && goes_before(other, move, changes, marked);
       });
     });
-    next = next == left.end() ? left.begin() : next;
-    order.push_back(*next);
-    left.erase(next);
+    if (next != last) {
+      std::rotate(first, next, next + 1);
+    }
   }
   return order;
 }
 
-// The orders in which one move has changed sides with another that it meets.
-std::vector<Moves> neighbours_of(const Moves& order) {
-  std::vector<Moves> neighbours;
-  for (ptrdiff_t late = 1; late < std::ssize(order); ++late) {
-    for (ptrdiff_t early = 0; early < late; ++early) {
-      if (meet(order[early], order[late])) {
-        for (const ptrdiff_t new_first : {early + 1, late}) {
-          const auto start = neighbours.emplace_back(order).begin();
-          std::rotate(start + early, start + new_first, start + late + 1);
+// Visits the orders in which one move has changed sides with another that it meets, the least
+// changed first, for as long as the visitor returns true.
+void visit_neighbours(const Moves& order, const std::function<bool(const Moves&)>& visit) {
+  for (ptrdiff_t apart = 1; apart < std::min(std::ssize(order), kMostPlacesOutOfOrder); ++apart) {
+    for (ptrdiff_t early = 0, late = apart; late < std::ssize(order); ++early, ++late) {
+      for (const ptrdiff_t new_first : {early + 1, late}) {
+        if (meet(order[early], order[late])) {
+          Moves other = order;
+          std::rotate(other.begin() + early, other.begin() + new_first, other.begin() + late + 1);
+          if (!visit(other)) {
+            return;
+          }
         }
       }
     }
   }
-  return neighbours;
 }
 
 }  // namespace
@@ -105,12 +115,14 @@ Moves order_of_moves(const Changes& changes, const RangeSet& marked, const Range
   };
   Moves best = expected_order(changes, marked);
   auto least = misfit(best);
+  ptrdiff_t tried = 0;
   for (bool better = true; std::exchange(better, false) && least > 0;) {
-    for (Moves& order : neighbours_of(best)) {
+    visit_neighbours(Moves(best), [&](const Moves& order) {
       if (const auto now = misfit(order); now < least) {
-        std::tie(best, least, better) = std::tuple(std::move(order), now, true);
+        std::tie(best, least, better) = std::tuple(order, now, true);
       }
-    }
+      return least > 0 && (tried += std::ssize(order)) < kMostMovesTried;
+    });
   }
   return best;
 }

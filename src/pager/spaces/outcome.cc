@@ -30,10 +30,13 @@ Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
   RangeSet unmarked = map.unmarked() & touched;
   marked_ = map.pages_out(touched) - unmarked;
   const auto is_discard = [](const Erasure& erasure) { return erasure.kind == Erasure::kDiscard; };
-  rests_on_markers_ =
-      !(marked_ | unmarked).empty() &&
-      !(changes.moves().empty() && std::ranges::all_of(changes.erasures(), is_discard));
+  const bool only_discards =
+      changes.moves().empty() && std::ranges::all_of(changes.erasures(), is_discard);
   markers_ = table.with_markers(changes.reach_of(marked_));
+  if (!marked_.empty() && !only_discards && table.is_changing()) {
+    return;
+  }
+  const bool has_unmarked = !unmarked.empty();
   moves_ = order_of_moves(changes, marked_, markers_);
 
   for (const Erasure& erasure : changes.erasures()) {
@@ -54,6 +57,7 @@ Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
   find_vacated(map, table);
   gone_after_moves_ = (gone_after_moves_ | marked | unmarked) - (marked & markers_) -
                       registered_part_of(unmarked, table);
+  known_ = !has_unmarked || only_discards || !table.is_changing();
 }
 
 std::optional<uintptr_t> Outcome::witness_of(const Erasure& erasure) const {

@@ -21,8 +21,9 @@ class Outcome {
   Outcome(const Changes& changes, PageMap& map, PageTable& table,
           const WasMappedOver& was_mapped_over);
 
-  // Whether a further change, made while it was looking, could have misled it.
-  bool rests_on_markers() const { return rests_on_markers_; }
+  // False if a further change, made while it was looking, could have misled it. It is then of no
+  // use.
+  bool is_known() const { return known_; }
   // Returns how many resident pages each discard has freed.
   std::vector<std::pair<uintptr_t, size_t>> apply_to(PageMap& map) const;
 
@@ -41,7 +42,7 @@ class Outcome {
   const Changes& changes_;
   RangeSet marked_;  // Before the changes, and only where they are.
   RangeSet markers_;
-  bool rests_on_markers_ = false;
+  bool known_ = false;
   std::vector<Changes::Move> moves_;
   std::vector<Changes::Erasure> of_unmarked_;
   RangeSet gone_before_moves_;

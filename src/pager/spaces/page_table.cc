@@ -40,6 +40,10 @@ bool ViewedPageTable::is_registered(Range range) {
          State::kUnregistered;
 }
 
+bool ViewedPageTable::is_changing() {
+  return faults_.state_of(name_page_) == Userfaultfd::State::kChanging;
+}
+
 RangeSet ViewedPageTable::with_entries(const RangeSet& among, bool or_pages) {
   RangeSet found;
   const auto note = [&](uintptr_t page, bool present) {

@@ -23,6 +23,8 @@ class PageTable {
   virtual RangeSet occupied(const RangeSet& among) = 0;
   // Whether the range lies within one registered mapping.
   virtual bool is_registered(Range range) = 0;
+  // Whether a change has begun that could have misled the answers so far.
+  virtual bool is_changing() { return false; }
 };
 
 // Asks through a userfaultfd, and so works for a child that has no process yet. It takes a page for
@@ -49,16 +51,19 @@ class ViewedPageTable : public ProbedPageTable {
   ViewedPageTable(const UffdHandles& handles, std::shared_ptr<const MemoryView> view)
       : ProbedPageTable(handles.faults),
         fork_barrier_(handles.fork_barrier),
+        name_page_(Range::of_pages(handles.name_page, 1)),
         view_(std::move(view)) {}
 
   RangeSet with_markers(const RangeSet& among) override;
   RangeSet occupied(const RangeSet& among) override;
   bool is_registered(Range range) override;
+  bool is_changing() override;
 
  private:
   RangeSet with_entries(const RangeSet& among, bool or_pages);
 
   const Userfaultfd& fork_barrier_;
+  const Range name_page_;
   const std::shared_ptr<const MemoryView> view_;
 };
 
