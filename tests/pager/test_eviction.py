@@ -46,6 +46,10 @@ def test_protection_is_put_back_though_the_container_is_at_its_limit(contain):
     play(contain, "read_only_pieces_beside_a_flood")
 
 
+def test_no_change_of_protection_by_a_process_in_the_same_memory_is_undone(contain):
+    play(contain, "sharer_changes_protection_during_evictions")
+
+
 def test_memory_stays_if_its_protection_could_not_be_put_back(contain):
     play(contain, "executable_memory_cannot_be_made_again")
 

@@ -133,8 +133,9 @@ void RegionReclaim::look_at_mappings() {
 // protection can be changed and changed back unseen.
 bool RegionReclaim::stop_threads() {
   stop_.emplace(space_.process().stop_threads());
-  if (!stop_->wait_until_quiet(kQuietPatience)) {
+  if (!stop_->wait_until_quiet(kQuietPatience) || !stop_sharers()) {
     stop_.reset();
+    sharer_stops_.clear();
     return false;
   }
   {
@@ -149,6 +150,24 @@ bool RegionReclaim::stop_threads() {
   look();
   look_at_mappings();
   return true;
+}
+
+// Other processes in the same memory, which can make more of their kind until they have stopped.
+bool RegionReclaim::stop_sharers() {
+  ProcessHandle& process = space_.process();
+  for (bool found_more = true; std::exchange(found_more, false);) {
+    for (const pid_t sharer : process.processes_sharing(injected_.helper->id())) {
+      if (sharer == process.pid() || sharer_stops_.contains(sharer)) {
+        continue;
+      }
+      const auto stopped = sharer_stops_.emplace(sharer, process.stop_sharer(sharer)).first;
+      if (!stopped->second.wait_until_quiet(kQuietPatience)) {
+        return false;
+      }
+      found_more = true;
+    }
+  }
+  return injected_.helper->alive();  // Or else its id may have been another's.
 }
 
 PageSet RegionReclaim::choose() {

@@ -27,6 +27,7 @@ class RegionReclaim {
   void look_at_mappings();
   PageSet choose();
   bool stop_threads();
+  bool stop_sharers();
   PageSet evict(const PageSet& pages);
   void restore(const Mapping& mapping) const;
   void remember(const PageSet& left_behind);
@@ -48,6 +49,7 @@ class RegionReclaim {
   PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
   std::vector<Mapping> unwritable_mappings_;
   std::optional<Tracer::PtraceStop> stop_;
+  std::map<pid_t, Tracer::PtraceStop> sharer_stops_;
   std::vector<Tracer::PtraceStop> exit_stops_;
 };
 

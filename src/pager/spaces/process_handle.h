@@ -64,6 +64,7 @@ class ProcessHandle {
   std::shared_ptr<const MemoryView> lasting_view();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
   Tracer::PtraceStop stop_thread(pid_t thread) const { return tracer_.stop_thread(pid_, thread); }
+  Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }
   bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 
   // Whether no process uses this memory any more.

@@ -1,10 +1,15 @@
 // Things that a program does between one step of its pager's and the next.
 
 #include <fcntl.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <filesystem>
 #include <fstream>
@@ -83,6 +88,37 @@ HAZARD(sparse_memfd_is_mapped_beside_new_memory) {
   done = true;
   allocator.join();
   cold.check_all();
+}
+
+// It makes its memory writable just as the first pages of that have left.
+HAZARD(sharer_changes_protection_during_evictions) {
+  constexpr size_t kPages = 2 * kPagesPerMiB;
+  static char* const block = Pages::map(kPages).at(0);
+  static std::atomic<bool> done = false;
+  const auto work = [](void*) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    while (!done) {
+      std::memset(block, 1, kPages * kPage);
+      mprotect(block, kPages * kPage, PROT_READ);
+      for (std::array<unsigned char, kPages> in{}; !done &&
+                                                   mincore(block, kPages * kPage, in.data()) == 0 &&
+                                                   std::ranges::count(in, 0) == 0;) {
+        usleep(20);
+      }
+      mprotect(block, kPages * kPage, kReadWrite);
+      usleep(20'000);
+    }
+    return 0;
+  };
+  const Pages stack = Pages::map(kPagesPerMiB / 4);
+  const Pages pages = spilled();
+  const pid_t sharer = SYS(clone(work, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  for (const time_t until = time(nullptr) + 5; time(nullptr) < until;) {
+    pages.check_all();
+  }
+  done = true;
+  join_child(sharer);
 }
 
 pid_t id_of_helper() {
