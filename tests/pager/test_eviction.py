@@ -11,6 +11,9 @@ from harness import MIB, wait_until
 from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 64
+# A FUSE mount anywhere on the host can turn reference checks on, which have a test of their own.
+WITHOUT_OTHER_TESTS_FUSE = ("unshare", "--mount", "sh", "-c",
+                            'mount -t tmpfs none /sys/class/bdi && exec "$@"', "sh")
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
 
@@ -65,7 +68,7 @@ def test_growing_memory_gains_no_mappings(contain, call):
 
 @pytest.mark.parametrize("scene", ["debugger_needs_memory", "debugger_comes_during_evictions"])
 def test_a_debugger_that_stops_the_helper_holds_up_no_other_process(contain, scene):
-    play(contain, scene)
+    play(contain, scene, wrapper=WITHOUT_OTHER_TESTS_FUSE)
 
 
 def test_pages_that_have_come_back_give_up_their_room_on_donors(contain):

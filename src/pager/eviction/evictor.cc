@@ -70,6 +70,10 @@ void Evictor::work(const Lane& lane) {
       }
     }
     budget.set_starved(false);
+    if (first && reserve_is_lent_) {
+      report_starvation(false);
+      budget.set_starved(false);
+    }
   }
 }
 
@@ -77,15 +81,19 @@ void Evictor::work(const Lane& lane) {
 // debugger may need the reserve before it lets go, but a frozen container will need it when it
 // thaws.
 void Evictor::report_starvation(bool starved) {
+  // The little that the debugger's own pages give is no reason to take the reserve back from it.
+  const bool look = starved || reserve_is_lent_;
   bool held_up = false;
   bool debugged = false;
-  for (const SpaceRegistry::Pointer& space : starved ? spaces_.all() : decltype(spaces_.all())()) {
-    if (const auto injected = space->process().injected();
-        injected && injected->helper->is_held_up()) {
-      held_up = true;
-      debugged |= thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't';
-    }
+  for (const SpaceRegistry::Pointer& space : look ? spaces_.all() : decltype(spaces_.all())()) {
+    const auto injected = space->process().injected();
+    const bool stuck = injected && injected->helper->is_held_up();
+    space->barred_from_reserve =
+        stuck && thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't';
+    held_up |= stuck;
+    debugged |= space->barred_from_reserve;
   }
+  reserve_is_lent_ = debugged;
   if (debugged) {
     page_out_.budget.give_up_reserve();
   } else {

@@ -38,6 +38,7 @@ class Evictor {
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
+  bool reserve_is_lent_ = false;  // To a debugger. Only for the first thread.
   std::atomic<bool> closed_ = false;
   std::vector<std::thread> threads_;
 };

@@ -1,5 +1,7 @@
 #include "pager/faults/admission.h"
 
+#include <thread>
+
 namespace spillway::pager {
 namespace {
 
@@ -23,6 +25,14 @@ Admission find_room_before_attach(const PageInPath& path, const Transfer& transf
   return spare ? Admission::kGranted : Admission::kGrantedToEndTheCall;
 }
 
+bool is_barred(const PageInPath& path, const PagedSpace& space) {
+  if (!space.barred_from_reserve) {
+    return false;
+  }
+  const MemoryBudget::Reading reading = path.budget.measure();
+  return reading.unpromised() < reading.watermarks.admit;
+}
+
 }  // namespace
 
 Admission find_room(const PageInPath& path, const Transfer& transfer, Duration patience) {
@@ -39,7 +49,9 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
   const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
                                                              : MemoryBudget::Priority::kBulk;
-  if (path.budget.take(transfer.pages.size(), priority, using_reserve ? 0s : patience)) {
+  if (is_barred(path, *transfer.space)) {
+    std::this_thread::sleep_for(std::min<Duration>(patience, 1ms));
+  } else if (path.budget.take(transfer.pages.size(), priority, using_reserve ? 0s : patience)) {
     if (refused_before) {
       refused_since = Instant::max();
     }

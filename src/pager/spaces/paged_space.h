@@ -59,6 +59,9 @@ class PagedSpace {
   PageTableReaders page_table_readers;
   SharedPlaces shared_places;
   std::atomic<size_t> random_faults = 0;  // Since the replacement policy last looked.
+  // The reserve has been given up for the sake of its debugger. Should it run again, it must not
+  // fill that before the evictor has noticed.
+  std::atomic<bool> barred_from_reserve = false;
   // Since when its faults have found no room under the limit, if it has no helper yet.
   std::atomic<Instant> refused_since = Instant::max();
 

@@ -162,7 +162,6 @@ void debug(bool busy, int times) {
     ready.post();
     for (pollfd told{resumed.reading_end(), POLLIN}; poll(&told, 1, busy ? 0 : -1) <= 0;) {
       pages.check_all();
-      pages.write_all();
     }
     pages.check_all();
   });
