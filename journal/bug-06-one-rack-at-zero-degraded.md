@@ -20,3 +20,5 @@ whose `peers` has a dead host and no racks keeps a copy on local disk until the 
 A cluster that really has too few racks for its protection shows `makeshift_bytes`, as before.
 
 **Tests.** `tests/unit/racks_test.cc`.
+
+**Runs.** The new tests failed on b583d3d. The review's case held 14 times of 14, and once in its form with a full disk.

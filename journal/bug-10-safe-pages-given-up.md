@@ -19,3 +19,6 @@ Holders that were killed and come back empty still fail the read at once.
 stall and `SpillwayPagesUnreachable` show it, and an operator ends the job.
 
 **Tests.** `tests/unit/waiting_test.cc`.
+
+**Runs.** Four of the five tests failed on b583d3d. The review's two quick cases held 14 times of 14, and the long
+partition 4 of 4.

@@ -18,3 +18,8 @@ it does know, and where to look.
 have moved, or the whole 1.6 s, where a round trip used to do. One more flag on the wire.
 
 **Tests.** `LastCopy.IsNotMadeByAReclaim` and `LastCopy.IsNotMadeByAReclaimThatCannotPark`.
+
+**Runs.** The new tests failed on b583d3d. The review's case held 13 times of 14. The other run found 7 of 96 MiB
+"unreadable", which there includes not read within 30 s in all, and kept no logs. The machine's disk was
+saturated at the time. In 11 more runs just afterwards, with a minute for each read, every byte was right, and
+two took over 30 s in all. So that was probably the time limit, but it is not proved.

@@ -18,3 +18,6 @@ GMAC came first, and is half as fast again, but under qemu it ran at 38 MB/s aga
 tests timed out.
 
 **Tests.** `tests/unit/bad_link_test.cc`.
+
+**Runs.** The tests of an altered write and an altered read failed on b583d3d. The review's case held 13 times of 13 on the
+final format.

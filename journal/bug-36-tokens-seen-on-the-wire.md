@@ -17,3 +17,5 @@ simulator five times slower, so it has a stand-in for the multiplication; unit t
 
 **Tests.** `test_a_token_that_it_has_seen_for_another_donor_is_of_no_use`, and
 `Mismatch.AnOlderDonorIsNamedThoughItsChallengeIsShorter`.
+
+**Runs.** The tests pass. The first was not tried on the old code, whose handshake it cannot speak.

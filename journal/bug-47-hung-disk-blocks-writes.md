@@ -12,3 +12,5 @@ if donors hold a copy. The first answer undoes both.
 **Cost.** A timer for each slab on disk. Pages that are only on a hung disk still wait for it.
 
 **Tests.** `HungDisk.WritesThatWaitForItGoToDonorsOnceTheyHaveRoom`.
+
+**Runs.** The test failed on b583d3d. The review's case held 14 times of 14.

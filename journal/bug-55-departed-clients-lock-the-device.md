@@ -12,3 +12,5 @@ can now abandon a batch in flight; its pages keep their earlier contents.
 **Cost.** The buffers of up to 64 more connections.
 
 **Tests.** `tests/device/test_waiting_requests.py`.
+
+**Runs.** The tests failed before the fix. The review's case held 14 times of 14.

@@ -12,3 +12,6 @@ with a read of one page, and after five failed reads running it counts as silent
 **Cost.** After a reconnection, writes wait one more round trip.
 
 **Tests.** `BadLink.*IsRepairedAround`.
+
+**Runs.** The three tests with hang-ups and resets failed on b583d3d. The simulator now has such faults, and passed 10,000
+fresh seeds.

@@ -10,3 +10,5 @@ passes the limit takes only moves until the volume is within it again, or waitin
 **Cost.** The limit is passed for a while: usually by a stripe or two, and never by more than is being replaced.
 
 **Tests.** `BorrowLimit.*` in `tests/unit/tight_room_test.cc`.
+
+**Runs.** The tests failed on b583d3d. Both of the tester's cases held, once each.

@@ -16,3 +16,5 @@ a volume's stripes or its borrow limit; the log says so. A running volume keeps 
 
 **Tests.** `SlabSize.AVolumeUsesDonorsThatLendAnother`, and `tests/device/test_changed_settings.py`, in which
 the case of sizes far apart is expected to fail.
+
+**Runs.** The unit test failed on b583d3d. The tester's case held, once.

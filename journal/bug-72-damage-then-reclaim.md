@@ -8,3 +8,5 @@ Status: fixed. Found by: an independent tester.
 been read, unsealed and written elsewhere.
 
 **Tests.** `LastCopy.IsNotGivenUpBesideDamageThatNobodyHasRead`.
+
+**Runs.** The test failed on b583d3d. The tester's case held, once.

@@ -13,3 +13,5 @@ share a page take effect in order.
 **Cost.** None that was measured.
 
 **Tests.** `test_reads_that_wait_for_dead_donors_block_neither_the_rest_nor_a_rewrite`.
+
+**Runs.** The test failed before the fix. The tester's case held, once.

@@ -9,3 +9,5 @@ Status: fixed. Found by: an independent tester.
 **Cost.** Such a drain waits for room.
 
 **Tests.** `Drain.WaitsRatherThanLeavePagesThatLackACopyWithFewerStill`.
+
+**Runs.** The test failed on b583d3d. The tester's case held, once.

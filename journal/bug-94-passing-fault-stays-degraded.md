@@ -11,3 +11,5 @@ keep new slabs from that donor for a while.
 **Cost.** None.
 
 **Tests.** `BadLink.ThatIsMendedIsWholeAgainWithNoRoomForARepair`.
+
+**Runs.** The tester's two cases held, once each. The test was not run on the commit that had the bug.

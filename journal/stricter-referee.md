@@ -25,3 +25,5 @@ The first 4,000 seeds found three faults, all mended. A donor was avoided for 30
 so pages left local disk later than promised; it is now 20 s. And a page that had missed a deadline counted
 as lost again whenever one of its donors stalled. And a release message whose calls were reset before its farewell
 arrived renewed the dead volume's lease with each one; its Hello now releases the slabs.
+
+Afterwards seeds 0 to 3,999 passed, and so did 10,000 fresh ones (3,000 from 700,000 and 7,000 from 800,000).
