@@ -1,6 +1,6 @@
 # Bug 96: `realloc` of locked memory hung the process for good
 
-Status: fixed. Found by: reading the kernel's `mremap` for bug 1.
+Status: fixed. Found by: reading the kernel's `mremap` for bug 1. See also [bug 101](bug-101-locked-realloc-still-stalls.md).
 
 **Cause.** When `mremap` moves a locked mapping and extends it, it fills the new part first, and queues its event afterwards. The kernel refuses every copy from the
 move until that event has been read. So the thread waited for a page, and the pager for the event.

@@ -192,8 +192,9 @@ def test_no_thread_outruns_a_pager_that_stalls_before_it_moves_pages(contain, ha
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_moving")))
 
 
-@pytest.mark.parametrize("change", ["discard", pytest.param("move", marks=pytest.mark.xfail(
-    reason="bug 98: the pager never hears where the cold pages went", strict=False))])
+@pytest.mark.parametrize("change", ["discard", "move", pytest.param(
+    "move_before_a_fork", marks=pytest.mark.xfail(
+        reason="bug 98: a child is not told where the cold pages went", strict=False))])
 def test_a_killed_process_may_take_its_event_along(contain, change, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     command = (PROGRAMS / "hazards", f"sharer_is_killed_in_a_{change}", LIMIT_MIB)

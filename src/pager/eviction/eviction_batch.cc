@@ -312,10 +312,15 @@ void EvictionBatch::publish() {
 
 void EvictionBatch::page_out() {
   {
-    const std::shared_lock layout(space_.layout_lock());
+    const LayoutLock::Ioctl ioctl(space_.layout_lock(), LayoutLock::kCopy);
     if (Region* region = space_.map().find(base_)) {
       const std::lock_guard lock(*region);
+      const PageSet were_out = region->out();
       evicted_.tell(*region);
+      // Pages of zeros need no markers. One that stays is explained when it is met.
+      (were_out - region->out()).for_each_run(base_, [&](Range run) {
+        space_.process().uffd().allow_writes(run);
+      });
     }
   }
   evicted_.page_out();

@@ -7,6 +7,7 @@
 #include "pager/faults/admission.h"
 #include "pager/shared/shared_transfer.h"
 #include "pager/spaces/stray_mappings.h"
+#include "pager/spaces/unreported_moves.h"
 
 namespace spillway::pager {
 namespace {
@@ -16,6 +17,7 @@ using Stage = LastFaults::Stage;
 constexpr Duration kStopPatience = 2s;
 // No fault can be read during a copy, which takes about a microsecond a page.
 constexpr size_t kLongestCopy = 32;
+constexpr int kUnknownMarkers = EILSEQ;
 
 // Never written, so all of it is the kernel's one page of zeros.
 alignas(kPageSize) std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
@@ -171,6 +173,7 @@ PageSet PageInstaller::note_fetched(const Transfer& transfer, PageMask lost) {
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   PagedSpace& space = *transfer.space;
   size_t longest = kLongestCopy;
+  markers_are_explained_ = false;
   while (!pages.empty()) {
     int error = 0;
     {
@@ -189,6 +192,11 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       longest /= 2;  // One call cannot span two mappings.
     } else if (error == EEXIST || error == ENOENT) {
       pages.remove(pages.next(0));
+    } else if (error == kUnknownMarkers) {
+      markers_are_explained_ = explain_markers(space, transfer.base);
+      if (!markers_are_explained_) {
+        return;
+      }
     } else if (error == kStrayMapping) {
       unregister_if_stray(space, address_of(transfer, pages.next(0)));
       return;
@@ -224,8 +232,14 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
   const Range run =
       Range::of_pages(address_of(transfer, first), std::min((~pages).next(first) - first, longest));
   const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
-  const auto [copied, error] = copy_pages(
-      path_.shared, transfer, run, transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+  const bool suspect =
+      transfer.zeros() && !transfer.shared && !markers_are_explained_ &&
+      has_markers(transfer.space->process(), run) &&
+      transfer.space->process().uffd().state_of(run) == Userfaultfd::State::kRegistered;
+  const auto [copied, error] =
+      suspect ? Userfaultfd::Progress{.error = kUnknownMarkers}
+              : copy_pages(path_.shared, transfer, run,
+                           transfer.zeros() ? zeros.data() : buffer_.data() + offset);
   if (ioctl != nullptr) {
     ioctl->done();
   }

@@ -67,7 +67,9 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
     }
     if (tries > 0 && tries % kTriesBeforeFilling == 0) {
       const auto any = process_.any_thread();
-      filling = any && std::ranges::any_of(threads_of(*any), waits_for_a_page_in_mremap);
+      filling = any && std::ranges::any_of(process_.processes_sharing(*any), [](pid_t member) {
+                  return std::ranges::any_of(threads_of(member), waits_for_a_page_in_mremap);
+                });
       if (filling) {
         process_.uffd().wake({kLowestMapping, kUserAddresses.end});  // Its fault has been read.
       }

@@ -182,7 +182,9 @@ void be_killed_during(const std::function<void()>& change) {
   const pid_t sharer = SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
                                  const_cast<std::function<void()>*>(&change)));
   std::this_thread::sleep_for(150ms);
-  SYS(kill(sharer, SIGKILL));
+  if (getenv("STALL_TRIGGER") != nullptr) {
+    SYS(kill(sharer, SIGKILL));
+  }
   SYS(waitpid(sharer, nullptr, 0));
 }
 
@@ -199,13 +201,22 @@ HAZARD(sharer_is_killed_in_a_discard) {
   }));
 }
 
-HAZARD(sharer_is_killed_in_a_move) {
+Pages moved_by_a_killed_sharer() {
   constexpr size_t kPages = 4 * kPagesPerMiB;
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   void* const place = reinterpret_cast<void*>(0x2300'0000'0000);
   be_killed_during([&] { mremap(pages.at(0), pages.bytes(), pages.bytes(), kMoveTo, place); });
   pages.now_at(msync(place, kPage, MS_ASYNC) == 0 ? place : pages.at(0), kPages);
-  pages.check_all();
+  return pages;
+}
+
+HAZARD(sharer_is_killed_in_a_move) {
+  moved_by_a_killed_sharer().check_all();
+}
+
+HAZARD(sharer_is_killed_in_a_move_before_a_fork) {
+  const Pages pages = moved_by_a_killed_sharer();
+  join_child(in_child([&] { pages.check_all(); }));
 }
 
 // Linux 6.10 and later. The kernel reports the range as unmapped before it meets the seal.
@@ -268,19 +279,38 @@ HAZARD(fork_into_a_new_cgroup_namespace) {
 }
 
 // As realloc() does it under mlockall(). The kernel fills the new part before it reports the move.
-HAZARD(move_and_extend_a_locked_mapping) {
+void move_and_extend_locked_pages(
+    const std::function<void(const std::function<void()>&)>& have_done) {
   constexpr size_t kPages = 2 * kPagesPerMiB;
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   const Pages ballast = spilled();
   SYS(mlock(pages.at(0), pages.bytes()));
-  void* const place = Pages::map(2 * kPages).at(0);
+  const char* const growth = getenv("GROWTH_MIB");
+  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
+  void* const place = Pages::map(count).at(0);
   alarm(30);
-  pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), 2 * pages.bytes(), kMoveTo, place)),
-               2 * kPages);
+  have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kMoveTo, place)); });
+  pages.now_at(place, count);
   alarm(0);
   EXPECT(pages.pages_out() == 0, "not all of it is in memory");
   pages.check_all();
   ballast.check_all();
+}
+
+HAZARD(move_and_extend_a_locked_mapping) {
+  move_and_extend_locked_pages([](const auto& call) { call(); });
+}
+
+HAZARD(sharer_moves_and_extends_a_locked_mapping) {
+  move_and_extend_locked_pages([](const std::function<void()>& call) {
+    std::vector<char> stack(16 * kPage, 1);
+    const auto run = [](void* body) {
+      (*static_cast<const std::function<void()>*>(body))();
+      return 0;
+    };
+    join_child(SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
+                         const_cast<std::function<void()>*>(&call))));
+  });
 }
 
 // Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
