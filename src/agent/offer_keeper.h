@@ -6,6 +6,7 @@
 #include "agent/governor.h"
 #include "agent/local_loans.h"
 #include "donor/donor.h"
+#include "os/process_favour.h"
 
 namespace spillway {
 
@@ -45,6 +46,7 @@ class OfferKeeper {
   uint64_t allowed_;
   uint64_t affordable_ = UINT64_MAX;  // For the donor.
   unsigned reclaims_running_ = 0;
+  std::optional<ProcessFavour> favour_;  // Meanwhile: a host that is short of memory is busy too.
   bool draining_ = false;
   bool suspended_ = false;
   bool blind_ = false;

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from bench.device import library
-from harness import MIB, process, spillway, wait_until
+from harness import MIB, SPILLWAY, process, spillway, wait_until
 from harness.cgroup import Cgroup
 from harness.checks import assert_same, needs_root
 from harness.load import Load
@@ -152,6 +152,23 @@ def test_a_herd_is_lent_no_more_than_the_host_has(cleanup, start_cluster):
             assert donor.status()["offer_bytes"] < limit
             time.sleep(0.05)
     assert donor.status()["reclaims"] == cgroup.oom_kills() == 0
+
+
+@needs_root
+def test_a_reclaim_goes_before_the_hosts_other_work(cleanup, start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="4M", park_limit=0)
+    device = start_device(cluster[0], MIB)
+    device.fill()
+    device.process.send_signal(signal.SIGSTOP)  # So that the reclaim takes all its time.
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+
+    def nice():
+        return os.getpriority(os.PRIO_PROCESS, cluster[1].pid)
+
+    usual = nice()
+    with subprocess.Popen([SPILLWAY, "reclaim", "--agent", cluster[1].socket, "1T"]):
+        wait_until(lambda: nice() == -20, "the agent goes first")
+    assert nice() == usual
 
 
 def test_memory_pressure_makes_a_donor_reclaim(cluster, start_device):
