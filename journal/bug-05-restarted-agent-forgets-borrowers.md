@@ -9,8 +9,8 @@ The borrower's own agent no longer listed it, so the roll went on and took both 
 
 **Fix.** The agent keeps a record of each borrower (`agent/borrower_records`), written before the borrower is given its
 terms. A borrower leaves the roster only when its process is seen to have exited: by its id, its start time and the boot.
-Until then one that has hung up, or has not returned, is listed as not answering and as degraded. If the new agent is in
-another PID namespace it cannot tell, and lists the borrower until it returns or its two files are removed.
+Until then one that has hung up, or has not returned, is listed as not answering and as degraded. [Bug 84](bug-84-ended-borrower-stays.md) and
+[bug 87](bug-87-returning-borrower-shows-old-figures.md) were holes in this.
 
 **Cost.** Two small files for each borrower. One is written on the agent's loop, beside the control socket, which is in
 memory on an installed host; the other by a worker. Not measured.

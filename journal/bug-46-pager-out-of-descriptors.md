@@ -26,3 +26,16 @@ a message, where it used to hang. Going further would take a second process with
 
 **Tests.** The last four of `tests/pager/test_ending.py`, of which one shows what remains and is expected to fail. On the old code
 the watchdog left the cgroup, and the pager that ran out hung.
+
+## The agent
+
+**How it showed.** Borrowers' connections took all of an agent's descriptors, so it could accept no command, read no
+`/proc/meminfo`, and start no reclaim.
+
+**Fix.** The last eighth of the descriptors (at least 28, at most 512) go to no TCP connection and no borrower of its own.
+A caller that would need one is turned away, and the log names the limit.
+
+**Cost.** An agent with a low limit serves that many fewer. One that is turned away may be a volume with slabs there, which
+keeps calling.
+
+**Tests.** `test_connections_leave_an_agent_the_descriptors_for_a_reclaim` in `device/test_donor_disks.py`.

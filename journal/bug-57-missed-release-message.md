@@ -7,10 +7,10 @@ Status: fixed. Found by: an outside review of b583d3d.
 **Cause.** The agent kept the dead volume's credential only in memory, and took a refused connection for a dead donor.
 
 **Fix.** The borrower's record ([bug 5](bug-05-restarted-agent-forgets-borrowers.md)) stays until every donor that the
-volume ever had has confirmed the release, and the message is repeated every 2 s, for up to a week. A borrower that died
+volume ever had has confirmed the release, and the message is repeated for up to a week. A borrower that died
 while no agent ran may have found donors that its record lacks, so then every peer is told. One copy of the record is on
 the disk, so a host that comes back from a power cut frees its containers' slabs. That copy is not synced: a container that
-was only seconds old may be missed. A record from another boot counts only if it names this host and its address, since it
+was only seconds old may be missed. A record from another boot counts only if it [is this host's](bug-86-clone-frees-a-living-volume.md), since it
 could otherwise be from a copy of a living host's disk.
 
 A host that never returns looks like a paused one. Its slabs leave the donors' memory after the lease, and their disks

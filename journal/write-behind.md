@@ -1,5 +1,7 @@
 # Saving last copies before anybody asks
 
+This is now the setting `write_behind`. By default a donor [writes through](bug-21-acknowledged-before-saved.md).
+
 ## The problem
 
 A reclaim must end in 2 s (P3) and lose nothing (P1), also when every holder of a page reclaims at

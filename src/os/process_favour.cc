@@ -1,7 +1,6 @@
 #include "os/process_favour.h"
 
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -11,7 +10,7 @@
 namespace spillway {
 namespace {
 
-constexpr int kMostFavouredNice = -20;
+constexpr sched_param kLowestRealTimePriority{.sched_priority = 1};
 constexpr sched_param kOrdinaryPriority{};
 
 // An id may be of a thread that has ended, or be read from another PID namespace's /proc.
@@ -27,19 +26,17 @@ ProcessFavour::ProcessFavour() {
        !problem && task != std::filesystem::directory_iterator(); task.increment(problem)) {
     const auto thread =
         static_cast<pid_t>(std::strtol(task->path().filename().c_str(), nullptr, 10));
-    const int nice = ::getpriority(PRIO_PROCESS, thread);
     if (is_own_thread(thread) && ::sched_getscheduler(thread) == SCHED_OTHER &&
-        ::setpriority(PRIO_PROCESS, thread, kMostFavouredNice) == 0) {
-      ::sched_setscheduler(thread, SCHED_OTHER | SCHED_RESET_ON_FORK, &kOrdinaryPriority);
-      nice_before_.emplace_back(thread, nice);
+        ::sched_setscheduler(thread, SCHED_RR | SCHED_RESET_ON_FORK, &kLowestRealTimePriority) ==
+            0) {
+      threads_.push_back(thread);
     }
   }
 }
 
 ProcessFavour::~ProcessFavour() {
-  for (const auto& [thread, nice] : nice_before_) {
+  for (const pid_t thread : threads_) {
     if (is_own_thread(thread)) {
-      ::setpriority(PRIO_PROCESS, thread, nice);
       ::sched_setscheduler(thread, SCHED_OTHER, &kOrdinaryPriority);
     }
   }

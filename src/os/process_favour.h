@@ -2,13 +2,13 @@
 
 #include <sys/types.h>
 
-#include <utility>
 #include <vector>
 
 namespace spillway {
 
-// While this exists, all of this process's ordinary threads have the lowest nice value, if it may
-// give them that. The threads and processes that they start meanwhile do not inherit it.
+// While this exists, all of this process's ordinary threads have real-time priority, if it may
+// give them that: a nice value would count only within its own cgroup or session. The threads and
+// processes that they start meanwhile do not inherit it.
 class ProcessFavour {
  public:
   ProcessFavour();
@@ -16,7 +16,7 @@ class ProcessFavour {
   ~ProcessFavour();
 
  private:
-  std::vector<std::pair<pid_t, int>> nice_before_;  // By thread.
+  std::vector<pid_t> threads_;
 };
 
 }  // namespace spillway

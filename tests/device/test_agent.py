@@ -162,13 +162,12 @@ def test_a_reclaim_goes_before_the_hosts_other_work(cleanup, start_cluster, star
     device.process.send_signal(signal.SIGSTOP)  # So that the reclaim takes all its time.
     cleanup.callback(device.process.send_signal, signal.SIGCONT)
 
-    def nice():
-        return os.getpriority(os.PRIO_PROCESS, cluster[1].pid)
+    def is_ordinary():
+        return os.sched_getscheduler(cluster[1].pid) == os.SCHED_OTHER
 
-    usual = nice()
     with subprocess.Popen([SPILLWAY, "reclaim", "--agent", cluster[1].socket, "1T"]):
-        wait_until(lambda: nice() == -20, "the agent goes first")
-    assert nice() == usual
+        wait_until(lambda: not is_ordinary(), "the agent goes first")
+    assert is_ordinary()
 
 
 def test_memory_pressure_makes_a_donor_reclaim(cluster, start_device):
