@@ -1,0 +1,28 @@
+# Bug 20: a reclaim dropped last copies on a sound disk
+
+Status: partly fixed. Found by: an outside review of b583d3d.
+
+**Cause.** A reclaim had up to 0.8 s of writing to do in 1.6 s. The host's own containers, page-ins, stalls or busy processors
+could take that time away.
+
+**Fix.** A donor now [writes through](bug-21-acknowledged-before-saved.md), so there is nothing to write, and no page is dropped.
+While a reclaim runs, the agent's threads have real-time priority. With the setting `write_behind`, slabs are saved at once
+instead of after 30 s, reads of parked slabs go one at a time during a reclaim, and a stall of over 100 ms is added to the
+deadline. The host's own containers still do not give way to it, so that setting keeps the bug.
+
+**What remains.** No page is lost, but on processors that are heavily overloaded the memory can be late, since the agent is an
+ordinary process until it learns of the need. There is no test of that, as it takes minutes to show. Two storms of 500 borrowers
+each ran beside 24 busy loops on four cores, of a machine with a load average over 200, once for each row:
+
+| the agent's priority in a reclaim | pages lost | the reclaims that were late: inside the agent | with the start of the command |
+|---|---|---|---|
+| ordinary | none | 1.7 to 10.2 s | 5.9 to 11.0 s |
+| nice -20, which counts only within its session | none | 2.4 to 10.7 s | 2.6 to 22.1 s |
+| real-time | none | 0.04 to 0.36 s | 2.6 to 9.4 s |
+
+Repairs took over 30 s in all three. Real-time priority at all times was not tried: the loop polls, and serves strangers.
+
+**Cost.** That of writing through. A reclaim can keep other work from a few processors for up to 1.6 s.
+
+**Tests.** Those of bug 21, and `test_a_reclaim_goes_before_the_hosts_other_work`. The review's three cases with a busy disk or
+stalls first demand that a donor has unsaved bytes, which it no longer has; with that demand taken out, they lost nothing.
