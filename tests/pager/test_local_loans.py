@@ -1,15 +1,18 @@
 """A host lends idle memory to its own containers, and has it back within 2 s."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import GIB, MIB, SPILLWAY, wait_until
-from harness.cgroup import Cgroup
+from harness.cgroup import MOUNT, V2, Cgroup
 from harness.puppet import PUPPET, Puppet
 from harness.throttle import throttled
 
@@ -96,6 +99,54 @@ def test_a_loan_is_back_in_time_under_load(cluster, host, contain, trouble):
     assert host.status()["local_lent_bytes"] == 0
     host.lend("1G")
     wait_until(lambda: limit_of(puppet) > 256 * MIB, "it has a loan again")
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("trouble", ["dying donor", "silent donors"])
+def test_a_loan_is_back_in_time_though_faults_wait_for_pages_on_donors(cluster, host, borrow, trouble):
+    measure_the_disk(host, lend_locally="256M")
+    container, puppet = borrow(448)
+    assert puppet.bytes_out() >= 64 * MIB and container.wait_until_borrowed(64 * MIB)
+    wait_until(lambda: puppet.ask("check") == "ok" and host.status()["local_used_bytes"] >= 32 * MIB,
+               "it uses a loan")
+    silent = cluster[1:] if trouble == "silent donors" else []
+    for donor in silent:
+        donor.pause()
+    puppet.send("write check " * 3)
+    if trouble == "dying donor":
+        subprocess.Popen(["sh", "-c", f"sleep 0.05; kill -9 {cluster[1].pid}"])
+    assert seconds_to_reclaim(host) < DEADLINE
+    assert limit_of(puppet) == LIMIT
+    for donor in silent:
+        donor.resume()
+    assert [puppet.ask("") for _ in range(6)] == ["ok"] * 6
+    assert host.status()["local_lent_bytes"] == 0
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("count", [1, 4])
+def test_loans_are_back_in_time_on_a_disk_that_has_slowed_since_it_was_measured(cleanup, cluster, host,
+                                                                               contain, count):
+    rate = 160 * MIB
+    measure_the_disk(host)
+    for donor in cluster[1:]:
+        donor.lend(0)
+    containers = [contain(LIMIT, PUPPET) for _ in range(count)]
+    puppets = [Puppet(container.pager) for container in containers]
+    cleanup.enter_context(throttled([host.pid, *(each.pager.pid for each in containers)],
+                                    host.directory, rate))
+    for puppet in puppets:
+        puppet.do("grow 80")
+    # The agent measured the disk before it was slowed, and has to notice.
+    wait_until(lambda: 0 < host.status()["local_return_bytes_per_second"] < 1.5 * rate,
+               "the agent knows the disk")
+    wait_until(lambda: host.status()["local_lent_bytes"] > rate // 2, "they have loans")
+    for puppet in puppets:
+        puppet.do(f"grow {(limit_of(puppet) >> 20) - 120}")
+        puppet.send("write check")
+    assert seconds_to_reclaim(host) < DEADLINE
+    assert all(limit_of(puppet) == LIMIT for puppet in puppets)
+    assert all(puppet.ask("") == "ok" for puppet in puppets for _ in range(2))
 
 
 @pytest.mark.alone
@@ -266,3 +317,64 @@ def test_a_stopped_pagers_loan_is_still_owed_to_the_next_agent(cleanup, host, bo
     wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan is back")
     assert limit_of(puppet) == LIMIT
     puppet.do("check")
+
+
+@contextlib.contextmanager
+def pause_file_for(puppet):
+    """The file by which a runtime would pause it, and the words that freeze and thaw."""
+    if V2:
+        yield puppet.cgroup.path / "cgroup.freeze", "1", "0"
+        return
+    lines = Path("/proc/self/cgroup").read_text().splitlines()
+    own = MOUNT / "freezer" / next(line for line in lines if ":freezer:" in line).split(":/")[1]
+    freezer = Path(tempfile.mkdtemp(prefix="harness-", dir=own))
+    try:
+        (freezer / "cgroup.procs").write_text(str(puppet.pid))
+        yield freezer / "freezer.state", "FROZEN", "THAWED"
+    finally:
+        for pid in (freezer / "cgroup.procs").read_text().split():
+            (own / "cgroup.procs").write_text(pid)
+        freezer.rmdir()
+
+
+@pytest.mark.alone
+def test_a_paused_container_has_no_loan_to_be_late_with(host, contain):
+    puppet = Puppet(contain(LIMIT, PUPPET).pager)
+    with pause_file_for(puppet) as (file, freeze, thaw):
+        grow_on_loan(puppet, 256)
+        file.write_text(freeze)
+        try:
+            time.sleep(1.5)
+            assert seconds_to_reclaim(host) < DEADLINE and limit_of(puppet) == LIMIT
+        finally:
+            file.write_text(thaw)
+    puppet.do("check")
+
+
+def test_nothing_is_lent_for_memory_that_could_not_leave(host, contain):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("memfd 100")
+    wait_until(lambda: container.borrowed("loan_wanted_bytes") == 0 and limit_of(puppet) == LIMIT,
+               "it has no loan", 10)
+    time.sleep(0.5)
+    assert limit_of(puppet) == LIMIT
+    puppet.do("grow 128", "check")
+    wait_until(lambda: puppet.ask("check") == "ok" and limit_of(puppet) > LIMIT, "the rest has a loan")
+    host.reclaim()
+    assert limit_of(puppet) == LIMIT
+
+
+@pytest.mark.xfail(reason="bug 58: a loan holds the only copy of its pages", strict=False)
+@pytest.mark.parametrize("trouble", ["stopped pager", "disk that slows just then"])
+def test_a_loan_is_back_in_time_whatever_happens(cleanup, cluster, host, borrow, trouble):
+    for donor in cluster[1:]:
+        donor.lend(0)
+    container, puppet = borrow(256)
+    if trouble == "stopped pager":
+        container.pager.send_signal(signal.SIGSTOP)
+    else:
+        cleanup.enter_context(throttled([container.pager.pid], host.directory, 32 * MIB))
+    reclaim = cleanup.enter_context(subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"]))
+    cleanup.callback(reclaim.kill)
+    assert reclaim.wait(DEADLINE) == 0

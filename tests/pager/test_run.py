@@ -38,8 +38,8 @@ def test_the_command_starts_as_it_would_alone(cluster, probe):
 
 @pytest.mark.parametrize("name", ["HUP", "INT", "QUIT", "TERM", "USR1", "USR2"])
 def test_signals_pass_through(contain, name):
-    script = (f"import signal, sys; signal.signal(signal.SIG{name}, lambda *_: sys.exit(42)); "
-              "print(flush=True); signal.pause()")
+    script = (f"import signal, sys, time; signal.signal(signal.SIG{name}, lambda *_: sys.exit(42)); "
+              "print(flush=True)\nwhile True: time.sleep(0.01)")  # pause() could begin just too late.
     container = contain(64 * MIB, "/usr/bin/python3", "-c", script)
     container.pager.stdout.readline()
     container.pager.send_signal(signal.Signals[f"SIG{name}"])

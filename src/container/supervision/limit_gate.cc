@@ -5,9 +5,11 @@
 #include <sys/fanotify.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/size.h"
+#include "container/cgroups/hierarchy.h"
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/supervision/stand_in.h"
@@ -47,6 +49,21 @@ bool opens_to_write(pid_t thread) {
   return (flags & (O_WRONLY | O_TRUNC)) != 0;
 }
 
+// What `docker pause` writes to. Nothing if that would freeze the watchdog too, which could then
+// not let anybody thaw it.
+Path pause_file_of(const Cgroup& cgroup) {
+  if (cgroup.version() == 2) {
+    return cgroup.path() / "cgroup.freeze";
+  }
+  const std::vector<pid_t> processes = cgroup.processes();
+  const Result<Path> theirs = cgroup_of(processes.empty() ? 0 : processes.front(), "freezer");
+  const Result<Path> ours = cgroup_of(::getpid(), "freezer");
+  if (!theirs || !ours || (*ours / "").native().starts_with((*theirs / "").native())) {
+    return {};
+  }
+  return *theirs / "freezer.state";
+}
+
 }  // namespace
 
 Result<LimitGate> LimitGate::create(const Cgroup& cgroup, const PagerRecord& record, pid_t pager) {
@@ -59,8 +76,13 @@ Result<LimitGate> LimitGate::create(const Cgroup& cgroup, const PagerRecord& rec
 }
 
 void LimitGate::set_raised(bool raised) const {
-  ::fanotify_mark(events_.get(), raised ? FAN_MARK_ADD : FAN_MARK_REMOVE, FAN_OPEN_PERM, AT_FDCWD,
-                  cgroup_.limit_file().c_str());
+  if (!raised) {
+    ::fanotify_mark(events_.get(), FAN_MARK_FLUSH, 0, AT_FDCWD, nullptr);
+    return;
+  }
+  for (const Path& file : {cgroup_.limit_file(), pause_file_of(cgroup_)}) {
+    ::fanotify_mark(events_.get(), FAN_MARK_ADD, FAN_OPEN_PERM, AT_FDCWD, file.c_str());
+  }
 }
 
 void LimitGate::answer(const Fd& opened, uint32_t verdict) const {
@@ -81,7 +103,9 @@ void LimitGate::serve() const {
       least_usage = cgroup_.usage();
     }
     if (fanotify_event_metadata event{}; ::read(events_.get(), &event, sizeof event) > 0) {
-      if (Fd opened(event.fd); opens_to_write(event.pid)) {
+      const bool is_ours =
+          ::tgkill(::getpid(), event.pid, 0) == 0 || ::tgkill(pager_, event.pid, 0) == 0;
+      if (Fd opened(event.fd); !is_ours && opens_to_write(event.pid)) {
         writers.push_back(std::move(opened));
       } else {
         answer(opened, FAN_ALLOW);
@@ -102,7 +126,9 @@ void LimitGate::serve() const {
       // come to make room for it.
       const bool would_kill_for_a_pause = !is_back && cgroup_.version() == 2 && is_stopped(pager_);
       for (const Fd& writer : std::exchange(writers, {})) {
-        answer(writer, would_kill_for_a_pause ? FAN_DENY : FAN_ALLOW);
+        std::error_code gone;
+        const bool is_limit = equivalent(path_to(writer), cgroup_.limit_file(), gone);
+        answer(writer, would_kill_for_a_pause && is_limit ? FAN_DENY : FAN_ALLOW);
       }
     }
   }

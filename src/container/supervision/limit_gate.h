@@ -6,8 +6,9 @@ namespace spillway {
 
 // A local loan raises the cgroup's limit, and its owner does not know. If the owner then wrote a
 // limit, even the one that it had written before, version 2 would kill and version 1 would refuse.
-// So whoever opens the file to write is held there, with fanotify, until the loan has been paged
-// out. The watchdog does the holding, so that a stopped pager holds nobody for long.
+// And if it paused the container, no page could leave. So whoever opens the file for either, to
+// write, is held there with fanotify until the loan has been paged out. The watchdog does the
+// holding, so that a stopped pager holds nobody for long.
 class LimitGate {
  public:
   // The record must outlive it.

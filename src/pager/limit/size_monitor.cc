@@ -180,6 +180,13 @@ Duration SizeMonitor::review_loan(uint64_t in_use, Duration when_idle, Instant n
     loan_.wanted = needed;
     loan_needed_at_ = now;
   }
+  // What cannot leave must fit the resident size, or the loan could never be given back.
+  if (const MemoryBudget::Reading reading = path_.budget.measure_without_waiting();
+      static_cast<uint64_t>(reading.unpageable_shared) > resident / 2) {
+    const uint64_t can_leave =
+        reading.breakdown.anonymous + reading.breakdown.shared - reading.unpageable_shared;
+    loan_.wanted = std::min(loan_.wanted, round_down(can_leave, kLeastLoanStep));
+  }
   const uint64_t allowed = size_.allowed();
   const uint64_t limit = path_.budget.limit();
   loan_.held = minus_or_zero(std::max(allowed, limit), resident);

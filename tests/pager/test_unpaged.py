@@ -1,0 +1,74 @@
+"""What runs in enough memory, but not in less with a pager. Each is a known issue."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harness import MIB, SPILLWAY, wait_until
+from harness.cgroup import Cgroup
+from harness.puppet import PUPPET, Puppet, kernel_has_guards
+
+PREAMBLE = """
+import ctypes, mmap, os, tempfile
+libc = ctypes.CDLL(None, use_errno=True)
+libc.shmat.restype = ctypes.c_ssize_t
+SIZE = 96 << 20
+def fill(memory):
+    for at in range(0, len(memory), 4096):
+        memory[at] = 1
+def address_of(memory):
+    return ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)))
+def sized(file):
+    os.ftruncate(file, SIZE)
+    return file
+def system_v(at=None, flags=0):
+    segment = libc.shmget(0, SIZE, 0o600)
+    address = libc.shmat(segment, at, flags)
+    libc.shmctl(segment, 0, None)
+    assert address != -1
+    return address
+"""
+KINDS = {
+    "memfd": "fill(mmap.mmap(sized(os.memfd_create('held')), SIZE))",
+    "tmpfs": "fill(mmap.mmap(sized(os.open('/dev/shm', os.O_RDWR | os.O_TMPFILE)), SIZE))",
+    "System V": "ctypes.memset(system_v(), 1, SIZE)",
+    "private file": "fill(mmap.mmap(os.open('/dev/zero', os.O_RDWR), SIZE, mmap.MAP_PRIVATE))",
+}
+CALLS = {
+    "SHM_REMAP": "held = mmap.mmap(-1, SIZE); system_v(address_of(held), 0o40000)",
+    "remap_file_pages": "held = mmap.mmap(-1, SIZE); assert libc.remap_file_pages(address_of(held), 4096, 0, 1, 0) == 0",
+    "userfaultfd": "assert libc.syscall(323, 1) >= 0",
+    **({"guard": "mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE).madvise(102)"} if kernel_has_guards() else {}),
+}
+
+
+def known(why):
+    return pytest.mark.xfail(reason=f"bug 62: {why}", strict=False)
+
+
+@known("such memory is not paged")
+@pytest.mark.parametrize("kind", KINDS)
+def test_memory_of_any_kind_may_outgrow_the_limit(contain, kind):
+    assert contain(64 * MIB, sys.executable, "-c", PREAMBLE + KINDS[kind]).finish(seconds=4).status == 0
+
+
+@known("the call is banned")
+@pytest.mark.parametrize("call", CALLS)
+def test_any_call_may_be_made(contain, call):
+    subprocess.run([sys.executable, "-c", PREAMBLE + CALLS[call]], check=True)
+    assert contain(64 * MIB, sys.executable, "-c", PREAMBLE + CALLS[call]).finish().status == 0
+
+
+@known("the pager cannot enter such a process")
+@pytest.mark.parametrize("way", ["ring", "new-pids", "no-threads"])
+def test_any_process_is_paged(cleanup, cluster, way):
+    cgroup = cleanup.enter_context(Cgroup.create(64 * MIB))
+    pipes = cleanup.enter_context(subprocess.Popen(
+        cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    puppet = Puppet(pipes)
+    puppet.do(way, "grow 56")
+    pager = cleanup.enter_context(subprocess.Popen(
+        [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path]))
+    cleanup.callback(pager.kill)
+    wait_until(lambda: cluster.lent_bytes() > 0, "pages have left", 3)
