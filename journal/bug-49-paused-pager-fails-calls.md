@@ -21,3 +21,24 @@ is promised would only move the race. Nothing new was tried.
 **Tests.** `test_no_call_fails_at_the_limit_while_the_pager_is_paused` in `tests/pager/test_absent_pager.py` fails on b583d3d in all four
 forms. `test_no_call_fails_while_the_watchdog_is_paused_too` is expected to fail. Under qemu: `test_a_large_read_outlasts_a_paused_pager`,
 and for huge pages `test_a_limit_can_be_rewritten_during_a_loan`.
+
+## Buffered reads through a ring
+
+**How it showed.** fio with 192 buffered requests of 1 MiB in flight never ended under a limit of 128 MiB.
+
+**Cause.** The kernel needs cache for all the reads at once. With no pager the same job made no progress in 10 s under limits of 300 and 330 MiB,
+which left it 37 and 67 MiB of cache. A paged container was left only its reserve, whatever its limit.
+
+**Tried, and taken out again.** Dirty and busy cache is not the measure: while the job was stuck there was at most 6 MiB of it. Refaults are, at
+over 1 GiB/s. So while a paged container read the same file pages again for over a second, the pager kept an eighth more of the limit free
+each 250 ms. The job then ended with 96 MiB in flight under 128, and with 192 under 280. But with 128 under 208 it ended in one run of four,
+after 108 s, and we did not find out why. It would also evict most of any job that scans a large file again and again. And no share of a limit
+can hold more in flight than the limit, as the first job has.
+
+**Still open.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py` is expected to fail.
+
+## A young child's large call
+
+The pager cuts such a call short with a poisoned page, and `MADV_POPULATE_READ` then failed with `EHWPOISON`. It is now made again:
+`test_a_young_child_can_populate_more_than_the_limit`. A call that cannot be repeated or completed still fails with `EFAULT`. Giving each child
+its helper at birth would end that, and was not tried.

@@ -11,14 +11,15 @@
 namespace spillway {
 namespace {
 
-// These change nothing when they fail, and at the limit of cgroup v1 they fail at once.
+// These change nothing when they fail, and at the limit of cgroup v1 they fail at once. Poison is
+// how the pager cuts short a call that finds no room.
 bool failed_for_want_of_memory(const Registers& call) {
   const long result = call_result(call);
   constexpr std::array kCalls = {SYS_mmap,   SYS_mprotect, SYS_madvise, SYS_clone,
                                  SYS_clone3, SYS_fork,     SYS_vfork,   SYS_read,
                                  SYS_write,  SYS_pread64,  SYS_pwrite64};
   return (result == -ENOMEM && std::ranges::find(kCalls, call_number(call)) != kCalls.end()) ||
-         (result == -EAGAIN && call_number(call) == SYS_madvise);
+         ((result == -EAGAIN || result == -EHWPOISON) && call_number(call) == SYS_madvise);
 }
 
 }  // namespace
