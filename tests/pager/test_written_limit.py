@@ -1,5 +1,6 @@
 """A cgroup's owner may write its limit at any time, though the pager has put another in its place."""
 
+import os
 import signal
 import subprocess
 import time
@@ -69,6 +70,12 @@ def test_a_paused_pager_holds_no_writer_for_long_and_loses_nothing_by_it(on_loan
     subprocess.run(["sh", "-c", f'echo {LIMIT} >"$0"', puppet.cgroup.limit_file], timeout=15)
     pager.send_signal(signal.SIGCONT)
     puppet.do("check")
+
+
+def test_a_dead_watchdog_holds_nobody(on_loan):
+    pager, puppet = on_loan
+    os.kill(process.watchdog_of(pager.pid), signal.SIGKILL)
+    subprocess.run(["cat", puppet.cgroup.limit_file], timeout=10, check=True)
 
 
 def test_a_total_that_is_lowered_to_the_resident_size_holds(attach):

@@ -85,6 +85,11 @@ void LimitGate::set_raised(bool raised) const {
   }
 }
 
+void LimitGate::abandon() const {
+  const Fd nothing = open_or_nothing("/dev/null", O_RDONLY);
+  ::dup3(nothing.get(), events_.get(), O_CLOEXEC);  // Closes it, and keeps its number taken.
+}
+
 void LimitGate::answer(const Fd& opened, uint32_t verdict) const {
   const fanotify_response response{opened.get(), verdict};
   (void)!::write(events_.get(), &response, sizeof response);

@@ -16,6 +16,8 @@ class LimitGate {
 
   // For the pager: whether the limit is, or is about to be, above the configured one.
   void set_raised(bool raised) const;
+  // Lets everybody through, for good.
+  void abandon() const;
   // For a thread of the watchdog. It does not return.
   void serve() const;
 

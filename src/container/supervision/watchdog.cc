@@ -74,10 +74,16 @@ void Watchdog::guard(pid_t pager) const {
   ::_exit(0);
 }
 
+bool Watchdog::has_died() const {
+  siginfo_t info{};
+  return ::waitid(P_PID, process_, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0 ||
+         info.si_pid != 0;
+}
+
 Watchdog::~Watchdog() {
   if (process_ != 0) {
     for (const Instant deadline = monotonic_now() + 2 * StandIn::kTakeOverWithin;
-         record_->shielded && monotonic_now() < deadline;) {
+         record_->shielded && !has_died() && monotonic_now() < deadline;) {
       std::this_thread::sleep_for(1ms);
     }
     ::kill(process_, SIGKILL);

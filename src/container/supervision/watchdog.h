@@ -31,6 +31,7 @@ class Watchdog {
   ~Watchdog();
 
   const PagerRecord& record() const { return record_; }
+  bool has_died() const;
   // Null if there are no loans.
   const LimitGate* limit_gate() const { return gate_ ? &*gate_ : nullptr; }
 

@@ -87,6 +87,9 @@ LimitMonitor::~LimitMonitor() {
 void LimitMonitor::work() {
   bool engaged = false;
   while (!closed_) {
+    if (gate_is_set_ && watchdog_.has_died()) {
+      watchdog_.limit_gate()->abandon();
+    }
     follow_limit(monotonic_now());
     approach_allowed_size();
     ++rounds_;
