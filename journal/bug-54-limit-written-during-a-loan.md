@@ -15,6 +15,8 @@ frozen during a loan, all who open that file wait. A container that may borrow t
 warns and behaves as before.
 
 **Still open.** While the pager is stopped, nothing can leave. The write is then refused after 3 s, on v2 as well, and the container lives.
+So it is after 30 s if the pager runs and the loan has not left. At first such a writer was let through after 3 s without progress, and a
+container in a crowded guest was killed, most likely by that.
 A writer that has kept the file open since before the loan is not held.
 
 **Tests.** `test_a_limit_can_be_written_during_a_loan` in `tests/pager/test_written_limit.py` fails on b583d3d; its variant with a paused

@@ -19,8 +19,8 @@ namespace {
 
 // The writer may be slow to write once it is let through.
 constexpr Duration kKeepLoanAwayFor = 1s;
-constexpr Duration kPatienceWithoutProgress = 3s;
-constexpr Duration kLongestHold = 20s;
+constexpr Duration kPatienceWithStoppedPager = 3s;
+constexpr Duration kLongestHold = 30s;
 constexpr int kCheckEveryMilliseconds = 5;
 constexpr int kMostLooksAtAThread = 1000;
 
@@ -30,8 +30,11 @@ bool opens_to_write(pid_t thread) {
   for (int looks = 0; looks < kMostLooksAtAThread && !(call = sleeping_call(thread)); ++looks) {
     std::this_thread::sleep_for(100us);
   }
+  if (!call) {
+    return true;
+  }
   uint64_t flags = O_RDONLY;
-  switch (call ? call->number : -1) {
+  switch (call->number) {
     case SYS_creat:
       return true;
     case SYS_open:
@@ -98,15 +101,10 @@ void LimitGate::answer(const Fd& opened, uint32_t verdict) const {
 void LimitGate::serve() const {
   std::vector<Fd> writers;
   Instant held_since{};
-  Instant progress_at{};
-  uint64_t least_usage = 0;
   for (pollfd wait{events_.get(), POLLIN}; true;) {
     ::poll(&wait, 1, writers.empty() ? -1 : kCheckEveryMilliseconds);
     const Instant now = monotonic_now();
-    if (writers.empty()) {
-      held_since = progress_at = now;
-      least_usage = cgroup_.usage();
-    }
+    held_since = writers.empty() ? now : held_since;
     if (fanotify_event_metadata event{}; ::read(events_.get(), &event, sizeof event) > 0) {
       const bool is_ours =
           ::tgkill(::getpid(), event.pid, 0) == 0 || ::tgkill(pager_, event.pid, 0) == 0;
@@ -120,21 +118,20 @@ void LimitGate::serve() const {
       continue;
     }
     record_->limit_wanted_back_until = now + kKeepLoanAwayFor;
-    if (const uint64_t usage = cgroup_.usage(); usage + kMiB < least_usage) {
-      least_usage = usage;
-      progress_at = now;
+    const uint64_t configured = record_->configured_limit;
+    const bool is_back = cgroup_.limit() <= configured;
+    if (!is_back &&
+        now - held_since < (is_stopped(pager_) ? kPatienceWithStoppedPager : kLongestHold)) {
+      continue;
     }
-    const bool is_back = cgroup_.limit() <= record_->configured_limit.load();
-    if (is_back || now - progress_at > kPatienceWithoutProgress ||
-        now - held_since > kLongestHold) {
-      // What cannot be paged would not have fitted without a pager either, and the writer may have
-      // come to make room for it.
-      const bool would_kill_for_a_pause = !is_back && cgroup_.version() == 2 && is_stopped(pager_);
-      for (const Fd& writer : std::exchange(writers, {})) {
-        std::error_code gone;
-        const bool is_limit = equivalent(path_to(writer), cgroup_.limit_file(), gone);
-        answer(writer, would_kill_for_a_pause && is_limit ? FAN_DENY : FAN_ALLOW);
-      }
+    // Version 1 refuses by itself. So much shared memory would not have fitted without a pager
+    // either, and the writer may have come to make room for it.
+    const bool may_kill =
+        !is_back && cgroup_.version() == 2 && cgroup_.breakdown().shared < configured;
+    for (const Fd& writer : std::exchange(writers, {})) {
+      std::error_code gone;
+      const bool is_limit = equivalent(path_to(writer), cgroup_.limit_file(), gone);
+      answer(writer, may_kill && is_limit ? FAN_DENY : FAN_ALLOW);
     }
   }
 }
