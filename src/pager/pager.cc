@@ -61,12 +61,13 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
     watchdog.record()->ring = (*keep_alive)->id();
   }
   if (referred.listener) {
-    referrals_.emplace(std::move(referred), tracer_, splices_);
+    referrals_.emplace(std::move(referred), tracer_, splices_, attach_gate_,
+                       std::bind_front(&Pager::remove_helper, this));
   }
-  const AttachPath path{cgroup_, tracer_,         spaces_,
-                        budget_, core_ban_,       counters_,
-                        shared_, unsafe_.rings(), referrals_ ? &referrals_->listener() : nullptr,
-                        splices_};
+  const AttachPath path{cgroup_,  tracer_,         spaces_,
+                        budget_,  core_ban_,       counters_,
+                        shared_,  unsafe_.rings(), referrals_ ? &referrals_->listener() : nullptr,
+                        splices_, attach_gate_};
   limit_monitor_.emplace(path, size_, backing_, feedback_, watchdog, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);
@@ -114,6 +115,26 @@ void Pager::engage() {
                          usable_cpus() / 2, 1,
                          budget_.limit() > kSmallLimit ? Helper::kStagingLanes : kEvictorsIfSmall));
   });
+}
+
+void Pager::remove_helper(pid_t process) {
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    const auto injected = space->process().pid() == process ? space->process().injected() : nullptr;
+    if (!injected || !injected->helper->alive() || injected->helper->is_held_up()) {
+      continue;
+    }
+    // Its staging area goes with it, so no page may be on its way out.
+    if (const auto paused = evictor_->pause(kPageOutPatience)) {
+      injected->helper->dismiss();
+      tracer_.forget(process);
+    }
+    // The kernel counts a thread for a moment after it has closed its files.
+    for (const Instant until = monotonic_now() + kLetGoPatience;
+         !injected->helper->alive() && thread_stat(injected->helper->id()) &&
+         monotonic_now() < until;) {
+      std::this_thread::sleep_for(100us);
+    }
+  }
 }
 
 uint64_t Pager::bytes_out() {

@@ -44,6 +44,7 @@ class Pager {
 
  private:
   void engage();
+  void remove_helper(pid_t process);
   uint64_t bytes_out();
   Status page_in_everything();
   Status await_configured_limit();
@@ -70,6 +71,7 @@ class Pager {
   CoreBan core_ban_;
   ExitPages exit_pages_;
   Splices splices_{shared_};
+  AttachGate attach_gate_;
   std::optional<Twins> twins_;
 
   bool has_let_go_ = false;

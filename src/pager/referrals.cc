@@ -2,6 +2,8 @@
 
 #include <sys/syscall.h>
 
+#include "container/procfs.h"
+
 namespace spillway::pager {
 namespace {
 
@@ -9,8 +11,11 @@ constexpr size_t kMostQueuedCalls = 1 << 16;
 
 }  // namespace
 
-Referrals::Referrals(Source source, Tracer& tracer, Splices& splices)
+Referrals::Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
+                     HelperRemover remove_helper)
     : splices_(splices),
+      gate_(gate),
+      remove_helper_(std::move(remove_helper)),
       ring_restrictor_(tracer),
       listener_(std::move(source.listener), std::bind_front(&Referrals::dispatch, this)) {
   if (source.tenure == call_ban::Tenure::kForLife) {
@@ -36,8 +41,23 @@ void Referrals::dispatch(const CallListener::Call& call) {
           listener_.let_through(call);
         }
       });
+    case SYS_unshare:
+    case SYS_setns:
+    case SYS_seccomp:
+      return enqueue(call, [this, call] { let_through_without_helper(call); });
     default:
       return listener_.refuse(call, ENOSYS);
+  }
+}
+
+// The scanner gives the process another helper afterwards. Its faults are served meanwhile.
+void Referrals::let_through_without_helper(const CallListener::Call& call) {
+  const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
+  if (listener_.is_waiting(call)) {
+    gate_.close(process);
+    remove_helper_(process);
+    listener_.let_through(call);
+    gate_.reopen(process);
   }
 }
 

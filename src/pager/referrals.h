@@ -4,6 +4,7 @@
 #include "container/helper/ring_restrictor.h"
 #include "os/worker.h"
 #include "pager/eviction/splices.h"
+#include "pager/limit/attach_gate.h"
 
 namespace spillway::pager {
 
@@ -17,8 +18,12 @@ class Referrals {
     call_ban::Tenure tenure = call_ban::Tenure::kMayLetGo;
   };
 
+  // Takes its helper out of a process, if it has one. It may block.
+  using HelperRemover = std::function<void(pid_t process)>;
+
   // It needs a listener. The others must outlive this.
-  Referrals(Source source, Tracer& tracer, Splices& splices);
+  Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
+            HelperRemover remove_helper);
   ~Referrals();
 
   // A process can have only one listener, so its helper has to use this one too.
@@ -26,10 +31,13 @@ class Referrals {
 
  private:
   void dispatch(const CallListener::Call& call);
+  void let_through_without_helper(const CallListener::Call& call);
   // Has the worker run `serve`, unless too many calls wait for that.
   void enqueue(const CallListener::Call& call, std::function<void()> serve);
 
   Splices& splices_;
+  AttachGate& gate_;
+  const HelperRemover remove_helper_;
   RingRestrictor ring_restrictor_;
   std::mutex mutex_;  // For the next two.
   size_t queued_ = 0;

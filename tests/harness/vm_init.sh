@@ -2,7 +2,7 @@
 # shellcheck shell=dash
 # The first process of the guest that vm.py boots.
 /bin/busybox --install -s /bin
-export PATH=/bin SPILLWAY_AGENT=/var/tmp/cluster/host0/agent.sock
+export PATH=/bin SPILLWAY_AGENT=/var/tmp/cluster/host0/agent.sock SPILLWAY_DEBUG_OPEN_USERFAULTFD=1
 
 mount -t proc proc /proc
 mount -t sysfs sysfs /sys

@@ -1,19 +1,24 @@
 #include "container/helper/call_ban.h"
 
 #include <linux/audit.h>
+#include <linux/capability.h>
 #include <linux/io_uring.h>
+#include <linux/sched.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstddef>
+#include <cstdlib>
 
 #include "container/helper/obstacles.h"
 #include "container/memory/memory_view.h"
+#include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
 #include "container/tracing/tracee.h"
 
@@ -86,6 +91,46 @@ void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
     require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value, mask);
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
+}
+
+// The kernel's conditions for PTRACE_O_SUSPEND_SECCOMP. The last tells of CHECKPOINT_RESTORE.
+bool can_suspend_filters() {
+  void* word = nullptr;
+  return has_capability(::gettid(), CAP_SYS_ADMIN) && ::prctl(PR_GET_SECCOMP) == 0 &&
+         ::prctl(PR_GET_TID_ADDRESS, &word) == 0;
+}
+
+// The helper makes its userfaultfds with the filter suspended, if that can be done. Otherwise
+// anyone who knows the password can make one too, but can neither enable it nor register with it.
+void add_rules_for_the_helper(std::vector<sock_filter>& code) {
+  // Lets the password make and use a userfaultfd. It is off, since a container could then
+  // spoil its own memory. It is for tests that set their scene with one. See
+  // journal/bug-36-imitating-the-pager.md.
+  const bool wide_open = ::secure_getenv("SPILLWAY_DEBUG_OPEN_USERFAULTFD") != nullptr;
+  add_rule(code, kNative, SYS_ioctl, {{1, kMoveIoctl}, kIsPassword}, SECCOMP_RET_ALLOW);
+  if (wide_open || !can_suspend_filters()) {
+    add_rule(code, kNative, SYS_userfaultfd, {kIsPassword}, SECCOMP_RET_ALLOW);
+  }
+  if (!can_suspend_filters()) {
+    add_rule(code, kNative, SYS_ioctl, {{1, kNewUserfaultfdIoctl}, kIsPassword}, SECCOMP_RET_ALLOW);
+  }
+  if (wide_open) {
+    add_rule(code, kNative, SYS_ioctl, {{1, UFFDIO_API}, kIsPassword}, SECCOMP_RET_ALLOW);
+    add_rule(code, kNative, SYS_ioctl, {{1, UFFDIO_REGISTER}, kIsPassword}, SECCOMP_RET_ALLOW);
+  }
+}
+
+// A helper would make these fail: they want one thread, or one filter on all threads.
+void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
+  const auto refer = [&](uint32_t call, size_t argument, uint32_t flag) {
+    add_rule(code, kNative, call, {{argument, flag, flag}}, SECCOMP_RET_USER_NOTIF);
+  };
+  for (const uint32_t flag : {CLONE_NEWUSER, CLONE_THREAD, CLONE_SIGHAND, CLONE_VM}) {
+    refer(SYS_unshare, 0, flag);
+  }
+  refer(SYS_setns, 1, CLONE_NEWUSER);
+  refer(SYS_setns, 1, CLONE_NEWTIME);
+  refer(SYS_seccomp, 1, SECCOMP_FILTER_FLAG_TSYNC);
 }
 
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
@@ -176,13 +221,12 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
       add_rule(code, kX32, call.on_x32, {}, SECCOMP_RET_USER_NOTIF);
       add_rule(code, kI386, call.on_i386, {}, SECCOMP_RET_USER_NOTIF);
     }
+    refer_calls_that_need_no_helper(code);
   }
   if (rings == Rings::kRestricted) {
-    add_rule(code, kNative, SYS_io_uring_setup, {kIsPassword}, SECCOMP_RET_ALLOW);
     add_rule(code, kNative, SYS_io_uring_setup, {}, SECCOMP_RET_USER_NOTIF);
   }
-  add_rule(code, kNative, SYS_ioctl, {kIsPassword}, SECCOMP_RET_ALLOW);
-  add_rule(code, kNative, SYS_userfaultfd, {kIsPassword}, SECCOMP_RET_ALLOW);
+  add_rules_for_the_helper(code);
   add_rule(code, kI386, kI386Ipc, {kIpcIsShmat, kIsRemap}, refusal(EINVAL));
   for (const Abi& abi : {kNative, kX32, kI386}) {
     add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, refusal(EINVAL));

@@ -24,7 +24,8 @@
 //   take evicted pages for holes, and the pager could take its mappings for its own.
 namespace spillway::call_ban {
 
-// As a fourth argument, which the kernel ignores, this lets the pager's own calls through.
+// As a fourth argument, which the kernel ignores, this lets the helper's moves through. It is no
+// secret, and opens nothing that the program could not have its helper do.
 constexpr uint32_t kPassword = 0x5911'3a7d;
 // A call that does nothing, but that a filter with a listener refers to it.
 constexpr SystemCall kCallToListener{SYS_ioctl, {~uint32_t{0}, 0, 0, kPassword}};

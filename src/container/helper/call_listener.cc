@@ -49,8 +49,23 @@ Result<uint64_t> CallListener::hand_over(const Fd& descriptor, pid_t thread,
   return number;
 }
 
-bool CallListener::answer_with_descriptor(const Call& call) {
+Result<uint64_t> CallListener::admit(pid_t thread,
+                                     const std::function<Result<uint64_t>()>& make_call) {
+  std::unique_lock lock(mutex_);
+  admitted_.insert(thread);
+  lock.unlock();
+  Result<uint64_t> result = make_call();
+  lock.lock();
+  admitted_.erase(thread);
+  return result;
+}
+
+bool CallListener::answer_expected(const Call& call) {
   const std::lock_guard lock(mutex_);
+  if (admitted_.contains(call.thread)) {
+    let_through(call);
+    return true;
+  }
   const auto found = to_hand_over_.find(call.thread);
   if (found == to_hand_over_.end()) {
     return false;
@@ -75,7 +90,7 @@ void CallListener::listen() {
     }
     Call call{notice.id, static_cast<pid_t>(notice.pid), notice.data.arch, notice.data.nr, {}};
     std::ranges::copy(notice.data.args, call.arguments.begin());
-    if (!answer_with_descriptor(call)) {
+    if (!answer_expected(call)) {
       handler_ ? handler_(call) : refuse(call, ENOSYS);
     }
   }

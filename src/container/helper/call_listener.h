@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/result.h"
@@ -42,16 +43,21 @@ class CallListener {
   Result<uint64_t> hand_over(const Fd& descriptor, pid_t thread,
                              const std::function<Result<uint64_t>()>& make_call);
 
+  // Lets through the calls that the thread makes during `make_call`, in which it must run nothing
+  // but what its tracer gives it.
+  Result<uint64_t> admit(pid_t thread, const std::function<Result<uint64_t>()>& make_call);
+
  private:
   void listen();
-  // False if nothing is to be handed to that thread.
-  bool answer_with_descriptor(const Call& call);
+  // False unless it is the call of a hand_over() or an admit().
+  bool answer_expected(const Call& call);
 
   const Fd listener_;
   const Fd closing_;
   const Handler handler_;
   std::mutex mutex_;
   std::map<pid_t, int> to_hand_over_;
+  std::set<pid_t> admitted_;
   std::thread thread_;
 };
 

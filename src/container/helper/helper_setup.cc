@@ -300,6 +300,7 @@ Status Helper::impose_call_ban(call_ban::Rings rings) {
     return obstacles::differing_filters();
   }
   TRY(imposed);
+  inherited_filters_.add(filter);
   return {};
 }
 

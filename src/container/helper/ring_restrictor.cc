@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
-#include "container/helper/call_ban.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/remote_pin.h"
 #include "container/tracing/interrupted_call.h"
@@ -62,7 +61,8 @@ Result<std::vector<io_uring_restriction>> all_but_madvise() {
 // One io_uring_setup of a thread that is stopped in it.
 class RingSetup {
  public:
-  RingSetup(const Tracer::PtraceStop& stop, pid_t thread) : stop_(stop), thread_(thread) {}
+  RingSetup(CallListener& listener, const Tracer::PtraceStop& stop, pid_t thread)
+      : listener_(listener), stop_(stop), thread_(thread) {}
 
   // False if a signal has taken the thread out of the call, whose arguments then mean nothing.
   Result<bool> read_arguments() {
@@ -127,8 +127,10 @@ class RingSetup {
     }
     uint64_t number = 0;
     TRY(with_tracee([&](Tracee& tracee) -> Status {
-      TRY_ASSIGN(number, tracee.call({SYS_io_uring_setup,
-                                      {entries_, parameters_, 0, call_ban::kPassword}}));
+      const auto set_up = [&] {
+        return tracee.call({SYS_io_uring_setup, {entries_, parameters_}});
+      };
+      TRY_ASSIGN(number, listener_.admit(thread_, set_up));
       const Result<Fd> ring = borrow_descriptor(thread_, static_cast<int>(number));
       // The thread that enables a ring becomes its single issuer, if it is to have one.
       const SystemCall enable{SYS_io_uring_register, {number, IORING_REGISTER_ENABLE_RINGS}};
@@ -141,6 +143,7 @@ class RingSetup {
     return number;
   }
 
+  CallListener& listener_;
   const Tracer::PtraceStop& stop_;
   const pid_t thread_;
   uint64_t entries_ = 0;
@@ -150,7 +153,7 @@ class RingSetup {
 }  // namespace
 
 // The stop withdraws the call from the listener. Unless it is finished here, it comes again.
-void RingRestrictor::serve(const CallListener& listener, const CallListener::Call& call) {
+void RingRestrictor::serve(CallListener& listener, const CallListener::Call& call) {
   const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
   if (allowed_.empty()) {
     allowed_ = all_but_madvise().value_or({});
@@ -159,7 +162,7 @@ void RingRestrictor::serve(const CallListener& listener, const CallListener::Cal
     return listener.refuse(call, ENOSYS);
   }
   const Tracer::PtraceStop stop = tracer_.stop(process, "while it sets up an io_uring");
-  RingSetup setup(stop, call.thread);
+  RingSetup setup(listener, stop, call.thread);
   const Result<bool> in_call = setup.read_arguments();
   if (in_call && *in_call) {
     const Result<uint64_t> ring = setup.make_ring(allowed_);

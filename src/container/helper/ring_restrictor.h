@@ -22,7 +22,7 @@ class RingRestrictor {
   explicit RingRestrictor(Tracer& tracer) : tracer_(tracer) {}
 
   // It may block. One thread at a time may call it.
-  void serve(const CallListener& listener, const CallListener::Call& call);
+  void serve(CallListener& listener, const CallListener::Call& call);
 
  private:
   Tracer& tracer_;

@@ -15,6 +15,9 @@ class SeccompFilters {
   // which it refuses in the same cases in which it will not suspend them.
   static SeccompFilters of(pid_t stopped_thread);
 
+  // One that the thread has been given since.
+  void add(const std::vector<sock_filter>& filter) { filters_.push_back(filter); }
+
   // Whether the call would fail, raise a signal or kill, instead of running or being referred to a
   // listener. `next_instruction` is the address after its `syscall`.
   bool forbid(const SystemCall& call, uintptr_t next_instruction = 0) const;

@@ -18,7 +18,7 @@ constexpr size_t kMostSamplesAtOnce = 64;
 
 bool can_evict_from(const PagedSpace& space) {
   const auto injected = space.process().injected();
-  return injected && !injected->helper->is_held_up();
+  return injected && injected->helper->alive() && !injected->helper->is_held_up();
 }
 
 }  // namespace

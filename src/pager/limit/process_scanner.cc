@@ -278,6 +278,10 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
       member.helper_due.reset();
       return;
     }
+    if (!path_.gate.try_to_enter(process)) {
+      last_activity_ = now;
+      return;
+    }
     ++member.attempts;
     member.attempted_in_scan = begun_;
     if (!member.helper_due) {
@@ -298,6 +302,7 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
           if (space) {
             path_.core_ban.admit(process);
           }
+          path_.gate.leave(process);
           on_attach_ended_();
           return space;
         });

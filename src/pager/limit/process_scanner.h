@@ -10,6 +10,7 @@
 #include "pager/accounting/memory_budget.h"
 #include "pager/dumps/core_ban.h"
 #include "pager/eviction/splices.h"
+#include "pager/limit/attach_gate.h"
 #include "pager/limit/churn_exemptions.h"
 #include "pager/limit/mapping_slack.h"
 #include "pager/shared/shared_registrar.h"
@@ -28,6 +29,7 @@ struct AttachPath {
   call_ban::Rings rings;   // For a process that does not have the filter yet.
   CallListener* listener;  // Of the filter that the container started with, or null.
   Splices& splices;
+  AttachGate& gate;
 };
 
 // The thread that scans the container's processes: it attaches to new ones, and registers their new

@@ -29,8 +29,8 @@ void install_filter(std::span<sock_filter> code);
 // The same, with a filter that gives `verdict` for those system calls and allows all others.
 void filter_calls(std::initializer_list<uint32_t> calls, uint32_t verdict);
 
-// These get past a pager's ban, by the fourth argument with which its own calls do. They are for
-// setting the scene.
+// These get past a pager's ban, if it has SPILLWAY_DEBUG_OPEN_USERFAULTFD in its environment. They
+// are for setting the scene.
 int own_userfaultfd(uint64_t features);
 void register_page(int userfaultfd, uintptr_t page);
 
