@@ -152,6 +152,12 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
 
 void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   round.discard_check.after_event();
+  // Only markers can then say what it did, so that must be all there is to ask.
+  if (const auto* unmapping = std::get_if<Unmapped>(&event);
+      unmapping != nullptr && round.changes.moves().empty() && !has_unmarked_pages() &&
+      !has_forks(round)) {
+    register_replacement(unmapping->range);
+  }
   const bool amid_faults = round.has_faults || !fault_queue_.empty();
   if (auto* fork = std::get_if<Forked>(&event)) {
     forks_.receive(std::move(fork->child), round.children);
@@ -224,6 +230,19 @@ void LayoutTracker::find_resident_pages(const Outcome& outcome) {
   const auto view = process_.lasting_view();
   for (const Changes::Move& move : view ? outcome.moves() : std::vector<Changes::Move>()) {
     view->scan(move.destination(), [&](Range run, Residence) { map_.note_mapped(run); });
+  }
+}
+
+// What mmap(MAP_FIXED) puts into a registered mapping merges with the rest of that only if it is
+// registered before it is written to, or asked about. Unless it merges, mremap() refuses the whole.
+void LayoutTracker::register_replacement(Range unmapped) {
+  const auto injected = process_.injected();
+  const auto fresh = injected ? injected->view.mapping_from(unmapped.start) : std::nullopt;
+  if (fresh && fresh->range == unmapped && !fresh->heap && process_.pageable(*fresh, *injected) &&
+      (process_.is_surely_registered(Range::of_pages(unmapped.start - kPageSize, 1)) ||
+       process_.is_surely_registered(Range::of_pages(unmapped.end, 1))) &&
+      process_.uffd().register_range(unmapped)) {
+    injected->view.scan(unmapped, [&](Range run, Residence) { map_.note_mapped(run); });
   }
 }
 

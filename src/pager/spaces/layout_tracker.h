@@ -65,6 +65,7 @@ class LayoutTracker {
   void gather(Message event, bool precedes_forks, Round& round);
   bool try_to_apply(Round& round);
   void find_resident_pages(const Outcome& outcome);
+  void register_replacement(Range unmapped);
   void trace(const Changes& changes);
 
   ProcessHandle& process_;

@@ -150,11 +150,11 @@ HAZARD(a_zero_copy_send_takes_one_notification_despite_stops) {
 }
 
 HAZARD(a_write_stays_with_its_file_despite_stops) {
-  const Pages pages = spilled();
   const std::vector<char> bytes = counting_bytes(kLong);
   const Ends connection = tcp_pair();
   alarm(60);
   for (const int other : {scratch_file(), SYS(open("/dev/null", O_WRONLY)), connection[0]}) {
+    const Pages pages = spilled();
     Ends ends{};
     SYS(pipe(ends.data()));
     size_t written = 0;
@@ -162,7 +162,7 @@ HAZARD(a_write_stays_with_its_file_despite_stops) {
     pollfd begun{ends[0], POLLIN};
     SYS(poll(&begun, 1, -1));
     SYS(dup2(other, ends[1]));
-    SYS(munmap(spilled().at(0), pages.bytes()));
+    const std::jthread mover = provoke_stops(pages);
     const size_t arrived = read_late(ends[0]).size();
     writer.join();
     EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);

@@ -52,6 +52,58 @@ HAZARD(thread_of_glibc_names_another_exit_word) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
+// On Linux 6.17 and later, the call that fails has moved the head already.
+HAZARD(block_is_moved_after_its_head_was_unmapped_and_mapped_again) {
+  constexpr size_t kHeadPages = 16;
+  const Pages pages = spilled();
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(munmap(pages.at(0), kHeadPages * kPage));
+  SYS(mmap(pages.at(0), kHeadPages * kPage, kReadWrite, kPrivate | MAP_FIXED, -1, 0));
+  Pages(pages.at(0), kHeadPages).write_all();
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+}
+
+// The reader of the first pipe must get all that the call says it has written.
+HAZARD(descriptor_goes_to_another_pipe_during_a_write) {
+  const Pages pages = spilled();
+  std::array<int, 2> first{};
+  SYS(pipe(first.data()));
+  const Pipe second;
+  const std::vector<char> bytes(96 << 10);
+  size_t written = 0;
+  std::jthread writer([&] { written = SYS(write(first[1], bytes.data(), bytes.size())); });
+  pollfd begun{first[0], POLLIN};
+  SYS(poll(&begun, 1, -1));
+  SYS(dup2(second.writing_end(), first[1]));
+  // Moving cold pages makes a pager stop every thread.
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  usleep(100'000);
+  size_t arrived = 0;
+  std::array<char, kPage> some{};
+  while (const size_t got = SYS(read(first[0], some.data(), some.size()))) {
+    arrived += got;
+  }
+  writer.join();
+  EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
+}
+
+HAZARD(recvmsg_with_room_for_descriptors_waits_for_all) {
+  std::array<int, 2> ends{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  SYS(write(ends[0], "a", 1));
+  const std::jthread sender([&] {
+    usleep(100'000);
+    spilled();
+    SYS(write(ends[0], "b", 1));
+  });
+  std::array<char, 2> bytes{};
+  std::array<char, 64> control{};
+  iovec part{bytes.data(), bytes.size()};
+  msghdr message{nullptr, 0, &part, 1, control.data(), control.size()};
+  EXPECT(SYS(recvmsg(ends[1], &message, MSG_WAITALL)) == 2, "it was short");
+}
+
 HAZARD(proc_mem_reads_a_cold_page) {
   const auto address = reinterpret_cast<off_t>(page_that_is_out(spilled()));
   char byte = 0;
