@@ -32,6 +32,10 @@ def test_the_helper_steps_aside(contain, scene, options):
     play(contain, scene, options=options, wrapper=WITHOUT_THE_TESTS_DOOR)
 
 
+def test_a_call_gets_its_pages_before_the_helper_is_back(contain):
+    play(contain, "large_call_follows_at_once_when_the_helper_has_stepped_aside")
+
+
 @pytest.mark.parametrize("pager", [(), UNDER_A_FILTER], ids=["plain", "under_a_filter"])
 def test_the_password_gives_no_userfaultfd_to_use_and_no_free_ring(contain, pager):
     play(contain, "program_imitates_its_pager", wrapper=(*WITHOUT_THE_TESTS_DOOR, *pager))

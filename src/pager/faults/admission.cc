@@ -8,7 +8,13 @@ namespace {
 constexpr Duration kUseReserveAfter = 200ms;
 constexpr Duration kEndCallAfter = 1s;
 
-// A forked child can begin a system call before it has a helper. The pager cannot attach to it
+bool has_helper(const PagedSpace& space) {
+  const auto injected = space.process().injected();
+  return injected && injected->helper->alive();
+}
+
+// A forked child can begin a system call before it has a helper, and so can a process whose helper
+// has stepped aside. The pager cannot attach to it
 // until the call has ended, nor evict from it until it has attached. So the call gets most of the
 // reserve, and if that is not enough it is cut short, for the Tracer to complete.
 Admission find_room_before_attach(const PageInPath& path, const Transfer& transfer) {
@@ -44,8 +50,7 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
   }
   std::atomic<Instant>& refused_since = transfer.space->refused_since;
   const bool refused_before = refused_since.load() != Instant::max();
-  const bool using_reserve = refused_before && transfer.demand &&
-                             !transfer.space->process().injected() &&
+  const bool using_reserve = refused_before && transfer.demand && !has_helper(*transfer.space) &&
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
   const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
                                                              : MemoryBudget::Priority::kBulk;
@@ -64,8 +69,8 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
     path.budget.take_regardless(transfer.pages.size());
     return Admission::kGranted;
   }
-  return transfer.demand && !injected ? find_room_before_attach(path, transfer)
-                                      : Admission::kRefused;
+  return transfer.demand && !has_helper(*transfer.space) ? find_room_before_attach(path, transfer)
+                                                         : Admission::kRefused;
 }
 
 }  // namespace spillway::pager

@@ -63,6 +63,14 @@ HAZARD(paged_process_confines_all_its_threads) {
   expect_paging_to_go_on(pages);
 }
 
+HAZARD(large_call_follows_at_once_when_the_helper_has_stepped_aside) {
+  const Pages pages = spilled();
+  const int zeros = SYS(open("/dev/zero", O_RDONLY));
+  SYS(unshare(CLONE_NEWUSER));
+  const size_t got = SYS(read(zeros, pages.at(0), pages.bytes()));
+  EXPECT(got == pages.bytes(), "the read stopped after {} bytes", got);
+}
+
 HAZARD(program_imitates_its_pager) {
   constexpr long kPassword = 0x5911'3a7d;
   constexpr uint32_t kNewUserfaultfd = _IO(UFFDIO, 0);
