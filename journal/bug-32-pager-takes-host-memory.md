@@ -19,3 +19,5 @@ dropping records takes was not measured.
 as it has none on its pages.
 
 **Tests.** `tests/pager/test_overhead.py`, and the two of a core on tmpfs in `test_core_dumps.py`; all three fail on b583d3d.
+
+**Runs.** The case that showed it held twice in two runs for each of its two ways.

@@ -42,3 +42,5 @@ can hold more in flight than the limit, as the first job has.
 The pager cuts such a call short with a poisoned page, and `MADV_POPULATE_READ` then failed with `EHWPOISON`. It is now made again:
 `test_a_young_child_can_populate_more_than_the_limit`. A call that cannot be repeated or completed still fails with `EFAULT`. Giving each child
 its helper at birth would end that, and was not tried.
+
+**Runs.** The case of the stopped pager held in 10 runs of 10, on three crowded cores.

@@ -21,3 +21,5 @@ A writer that has kept the file open since before the loan is not held.
 
 **Tests.** `test_a_limit_can_be_written_during_a_loan` in `tests/pager/test_written_limit.py` fails on b583d3d; its variant with a paused
 pager is expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
+
+**Runs.** `runc update` during a loan succeeded in 10 runs of 10, on three crowded cores.

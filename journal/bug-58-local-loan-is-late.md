@@ -26,3 +26,5 @@ Two tests had been eased, in 64b2f85 and 7d6c9e5. Their troubles are back beside
 `test_loans_are_back_in_time_on_a_disk_that_has_slowed_since_it_was_measured` is the first as it was. In
 `test_a_loan_is_back_in_time_though_faults_wait_for_pages_on_donors`, pages are on the donors that fall silent. It resumes them after the
 loan is timed, since the program cannot finish before.
+
+**Runs.** Under `runc pause` the loan was back in time in 5 runs of 5.

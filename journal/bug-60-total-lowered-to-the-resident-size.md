@@ -12,3 +12,5 @@ not report an opening with `O_TRUNC`, so a write that fails is not taken for one
 
 **Tests.** `test_a_total_that_is_lowered_to_the_resident_size_holds` in `tests/pager/test_written_limit.py` fails on b583d3d.
 `test_no_other_write_is_taken_for_that` guards against killing for a write that changed nothing.
+
+**Runs.** The case that showed it held in 10 runs of 10, on three crowded cores.
