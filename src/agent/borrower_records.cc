@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "os/machine_identity.h"
+#include "os/system_random.h"
 #include "os/tcp.h"
 
 namespace spillway {
@@ -54,7 +55,7 @@ Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socke
                                                                std::string host) {
   const Path runtime = enrolments_beside(socket);
   TRY(make_private_directory(runtime));
-  TRY(open_file(runtime / kLifeLockFile, O_RDWR | O_CREAT, 0600));
+  TRY(LifeLock::create_file(runtime / kLifeLockFile, SystemRandom().draw<uint64_t>()));
   host += " on " + hardware_identity();
   return std::unique_ptr<BorrowerRecords>(
       new BorrowerRecords(runtime, disk_directory / "enrolments", std::move(host)));
@@ -70,8 +71,7 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
       Result<BorrowerRecord> record = read_record(path);
       if (!record) {
         spdlog::warn("ignoring {}: {}", path.string(), record.error().message);
-      } else if (!record->process.is_from_earlier_boot() ||
-                 (record->host == host_ && record->own_address == own_address_for(*record))) {
+      } else if (!is_foreign(*record)) {
         records.emplace(path.filename(), *std::move(record));
       }
     }
@@ -89,8 +89,20 @@ bool BorrowerRecords::has_ended(const BorrowerRecord& record) const {
     return record.process.has_exited();
   }
   const LifeLock::State lock = record.enrolment.life_lock.state_in(runtime_ / kLifeLockFile);
-  return lock == LifeLock::State::kUnknown ? record.process.is_from_earlier_boot()
-                                           : lock == LifeLock::State::kReleased;
+  if (lock != LifeLock::State::kUnknown && !record.process.is_from_earlier_boot()) {
+    return lock == LifeLock::State::kReleased;
+  }
+  return lock != LifeLock::State::kHeld && record.process.is_from_earlier_boot() &&
+         record.own_address == own_address_for(record);
+}
+
+bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
+  if (!record.process.is_from_earlier_boot()) {
+    return record.host != host_ && !record.process.is_in_sight() && !record.host.empty();
+  }
+  const std::string address = own_address_for(record);
+  return record.host != host_ || record.own_address.empty() ||
+         (!address.empty() && address != record.own_address);
 }
 
 std::string BorrowerRecords::encode(BorrowerRecord record) const {
@@ -100,7 +112,9 @@ std::string BorrowerRecords::encode(BorrowerRecord record) const {
 }
 
 void BorrowerRecords::save(const Key& key, const BorrowerRecord& record) {
-  change_on_disk(key, encode(record));
+  if (!record.enrolment.donors.empty()) {
+    change_on_disk(key, encode(record));
+  }
   save_until_reboot(key, record);
 }
 

@@ -24,10 +24,12 @@ class BorrowerRecords {
                                                        const Path& disk_directory,
                                                        std::string host);
 
-  // What earlier agents of this host have left. A record from another boot counts only if the
-  // host's name, hardware and address are the same: this disk may be a copy of a living host's.
+  // What earlier agents have left, but for those that are foreign.
   std::map<Key, BorrowerRecord> load() const;
 
+  // This disk may be a copy of a living host's. So a record from another boot counts only if the
+  // host's name, hardware and address are the same. The last is not known until the network is up.
+  bool is_foreign(const BorrowerRecord& record) const;
   // True only if it is certain that its volume is no more.
   bool has_ended(const BorrowerRecord& record) const;
 

@@ -196,7 +196,9 @@ void Roster::check_absent() {
     if (member->channel) {
       continue;
     }
-    if (records_.has_ended(member->record)) {
+    if (records_.is_foreign(member->record)) {
+      remove(member);
+    } else if (records_.has_ended(member->record)) {
       reap(member);
     } else {
       absence_check_->set_no_later_than(clock_.now() + kAbsenceCheckInterval);

@@ -140,10 +140,13 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     return {};
   }
 
+  Path life_lock_file() const { return enrolments_beside(options_.agent_socket) / kLifeLockFile; }
+
   void take_life_lock() {
     enrolment_.life_lock =
-        LifeLock::take(enrolments_beside(options_.agent_socket) / kLifeLockFile,
-                       system_->environment().random.draw<uint64_t>(), life_lock_);
+        LifeLock::take(life_lock_file(), system_->environment().random.draw<uint64_t>(),
+                       life_locks_.emplace_back());
+    std::erase_if(life_locks_, [](const Fd& holder) { return !holder; });
   }
 
   void open_channel(Fd socket) {
@@ -250,6 +253,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     if (!socket) {
       return lose_agent(socket.error().message);
     }
+    if (enrolment_.life_lock.state_in(life_lock_file()) != LifeLock::State::kHeld) {
+      take_life_lock();  // This agent has another file.
+    }
     open_channel(*std::move(socket));
     channel_->send(BorrowRequest{});
     channel_->send(reported_);
@@ -261,7 +267,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   EventLoop& loop_;
   BorrowerOptions options_;
-  Fd life_lock_;  // Before the volume, so that it is held for longer.
+  // Before the volume, so that they are held for longer. An old record may name an old one.
+  std::vector<Fd> life_locks_;
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;

@@ -173,7 +173,7 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("credential", enrolment.credential);
   field("donors", enrolment.donors);
   field("repairing", enrolment.repairing);
-  field("lock_inode", enrolment.life_lock.inode);
+  field("lock_file", enrolment.life_lock.file_id);
   field("lock_offset", enrolment.life_lock.offset);
   field("closed", enrolment.closed);
 }

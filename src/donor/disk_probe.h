@@ -20,9 +20,13 @@ class DiskProbe {
   void try_disk();
 
  private:
+  void rewrite_a_lent_page(uint64_t size);
+  void judge(const Status& written);
+
   Ledger& ledger_;
   std::function<void()> on_success_;
   std::unique_ptr<DiskSlab> slab_;
+  std::weak_ptr<void> while_rewriting_;
   Instant next_try_{};
 };
 

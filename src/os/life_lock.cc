@@ -11,12 +11,23 @@ struct flock one_byte_at(uint64_t offset) {
       .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset), .l_len = 1};
 }
 
-uint64_t inode_of(const Fd& file) {
+uint64_t id_of(const Fd& file) {
   struct stat found {};
-  return ::fstat(file.get(), &found) == 0 ? found.st_ino : 0;
+  uint64_t random = 0;
+  const bool is_whole =
+      std::cmp_equal(::pread(file.get(), &random, sizeof random, 0), sizeof random);
+  return is_whole && ::fstat(file.get(), &found) == 0 ? random + found.st_ino : 0;
 }
 
 }  // namespace
+
+Status LifeLock::create_file(const Path& file, uint64_t random) {
+  TRY_ASSIGN(const Fd opened, open_file(file, O_RDWR | O_CREAT | O_NOFOLLOW, 0600));
+  if (id_of(opened) == 0) {
+    std::ignore = ::pwrite(opened.get(), &random, sizeof random, 0);  // Else locks tell nothing.
+  }
+  return {};
+}
 
 LifeLock LifeLock::take(const Path& file, uint64_t random, Fd& holder) {
   const uint64_t place = random % INT64_MAX;
@@ -26,13 +37,13 @@ LifeLock LifeLock::take(const Path& file, uint64_t random, Fd& holder) {
     return {};
   }
   holder = *std::move(opened);
-  return {inode_of(holder), place};
+  return {id_of(holder), place};
 }
 
 LifeLock::State LifeLock::state_in(const Path& file) const {
   const Result<Fd> opened = open_file(file, O_RDWR | O_NOFOLLOW);
   struct flock range = one_byte_at(offset);
-  if (inode == 0 || !opened || inode_of(*opened) != inode ||
+  if (file_id == 0 || !opened || id_of(*opened) != file_id ||
       ::fcntl(opened->get(), F_OFD_GETLK, &range) != 0) {
     return State::kUnknown;
   }

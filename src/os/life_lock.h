@@ -11,9 +11,13 @@ namespace spillway {
 struct LifeLock {
   enum class State : uint8_t { kHeld, kReleased, kUnknown };
 
-  uint64_t inode = 0;  // Zero for no lock. It cannot go to another file while the holder lives.
+  // Zero for no lock. Made of the file's random contents, since new file systems number their
+  // inodes alike, and of its inode, since a copy has the same contents.
+  uint64_t file_id = 0;
   uint64_t offset = 0;
 
+  // Leaves one that is there as it is.
+  static Status create_file(const Path& file, uint64_t random);
   // It is held for as long as `holder` stays open, here or in a child. No lock if that fails.
   static LifeLock take(const Path& file, uint64_t random, Fd& holder);
   State state_in(const Path& file) const;

@@ -166,6 +166,23 @@ def test_a_hung_disk_stops_neither_the_agent_nor_its_reclaim(cluster, start_devi
 
 
 @needs_root
+@pytest.mark.xfail(reason="bug 103: a release is confirmed before the disk has it", strict=False)
+def test_slabs_released_while_the_disk_hung_do_not_come_back(cluster, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[1])
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    freeze()
+    device.kill()
+    wait_until(lambda: cluster[1].lent_bytes() == 0, "the slabs are released")
+    copy = cluster[1].directory / "copy"  # What a kill would leave just now.
+    shutil.copytree(cluster[1].directory / "mount", copy)
+    subprocess.run(["fsfreeze", "-u", cluster[1].directory / "mount"], check=True)
+    cluster[1].configure(disk_directory=str(copy))
+    cluster[1].restart()
+    wait_until(lambda: cluster[1].status()["parked_bytes"] == 0, "nothing is parked", seconds=3)
+
+
+@needs_root
 def test_a_borrowers_hung_disk_stops_no_read_from_a_donor(cluster, start_device, freezable_disk):
     freeze = freezable_disk(cluster[0])
     device = start_device(cluster[0], SIZE)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import MIB, process, wait_until
+from harness import MIB, network, process, wait_until
 from harness.checks import assert_same, needs_root
 from harness.repeat import Repeat
 
@@ -160,6 +160,42 @@ def test_an_agent_that_cannot_see_its_borrowers_process_knows_whether_it_lives(
     device.kill()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
     assert cluster[0].status()["borrowers"] == []
+
+
+def test_a_new_lock_file_with_the_old_inode_frees_nothing(cleanup, cluster, start_device):
+    """As when an agent in a container restarts with a fresh tmpfs, and cannot see the process."""
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    wait_until(lambda: any(len(json.loads(path.read_text())["donors"]) == 2
+                           for path in records_on_disk(cluster[0])), "the record is on the disk")
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    cluster[0].kill()
+    for path in (cluster[0].directory / "agent.sock.enrolments").iterdir():
+        if path.name == "life.lock":
+            path.write_bytes(b"")
+        else:
+            record = json.loads(path.read_text().splitlines()[0])
+            path.write_text(json.dumps({**record, "namespaces": "others", "lock_offset": 1}))
+    cluster[0].restart()
+    assert cluster[0].status()["borrowers"][0]["degraded_bytes"] > 0
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
+
+
+@needs_root
+def test_slabs_are_freed_after_a_reboot_once_the_network_is_up(cleanup, start_cluster, start_device):
+    cleanup.enter_context(network.private_network())
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    reboot_records(cluster[0])
+    device.kill()
+    route = f"table local unreachable {cluster[1].status()['listen'].split(':')[0]}/32"
+    network.ip(f"route add {route}")
+    cluster[0].restart()
+    network.ip(f"route del {route}")
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
 
 
 def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_device):

@@ -74,6 +74,18 @@ TEST_P(WriteThrough, SendsBorrowersAwayUntilTheDiskIsMended) {
   EXPECT_TRUE(volume_.read_all());
 }
 
+TEST_P(WriteThrough, TrustsAFullDiskAgainOnceItIsMended) {
+  disk(0).limit = disk(0).used();
+  volume_.machine().disk().limit = 0;
+  volume_.discard(CheckedVolume::range(0, kTestSlabPages / 2));
+  set_trouble(0, true);
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 8)));
+  ASSERT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 1; }, 6s));
+  set_trouble(0, false);
+  EXPECT_TRUE(volume_.settle(2min));
+  EXPECT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 0; }, 2min));
+}
+
 TEST_P(WriteThrough, FreesASilentVolumesMemoryWithoutTheDisk) {
   set_trouble(0, true);
   volume_.machine().pause();
