@@ -17,17 +17,14 @@ std::vector<std::string> fingerprints_of(const ClusterSecrets& secrets) {
   return fingerprints;
 }
 
-// One that is silent and wholly parked is left out: it may have ended long ago, and a restart keeps
-// what it has.
+// Silent ones too: nobody here can tell a paused borrower from one whose host has died.
 std::vector<BorrowingHost> hosts_of(const std::vector<TenantStats>& tenants, uint16_t port) {
   std::map<std::string_view, BorrowingHost> by_name;
   for (const TenantStats& tenant : tenants) {
-    if (tenant.connected || tenant.lent_bytes > 0) {
-      BorrowingHost& entry = by_name[tenant.host];
-      entry = {tenant.host,
-               {tenant.origin.ip, port},
-               entry.lent_bytes + tenant.lent_bytes + tenant.parked_bytes};
-    }
+    BorrowingHost& entry = by_name[tenant.host];
+    entry = {tenant.host,
+             {tenant.origin.ip, port},
+             entry.lent_bytes + tenant.lent_bytes + tenant.parked_bytes};
   }
   std::vector<BorrowingHost> hosts;
   for (auto& [name, entry] : by_name) {

@@ -45,6 +45,7 @@ void Ledger::restore() {
     }
     Tenant& owner = tenant(label->token);
     owner.name = label->name.printable();
+    owner.host = label->name.host_part().printable();  // It was escaped before.
     owner.origin = label->origin;
     owner.slabs.emplace(label->id, Slab{.tenant = owner,
                                         .id = label->id,
@@ -122,7 +123,7 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
 }
 
 std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
-  const SlabLabel label{tenant.token, id, tenant.origin, Name::from(tenant.name)};
+  const SlabLabel label{tenant.token, id, tenant.origin, Name::of_volume(tenant.name, tenant.host)};
   auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
   if (!disk && disk.error().code == ENOSPC && delete_a_slab_of_the_dead()) {
     disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));

@@ -30,7 +30,7 @@ struct Tenant {
 
   Token token{};
   std::string name;
-  std::string host;  // Empty until its owner has called.
+  std::string host;  // Escaped.
   std::map<SlabId, Slab> slabs;
   Owner* owner = nullptr;  // None while the volume is not connected.
   uint32_t epoch = 0;

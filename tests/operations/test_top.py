@@ -1,6 +1,7 @@
 """`spillway top`, on a real terminal and without one."""
 
 import re
+import signal
 
 import pytest
 
@@ -70,9 +71,17 @@ def test_without_a_terminal_it_prints_once(start_cluster, start_device):
     assert "no agent at /nowhere" in spillway("top", "--agent=/nowhere", check=False).stderr
 
 
-def test_it_never_calls_a_cluster_whole_without_having_asked_each_borrower(start_cluster, start_device):
+@pytest.mark.parametrize("paused", [False, True], ids=["running", "paused"])
+def test_it_never_calls_a_cluster_whole_without_having_asked_each_borrower(
+        cleanup, start_cluster, start_device, paused):
     cluster = start_cluster(hosts=3, slab="4M")
-    start_device(cluster[0], 8 * MIB).fill()
+    device = start_device(cluster[0], 8 * MIB)
+    device.fill()
+    if paused:
+        device.process.send_signal(signal.SIGSTOP)
+        cleanup.callback(device.process.send_signal, signal.SIGCONT)
+        for donor in cluster[1:]:
+            donor.restart(keep_slabs=True)
     own = cluster[0].status()["listen"]
     config = cluster[1].config
     config.write_text(re.sub(rf'.*address = "{own}".*\n', "", config.read_text()))
