@@ -20,8 +20,9 @@ container was started. Before it pages any shared memory, the pager checks that 
 The kernel acts only after the event has been read, and the pager's own punch clears entries too. So no shared page
 leaves or comes back until the caller is done. From the event to the file's lock the caller never sleeps, so the pager
 waits until it has seen each thread of that memory asleep, stopping those that run, and then takes that lock. A thread
-that cannot be stopped counts as done after 20 ms on a processor. That is the one bound left. A wrong byte would need
-a thread to be charged that long for a few microseconds' work, and then to punch in the midst of a copy of the same page.
+that cannot be stopped counts as done after 20 ms on a processor. A wrong byte would need
+a thread to be charged that long for a few microseconds' work, and then to punch in the midst of a copy or an eviction of the same page.
+That coincidence alone would do for a caller that is killed before its event has been read, since nobody waits for that one.
 
 The mapping keeps the file alive, so the pager now has to find out for itself that no process maps it. If it were wrong,
 it would lose nothing: the slots are still freed only when the kernel says that the file has gone.

@@ -22,4 +22,4 @@ in the same way, until its memory has been registered once. After 10 s of waitin
 sharer may be waiting for a throttled process. On cgroup v2 the kernel can then kill at the limit; that was not tested.
 
 **Tests.** All four of `test_shared_obstacles.py`, and `test_shared_pages_leave_while_a_core_waits_for_its_own`, failed on the old
-code and pass. The review's five cases held.
+code and pass. The review's five cases held in 4 runs of 4 each, two at a time on four cores.

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 48
 UNSEEN_RACE = pytest.mark.xfail(
@@ -22,3 +22,10 @@ def test_under_attach(run_attached, hazard):
 def test_the_check_does_not_wait_for_a_debugger(run_attached):
     scene = (PROGRAMS / "scenes", "debugger_comes_during_evictions", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, scene) == 0
+
+
+def test_the_check_takes_no_page_that_mlockall_has_made_for_the_programs(contain):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", "all_is_locked_as_the_first_pages_leave",
+                        LIMIT_MIB, options=("--trust-io-uring",), wrapper=preloading("slow_scanning"))
+    outcome = container.finish()
+    assert outcome.status == 0 and "lost" not in outcome.log

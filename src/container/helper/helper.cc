@@ -223,6 +223,13 @@ bool Helper::staging_is_locked(size_t lane) {
   return !advised && advised.error().code == EINVAL;
 }
 
+Status Helper::protect_and_advise(Range lane, int protection, int advice, Patience patience) {
+  List list(*this);
+  list.add({SYS_mprotect, {lane.start, lane.bytes(), static_cast<uint64_t>(protection)}});
+  list.add({SYS_madvise, {lane.start, lane.bytes(), static_cast<uint64_t>(advice)}});
+  return run(list, {}, patience);
+}
+
 Status Helper::protect(Range range, int protection) {
   TRY(run_one({SYS_mprotect, {range.start, range.bytes(), static_cast<uint64_t>(protection)}}));
   return {};

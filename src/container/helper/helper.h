@@ -78,6 +78,8 @@ class Helper {
   Status begin_staging(size_t lane);
   Status end_staging(size_t lane);
   bool staging_is_locked(size_t lane);
+  // Gives a lane this protection, and then this advice.
+  Status protect_and_advise(Range lane, int protection, int advice, Patience patience);
 
   Status protect(Range range, int protection);
   // Whether the range, which has this protection, could get it back after being made writable.

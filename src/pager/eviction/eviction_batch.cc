@@ -189,7 +189,7 @@ void EvictionBatch::check_references(const std::function<void()>& settle_layout)
   // A debugger that waits for memory must not be waited for on the mere chance of a vmsplice().
   const bool by_chance = !path_.splices.hears_every_process() &&
                          !may_be_held_by_plain_references(space_.process().pid());
-  reference_check_.emplace(injected_, base_, staging_, moved_, buffer_,
+  reference_check_.emplace(space_.process(), injected_, base_, staging_, moved_, buffer_,
                            by_chance ? Helper::Patience::kBrief : Helper::Patience::kEndless);
   reference_check_->run(settle_layout);
 }

@@ -58,12 +58,19 @@ void ReferenceCheck::take_unclaimed() {
     taken_ |= staged_ - left;
     staged_ &= left;
   };
-  bool answered = give_up_and_copy() && advise(std::array{staging_}, MADV_PAGEOUT);
+  Helper& helper = *injected_.helper;
+  // Out of reach, or mlockall() would fill the place of a dropped page, which then seemed claimed.
+  bool answered = give_up_and_copy() &&
+                  in_time(helper.protect_and_advise(staging_, PROT_NONE, MADV_PAGEOUT, patience_));
   take_dropped();
+  if (answered && !staged_.empty()) {
+    answered = in_time(
+        helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL, patience_));
+  }
   // The rest must count as written again, or reclaim could still drop them.
   if (const auto pinned = answered ? pin() : std::nullopt) {
     take_dropped();
-    answered = advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE);
+    answered = in_time(helper.advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE, patience_));
   }
   if (!answered) {
     taken_ |= std::exchange(staged_, {});
@@ -71,15 +78,15 @@ void ReferenceCheck::take_unclaimed() {
 }
 
 // This and give_up_and_copy() are false if the helper is held up, and is not waited for.
-bool ReferenceCheck::advise(std::span<const Range> ranges, int advice) const {
-  const Status done = injected_.helper->advise(ranges, advice, patience_);
+bool ReferenceCheck::in_time(const Status& done) const {
   return done || done.error().code != ETIMEDOUT || patience_ == Helper::Patience::kEndless;
 }
 
 bool ReferenceCheck::give_up_and_copy() {
   const auto pinned = pin();
   const PageSet before = look();
-  const bool answered = !pinned || advise(std::array{staging_}, MADV_FREE);
+  const bool answered =
+      !pinned || in_time(injected_.helper->advise(std::array{staging_}, MADV_FREE, patience_));
   copy(staged_);
   vanished_ |= before - look();  // None, unless a kernel should pin less than it reads.
   staged_ -= vanished_;
@@ -108,6 +115,12 @@ void ReferenceCheck::move_back() {
   });
   (void)injected_.helper->move(moves);
   staged_ &= look();
+  // mlockall() may since have filled the place that a page has left.
+  PageSet back;
+  injected_.view.scan(region_range(base_), [&](Range run, Residence residence) {
+    back |= residence == Residence::kZeroPage ? PageSet() : PageSet::within(base_, run);
+  });
+  staged_ -= process_.layout_is_changing() ? PageSet() : back;
 }
 
 // This and look() fail for a while if the kernel is short of memory, so they keep trying.

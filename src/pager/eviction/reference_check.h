@@ -21,9 +21,10 @@ class ReferenceCheck {
   // copied to its own place in `buffer`, which is as large as a region. With kBrief, a helper that
   // is held up has the rest taken unchecked, which is only for pages that the kernel does not write
   // to.
-  ReferenceCheck(const InjectedContext& injected, uintptr_t base, Range staging,
-                 const PageSet& staged, std::byte* buffer, Helper::Patience patience)
-      : injected_(injected),
+  ReferenceCheck(const ProcessHandle& process, const InjectedContext& injected, uintptr_t base,
+                 Range staging, const PageSet& staged, std::byte* buffer, Helper::Patience patience)
+      : process_(process),
+        injected_(injected),
         base_(base),
         staging_(staging),
         buffer_(buffer),
@@ -47,13 +48,14 @@ class ReferenceCheck {
   bool undecided() const;
   void take_unclaimed();
   bool give_up_and_copy();
-  bool advise(std::span<const Range> ranges, int advice) const;
+  bool in_time(const Status& done) const;
   void copy(PageSet pages);
   void move_back();
   void wait_and_try_again();
   std::optional<RemotePin> pin() const;
   PageSet look() const;
 
+  const ProcessHandle& process_;
   const InjectedContext& injected_;
   const uintptr_t base_;
   const Range staging_;

@@ -1,5 +1,6 @@
 // mlockall() reaches every mapping of a process, the pager's own among them.
 
+#include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
 #include <sys/prctl.h>
@@ -45,6 +46,37 @@ HAZARD(all_is_locked_during_evictions) {
   go.post();
   join_child(rival);
   expect_were_out(were_out, 1);
+}
+
+HAZARD(all_is_locked_as_the_first_pages_leave) {
+  const Pipe go;
+  const pid_t rival = in_child([&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    Pages pages = Pages::map(limit_pages());
+    for (pollfd done{go.reading_end(), POLLIN}; poll(&done, 1, 0) == 0;) {
+      pages.write_all();
+    }
+  });
+  Pages pages = Pages::map(limit_pages() / 16);
+  pages.write_all();
+  const int sizes = SYS(open("/proc/self/statm", O_RDONLY));
+  const auto resident = [&] {
+    std::array<char, 128> text{};
+    SYS(pread(sizes, text.data(), text.size() - 1, 0));
+    return std::strtol(std::strchr(text.data(), ' '), nullptr, 10);
+  };
+  for (const auto until = Clock::now() + std::chrono::seconds(6); Clock::now() < until;) {
+    // Pages in a staging area still count, so this is just after the kernel has dropped some.
+    for (long most = 0, now = 0; now > most - 16 && Clock::now() < until; usleep(100)) {
+      now = resident();
+      most = std::max(most, now);
+    }
+    SYS(mlockall(MCL_CURRENT));
+    SYS(munlockall());
+    pages.check_all();
+  }
+  go.post();
+  join_child(rival);
 }
 
 HAZARD(pages_that_are_locked_on_fault_stay) {
