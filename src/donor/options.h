@@ -14,9 +14,12 @@ struct DonorOptions {
   Address listen;
   ClusterSecrets secrets;
   uint64_t slab_size = kDefaultSlabSize;
-  uint64_t offer = 0;                 // The most to lend.
-  uint64_t volume_limit = INT64_MAX;  // The most that one volume may hold, parked or not.
-  size_t max_strangers = 4096;        // Connections that have not yet proved the secret.
+  uint64_t offer = 0;  // The most to lend.
+  // The most that one volume may hold, parked or not. This and `host_limit` keep room for others;
+  // the gain was not measured. Both are off because the fair share does that without leaving memory
+  // idle. Set them where borrowers are not trusted. See journal/security.md.
+  uint64_t volume_limit = INT64_MAX;
+  size_t max_strangers = 4096;  // Connections that have not yet proved the secret.
 
   // For all the borrowers at one IP address together: the most that they may hold, parked or not;
   // how much they may have parked and still be lent more; and the most connections.
@@ -26,26 +29,32 @@ struct DonorOptions {
 
   // A volume that is silent for this long has its slabs parked.
   Duration lease = 15s;
-  // After this much longer they are deleted, even if the disk has room. Unset, because the volume
+  // After this much longer they are deleted, even if the disk has room; the gain was not measured.
+  // Unset, because the volume
   // may only be paused. Set it where hosts often vanish for good, and their slabs hold up drains.
   // See journal/bug-22-long-pause.md.
   std::optional<Duration> park_grace;
   // By when a reclaim must have handed back or parked everything.
   Duration reclaim_deadline = 1600ms;
-  // How much later it may be, rather than drop pages, if the disk works but has turned slow. Any
-  // at all breaks the promise of 2 s.
+  // How much later it may be, rather than drop pages, if the disk works but has turned slow. How
+  // many pages that saves was not measured. Off, because it breaks the promise of 2 s: reclaims
+  // took 3 to 9 s. Set it only with `write_behind`, where a page matters more than the host's own
+  // memory. See journal/write-behind.md.
   Duration reclaim_overtime = 0s;
 
   // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim drops the
   // last copies that their volumes cannot move in time.
   bool has_disk = true;
-  // Acknowledges writes before the disk has them, so that page-outs do not wait for it. Off,
+  // Acknowledges writes before the disk has them, so that page-outs do not wait for it: on a
+  // saturated disk a lone write took 0.1 ms, against 1.8 to 7. Off,
   // because a reclaim then drops pages if the disk or the processors are suddenly busy. Turn it on
   // only for jobs that can be run again. See journal/bug-21-acknowledged-before-saved.md.
   bool write_behind = false;
   // Any at all means writing behind. This much may exist only in memory however slow the disk is.
   // If that is more than the disk writes in the deadline, a reclaim that has to park it all drops
-  // the rest.
+  // the rest, which is why it is off. With 16 GiB, eight threads rewrote 1.4 GiB/s, against 0.6 to
+  // 0.7 without. Set it only for benchmarks on one shared disk. See journal/write-behind.md and
+  // journal/data-path.md.
   uint64_t unsaved_floor = 0;
   // Bytes a second that the disk is trusted with while there is no measurement. An agent leaves it
   // at zero; only a simulation knows its disks beforehand.

@@ -40,8 +40,8 @@ struct VolumeOptions {
   Duration repair_after = 3s;
   // How long a page-in waits for copies that are unreachable but not known to be gone. Without end
   // by default: a limit spares a program from hanging on donors that will never return, but kills
-  // it if they were only late. Set one where a failure is better than a wait
-  // (journal/bug-10-safe-pages-given-up.md).
+  // it if they were only late. There is no gain to measure. Set one where a failure is better than
+  // a wait (journal/bug-10-safe-pages-given-up.md).
   Duration read_deadline = Duration::max();
   // The same for a donor that refuses connections. Its agent is probably down, but may come back
   // with its slabs, and a firewall looks the same.

@@ -104,7 +104,8 @@ bool can_suspend_filters() {
 // anyone who knows the password can make one too, but can neither enable it nor register with it.
 void add_rules_for_the_helper(std::vector<sock_filter>& code) {
   // Lets the password make and use a userfaultfd. It is off, since a container could then
-  // spoil its own memory. It is for tests that set their scene with one. See
+  // spoil its own memory. It gains nothing that could be measured: turn it on only for tests
+  // that set their scene with one. See
   // journal/bug-36-imitating-the-pager.md.
   const bool wide_open = ::secure_getenv("SPILLWAY_DEBUG_OPEN_USERFAULTFD") != nullptr;
   add_rule(code, kNative, SYS_ioctl, {{1, kMoveIoctl}, kIsPassword}, SECCOMP_RET_ALLOW);
