@@ -10,6 +10,8 @@ mount -t cgroup2 cgroup2 /sys/fs/cgroup
 mount -t devtmpfs devtmpfs /dev
 mkdir /dev/shm
 mount -t tmpfs tmpfs /dev/shm
+mkdir /dev/pts
+mount -t devpts devpts /dev/pts
 ip link set lo up
 echo +memory >/sys/fs/cgroup/cgroup.subtree_control # As systemd does.
 
