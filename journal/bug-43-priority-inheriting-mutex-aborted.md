@@ -19,3 +19,5 @@ never paged.
 
 **Tests.** The two hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs.
 `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail.
+
+Of the review's cases, the waiter's held twice, with donors that write behind; the one with bare calls still fails.

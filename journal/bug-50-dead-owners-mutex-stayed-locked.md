@@ -22,3 +22,5 @@ its sleeping threads. Both are unmeasured. A runtime such as Go's is stopped onc
 
 **Tests.** The hazards `exit_word_of_a_bare_thread_is_cleared` and `*robust_mutexes_are_marked_though_their_owners_die_during_evictions`.
 They fail on b583d3d, the one for shared memory in 1 of 4 runs. `thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.
+
+The review's three cases held twice, with donors that write behind.

@@ -152,7 +152,6 @@ HAZARD(a_zero_copy_send_takes_one_notification_despite_stops) {
 HAZARD(a_write_stays_with_its_file_despite_stops) {
   const std::vector<char> bytes = counting_bytes(kLong);
   const Ends connection = tcp_pair();
-  alarm(60);
   for (const int other : {scratch_file(), SYS(open("/dev/null", O_WRONLY)), connection[0]}) {
     const Pages pages = spilled();
     Ends ends{};

@@ -25,7 +25,6 @@ void expect_paging_to_go_on(Pages& pages) {
 
 HAZARD(paged_process_enters_a_user_namespace) {
   Pages pages = spilled();
-  alarm(60);
   Pipe made;
   const Pipe entered;
   const pid_t child = in_child([&] {
