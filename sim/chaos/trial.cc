@@ -98,7 +98,6 @@ class Trial {
     Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_);
     spdlog::info("{} starts on host{} with protection {}", container.name(), host.index,
                  options.protection.to_string());
-    referee_.note_launched();
   }
 
   Candidates hosts_without_racks() {
@@ -122,6 +121,7 @@ class Trial {
       if (Host& host = cluster_.random_host(); host.donor && running().size() <= kMostContainers &&
                                                random_.chance(is_loss ? 0.4 : 0.05)) {
         launch(host);
+        referee_.note_launched();
       }
       referee_.check();
       work_for(random_.between(0s, one_of<Duration>(random_, {50us, 1ms, 200ms, 200ms, 4s})));

@@ -10,7 +10,7 @@ import pytest
 
 from harness import MIB, PAGE, process, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading, without_cgroups
 
 
 def watchdogs(container, puppet):
@@ -88,9 +88,10 @@ def test_killing_both_while_a_child_has_no_helper(contain, first):
     kill_with_its_watchdog(container, puppet)
 
 
-def test_killing_the_pager_while_children_are_being_born(contain):
+@pytest.mark.parametrize("wrapper", [(), without_cgroups("unified")], ids=["any", "version_1"])
+def test_killing_the_pager_while_children_are_being_born(contain, wrapper):
     command = (PROGRAMS / "hazards", "threads_make_bare_forks_at_once", 32)
-    container = contain(32 * MIB, *command, wrapper=preloading("slow_naming"))
+    container = contain(32 * MIB, *command, wrapper=(*wrapper, *preloading("slow_naming")))
     cgroup = Cgroup.of(wait_until(container.members, "the command runs")[0])
     wait_until(lambda: len(container.members()) > 1, "a child is born", interval=0.001)
     container.pager.kill()

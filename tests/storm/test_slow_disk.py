@@ -82,8 +82,10 @@ def test_a_reclaim_keeps_a_paused_borrowers_last_copies_on_any_disk(disk_rate):
 
 @needs_root
 @pytest.mark.alone
-def test_disks_that_were_slow_from_the_start_lose_nothing():
-    with Cluster(hosts=3, lend="1G") as cluster, contextlib.ExitStack() as throttles:
+@pytest.mark.parametrize("write_behind", [False, True], ids=["through", "behind"])
+def test_disks_that_were_slow_from_the_start_lose_nothing(write_behind):
+    cluster = Cluster(hosts=3, lend="1G", write_behind=write_behind)
+    with cluster, contextlib.ExitStack() as throttles:
         borrower, *donors = cluster.hosts
         for donor in donors:
             donor.configure(disk_board=None)

@@ -37,7 +37,14 @@ class LastCopy : public testing::Test {
   CheckedVolume volume_{cluster_};
 };
 
-TEST_F(LastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
+// Only a donor that writes behind has anything to save when it reclaims.
+class AnyLastCopy : public LastCopy, public testing::WithParamInterface<bool> {
+ protected:
+  AnyLastCopy() : LastCopy({.write_behind = GetParam()}) {}
+};
+INSTANTIATE_TEST_SUITE_P(WriteBehind, AnyLastCopy, testing::Bool());
+
+TEST_P(AnyLastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
   cluster_.machine(0).set_isolated(true);
   cluster_.crash(0);
   EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
@@ -97,7 +104,7 @@ TEST_F(LastCopy, IsNotGivenUpBesideDamageThatNobodyHasRead) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
+TEST_P(AnyLastCopy, IsNotEnoughForAnAcknowledgement) {
   volume_.discard(kAll);
   cluster_.machine(1).pause();
   ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 8)));
@@ -110,7 +117,7 @@ TEST_F(LastCopy, IsNotEnoughForAnAcknowledgement) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
+TEST_P(AnyLastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
   ASSERT_TRUE(volume_.read_all());
   const size_t primary = cluster_.donor(0).stats().read_bytes > 0 ? 0 : 1;
   for (auto& slab : cluster_.machine(primary).memory().slabs()) {
@@ -122,7 +129,7 @@ TEST_F(LastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, IsHandedOnByADonorWithoutADisk) {
+TEST_P(AnyLastCopy, IsHandedOnByADonorWithoutADisk) {
   cluster_.machine(1).disk().limit = 0;
   cluster_.crash(0);
   EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
@@ -138,7 +145,7 @@ TEST_F(LastCopy, IsKeptByADiskThatHasStoppedTakingWrites) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
+TEST_P(AnyLastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
   const Duration disk_time = DonorOptions().reclaim_deadline - 50ms;
   cluster_.machine(1).disk().rate = volume_.stored_bytes() * 1000 / (disk_time / 1ms);
   cluster_.crash(0);
@@ -148,7 +155,7 @@ TEST_F(LastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LastCopy, ThatIsMostlyBlankIsParkedFirst) {
+TEST_P(AnyLastCopy, ThatIsMostlyBlankIsParkedFirst) {
   cluster_.donor(2).set_offer(0);
   cluster_.donor(3).set_offer(0);
   cluster_.world().run_for(3s);  // The reserve goes back.
@@ -166,7 +173,7 @@ TEST_F(LastCopy, ThatIsMostlyBlankIsParkedFirst) {
   EXPECT_EQ(report->dropped_bytes, 0);
 }
 
-TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
+TEST_P(AnyLastCopy, IsSparedWhileOtherSlabsWillDo) {
   cluster_.donor(0).set_offer(0);
   cluster_.donor(3).set_offer(0);
   VolumeOptions options = cluster_.volume_options();
@@ -183,7 +190,7 @@ TEST_F(LastCopy, IsSparedWhileOtherSlabsWillDo) {
   }
 }
 
-TEST_F(LastCopy, OutlivesItsLeaseWhenItCannotBeParked) {
+TEST_P(AnyLastCopy, OutlivesItsLeaseWhenItCannotBeParked) {
   cluster_.machine(0).disk().limit = 0;
   cluster_.machine(1).disk().limit = 0;
   volume_.machine().pause();

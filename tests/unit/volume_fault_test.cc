@@ -181,12 +181,24 @@ TEST_P(Faults, ADeadBorrowersSlabsAreParkedUntilItsDeathIsReported) {
   EXPECT_EQ(cluster_.parked_bytes(), 0);
 }
 
+TEST(ParkGrace, EndsADeadBorrowersSlabsThoughNobodyReportsItsDeath) {
+  TestCluster cluster({.donor = {.park_grace = 1h}});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(kAll));
+  volume.crash();
+  cluster.world().run_for(30s);
+  EXPECT_EQ(cluster.lent_bytes(), 0);
+  EXPECT_GT(cluster.parked_bytes(), 0);
+  cluster.world().run_for(1h);
+  EXPECT_EQ(cluster.parked_bytes(), 0);
+}
+
 TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
   const size_t victim = busiest();
   cluster_.machine(victim).disk().set_hung(true);
   std::optional<ReclaimReport> report;
   cluster_.reclaim_all(victim, report);
-  work_for(1s);  // Well before the deadline, at which it would be dropped.
+  work_for(20ms);
   ASSERT_TRUE(report);
   EXPECT_EQ(report->dropped_bytes, 0);
   EXPECT_EQ(cluster_.machine(victim).memory().used(), 0);
