@@ -13,6 +13,7 @@ OPEN = {
         "bug 78: a new mapping does not merge with a registered one",
     "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
+    "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
 }
 

@@ -172,10 +172,12 @@ def test_a_job_that_is_suspended_in_the_middle_of_a_fork_resumes(spilling):
     wait_until(lambda: children.update(puppet.cgroup.pids()) or len(children) > 4, "it forks on", 10)
 
 
-def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_with_its_watchdog(contain, cleanup):
+def test_a_later_run_removes_the_cgroup_of_one_that_was_killed_with_its_watchdog(cluster, contain, cleanup):
     killed = contain(64 * MIB, PUPPET)
     puppet = Puppet(killed.pager)
     cleanup.callback(puppet.cgroup.remove)
+    (record,) = cluster[0].directory.glob("*.pagers/*")
+    record.unlink()  # Or else the agent might be first.
     (watchdog,) = set(process.children(killed.pager.pid)) - {puppet.pid}
     os.kill(watchdog, signal.SIGKILL)
     wait_until(lambda: not process.state(watchdog), "the watchdog has died")

@@ -154,7 +154,7 @@ HAZARD(change_pages_as_they_leave) {
 // The pager cannot hold it, and so may not see the layout at rest until the last move.
 HAZARD(many_moves_under_a_debugger) {
   constexpr size_t kPages = 8 * kPagesPerMiB;
-  constexpr int kRounds = 300;
+  constexpr int kRounds = 1000;
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   char* const away = Pages::map(kPages).at(0);
   SYS(madvise(pages.at(1), kPage, MADV_FREE));  // Leaves a marker that no order accounts for.

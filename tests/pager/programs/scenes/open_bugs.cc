@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
+#include <signal.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -102,6 +103,39 @@ HAZARD(recvmsg_with_room_for_descriptors_waits_for_all) {
   iovec part{bytes.data(), bytes.size()};
   msghdr message{nullptr, 0, &part, 1, control.data(), control.size()};
   EXPECT(SYS(recvmsg(ends[1], &message, MSG_WAITALL)) == 2, "it was short");
+}
+
+// The first thread stays traced until its write is whole, and so the signals are not dropped.
+HAZARD(ignored_signals_come_while_the_first_thread_writes) {
+  const Pages pages = spilled();
+  const Pipe pipe;
+  const std::vector<char> bytes(96 << 10);
+  const std::jthread receiver([&] {
+    pollfd begun{pipe.reading_end(), POLLIN};
+    SYS(poll(&begun, 1, -1));
+    void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+    SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+    std::array<int, 2> ends{};
+    SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+    SYS(write(ends[0], "a", 1));
+    const std::jthread sender([&] {
+      sigset_t all{};
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      for (int signals = 0; signals < 2000; ++signals) {
+        SYS(kill(getpid(), SIGWINCH));
+        usleep(50);
+      }
+      SYS(write(ends[0], "b", 1));
+    });
+    std::array<char, kPage> some{};
+    EXPECT(SYS(recv(ends[1], some.data(), 2, MSG_WAITALL)) == 2, "it was short");
+    for (size_t left = bytes.size(); left > 0;) {
+      left -= SYS(read(pipe.reading_end(), some.data(), some.size()));
+    }
+  });
+  EXPECT(SYS(write(pipe.writing_end(), bytes.data(), bytes.size())) == std::ssize(bytes),
+         "the write was short");
 }
 
 HAZARD(proc_mem_reads_a_cold_page) {
