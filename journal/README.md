@@ -91,4 +91,5 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |
 | [promise-checks](promise-checks.md) | Every run of `make promises`, and what it found broken. |
+| [test-changes](test-changes.md) | Whether each test that changed beside a fix is as strict as before. |
 | [separate-machines](separate-machines.md) | The same on 24 virtual machines, and scaling to 128. |

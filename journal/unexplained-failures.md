@@ -1,7 +1,28 @@
 # Failures that were seen once or twice
 
-Each could have been a bug that loses data, so each was hunted on crowded cores. One is still unexplained:
-[the silent container](#a-container-that-fell-silent).
+Each could have been a bug that loses data, so each was hunted on crowded cores. This table holds all of them against the numbered
+bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6 or a little later, on four crowded cores of Linux 7.3 with cgroup v1.
+
+| | failure | does a bug explain it? | tried again |
+|---|---|---|---|
+| 1 | A `SIGSEGV` that the kernel forced, after short pauses | Probably [49](bug-49-paused-pager-fails-calls.md): a signal frame with no memory for it. Not proved. | The soak with `--only signal` and `--only flood`, seed 1701: no `SIGSEGV` in 240 and 47 runs, with 1,418 pauses of the pager. |
+| 2 | [A container that fell silent](#a-container-that-fell-silent) | **No.** | `test_pagers_outlive_the_agent` passed 25 times. |
+| 3 | Twice, a healthy container was killed as full of what cannot be paged | **Not known.** Bugs 40 and 41 give that message, but nothing shows that either's trigger was there. | None in the 575 runs of the soak in this table. None of them cut a host off, or reclaimed. |
+| 4 | Three short counts with no signal | **No.** Bugs 75 to 77 and 92 were in that code, which has been rewritten, but none gives this. | The soak with `--only blocking_writes_are_whole`, seed 1703: none in 189 runs. Four hazards of whole transfers passed 15 times each. That is too few calls to rule it out. |
+| 5 | [A socket's stream out of step](#a-sockets-stream-out-of-step) | Very likely [59](bug-59-valid-calls-failed.md), in a part that is **still open**. | A short `recv` in 1 of those 240 runs, and in 2 of 99 with `--only ignored_signals`, seed 1702. The scene `ignored_signals_come_while_the_first_thread_writes` now shows it with no pause: 3 runs of 3, and 0 of 5 without a pager. |
+| 6 | [A wrong answer from the baseline](#a-wrong-answer-from-the-baseline) | No, but almost surely the one that 933f90f mended. | Not tried. |
+| 7 | [Guests that panic with `int3`](#a-guest-that-trapped-on-a-breakpoint-which-was-no-longer-there) | No. Probably qemu. | Not tried. |
+| 8 | [A core limit that was not put back](#a-core-limit-that-was-not-put-back) | No. Probably the race that is mended below. | Its test passed 25 times, but not under qemu. |
+| 9 | `SIGBUS` in `test_an_unchanged_page_is_sent_again...`, and two failures whose output was lost | No. The first is probably what 91187ac mended. The other two are **not known**. | It passed 25 times. |
+| 10 | 16 pages left after the limit had risen | No. Probably what 421f26b mended. It harms no page. | Its test passed 25 times. |
+| 11 | `attach` did not let go while a page-out took seconds | No, but it is understood: it waits 20 s for page-outs. | With all donors paused for 5 s and for 25 s, once each, it let go. With no local disk, it did after 5 s. After 25 s it had logged why it could not, and carried on: signal it again. |
+| 12 | A program that wrote through a ring was ended after 60 s | Perhaps 49, in its open part about buffered io_uring. There is no record. | Not tried. |
+| 13 | A donor lent a quarter of what it should, and parked | **Not known.** A stalled disk would do it, and so might the reclaims that [88](bug-88-herd-overcommits-donors.md) causes. | Not tried: it takes 40 GB. |
+| 14 | One fault took 0.96 s | **No.** | Not tried: crowded cores would hide it. |
+| 15 | A machine vanished | **Not known.** Bugs 88 and 32 can each use up a host's memory, but its neighbours had plenty. | Not tried: it takes separate machines. |
+| 16 | [A stopped load process died](#a-load-process-that-died-in-a-two-minute-pause) | No. Very likely the harness's `SIGHUP`. | Its test passed 25 times. |
+| 17 | ThreadSanitizer failed 17 tests of shared memory | No. Surely GCC's atomic shared pointers, which its reports named and which are gone. | Not by hand. CI now runs seven hazards under it, one of them on shared memory. |
+| 18 | A pager stalled for good, in 1 of 18 runs on Linux 6.12 with swap, KSM, small huge pages and forced compaction | **Not known.** `ksmd` and `khugepaged` were blocked too, which points to a lock in the kernel. The hangs of bugs 37, 95 and 96 would not obviously block them. | An independent tester's random calls held in such a guest, on the mended code. |
 
 ## A wrong answer from the baseline
 
@@ -176,7 +197,7 @@ searches a list of every address at which it has met one. That copy is now hidde
 
 ## The random model lost pages
 
-**Open.** `test_random_steps_match_the_model[model-8]` ended with `SIGBUS` on b33699f, with seed 856360051. Running `model SEED 144 8 625` under 48 MiB in 8 and then 20 loops at once, on 32
+This was [bug 1](bug-01-calloc-returns-old-bytes.md). `test_random_steps_match_the_model[model-8]` ended with `SIGBUS` on b33699f, with seed 856360051. Running `model SEED 144 8 625` under 48 MiB in 8 and then 20 loops at once, on 32
 cores that had other work, gave it twice more in five minutes: with that seed, and with 931383340. No byte was wrong.
 
 The log did not say why a page was lost, so four places that give pages up now warn. The third failure came with `cannot tell whether 0x2000052fe000-0x200005300000 was unmapped`, from

@@ -1,0 +1,61 @@
+# The tests that changed beside the fixes
+
+Someone who wrote none of it read every change since b583d3d to a test, the harness, the simulator and the checker of
+promises, and judged from the diffs whether each is as strict as before.
+
+## Looser, and put back
+
+Each passes as it now stands.
+
+| change | now |
+|---|---|
+| `AReclaimOfASpareCopyNeedsNoDisk` had 1 s instead of 20 ms. | 20 ms, on a disk that hangs. It no longer asks that nothing is parked, which was bug 12. |
+| The planted bug `reclaim_waits` had become one that is easier to catch. | The old one, which 13 of 1,000 seeds catch. |
+| Tests of slow disks were left as they were, but a donor that writes through has nothing to save. | Eight tests of last copies, and `test_disks_that_were_slow_from_the_start_lose_nothing`, also run with `write_behind`. |
+| No unit test saw `park_grace` delete a dead borrower's slabs any more. | `ParkGrace.*` does. |
+| The referee excused a container that began at a calm moment, for lies that were told before. | It excuses only one that begins amid faults. Seeds 0 to 1,499 pass. |
+| The test that kills a pager as children are born had lost its case without cgroup v2. | It has it again. It still cannot aim at the frozen child, since there is none. |
+| The agent could do the work that `test_a_later_run_removes_the_cgroup_...` asks of `run`. | The test takes away the agent's record. |
+| `many_moves_under_a_debugger`, itself new, went from 1,000 rounds to 300. | 1,000. Nine runs took under 6 s each, six of them on crowded cores. |
+| The checker gave each scenario 600 s beyond its duration, not 400, and that was not recorded. | 400 for the scenarios that it had then. |
+
+## Different, and not put back
+
+| change | verdict |
+|---|---|
+| Only a quarter of the simulator's seeds write behind, and 60% of disks outlast their donor. There are more kinds of fault, so every seed draws anew. | Each old fault is rarer in a seed, and there are no more seeds. But the defaults have changed, and the referee [excuses much less](stricter-referee.md). |
+| The planted bug `last_copy_dropped` was rewritten. | Easier, since any early release is now a bug. `spare_copy_released` is the subtler one, and is new. |
+| A dead borrower's slabs go on a release message, not after an hour. | A weaker promise: see below. |
+| The harness sets `SPILLWAY_DEBUG_OPEN_USERFAULTFD` for every test. | No looser than b583d3d, which always had that door. But few tests meet the filter that ships; `make promises` does. Once without it, 273 tests of hazards, of `attach` and of hostile containers passed, and the 16 that failed were each refused their own userfaultfd. |
+
+## As strict, or stricter
+
+| change | why |
+|---|---|
+| `Host.restart()` and `TestCluster::crash()` wipe the slabs. So do `beyond` and `figures` in the checker. | A restart always lost them. The audit and the soak therefore never meet a donor that has kept its slabs. |
+| Tests set `write_behind`, or a grace of 5 s. | Those were the defaults. `unsaved_floor` was set before too. |
+| A read's deadline is set to 1 min, and a firewall rejects for 1 min, not 3 s. | Timed to the second as before, and the defaults must now lose nothing. |
+| `SavesEvenASmallLoanAtOnce`, `IsKeptByADiskThatHasStoppedTakingWrites`, `IsSparedWhileOtherSlabsWillDo`, `outcome_test` | What they replace demanded bugs 21, 21, 12 and 25. |
+| `expect_pass`, the soak, nine hazards, the impostor of `test_hostile_donor` | They accept no lost page, `SIGBUS` or admission. |
+| `test_limit` stops the watchdog too. | The program would not otherwise reach the limit. |
+| `test_signals_pass_through` sleeps instead of pausing. | The race was Python's own, and the handler must still run. |
+| The termination log has mode 666. | As the kubelet's has, and mode 644 is a new case. |
+| The checker's [other changes](promise-checks.md#checks-that-were-wrong), and `unknown_racks` | Compared function by function. The last still kills the rack and reads all back. |
+| `wire.py`, the format's fingerprint, the fuzzers and their planted bugs, `page_map_test`, the simulator's stand-in for X25519 | They follow the code. |
+
+## The documents
+
+Every row of [the promises](../docs/promises.md) has its first wording. These sentences elsewhere promise less than they did,
+each as the price of a fix:
+
+| was | is | bug |
+|---|---|---|
+| A page whose holders are dead fails after 5 s, or 10 min. | Its reader waits until they return or the job is ended. | 10 |
+| A silent volume's slabs are deleted after an hour, and a hostile host holds at most `host_park_limit` and one offer. | They stay until their room is needed. | 22 |
+| A volume keeps to `borrow_limit`. | A repair or a drain may pass it. | 69 |
+| Unsaved last copies are handed on from memory while a disk hangs. | All are saved, so a reclaim parks them at once. If the disk has only just hung, their readers wait for it. | 21 |
+| The helper sheds its privileges. | It may keep capabilities, behind its filter. | 18 |
+| Before Linux 6.13, a container under `run` may have a seccomp listener, and `vmsplice` does not wait for the pager. | It may not, and the call can fail with `EINTR`. | 27 |
+| Shared memory is paged without fanotify, leases or `CAP_LEASE`. | It needs them. | 29 |
+
+The other new exceptions in [the limits](../docs/limits.md) describe open bugs that had not been known.
