@@ -1,5 +1,7 @@
 # Asking a thread what it is doing, before reading its event
 
+*[Markers in the page table](bug-01-calloc-returns-old-bytes.md) have since replaced all of this.*
+
 Reading an event lets its thread go on, so whatever we look at afterwards may be the work of its next call.
 Two families of wrong pages came from that:
 

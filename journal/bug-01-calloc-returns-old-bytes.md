@@ -60,3 +60,11 @@ any. None of this was timed.
 - `Outcome.*` plays random calls and a fork on a model of the kernel, and demands every page in parent and child. The test that it replaces let a
   child lose pages.
 - `expect_pass` now fails on any lost page, read or not, and in CI on `NOT TESTED`. No hazard of private memory accepts `SIGBUS`.
+- `test_a_new_mapping_gets_no_old_pages_though_it_is_registered_too_soon` failed 3 times of 3 on b583d3d, with `cannot tell whether`.
+- `test_a_change_may_come_between_an_eviction_and_its_markers` stalls the pager at that moment.
+
+The review's three programs each held four times, three of them on crowded cores. `model SEED 144 8 625` passed 222 runs of 222 with no lost page,
+three to five at a time on three cores, over six successive builds. Seed 856360051 had 31 of them, and 931383340 had 31. On Linux 6.12 with cgroup v2,
+13 hazards of layouts and forks and a shorter model each passed once.
+
+On crowded cores, `others_discard_while_many_threads_fault_with_a_signal_pending` now takes two to three times as long. We did not find out why.

@@ -12,4 +12,4 @@ until each of them sleeps.
 **Cost.** Under a debugger, a move of cold pages waits up to 30 ms of processor time for each thread that never sleeps.
 
 **Tests.** `threads_move_cold_pages_beside_an_unusual_discard`, and `moves_under_a_debugger`, which now demands every page. Both fail on b583d3d.
-`Outcome.FollowsAThreadThatCannotBeHeld`. No test of the project pauses the pager or the container during a move; the review's programs do.
+`Outcome.FollowsAThreadThatCannotBeHeld`. No test of the project pauses the pager or the container during a move; the review's five programs do, and each held four times, three of them on crowded cores.

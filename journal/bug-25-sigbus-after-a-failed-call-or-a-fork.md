@@ -13,3 +13,4 @@ maps are made; before, all but the last were let go unseen.
 
 **Tests.** `fail_to_map_then_merge` and `fork_during_mremap_dontunmap` no longer accept `SIGBUS`. They fail on b583d3d, as do
 `fail_to_unmap_beside_a_seal` and `test_a_bare_fork_needs_no_cgroup_that_can_be_frozen`.
+The review's four programs each held four times, three of them on crowded cores.

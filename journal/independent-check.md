@@ -187,7 +187,7 @@ Reading found no way for sending in place to damage a page. A batch's buffer is 
 page of it is acknowledged by all members of some stripe; a write that is still on its way then goes to
 rows that nothing will refer to; coded stripes are sent by copy; and a reply that changes on its way fails
 its seal. Nor did it find a new way to a wrong byte in the pager. One way to a *lost* page needs neither
-a fault nor an unusual program, and is [documented](../docs/limits.md#when-the-pager-cannot-tell-what-a-call-did):
+a fault nor an unusual program, and is [documented](bug-25-sigbus-after-a-failed-call-or-a-fork.md):
 a fork straight after a burst of `MADV_DONTNEED`, while the pager stalls. A program of only `calloc`,
 `realloc`, `free`, `malloc_trim` and `fork` met it within 25 forks, twice out of twice on one thread, when
 `libslow_reading.so` held the pager up for 3 ms after each discard. Without that it passed 1,968 forks on
@@ -233,7 +233,7 @@ these were **open,** until [later](#after-the-work-on-saturated-disks):
 The soak ran for 8 minutes on 5f529a7, and 2 of its 387 runs failed. One was a short `read` at the limit under a
 paused pager, as documented. The other **read zeros** after a failed `mmap(MAP_FIXED)`: while an event was unread,
 the pager took a watched mapping for a new one, and so believed the unmapping. A new hazard showed that in 1
-of 6 runs, and in none of 36 once fixed. The [narrower case](../docs/limits.md#when-the-pager-cannot-tell-what-a-call-did) remains.
+of 6 runs, and in none of 36 once fixed. The [narrower case](bug-25-sigbus-after-a-failed-call-or-a-fork.md) remains.
 In 5 more minutes on 5b8b0a8, on tmpfs, 4 of 348 runs failed, none by a wrong byte: three filled their limit
 with what was meant to be page cache, and one got `ENOMEM` under a paused pager.
 

@@ -319,6 +319,7 @@ HAZARD(discard_while_another_thread_splits_the_mapping) {
   const Pages ballast = spilled();
   if (getenv("DEBUGGED") != nullptr) {
     get_a_debugger();
+    std::this_thread::sleep_for(3s);  // Until the pager has done with that child.
   }
   Pages pages(ballast.at(kPages), kPages);
   pages.write_all();
