@@ -5,7 +5,7 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 84]
 **Cause.** The lock's file was known by its inode, and fresh tmpfs mounts number theirs alike.
 
 **Fix.** The file holds a random number, which counts too. A record whose process is out of sight must be this host's. A borrower
-that finds a new file takes a lock in it.
+that finds a new file takes a lock in it. The file's device counts as well, so no copy of it can pass for it.
 
 **Cost.** A borrower that is out of sight, and dies before it has found the new file, stays listed until its files are removed.
 

@@ -8,4 +8,4 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 86]
 
 **Cost.** None.
 
-**Tests.** `test_slabs_are_freed_after_a_reboot_once_the_network_is_up`.
+**Tests.** `test_memory_is_freed_after_a_reboot_once_the_network_is_up`.

@@ -13,6 +13,8 @@ the disk, so a host that comes back from a power cut frees its containers' slabs
 was only seconds old may be missed. A record from another boot counts only if it [is this host's](bug-86-clone-frees-a-living-volume.md), since it
 could otherwise be from a copy of a living host's disk.
 
+Since [bug 113](bug-113-new-boot-id-is-no-proof.md), a reboot frees only their memory at once.
+
 A host that never returns looks like a paused one. Its slabs leave the donors' memory after the lease, and their disks
 when the room is needed.
 

@@ -79,21 +79,20 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
   return records;
 }
 
-// A lock counts for more than a boot id, since a container may be shown a new one each time that it
-// starts.
-bool BorrowerRecords::has_ended(const BorrowerRecord& record) const {
-  if (record.enrolment.closed) {
-    return true;
+std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) const {
+  if (record.enrolment.closed || record.process.has_exited()) {
+    return Death::kKnown;
   }
   if (record.process.is_in_sight()) {
-    return record.process.has_exited();
+    return std::nullopt;
   }
   const LifeLock::State lock = record.enrolment.life_lock.state_in(runtime_ / kLifeLockFile);
-  if (lock != LifeLock::State::kUnknown && !record.process.is_from_earlier_boot()) {
-    return lock == LifeLock::State::kReleased;
+  if (!record.process.is_from_earlier_boot()) {
+    return lock == LifeLock::State::kReleased ? std::optional(Death::kKnown) : std::nullopt;
   }
-  return lock != LifeLock::State::kHeld && record.process.is_from_earlier_boot() &&
-         record.own_address == own_address_for(record);
+  const bool seems_so =
+      lock != LifeLock::State::kHeld && record.own_address == own_address_for(record);
+  return seems_so ? std::optional(Death::kPresumed) : std::nullopt;
 }
 
 bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {

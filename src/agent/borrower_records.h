@@ -7,6 +7,7 @@
 
 #include "control/messages.h"
 #include "os/worker.h"
+#include "volume/release_message.h"
 
 namespace spillway {
 
@@ -30,8 +31,9 @@ class BorrowerRecords {
   // This disk may be a copy of a living host's. So a record from another boot counts only if the
   // host's name, hardware and address are the same. The last is not known until the network is up.
   bool is_foreign(const BorrowerRecord& record) const;
-  // True only if it is certain that its volume is no more.
-  bool has_ended(const BorrowerRecord& record) const;
+  // None while its volume seems to live. Only this kernel or the borrower itself can make a death
+  // known: no record can tell a reboot from a copied disk, or from a container's new boot id.
+  std::optional<Death> death_of(const BorrowerRecord& record) const;
 
   // Failures are logged.
   void save(const Key& key, const BorrowerRecord& record);

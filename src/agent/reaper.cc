@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "os/limits.h"
 
 namespace spillway {
@@ -12,6 +14,11 @@ constexpr Duration kRestAfterFailure = 2s;
 // A donor that stays away for longer deletes the slabs when it needs their room.
 constexpr Duration kLongestBacklog = 7 * 24h;
 constexpr size_t kMaxBacklog = 4096;
+// A message that a donor wants again is repeated after a part of its age, within these bounds.
+constexpr int kAgeDivisor = 4;
+constexpr Duration kSoonestRepeat = 250ms;
+constexpr Duration kLatestRepeat = 5min;
+constexpr size_t kMaxRepeats = 16 * kMaxBacklog;
 constexpr size_t kMaxCalls = 128;
 constexpr size_t kCallsWhenShort = 4;  // Of descriptors.
 
@@ -23,24 +30,34 @@ Reaper::Reaper(const Environment& env, BorrowerRecords& records, const ClusterSe
       secrets_(secrets),
       timer_(env.clock.new_timer([this] { send_some(); })) {}
 
-void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead) {
+void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death) {
   if (dead.donors.empty()) {
     return records_.remove(key);
   }
-  spdlog::info("borrower {} has exited; telling its {} donors", dead.name, dead.donors.size());
+  spdlog::info("borrower {} {}; telling its {} donors", dead.name,
+               death == Death::kKnown ? "has exited" : "seems to have died in a reboot",
+               dead.donors.size());
   const auto volume = std::make_shared<DeadVolume>(
-      DeadVolume{key, dead.credential, env_.clock.now() + kLongestBacklog, dead.donors.size()});
+      DeadVolume{key, dead.credential, death, env_.clock.now(), dead.donors.size()});
   for (const Address& donor : dead.donors) {
-    Backlog& backlog = backlogs_[donor];
-    if (backlog.volumes.empty()) {
-      ready_.push_back(donor);
-    }
-    backlog.volumes.push_back(volume);
+    enqueue(donor, volume);
   }
   timer_->set_soon();
 }
 
+void Reaper::enqueue(const Address& donor, std::shared_ptr<DeadVolume> volume) {
+  Backlog& backlog = backlogs_[donor];
+  if (backlog.volumes.empty()) {
+    ready_.push_back(donor);
+  }
+  backlog.volumes.push_back(std::move(volume));
+}
+
 void Reaper::send_some() {
+  while (!to_repeat_.empty() && to_repeat_.begin()->first <= env_.clock.now()) {
+    const auto due = to_repeat_.extract(to_repeat_.begin());
+    enqueue(due.mapped().first, due.mapped().second);
+  }
   for (; !resting_.empty() && resting_.front().first <= env_.clock.now(); resting_.pop_front()) {
     ready_.push_back(resting_.front().second);
   }
@@ -52,9 +69,13 @@ void Reaper::send_some() {
     const Address donor = ready_.front();
     ready_.pop_front();
     Backlog& backlog = backlogs_.at(donor);
-    backlog.message =
-        ReleaseMessage::send(env_, secrets_, backlog.volumes.front()->credential, {donor},
-                             kMessagePatience, [this, donor] { on_message_ended(donor); });
+    const DeadVolume& volume = *backlog.volumes.front();
+    backlog.message = ReleaseMessage::send(
+        env_, secrets_, volume.credential, {donor}, kMessagePatience,
+        [this, donor] { on_message_ended(donor); }, volume.death);
+  }
+  if (!to_repeat_.empty()) {
+    timer_->set_no_later_than(to_repeat_.begin()->first);
   }
   if (!resting_.empty()) {
     timer_->set_no_later_than(resting_.front().first);
@@ -64,12 +85,18 @@ void Reaper::send_some() {
 void Reaper::on_message_ended(Address donor) {
   Backlog& backlog = backlogs_.at(donor);
   const Instant now = env_.clock.now();
-  const bool confirmed = std::exchange(backlog.message, nullptr)->is_confirmed();
-  if (confirmed) {
+  const std::unique_ptr<ReleaseMessage> message = std::move(backlog.message);
+  const bool confirmed = message->is_confirmed();
+  const auto age = [&] { return now - backlog.volumes.front()->noticed_at; };
+  if (message->is_wanted_again() && age() < kLongestBacklog && to_repeat_.size() < kMaxRepeats) {
+    to_repeat_.emplace(now + std::clamp(age() / kAgeDivisor, kSoonestRepeat, kLatestRepeat),
+                       std::pair(donor, backlog.volumes.front()));
+    backlog.volumes.pop_front();
+  } else if (confirmed) {
     drop_first(backlog);
   }
   while (!confirmed && !backlog.volumes.empty() &&
-         (backlog.volumes.size() > kMaxBacklog || now > backlog.volumes.front()->give_up_at)) {
+         (backlog.volumes.size() > kMaxBacklog || age() > kLongestBacklog)) {
     drop_first(backlog);
   }
   if (backlog.volumes.empty()) {

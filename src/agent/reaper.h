@@ -11,20 +11,21 @@ namespace spillway {
 
 // Has the slabs of this host's dead borrowers deleted. It repeats each release message until the
 // donor has confirmed it: one that refuses connections may be behind a firewall, or come back with
-// the slabs on its disk.
+// the slabs on its disk. It does the same, ever more seldom, for a donor that asks it to.
 class Reaper {
  public:
   // `secrets` are read anew for each message.
   Reaper(const Environment& env, BorrowerRecords& records, const ClusterSecrets& secrets);
 
-  // The borrower must be certainly dead. Its record is removed when all its donors have been told.
-  void release(const BorrowerRecords::Key& key, const Enrolment& dead);
+  // Its record is removed when all its donors have been told.
+  void release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death);
 
  private:
   struct DeadVolume {
     BorrowerRecords::Key key;
     VolumeCredential credential;
-    Instant give_up_at;
+    Death death;
+    Instant noticed_at;
     size_t donors_left;
   };
 
@@ -34,6 +35,7 @@ class Reaper {
     std::unique_ptr<ReleaseMessage> message;
   };
 
+  void enqueue(const Address& donor, std::shared_ptr<DeadVolume> volume);
   void send_some();
   void on_message_ended(Address donor);
   void drop_first(Backlog& backlog);
@@ -45,6 +47,7 @@ class Reaper {
   std::map<Address, Backlog> backlogs_;
   std::deque<Address> ready_;
   std::deque<std::pair<Instant, Address>> resting_;
+  std::multimap<Instant, std::pair<Address, std::shared_ptr<DeadVolume>>> to_repeat_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -40,7 +40,7 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
     const auto member = members_.insert(
         members_.end(),
         {.key = key, .record = record, .id = LocalLoans::Id{admitted_++}, .inherited = true});
-    if (record.loan_bytes != 0 && !records.has_ended(record)) {
+    if (record.loan_bytes != 0 && !records.death_of(record)) {
       note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
     }
   }
@@ -198,15 +198,15 @@ void Roster::check_absent() {
     }
     if (records_.is_foreign(member->record)) {
       remove(member);
-    } else if (records_.has_ended(member->record)) {
-      reap(member);
+    } else if (const std::optional<Death> death = records_.death_of(member->record)) {
+      reap(member, *death);
     } else {
       absence_check_->set_no_later_than(clock_.now() + kAbsenceCheckInterval);
     }
   }
 }
 
-void Roster::reap(Members::iterator dead) {
+void Roster::reap(Members::iterator dead, Death death) {
   BorrowerRecord& record = dead->record;
   if (record.enrolled && !std::exchange(record.exited, true)) {
     if (dead->inherited) {
@@ -216,7 +216,7 @@ void Roster::reap(Members::iterator dead) {
     }
     records_.save_until_reboot(dead->key, record);
   }
-  reaper_.release(dead->key, record.enrolment);
+  reaper_.release(dead->key, record.enrolment, death);
   remove(dead);
 }
 

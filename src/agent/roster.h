@@ -67,7 +67,7 @@ class Roster {
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
   void check_absent();
-  void reap(Members::iterator dead);
+  void reap(Members::iterator dead, Death death);
   void remove(Members::iterator member);
   void share_repair();
   void start_survey();

@@ -16,7 +16,7 @@ struct DrainOptions {
 };
 
 uint64_t held_bytes(const HostStatus& status) {
-  return status.donor.lent_bytes + status.donor.parked_bytes;
+  return status.donor.lent_bytes + status.donor.parked_bytes - status.donor.abandoned_bytes;
 }
 
 void explain_stall(const std::vector<TenantStats>& tenants) {
@@ -56,8 +56,13 @@ Result<int> drain(const DrainOptions& options) {
   if (!status.draining) {
     return failure("the drain was called off, by `spillway lend` or a restart of the agent");
   }
-  fmt::print("{} holds nothing, and offers nothing until `spillway lend` or a restart.\n",
-             status.site.host);
+  const uint64_t abandoned = status.donor.abandoned_bytes;
+  fmt::print("{} holds nothing{}, and offers nothing until `spillway lend` or a restart.\n",
+             status.site.host,
+             abandoned == 0
+                 ? ""
+                 : fmt::format(" but {} for borrowers that seem to have died in a reboot",
+                               format_size(abandoned)));
   return 0;
 }
 

@@ -18,6 +18,8 @@ namespace {
 // paused does not wake to find that all its borrowers have been silent.
 constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
+// For a volume that is said to have died.
+constexpr Duration kLastLease = 5s;
 constexpr Duration kParkingStep = 5ms;
 
 std::unique_ptr<WritePolicy> choose_write_policy(Ledger& ledger,
@@ -83,6 +85,9 @@ class LeasingDonor final : public Donor, private Session::Host {
     writes_->add_to(stats);
     // A drain is over only when a restart would find nothing.
     stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
+    for (const auto& [token, tenant] : ledger_.tenants()) {
+      stats.abandoned_bytes += tenant.is_abandoned() ? tenant.parked_bytes() : 0;
+    }
     stats.connections = sessions_.size();
     stats.volumes = std::ranges::count_if(
         ledger_.tenants(), [](const auto& entry) { return !entry.second.slabs.empty(); });
@@ -178,7 +183,8 @@ class LeasingDonor final : public Donor, private Session::Host {
   void age_lease(Tenant& tenant) {
     const DonorOptions& options = ledger_.options();
     tenant.silence += kTick;
-    if (tenant.silence <= options.lease) {
+    const Duration lease = tenant.rumour == Tenant::Rumour::kDead ? kLastLease : options.lease;
+    if (tenant.silence <= std::min(lease, options.lease)) {
       return;
     }
     if (tenant.sessions > 0) {

@@ -32,7 +32,7 @@ class Donor {
   virtual void reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) = 0;
 
   // Offers nothing more, and asks the volumes to move their pages away, never lowering their
-  // protection. It has no deadline: it is over when nothing is lent or parked.
+  // protection. It has no deadline: it is over when all that is left is abandoned.
   virtual void drain() = 0;
 
   // The part of what is lent that the system still counts as available.

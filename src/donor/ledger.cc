@@ -70,7 +70,7 @@ void Ledger::set_reclaiming(bool reclaiming) {
 uint64_t Ledger::quota_of(const Tenant& tenant) const {
   const uint64_t size = options_.slab_size;
   const uint64_t most = std::min(options_.volume_limit, kMaxSlabsPerTenant * size);
-  return std::min(minus_or_zero(most, tenant.slabs.size() * size), quotas_.room_for(tenant.origin));
+  return std::min(minus_or_zero(most, tenant.slabs.size() * size), quotas_.room_for(tenant));
 }
 
 Load Ledger::load_for(const Tenant& tenant) const {
@@ -139,12 +139,13 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   return nullptr;
 }
 
-// Of the volume that has been silent for longest, if that is long enough.
+// Of a volume that has been silent for long enough: an abandoned one, or else the longest silent.
 bool Ledger::delete_a_slab_of_the_dead() {
+  const auto rank = [](const Tenant& one) { return std::pair(one.is_abandoned(), one.silence); };
   Tenant* oldest = nullptr;
   for (auto& [token, tenant] : tenants_) {
     if (tenant.is_presumed_dead() && !tenant.slabs.empty() &&
-        (oldest == nullptr || tenant.silence > oldest->silence)) {
+        (oldest == nullptr || rank(tenant) > rank(*oldest))) {
       oldest = &tenant;
     }
   }

@@ -22,7 +22,8 @@ struct DonorOptions {
   size_t max_strangers = 4096;  // Connections that have not yet proved the secret.
 
   // For all the borrowers at one IP address together: the most that they may hold, parked or not;
-  // how much they may have parked and still be lent more; and the most connections.
+  // how much they may have parked and still be lent more than a repair needs; and the most
+  // connections.
   uint64_t host_limit = INT64_MAX;
   uint64_t host_park_limit = INT64_MAX;
   uint32_t host_connections = 4096;

@@ -3,6 +3,12 @@
 #include "base/size.h"
 
 namespace spillway {
+namespace {
+
+// A parked slab is released only when its pages have been written to another.
+constexpr uint64_t kSlabsForRepair = 2;
+
+}  // namespace
 
 Status Quotas::open_connection(const Origin& origin) {
   size_t& connections = accounts_[origin].connections;
@@ -17,13 +23,18 @@ void Quotas::close_connection(const Origin& origin) {
   --accounts_.at(origin).connections;
 }
 
-uint64_t Quotas::room_for(const Origin& origin) const {
-  const auto found = accounts_.find(origin);
+uint64_t Quotas::room_for(const Tenant& tenant) const {
+  const auto found = accounts_.find(tenant.origin);
   const Account account = found == accounts_.end() ? Account() : found->second;
-  if (account.parked_bytes > options_.host_park_limit) {
-    return 0;
+  uint64_t most = options_.host_limit;
+  if (account.held_at_park_limit) {
+    // It could have come to hold the first of these without passing the limit.
+    const uint64_t for_repair =
+        std::max(options_.host_park_limit + options_.offer,
+                 *account.held_at_park_limit + kSlabsForRepair * options_.slab_size);
+    most = tenant.parked_bytes() == 0 ? 0 : std::min(most, for_repair);
   }
-  return minus_or_zero(options_.host_limit, account.held_bytes);
+  return minus_or_zero(most, account.held_bytes);
 }
 
 void Quotas::recount(const std::map<Token, Tenant>& tenants) {
@@ -35,6 +46,13 @@ void Quotas::recount(const std::map<Token, Tenant>& tenants) {
       Account& account = accounts_[tenant.origin];
       account.held_bytes += tenant.slabs.size() * options_.slab_size;
       account.parked_bytes += (tenant.slabs.size() - tenant.slabs_in_memory()) * options_.slab_size;
+    }
+  }
+  for (auto& [origin, account] : accounts_) {
+    if (account.parked_bytes <= options_.host_park_limit) {
+      account.held_at_park_limit.reset();
+    } else if (!account.held_at_park_limit) {
+      account.held_at_park_limit = account.held_bytes;
     }
   }
   std::erase_if(accounts_, [](const auto& entry) {

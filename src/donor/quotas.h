@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/result.h"
 #include "donor/options.h"
@@ -18,8 +19,8 @@ class Quotas {
   Status open_connection(const Origin& origin);
   void close_connection(const Origin& origin);
 
-  // How many more bytes the origin may lease.
-  uint64_t room_for(const Origin& origin) const;
+  // How many more bytes its origin may lease for it.
+  uint64_t room_for(const Tenant& tenant) const;
   // A lease counts at once. All other changes count from the next recount.
   void note_lease(const Origin& origin) { accounts_[origin].held_bytes += options_.slab_size; }
   void recount(const std::map<Token, Tenant>& tenants);
@@ -29,6 +30,8 @@ class Quotas {
     size_t connections = 0;
     uint64_t held_bytes = 0;  // In memory or parked.
     uint64_t parked_bytes = 0;
+    // While too much is parked: what it held when that began.
+    std::optional<uint64_t> held_at_park_limit;
   };
 
   const DonorOptions& options_;

@@ -73,7 +73,7 @@ Status Session::on_greeting(Bytes greeting) {
     superseded = std::exchange(tenant.owner, this);
     tenant.host = claim.name.host_part().escaped();
     tenant.epoch = claim.epoch;
-    tenant.silence = {};
+    tenant.hear_owner();
     // Or a release message whose farewell never gets through would keep renewing the lease.
     if (claim.epoch == kLastEpoch) {
       ledger_.release_all(tenant);
@@ -84,6 +84,7 @@ Status Session::on_greeting(Bytes greeting) {
   }
   tenant_ = &tenant;
   secret_ = admission.secret;
+  is_witness_ = claim.role == Role::kWitness;
   ++tenant.sessions;
   channel_.secure(admission.keys);
   welcome();
@@ -128,10 +129,14 @@ std::span<const iovec> Session::payload_space() {
 
 Status Session::on_frame(const Header& header, Bytes body) {
   if (is_owner()) {
-    tenant_->silence = {};
+    tenant_->hear_owner();
   }
   if (header.kind == Kind::kRead) {
     return read(header, body);
+  }
+  if (is_witness_ && header.kind == Kind::kFarewell) {
+    hear_witness(header);
+    return {};
   }
   if (!is_owner()) {
     return failure("a reader sent a request that only an owner may");
@@ -141,7 +146,7 @@ Status Session::on_frame(const Header& header, Bytes body) {
 
 Status Session::serve_owner(const Header& request, Bytes body) {
   Slab* const slab = tenant_->find(request.slab);
-  Outcome outcome = slab != nullptr ? Outcome::kOk : Outcome::kNoSuchSlab;
+  const Outcome outcome = slab != nullptr ? Outcome::kOk : Outcome::kNoSuchSlab;
   switch (request.kind) {
     case Kind::kPing:
       if ((request.flags & kFlagNeed) != 0) {
@@ -170,13 +175,27 @@ Status Session::serve_owner(const Header& request, Bytes body) {
       break;
     case Kind::kFarewell:
       ledger_.release_all(*tenant_);
-      outcome = Outcome::kOk;
-      break;
+      answer_farewell(request, /*ask_again=*/false);
+      return {};
     default:
       return failure("it sent a request of unknown kind {}", static_cast<int>(request.kind));
   }
   reply(request, outcome);
   return {};
+}
+
+// A rumour is kept only in memory, so it is wanted again for as long as it stands.
+void Session::hear_witness(const Header& request) {
+  const bool stands = !tenant_->slabs.empty() && tenant_->rumour != Tenant::Rumour::kRefuted;
+  tenant_->rumour = stands ? Tenant::Rumour::kDead : Tenant::Rumour::kNone;
+  answer_farewell(request, stands);
+}
+
+void Session::answer_farewell(const Header& request, bool ask_again) {
+  ask_again |= ledger_.env().disk.may_bring_back_erased();
+  channel_.send({.kind = Kind::kReply,
+                 .flags = ask_again ? kFlagAskAgain : uint16_t{0},
+                 .request = request.request});
 }
 
 void Session::finish_write(const Header& request) {

@@ -51,6 +51,8 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
   void welcome();
   Status serve_owner(const Header& request, Bytes body);
+  void hear_witness(const Header& request);
+  void answer_farewell(const Header& request, bool ask_again);
   void finish_write(const Header& request);
   Load load() const;
   Status lease(const Header& request, Bytes body);
@@ -70,6 +72,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Challenge challenge_;
   Tenant* tenant_ = nullptr;
   std::string secret_;
+  bool is_witness_ = false;
 
   std::vector<Extent> extents_;  // Of the request at hand.
   std::vector<iovec> parts_;

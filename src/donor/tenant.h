@@ -28,6 +28,9 @@ struct Tenant {
   // A volume that has been silent for longer has most likely died with its host.
   static constexpr Duration kLongestLikelyPause = 1h;
 
+  // What a witness has said of its death. Any word from the owner refutes that.
+  enum class Rumour : uint8_t { kNone, kDead, kRefuted };
+
   Token token{};
   std::string name;
   std::string host;  // Escaped.
@@ -38,15 +41,29 @@ struct Tenant {
   Duration silence{};  // How long since the owner last spoke, not counting the donor's own pauses.
   bool expired = false;
   bool is_losing_slabs = false;
+  Rumour rumour = Rumour::kNone;
 
   Origin origin{};
   Duration need_left{};  // For this long it counts as in need of room.
   bool at_share = false;
 
+  void hear_owner() {
+    silence = {};
+    rumour = rumour == Rumour::kNone ? rumour : Rumour::kRefuted;
+  }
+  // No drain waits for it. Its slabs are kept as any silent volume's are: the witness may be wrong.
+  bool is_abandoned() const { return expired && rumour == Rumour::kDead; }
   bool is_presumed_dead() const { return silence > kLongestLikelyPause; }
   Slab* find(SlabId id) {
     const auto found = slabs.find(id);
     return found == slabs.end() ? nullptr : &found->second;
+  }
+  uint64_t parked_bytes() const {
+    uint64_t bytes = 0;
+    for (const auto& [id, slab] : slabs) {
+      bytes += slab.memory ? 0 : slab.size;
+    }
+    return bytes;
   }
   size_t slabs_in_memory() const {
     return std::ranges::count_if(slabs, [](const auto& entry) { return !!entry.second.memory; });

@@ -92,6 +92,8 @@ class Disk {
   virtual std::vector<KeptSlab> take_kept() = 0;
   // Of the erased slabs that a later process would still find, if this one died now.
   virtual uint64_t erasing_bytes() const { return 0; }
+  // Whether there are any such, or any that could not be erased.
+  virtual bool may_bring_back_erased() const { return erasing_bytes() != 0; }
 
   // Null unless other donors share this disk.
   virtual DiskBoard* board() { return nullptr; }

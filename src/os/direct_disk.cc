@@ -93,7 +93,9 @@ class DirectDisk::Slab final : public DiskSlab {
     if (!std::exchange(header_.label, {}).empty()) {
       disk_.erasing_ += file_.slab_size();
       lane_.worker.add_task([&disk = disk_, &file = file_, position = header_.position] {
-        file.erase_header(position);
+        if (!file.erase_header(position)) {
+          disk.erasure_failed_ = true;
+        }
         disk.erasing_ -= file.slab_size();
       });
     }

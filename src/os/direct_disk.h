@@ -29,6 +29,7 @@ class DirectDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override { return std::exchange(kept_, {}); }
   uint64_t erasing_bytes() const override { return erasing_; }
+  bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
 
   // What is allocated beyond it stays.
   void set_limit(uint64_t limit) { limit_ = limit; }
@@ -69,6 +70,7 @@ class DirectDisk final : public Disk {
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
   std::atomic<uint64_t> erasing_ = 0;
+  std::atomic<bool> erasure_failed_ = false;
   std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
   std::shared_ptr<void> board_;
 

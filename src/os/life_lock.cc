@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <bit>
+
 namespace spillway {
 namespace {
 
@@ -16,7 +18,9 @@ uint64_t id_of(const Fd& file) {
   uint64_t random = 0;
   const bool is_whole =
       std::cmp_equal(::pread(file.get(), &random, sizeof random, 0), sizeof random);
-  return is_whole && ::fstat(file.get(), &found) == 0 ? random + found.st_ino : 0;
+  return is_whole && ::fstat(file.get(), &found) == 0
+             ? random + found.st_ino + std::rotl(found.st_dev, 32)
+             : 0;
 }
 
 }  // namespace
@@ -41,7 +45,7 @@ LifeLock LifeLock::take(const Path& file, uint64_t random, Fd& holder) {
 }
 
 LifeLock::State LifeLock::state_in(const Path& file) const {
-  const Result<Fd> opened = open_file(file, O_RDWR | O_NOFOLLOW);
+  const Result<Fd> opened = open_file(file, O_RDONLY | O_NOFOLLOW);
   struct flock range = one_byte_at(offset);
   if (file_id == 0 || !opened || id_of(*opened) != file_id ||
       ::fcntl(opened->get(), F_OFD_GETLK, &range) != 0) {

@@ -12,7 +12,7 @@ struct LifeLock {
   enum class State : uint8_t { kHeld, kReleased, kUnknown };
 
   // Zero for no lock. Made of the file's random contents, since new file systems number their
-  // inodes alike, and of its inode, since a copy has the same contents.
+  // inodes alike, and of its device and inode, which no copy can have while the holder lives.
   uint64_t file_id = 0;
   uint64_t offset = 0;
 

@@ -124,7 +124,18 @@ Status SlabFile::adopt(Fd file) {
   return {};
 }
 
+// A file system that was read-only when the file was loaded may have been mended since.
+Status SlabFile::make_writable() {
+  if (is_read_only_) {
+    TRY_ASSIGN(Fd file, open_file(directory_ / name_, O_RDWR | O_NOFOLLOW));
+    TRY(adopt(std::move(file)));
+    is_read_only_ = false;
+  }
+  return {};
+}
+
 Status SlabFile::prepare(uint64_t position) {
+  TRY(make_writable());
   if (const uint64_t end = position + slab_size_; end > file_size_) {
     if (::ftruncate(file_.get(), static_cast<off_t>(end)) != 0) {
       return errno_failure("grow a file in {}", directory_.string());
@@ -154,12 +165,11 @@ Status SlabFile::write_header(const Header& header) const {
   return write_at(file_.get(), header.position - header_size_, all);
 }
 
-void SlabFile::erase_header(uint64_t position) const {
+Status SlabFile::erase_header(uint64_t position) {
+  TRY(make_writable());
   const MutableBytes zeros = disk_buffer().first(kPageSize);
   std::ranges::fill(zeros, std::byte{0});
-  if (is_open_) {
-    std::ignore = write_at(file_.get(), position - header_size_, zeros);
-  }
+  return is_open_ ? write_at(file_.get(), position - header_size_, zeros) : Status();
 }
 
 void SlabFile::give_back(uint64_t position) {
@@ -195,6 +205,7 @@ Result<std::vector<SlabFile::Header>> SlabFile::load(std::vector<uint64_t>& unus
   Result<Fd> file = open_file(directory_ / name_, O_RDWR | O_NOFOLLOW);
   if (!file) {
     TRY_ASSIGN(file, open_file(directory_ / name_, O_RDONLY | O_NOFOLLOW));
+    is_read_only_ = true;
   }
   file_size_ = std::max<off_t>(::lseek(file->get(), 0, SEEK_END), 0);
   TRY(reserve_descriptor());

@@ -44,7 +44,7 @@ class SlabFile {
   // system if that can be done.
   Status prepare(uint64_t position);
   Status write_header(const Header& header) const;
-  void erase_header(uint64_t position) const;
+  Status erase_header(uint64_t position);
   // Once nothing more can be written there.
   void give_back(uint64_t position);
 
@@ -54,6 +54,7 @@ class SlabFile {
 
  private:
   Status adopt(Fd file);
+  Status make_writable();
   Result<std::optional<Header>> read_header(uint64_t position) const;
   uint64_t stride() const { return header_size_ + slab_size_; }
 
@@ -63,8 +64,9 @@ class SlabFile {
   const uint64_t header_size_;
   Fd file_;
   std::atomic<bool> is_open_ = false;
-  uint64_t end_ = 0;        // Of the places that have ever been taken.
-  uint64_t file_size_ = 0;  // The worker's.
+  uint64_t end_ = 0;           // Of the places that have ever been taken.
+  uint64_t file_size_ = 0;     // The worker's.
+  bool is_read_only_ = false;  // The same.
 
   std::mutex mutex_;
   std::vector<uint64_t> free_;  // Guarded by the mutex.

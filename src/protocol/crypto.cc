@@ -16,6 +16,11 @@ void start_crypto() {
   });
 }
 
+bool is_in_fips_mode() {
+  start_crypto();
+  return gcry_fips_mode_active();
+}
+
 Digest derive(Bytes key, std::string_view label, std::initializer_list<Bytes> parts) {
   Mac mac(GCRY_MAC_HMAC_SHA256, key);
   mac.add(std::as_bytes(std::span(label)));

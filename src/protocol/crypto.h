@@ -16,6 +16,8 @@ namespace spillway {
 
 // Must come before any other use of libgcrypt. Any thread may call it, any number of times.
 void start_crypto();
+// Then libgcrypt refuses X25519 and Poly1305.
+bool is_in_fips_mode();
 
 using Digest = std::array<std::byte, 32>;
 

@@ -53,6 +53,9 @@ Status check_preamble(const Preamble& preamble) {
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
                                 const Claim& claim, Random& random) {
   TRY(check_preamble(challenge.preamble));
+  if (is_in_fips_mode()) {
+    return failure("this host is in FIPS mode, which forbids the key exchange");
+  }
   const KeyPair token(claim.token);
   const std::optional<Digest> exchanged = token.agree(challenge.donor_key);
   if (!exchanged) {

@@ -29,6 +29,7 @@ Token token_for(Bytes credential, const Address& donor);
 enum class Role : uint32_t {
   kOwner = 1,  // Holds the lease. A volume has at most one such session with a donor.
   kReader,     // May only read.
+  kWitness,    // Its farewell only reports that the owner seems to have died.
 };
 
 // That of a release message. It fences whatever the dead volume still had on the wire.

@@ -74,6 +74,7 @@ constexpr uint16_t kFlagRepair = 4;     // This write restores protection, and h
 constexpr uint16_t kFlagSlowDisk = 8;   // On a notice: page-outs would do better elsewhere.
 constexpr uint16_t kFlagThreaded = 16;  // On a demand: the program has other threads at work.
 constexpr uint16_t kFlagSpare = 32;     // On a keep: its pages have enough other copies.
+constexpr uint16_t kFlagAskAgain = 64;  // On a farewell's reply: a restart could undo it.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;

@@ -1,6 +1,7 @@
 #include "volume/racks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/messages.h"
 
@@ -10,9 +11,9 @@ bool Racks::note(const Address& address, const Site& site) {
   bool is_news = false;
   if (site.host == Name::from(options_.site.host).escaped()) {
     is_news = own_addresses_.insert(address).second;
-  } else if (heard_racks_.size() < options_.protection.width()) {
-    is_news = heard_racks_.insert(site.rack).second;
-    is_news |= heard_hosts_.insert(address).second;
+  } else {
+    const auto [entry, is_new] = heard_.try_emplace(address, site.rack);
+    is_news = is_new || std::exchange(entry->second, site.rack) != site.rack;
   }
   const size_t before = count_;
   if (is_news) {
@@ -23,7 +24,7 @@ bool Racks::note(const Address& address, const Site& site) {
 
 void Racks::recount() {
   const size_t width = options_.protection.width();
-  std::set<std::string> known(heard_racks_.begin(), heard_racks_.end());
+  std::set<std::string> known;
   size_t unknown = 0;
   all_listed_ = true;
   for (const Candidate& candidate : *options_.candidates) {
@@ -31,10 +32,12 @@ void Racks::recount() {
       break;
     }
     all_listed_ &= !candidate.rack.empty();
-    if (is_own(candidate.address) || heard_hosts_.contains(candidate.address)) {
+    if (is_own(candidate.address)) {
       continue;
     }
-    if (candidate.rack.empty()) {
+    if (const auto heard = heard_.find(candidate.address); heard != heard_.end()) {
+      known.insert(heard->second);
+    } else if (candidate.rack.empty()) {
       ++unknown;
     } else {
       known.insert(Name::from(candidate.rack).escaped());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -33,8 +34,7 @@ class Racks {
 
   const VolumeOptions& options_;
   std::set<Address> own_addresses_;
-  std::set<std::string> heard_racks_;  // Up to as many as a stripe can use.
-  std::set<Address> heard_hosts_;      // Only until there are so many.
+  std::map<Address, std::string> heard_;  // The rack that each host named last.
   size_t count_ = 1;
   bool all_listed_ = true;
 };

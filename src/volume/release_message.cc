@@ -1,5 +1,6 @@
 #include "volume/release_message.h"
 
+#include <algorithm>
 #include <list>
 
 #include "protocol/call.h"
@@ -13,16 +14,19 @@ constexpr Duration kResendAfter = 250ms;
 class Messenger final : private Call::Caller {
  public:
   Messenger(const Environment& env, std::string secret, const VolumeCredential& credential,
-            const Address& donor, std::function<void()> delivered)
+            const Address& donor, Death death, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
-        claim_{token_for(credential, donor), kLastEpoch, Role::kOwner,
+        claim_{token_for(credential, donor), kLastEpoch,
+               death == Death::kKnown ? Role::kOwner : Role::kWitness,
                Name::from("a release message")},
         donor_(donor),
         delivered_(std::move(delivered)),
         retry_(env.clock.new_timer([this] { connect(); })) {
     connect();
   }
+
+  bool is_wanted_again() const { return is_wanted_again_; }
 
  private:
   void connect() {
@@ -36,7 +40,8 @@ class Messenger final : private Call::Caller {
     return {};
   }
 
-  Status on_reply(const Header& /*reply*/, Bytes /*body*/) override {
+  Status on_reply(const Header& reply, Bytes /*body*/) override {
+    is_wanted_again_ = (reply.flags & kFlagAskAgain) != 0;
     finish();
     return {};
   }
@@ -60,6 +65,7 @@ class Messenger final : private Call::Caller {
   Claim claim_;
   Address donor_;
   std::function<void()> delivered_;
+  bool is_wanted_again_ = false;
   std::unique_ptr<Call> call_;
   std::unique_ptr<Timer> retry_;
 };
@@ -68,14 +74,15 @@ class Messengers final : public ReleaseMessage {
  public:
   Messengers(const Environment& env, const ClusterSecrets& secrets,
              const VolumeCredential& credential, const std::vector<Address>& donors,
-             Duration patience, std::function<void()> done)
+             Duration patience, std::function<void()> done, Death death)
       : undelivered_(donors.size()), done_(std::move(done)), end_(env.clock.new_timer([this] {
+          is_wanted_again_ = std::ranges::any_of(messengers_, &Messenger::is_wanted_again);
           messengers_.clear();
           std::exchange(done_, nullptr)();
         })) {
     end_->set(env.clock.now() + (donors.empty() ? 0s : patience));
     for (const Address& donor : donors) {
-      messengers_.emplace_back(env, secrets.front(), credential, donor, [this] {
+      messengers_.emplace_back(env, secrets.front(), credential, donor, death, [this] {
         if (--undelivered_ == 0) {
           end_->set_soon();
         }
@@ -84,9 +91,11 @@ class Messengers final : public ReleaseMessage {
   }
 
   bool is_confirmed() const override { return undelivered_ == 0; }
+  bool is_wanted_again() const override { return is_wanted_again_; }
 
  private:
   size_t undelivered_;
+  bool is_wanted_again_ = false;
   std::function<void()> done_;
   std::list<Messenger> messengers_;
   std::unique_ptr<Timer> end_;
@@ -94,10 +103,14 @@ class Messengers final : public ReleaseMessage {
 
 }  // namespace
 
-std::unique_ptr<ReleaseMessage> ReleaseMessage::send(
-    const Environment& env, const ClusterSecrets& secrets, const VolumeCredential& credential,
-    const std::vector<Address>& donors, Duration patience, std::function<void()> done) {
-  return std::make_unique<Messengers>(env, secrets, credential, donors, patience, std::move(done));
+std::unique_ptr<ReleaseMessage> ReleaseMessage::send(const Environment& env,
+                                                     const ClusterSecrets& secrets,
+                                                     const VolumeCredential& credential,
+                                                     const std::vector<Address>& donors,
+                                                     Duration patience, std::function<void()> done,
+                                                     Death death) {
+  return std::make_unique<Messengers>(env, secrets, credential, donors, patience, std::move(done),
+                                      death);
 }
 
 }  // namespace spillway

@@ -9,8 +9,12 @@
 
 namespace spillway {
 
-// Tells donors that a volume is certainly dead, so that they delete its slabs at once instead of
-// parking them. Send one only when the volume's process is known to have exited.
+enum class Death : uint8_t {
+  kKnown,     // The volume has closed, or its process was seen to exit. Donors delete its slabs.
+  kPresumed,  // Donors only park them early and leave them out of drains, so an error does no harm.
+};
+
+// Tells donors that a volume is dead.
 class ReleaseMessage {
  public:
   // Keeps trying each donor until it confirms. Calls `done`, later, when all
@@ -18,11 +22,14 @@ class ReleaseMessage {
   static std::unique_ptr<ReleaseMessage> send(const Environment& env, const ClusterSecrets& secrets,
                                               const VolumeCredential& credential,
                                               const std::vector<Address>& donors, Duration patience,
-                                              std::function<void()> done);
+                                              std::function<void()> done,
+                                              Death death = Death::kKnown);
   virtual ~ReleaseMessage() = default;
 
   // Whether every donor has confirmed it.
   virtual bool is_confirmed() const = 0;
+  // Whether any of them would forget it in a restart, and so should be told again later.
+  virtual bool is_wanted_again() const = 0;
 };
 
 }  // namespace spillway

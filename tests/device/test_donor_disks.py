@@ -166,7 +166,6 @@ def test_a_hung_disk_stops_neither_the_agent_nor_its_reclaim(cluster, start_devi
 
 
 @needs_root
-@pytest.mark.xfail(reason="bug 103: a release is confirmed before the disk has it", strict=False)
 def test_slabs_released_while_the_disk_hung_do_not_come_back(cluster, start_device, freezable_disk):
     freeze = freezable_disk(cluster[1])
     device = start_device(cluster[0], SIZE)
@@ -176,10 +175,38 @@ def test_slabs_released_while_the_disk_hung_do_not_come_back(cluster, start_devi
     wait_until(lambda: cluster[1].lent_bytes() == 0, "the slabs are released")
     copy = cluster[1].directory / "copy"  # What a kill would leave just now.
     shutil.copytree(cluster[1].directory / "mount", copy)
+    os.kill(cluster[1].pid, signal.SIGKILL)
     subprocess.run(["fsfreeze", "-u", cluster[1].directory / "mount"], check=True)
     cluster[1].configure(disk_directory=str(copy))
     cluster[1].restart()
     wait_until(lambda: cluster[1].status()["parked_bytes"] == 0, "nothing is parked", seconds=3)
+
+
+@needs_root
+def test_a_donor_that_started_on_a_read_only_disk_lends_once_it_is_mended(cluster, start_device,
+                                                                          freezable_disk):
+    freezable_disk(cluster[1])
+    device = start_device(cluster[0], 4 * SIZE)
+    data = device.fill()
+    cluster[1].kill()
+    mount = cluster[1].directory / "mount"
+    wait_until(lambda: subprocess.run(["mount", "-o", "remount,ro", mount]).returncode == 0,
+               "the disk is read-only")
+    cluster[1].restart(keep_slabs=True)
+    subprocess.run(["mount", "-o", "remount,rw", mount], check=True)
+    wait_until_whole(cluster, device)
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
+    assert_same(device.read(), data)
+
+
+@pytest.mark.xfail(reason="bug 106: FIPS mode forbids X25519 and Poly1305", strict=False)
+def test_donors_are_used_in_fips_mode(monkeypatch, start_cluster, start_device):
+    monkeypatch.setenv("LIBGCRYPT_FORCE_FIPS_MODE", "1")
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    assert all(host.lent_bytes() > 0 for host in cluster[1:])
+    assert_same(device.read(), data)
 
 
 @needs_root

@@ -26,6 +26,11 @@ def held_bytes(cluster):
                for status in (host.status() for host in cluster.serving()))
 
 
+def is_all_abandoned(cluster):
+    return all((status["lent_bytes"], status["parked_bytes"]) == (0, status["abandoned_bytes"])
+               for status in (host.status() for host in cluster.serving()))
+
+
 def records_on_disk(host):
     return [path for path in (host.directory / "disk" / "enrolments").glob("*") if not path.suffix]
 
@@ -108,12 +113,48 @@ def test_slabs_are_freed_if_their_borrower_dies_while_the_agent_is_away(cluster,
     wait_until(lambda: not records_on_disk(cluster[0]), "the record is gone")
 
 
+def test_a_reboot_frees_memory_and_holds_up_no_drain(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    reboot_records(cluster[0])
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: is_all_abandoned(cluster), "the slabs are abandoned", seconds=SOON)
+    cluster[2].restart(keep_slabs=True)
+    for host in cluster[1:]:
+        host.command("drain", "--timeout", "20")
+
+
+@pytest.mark.xfail(reason="bug 113: a reboot cannot be told from a copied disk", strict=False)
 def test_slabs_are_freed_after_a_reboot(cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()
     reboot_records(cluster[0])
     device.kill()
     cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
+@pytest.mark.parametrize("state", ["running", "paused"])
+def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_device, state):
+    """As when the agent's container gets a new boot id, or a perfect clone of its host starts."""
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    reboot_records(cluster[0])
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    if state == "paused":
+        device.process.send_signal(signal.SIGSTOP)
+    cluster[0].restart()
+    if state == "paused":
+        wait_until(lambda: all(host.lent_bytes() == 0 for host in cluster[1:]), "memory is free")
+        device.process.send_signal(signal.SIGCONT)
+    else:
+        time.sleep(1)
+    assert_same(device.read(), data)
+    wait_until(lambda: all(host.status()["abandoned_bytes"] == 0 for host in cluster[1:]),
+               "the donors know better")
+    device.status()
+    device.kill()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
 
 
@@ -125,7 +166,7 @@ def test_a_copy_of_another_hosts_disk_frees_nothing(cluster, start_device):
                     cluster[1].directory / "disk" / "enrolments")
     cluster[1].restart()
     assert cluster[1].status()["borrowers"] == []
-    assert "has exited" not in cluster[1].log.read_text()
+    assert "; telling its" not in cluster[1].log.read_text()
     assert_same(device.read(), data)
 
 
@@ -135,7 +176,7 @@ def test_a_copy_of_this_hosts_disk_frees_nothing_at_another_address(cluster, sta
     reboot_records(cluster[0], own_address="192.0.2.1:0")
     cluster[0].restart()
     device.status()
-    assert "has exited" not in cluster[0].log.read_text()
+    assert "; telling its" not in cluster[0].log.read_text()
     assert_same(device.read(), data)
 
 
@@ -184,7 +225,7 @@ def test_a_new_lock_file_with_the_old_inode_frees_nothing(cleanup, cluster, star
 
 
 @needs_root
-def test_slabs_are_freed_after_a_reboot_once_the_network_is_up(cleanup, start_cluster, start_device):
+def test_memory_is_freed_after_a_reboot_once_the_network_is_up(cleanup, start_cluster, start_device):
     cleanup.enter_context(network.private_network())
     cluster = start_cluster(hosts=3, lend="64M", slab="4M")
     device = start_device(cluster[0], SIZE)
@@ -195,7 +236,7 @@ def test_slabs_are_freed_after_a_reboot_once_the_network_is_up(cleanup, start_cl
     network.ip(f"route add {route}")
     cluster[0].restart()
     network.ip(f"route del {route}")
-    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+    wait_until(lambda: is_all_abandoned(cluster), "the slabs are abandoned", seconds=SOON)
 
 
 def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_device):

@@ -122,6 +122,19 @@ TEST(Quotas, AHostCannotFillTheDiskByLettingItsLeasesExpire) {
   EXPECT_EQ(Hog(cluster, 0).grab(), kOfferedSlabs);
 }
 
+TEST(Quotas, ParkedCopiesLeaveRoomForTheirOwnRepair) {
+  TestCluster cluster(two_donors({.host_park_limit = kTestSlabSize}));
+  CheckedVolume volume(cluster);
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(slabs_of_pages(kOfferedSlabs / 4)));
+  cluster.donor(0).reclaim(kOffer, [](const ReclaimReport&) {});
+  cluster.world().run_for(5s);
+  cluster.donor(0).set_offer(kOffer);
+  EXPECT_TRUE(volume.becomes_whole());
+  EXPECT_TRUE(volume.write(slabs_of_pages(1)));
+  EXPECT_TRUE(volume.read_all());
+}
+
 TEST(Quotas, TheDiskReadsOfASupersededConnectionEndWithIt) {
   TestCluster cluster(two_donors());
   sim::Machine& machine = cluster.add_machine();

@@ -1,5 +1,7 @@
 // Pages that do not count as degraded survive the loss of any one rack.
 
+#include "volume/racks.h"
+
 #include <gtest/gtest.h>
 
 #include "support/checked_volume.h"
@@ -85,6 +87,28 @@ TEST_F(TwoRacks, PagesInOneAreDegradedFromWhenTheOtherIsListed) {
     offer_in_rack_1(kGiB);
     EXPECT_TRUE(volume.becomes_whole());
     EXPECT_EQ(volume.stats().makeshift_bytes, 0);
+  }
+}
+
+TEST_F(TwoRacks, OneThatIsNoLongerListedIsForgotten) {
+  CheckedVolume volume(cluster_, options_);
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(kAll));
+  volume.volume().set_candidates(list({0, 2}, true));
+  lose_rack(1);
+  cluster_.world().run_for(5s);
+  EXPECT_TRUE(volume.becomes_whole());
+  EXPECT_TRUE(volume.write(kAll));
+}
+
+TEST_F(TwoRacks, ANameThatNoHostUsesAnyMoreIsForgotten) {
+  options_.candidates = list({0, 2}, false);
+  Racks racks(options_);
+  for (const char* name : {"old", "new"}) {
+    racks.note((*everyone_)[0].address, {"first", name});
+    EXPECT_EQ(racks.count(), 2);
+    racks.note((*everyone_)[2].address, {"second", name});
+    EXPECT_EQ(racks.count(), 1);
   }
 }
 

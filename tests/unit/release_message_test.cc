@@ -27,5 +27,51 @@ TEST(ReleaseMessage, ThatIsCutOffAfterEachHelloKeepsNoLeaseAlive) {
   EXPECT_EQ(cluster.lent_bytes() + cluster.parked_bytes(), 0);
 }
 
+class PresumedDeath : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8))); }
+
+  // Returns whether the donors want to hear it again.
+  bool report() {
+    const auto message = ReleaseMessage::send(
+        witness_.environment(), {TestCluster::kSecret}, volume_.volume().credential(),
+        volume_.volume().donors(), 5s, [] {}, Death::kPresumed);
+    cluster_.world().run_for(10s);
+    EXPECT_TRUE(message->is_confirmed());
+    return message->is_wanted_again();
+  }
+
+  uint64_t abandoned_bytes() {
+    return cluster_.donor(0).stats().abandoned_bytes + cluster_.donor(1).stats().abandoned_bytes;
+  }
+
+  TestCluster cluster_{{.donors = 2, .racks = 2}};
+  sim::Machine& witness_ = cluster_.add_machine();
+  CheckedVolume volume_{cluster_};
+};
+
+TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
+  EXPECT_TRUE(report());
+  EXPECT_FALSE(report());
+  EXPECT_EQ(cluster_.parked_bytes(), 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(PresumedDeath, CostsAPausedVolumeNoPageEvenIfTheDisksAreFull) {
+  volume_.machine().pause();
+  EXPECT_TRUE(report());
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  EXPECT_GT(abandoned_bytes(), 0);
+  EXPECT_EQ(abandoned_bytes(), cluster_.parked_bytes());
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.machine(i).disk().limit = cluster_.machine(i).disk().used();
+  }
+  CheckedVolume other(cluster_);
+  ASSERT_TRUE(other.write(CheckedVolume::range(0, 8)));
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_EQ(abandoned_bytes(), 0);
+}
+
 }  // namespace
 }  // namespace spillway
