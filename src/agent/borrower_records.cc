@@ -11,6 +11,8 @@ namespace spillway {
 namespace {
 
 constexpr std::string_view kDraftSuffix = ".new";
+// With a reclaim's deadline, this is still under 2 s.
+constexpr Duration kRuntimePatience = 300ms;
 
 // Only the first line counts, so nothing need be truncated, which could wait for a disk.
 Status overwrite_first_line(const Path& path, std::string_view line) {
@@ -49,6 +51,13 @@ void log_first_failure(const Status& saved, bool& has_failed) {
 }
 
 }  // namespace
+
+BorrowerRecords::BorrowerRecords(Path runtime, Path durable, std::string host)
+    : runtime_(std::move(runtime)),
+      durable_(std::move(durable)),
+      host_(std::move(host)),
+      runtime_scribe_(overwrite_first_line, kRuntimePatience),
+      disk_scribe_(replace_record, 0s) {}
 
 Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socket,
                                                                const Path& disk_directory,
@@ -112,37 +121,44 @@ std::string BorrowerRecords::encode(BorrowerRecord record) const {
 
 void BorrowerRecords::save(const Key& key, const BorrowerRecord& record) {
   if (!record.enrolment.donors.empty()) {
-    change_on_disk(key, encode(record));
+    disk_scribe_.change(durable_ / key, encode(record));
   }
   save_until_reboot(key, record);
 }
 
 void BorrowerRecords::save_until_reboot(const Key& key, const BorrowerRecord& record) {
-  log_first_failure(overwrite_first_line(runtime_ / key, encode(record)), runtime_fails_);
+  runtime_scribe_.change(runtime_ / key, encode(record));
 }
 
 void BorrowerRecords::remove(const Key& key) {
-  change_on_disk(key, std::nullopt);
-  ::unlink((runtime_ / key).c_str());
+  disk_scribe_.change(durable_ / key, std::nullopt);
+  runtime_scribe_.change(runtime_ / key, std::nullopt);
 }
 
-void BorrowerRecords::change_on_disk(const Key& key, std::optional<std::string> text) {
-  const std::lock_guard lock(mutex_);
-  if (for_disk_.insert_or_assign(key, std::move(text)).second) {
-    worker_.add_task([this] { write_next_to_disk(); });
-  }
-}
-
-void BorrowerRecords::write_next_to_disk() {
+void BorrowerRecords::Scribe::change(const Path& path, std::optional<std::string> text) {
   std::unique_lock lock(mutex_);
-  const auto change = for_disk_.extract(for_disk_.begin());
-  lock.unlock();
-  const Path path = durable_ / change.key();
-  if (const std::optional<std::string>& text = change.mapped()) {
-    log_first_failure(replace_record(path, *text), disk_fails_);
-  } else {
-    ::unlink(path.c_str());
+  const bool is_behind = unwritten_ != 0;
+  if (changes_.insert_or_assign(path, std::move(text)).second) {
+    ++unwritten_;
+    worker_.add_task([this] { write_next(); });
   }
+  if (!is_behind && patience_ > 0s) {
+    written_.wait_for(lock, patience_, [this] { return unwritten_ == 0; });
+  }
+}
+
+void BorrowerRecords::Scribe::write_next() {
+  std::unique_lock lock(mutex_);
+  const auto next = changes_.extract(changes_.begin());
+  lock.unlock();
+  if (const std::optional<std::string>& text = next.mapped()) {
+    log_first_failure(write_(next.key(), *text), fails_);
+  } else {
+    ::unlink(next.key().c_str());
+  }
+  lock.lock();
+  --unwritten_;
+  written_.notify_one();
 }
 
 }  // namespace spillway

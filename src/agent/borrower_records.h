@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -15,8 +16,8 @@ namespace spillway {
 // confirmed its death, so that the next agent knows all that this one did.
 //
 // Each is kept twice. The copy beside the control socket is written before anything is done that
-// depends on it, and outlasts the agent. The copy on the disk outlasts a reboot too; a worker
-// writes it, since that disk may hang.
+// depends on it, unless its file system hangs, and outlasts the agent. The copy on the disk
+// outlasts a reboot too, and is never waited for.
 class BorrowerRecords {
  public:
   using Key = std::string;
@@ -42,22 +43,39 @@ class BorrowerRecords {
   void remove(const Key& key);
 
  private:
-  BorrowerRecords(Path runtime, Path durable, std::string host)
-      : runtime_(std::move(runtime)), durable_(std::move(durable)), host_(std::move(host)) {}
+  // Changes files on a thread of its own, since their file system may hang.
+  class Scribe {
+   public:
+    using Write = Status (*)(const Path&, std::string_view);
+
+    Scribe(Write write, Duration patience) : write_(write), patience_(patience) {}
+
+    // No text means removal. Waits for up to the patience, unless it is behind already.
+    void change(const Path& path, std::optional<std::string> text);
+
+   private:
+    void write_next();
+
+    const Write write_;
+    const Duration patience_;
+    bool fails_ = false;  // The worker's.
+
+    std::mutex mutex_;
+    std::condition_variable written_;
+    std::map<Path, std::optional<std::string>> changes_;
+    size_t unwritten_ = 0;
+    Worker worker_{"records"};
+  };
+
+  BorrowerRecords(Path runtime, Path durable, std::string host);
 
   std::string encode(BorrowerRecord record) const;
-  void change_on_disk(const Key& key, std::optional<std::string> text);
-  void write_next_to_disk();
 
   const Path runtime_;
   const Path durable_;
   const std::string host_;
-  bool runtime_fails_ = false;
-  bool disk_fails_ = false;  // The worker's.
-
-  std::mutex mutex_;
-  std::map<Key, std::optional<std::string>> for_disk_;  // No text means removal.
-  Worker worker_{"records"};
+  Scribe runtime_scribe_;
+  Scribe disk_scribe_;
 };
 
 }  // namespace spillway

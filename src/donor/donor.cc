@@ -21,6 +21,7 @@ constexpr Duration kHandshakeTime = 10s;
 // For a volume that is said to have died.
 constexpr Duration kLastLease = 5s;
 constexpr Duration kParkingStep = 5ms;
+constexpr Duration kLoadingStep = 20ms;
 
 std::unique_ptr<WritePolicy> choose_write_policy(Ledger& ledger,
                                                  std::function<void()> on_fitness_changed) {
@@ -40,15 +41,13 @@ class LeasingDonor final : public Donor, private Session::Host {
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
-        parking_timer_(clock_.new_timer([this] { park_expired(); })) {}
+        parking_timer_(clock_.new_timer([this] { park_expired(); })),
+        restore_timer_(clock_.new_timer([this] { restore(); })) {}
 
   Status listen() {
     const auto acceptor = [this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); };
     TRY_ASSIGN(listener_, ledger_.env().network.listen(ledger_.options().listen, acceptor));
-    ledger_.restore();
-    if (!ledger_.tenants().empty()) {
-      tick_timer_->set(clock_.now() + kTick);
-    }
+    restore();
     return {};
   }
 
@@ -84,6 +83,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     stats.offer_bytes = ledger_.options().offer;
     writes_->add_to(stats);
     // A drain is over only when a restart would find nothing.
+    stats.parked_bytes += loading_bytes_;
     stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
     for (const auto& [token, tenant] : ledger_.tenants()) {
       stats.abandoned_bytes += tenant.is_abandoned() ? tenant.parked_bytes() : 0;
@@ -112,7 +112,21 @@ class LeasingDonor final : public Donor, private Session::Host {
   }
 
  private:
+  void restore() {
+    loading_bytes_ = ledger_.env().disk.loading_bytes();
+    if (loading_bytes_ != 0) {
+      return restore_timer_->set(clock_.now() + kLoadingStep);
+    }
+    ledger_.restore();
+    if (!ledger_.tenants().empty()) {
+      tick_timer_->set(clock_.now() + kTick);
+    }
+  }
+
   void accept(std::unique_ptr<Stream> stream) {
+    if (loading_bytes_ != 0) {
+      return;  // A welcome would tell the volume that its slabs are gone.
+    }
     // The oldest makes way, so that idle strangers cannot lock borrowers out.
     if (!strangers_.empty() && strangers_.size() >= ledger_.options().max_strangers) {
       close(strangers_.begin()->first);
@@ -246,6 +260,8 @@ class LeasingDonor final : public Donor, private Session::Host {
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> parking_timer_;
+  uint64_t loading_bytes_ = 0;  // Until the ledger has been restored.
+  std::unique_ptr<Timer> restore_timer_;
   std::unique_ptr<Listener> listener_;
 };
 

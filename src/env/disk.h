@@ -88,7 +88,9 @@ class Disk {
   virtual Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) = 0;
   // The same for a slab that outlasts the process, with a label of up to a KiB, until it is erased.
   virtual Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) = 0;
-  // Call it once, before allocating.
+  // The size of the files that an earlier process has left, for as long as they are being read.
+  virtual uint64_t loading_bytes() const { return 0; }
+  // Call it once, when that is zero and before allocating a lasting slab.
   virtual std::vector<KeptSlab> take_kept() = 0;
   // Of the erased slabs that a later process would still find, if this one died now.
   virtual uint64_t erasing_bytes() const { return 0; }

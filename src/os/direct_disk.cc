@@ -20,6 +20,8 @@ namespace {
 // A process that has been killed holds its lock for a moment.
 constexpr Duration kLockPatience = 2s;
 constexpr Duration kHeaderPatience = 2s;
+// Most starts take no longer, and then no borrower has to call twice.
+constexpr Duration kLoadPatience = 250ms;
 constexpr Duration kDiskPollInterval = 5ms;
 // What is left to the disk's other users: this much, or this part of a small disk.
 constexpr uint64_t kSparedBytes = 1 * kGiB;
@@ -229,28 +231,48 @@ Status DirectDisk::keep_in(const Path& folder) {
     std::istringstream(path.filename()) >> size >> dot >> lane;
     if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
         path.filename() == lasting_file_name(size, lane)) {
-      load(lane, size);
+      std::error_code unknown;
+      const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
+      const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);
+      loading_ += bytes;
+      SlabFile& file = file_for(lane, size, /*lasting=*/true);
+      lanes_[lane].worker.add_task([this, lane, &file, bytes] {
+        load(lanes_[lane], file);
+        loading_ -= bytes;
+      });
     }
   }
+  poll_until(kLoadPatience, [this] { return loading_ == 0; });
   return {};
 }
 
-void DirectDisk::load(size_t lane, uint64_t size) {
-  SlabFile& file = file_for(lane, size, /*lasting=*/true);
+void DirectDisk::load(Lane& lane, SlabFile& file) {
   std::vector<uint64_t> unused;
   Result<std::vector<SlabFile::Header>> headers = file.load(unused);
   if (!headers) {
     return spdlog::error("cannot take up the slabs in a file: {}", headers.error().message);
   }
+  for (const uint64_t position : unused) {
+    lane.worker.add_chore([&file, position] { file.give_back(position); });
+  }
+  const std::lock_guard lock(mutex_);
   for (SlabFile::Header& header : *headers) {
+    found_.push_back({&lane, &file, std::move(header)});
+  }
+}
+
+std::vector<KeptSlab> DirectDisk::take_kept() {
+  CHECK(loading_ == 0);
+  const std::lock_guard lock(mutex_);
+  std::vector<KeptSlab> kept;
+  for (auto& [lane, file, header] : std::exchange(found_, {})) {
+    const uint64_t size = file->slab_size();
     allocated_ += header.slots.empty() ? size : 2 * size;
     std::vector<std::byte> label = header.label;
-    kept_.push_back({std::move(label), size,
-                     std::make_unique<Slab>(*this, lanes_[lane], file, std::move(header))});
+    kept.push_back(
+        {std::move(label), size, std::make_unique<Slab>(*this, *lane, *file, std::move(header))});
   }
-  for (const uint64_t position : unused) {
-    lanes_[lane].worker.add_chore([&file, position] { file.give_back(position); });
-  }
+  return kept;
 }
 
 SlabFile& DirectDisk::file_for(size_t lane, uint64_t size, bool lasting) {

@@ -21,13 +21,14 @@ class DirectDisk final : public Disk {
   DirectDisk(EventLoop& loop, Path directory, uint64_t limit);
   ~DirectDisk() override;
 
-  // Has lasting slabs kept in this folder, and reads what an earlier process has left there. Call
-  // it first, if at all. It fails if another process is using the folder.
+  // Has lasting slabs kept in this folder, and begins to read what an earlier process has left
+  // there. Call it first, if at all. It fails if another process is using the folder.
   Status keep_in(const Path& folder);
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
-  std::vector<KeptSlab> take_kept() override { return std::exchange(kept_, {}); }
+  std::vector<KeptSlab> take_kept() override;
+  uint64_t loading_bytes() const override { return loading_; }
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
 
@@ -51,9 +52,15 @@ class DirectDisk final : public Disk {
     Worker worker{"disk"};
   };
 
+  struct Found {
+    Lane* lane;
+    SlabFile* file;
+    SlabFile::Header header;
+  };
+
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
   SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
-  void load(size_t lane, uint64_t size);
+  void load(Lane& lane, SlabFile& file);  // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
   uint64_t room_for(const SlabFile& file) const;  // In its file system.
@@ -69,18 +76,19 @@ class DirectDisk final : public Disk {
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
+  std::atomic<uint64_t> loading_ = 0;
   std::atomic<uint64_t> erasing_ = 0;
   std::atomic<bool> erasure_failed_ = false;
   std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
   std::shared_ptr<void> board_;
 
   std::mutex mutex_;
-  Status open_status_;  // Of the last file that was to be made. Guarded by the mutex.
+  Status open_status_;        // Of the last file that was to be made. Guarded by the mutex.
+  std::vector<Found> found_;  // The same.
   std::atomic<bool> is_trying_to_open_ = false;
 
   size_t next_lane_ = 0;
   std::array<Lane, 8> lanes_;
-  std::vector<KeptSlab> kept_;
 };
 
 }  // namespace spillway

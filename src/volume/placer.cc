@@ -105,9 +105,11 @@ void Placer::step() {
 void Placer::start(Grade floor, bool replacing) {
   const VolumeOptions& options = context_.options;
   replacing_ = replacing;
-  const uint64_t borrowed =
-      minus_or_zero(links_.leased_bytes(), replacing ? layout_.leased_bytes_to_replace() : 0);
-  max_slabs_ = minus_or_zero(options.borrow_limit, borrowed) / options.slab_size;
+  highest_limit_ = std::max(highest_limit_, options.borrow_limit);
+  const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace() : 0;
+  const uint64_t borrowed = minus_or_zero(links_.leased_bytes(), to_replace);
+  const uint64_t limit = to_replace != 0 ? highest_limit_ : options.borrow_limit;
+  max_slabs_ = minus_or_zero(limit, borrowed) / options.slab_size;
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();

@@ -62,6 +62,7 @@ class Placer {
   // Of the search at hand.
   std::optional<Survey> survey_;
   size_t max_slabs_ = 0;
+  uint64_t highest_limit_ = 0;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskSlab> disk_;

@@ -1,5 +1,7 @@
 """What a donor's disk keeps through a restart, and what its limits and troubles may cost."""
 
+import fcntl
+import json
 import os
 import resource
 import shutil
@@ -206,6 +208,45 @@ def test_donors_are_used_in_fips_mode(monkeypatch, start_cluster, start_device):
     device = start_device(cluster[0], SIZE)
     data = device.fill()
     assert all(host.lent_bytes() > 0 for host in cluster[1:])
+    assert_same(device.read(), data)
+
+
+def test_an_agent_serves_its_host_while_it_reads_its_slabs(cluster, start_device):
+    def stall_opens(file):
+        try:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+            return fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK) == 0
+        except BlockingIOError:
+            return False
+
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    cluster[1].kill()
+    cluster[2].wipe()
+    with open(next(slab_folder(cluster[1]).iterdir())) as file:
+        wait_until(lambda: stall_opens(file), "the last agent has let go")
+        began = time.monotonic()
+        cluster[1].restart(keep_slabs=True)
+        assert time.monotonic() - began < 20
+        assert cluster[1].command("drain", "--timeout", "1", check=False).returncode != 0
+    assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_hung_file_system_under_the_socket_stops_no_reclaim(cluster, start_device, freezable_disk):
+    host = cluster[1]
+    freeze = freezable_disk(host)
+    host.socket = host.directory / "mount" / "agent.sock"
+    host.configure(socket=str(host.socket))
+    host.restart()
+    device, own = start_device(cluster[0], SIZE), start_device(host, MIB)
+    data = device.fill()
+    own.fill()
+    freeze()
+    own.kill()
+    wait_until(lambda: not json.loads(host.command("status", "--json", timeout=10).stdout)["borrowers"],
+               "its death is noticed")
+    host.command("reclaim", "1T", timeout=10)
     assert_same(device.read(), data)
 
 

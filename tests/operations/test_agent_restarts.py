@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import socket
 import threading
 import time
 
@@ -250,3 +251,21 @@ def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_devic
     assert cluster[1].lent_bytes() > 0
     cluster[0].restart()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
+@pytest.mark.xfail(reason="bug 93: an agent speaks only its own protocol", strict=False)
+def test_a_release_message_is_sent_to_a_donor_of_the_last_protocol(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    status = cluster[1].status()
+    ip, port = status["listen"].split(":")
+    cluster[0].kill()
+    device.kill()
+    cluster[1].kill()
+    with socket.create_server((ip, int(port))) as old_donor:
+        old_donor.settimeout(SOON)
+        cluster[0].restart()
+        with old_donor.accept()[0] as call:
+            call.settimeout(SOON)
+            call.sendall(b"spillway" + (status["protocol"] - 1).to_bytes(4, "little") + bytes(16))
+            assert call.recv(1), "the agent hung up without a Hello"

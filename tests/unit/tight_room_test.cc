@@ -57,6 +57,14 @@ TEST_F(BorrowLimit, StopsNoRepairThoughPageOutsWaitForRoom) {
   EXPECT_TRUE(volume_->read_all());
 }
 
+TEST_F(BorrowLimit, StopsNoRepairOnceLowered) {
+  volume_->volume().set_limits({options_.borrow_limit / 4, Duration::max(), Duration::max()});
+  cluster_.crash(cluster_.holders()[0]);
+  ASSERT_TRUE(volume_->becomes_whole());
+  EXPECT_LE(volume_->stats().leased_bytes, options_.borrow_limit);
+  EXPECT_TRUE(volume_->read_all());
+}
+
 TEST_F(BorrowLimit, StopsNoDrainThoughPageOutsWaitForRoom) {
   ASSERT_TRUE(volume_->start_write(CheckedVolume::range(kPages, 64)));
   cluster_.world().run_for(1s);
