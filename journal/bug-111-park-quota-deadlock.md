@@ -12,6 +12,7 @@ passed the limit.
 The borrower's own quota did the same once `borrow_limit` had been lowered to far less than a diskless volume held. What was leased
 under an earlier limit may now be replaced.
 
-**Cost.** One host may take two more slabs of a donor's disk than before. A repair no longer brings a volume down to a lowered limit.
+**Cost.** One host may take two more slabs of a donor's disk than before. A repair no longer brings a volume down to a lowered limit,
+and while a diskless volume is over it, its page-outs wait.
 
 **Tests.** `ParkedCopiesLeaveRoomForTheirOwnRepair`, `StopsNoRepairOnceLowered`.

@@ -17,4 +17,5 @@ those slabs also count towards `host_park_limit`. A drain does not wait for a li
 wrongly presumed dead; its slabs stay on the drained host's disk. The protocol has a new role and a new flag, within version 5.
 
 **Tests.** `test_what_only_looks_like_a_reboot_costs_no_page`, `test_a_reboot_frees_memory_and_holds_up_no_drain` and the unit tests
-`PresumedDeath.*`. `test_slabs_are_freed_after_a_reboot` shows the cost, and is now expected to fail.
+`PresumedDeath.*`. `test_slabs_are_freed_after_a_reboot` shows the cost, and is now expected to fail. The first fails without the fix, whether the borrower
+runs or is paused. The scripts of bugs 102, 110 and 113 and both cases of bug 57 held, once each.
