@@ -10,7 +10,7 @@ those only on hosts with NFS or FUSE, and shared pages only if they had been wri
 
 **The fix.** Under `run`, the filter refers each `vmsplice` to the pager, on every kernel. From the first one on, private pages get the reference
 check. The shared pages that the call names count as written, which takes them out of any eviction under way, and they stay until
-the call has ended.
+the call has ended. Bugs [117](bug-117-vmsplice-waited-for-a-pipes-lock.md) and [124](bug-124-enlarged-pipe-missed-writes.md) were flaws in this.
 
 A referred call fails with `ENOSYS` once its listener has gone. So the pagers that may let go, those of the hook and of `attach`, hear nothing, and check every
 page, of both kinds. That alone brought [bug 44](bug-44-debugger-deadlock.md) back for them: a debugger that stopped the helper during a check hung the

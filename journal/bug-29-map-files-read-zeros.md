@@ -9,7 +9,7 @@ reading a mapping of that file turned them into zeros for the program too. Nothi
 
 **The fix.** Each paged object has a `FAN_OPEN_PERM` mark. An open waits until all the object's pages are back, and the object then counts
 as new. No object becomes evictable unless the pager can get a write lease on its file, which shows that nobody has it open or has mapped it
-through a descriptor. That also covers a file that was opened before the pager came.
+through a descriptor. That also covers a file that was opened before the pager came. [Bug 118](bug-118-shared-file-reopened-or-enlarged.md) is what this missed.
 
 **The cost.**
 

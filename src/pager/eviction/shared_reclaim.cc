@@ -70,7 +70,9 @@ Status SharedReclaim::evict() {
     const PageSet needed = writable_.empty() ? PageSet() : pages_needed_at_exit() & chosen_;
     unprotect(needed);
     stops_.clear();
-    const PageSet leaving = chosen_ - needed - staying_ - path_.splices.awaited(object_, base_);
+    const Splices::Awaited awaited = path_.splices.awaited(object_, base_);
+    named_by_splices_ = awaited.named;
+    const PageSet leaving = chosen_ - needed - staying_ - awaited.next;
     // Write protection does not keep a pipe or a device from taking a page only to read it.
     const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
     held = file.find_free_to_go(leaving, all_suspect ? leaving : leaving & writable_);
@@ -229,7 +231,7 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
     std::this_thread::sleep_for(1ms);
   }
   left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
-  object_.note_writable(base_, chosen_ - punched_);
+  object_.note_writable(base_, (chosen_ - punched_) | named_by_splices_);
   object_.end_eviction(base_);
   evicted_.record(punched_, [&](auto& slots) { region_.note_evicted(punched_, slots); });
 }

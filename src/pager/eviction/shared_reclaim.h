@@ -44,8 +44,9 @@ class SharedReclaim {
   std::byte* const buffer_;
 
   PageSet chosen_;
-  PageSet writable_;  // Those of them that were not read-only.
-  PageSet staying_;   // Those that are protected, but must stay after all.
+  PageSet writable_;          // Those of them that were not read-only.
+  PageSet staying_;           // Those that are protected, but must stay after all.
+  PageSet named_by_splices_;  // They count as written even once they are out.
   bool some_process_pins_ = false;
   std::vector<Tracer::PtraceStop> stops_;  // Until the pages of held mutexes are known writable.
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.

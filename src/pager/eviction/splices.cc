@@ -1,15 +1,17 @@
 #include "pager/eviction/splices.h"
 
-#include <fcntl.h>
 #include <linux/audit.h>
 #include <sys/syscall.h>
 
 #include <climits>
 
 #include "container/procfs.h"
+#include "os/file.h"
 
 namespace spillway::pager {
 namespace {
+
+constexpr uint64_t kMostBytesOfACall = 2 * kGiB;
 
 // If the list cannot be read, the call will fail.
 template <typename Word>
@@ -26,22 +28,27 @@ std::vector<Range> read_buffers(const CallListener::Call& call) {
   return buffers;
 }
 
-uint64_t capacity_of_pipe(const CallListener::Call& call) {
-  const auto pipe = borrow_descriptor(call.thread, static_cast<int>(call.arguments[0]));
-  return pipe ? std::max(::fcntl(pipe->get(), F_GETPIPE_SZ), 0) : kMiB;
+// The pipe itself is not asked: that takes its lock, with which a splice() can sleep for ever, and
+// it can be enlarged while the call waits.
+uint64_t largest_ordinary_pipe() {
+  const auto text = read_file("/proc/sys/fs/pipe-max-size");
+  return std::max<uint64_t>(text ? std::strtoull(text->c_str(), nullptr, 10) : 0, kMiB);
 }
 
 }  // namespace
 
-// One call takes no more than the pipe can hold.
 std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& call) {
   const auto view = MemoryView::open(call.thread);
   const bool narrow = call.architecture == AUDIT_ARCH_I386 || call.number >= __X32_SYSCALL_BIT;
   std::vector<Piece> pieces;
-  uint64_t room = view ? capacity_of_pipe(call) : 0;
+  const uint64_t pipe_bytes = largest_ordinary_pipe();
+  uint64_t taken = 0;
   for (Range buffer : narrow ? read_buffers<uint32_t>(call) : read_buffers<uint64_t>(call)) {
-    const uint64_t bytes = std::min(buffer.end - buffer.start, room);
-    room -= bytes;
+    const uint64_t bytes =
+        view ? std::min(buffer.end - buffer.start, kMostBytesOfACall - taken) : 0;
+    const uint64_t fitting = std::min(bytes, minus_or_zero(pipe_bytes, taken));
+    const uintptr_t end_of_pipe = fitting > 0 ? round_up(buffer.start + fitting, kPageSize) : 0;
+    taken += bytes;
     buffer = {round_down(buffer.start, kPageSize), round_up(buffer.start + bytes, kPageSize)};
     for (auto mapping = bytes > 0 ? view->shared_mapping_from(buffer.start) : std::nullopt;
          mapping && mapping->range.start < buffer.end;
@@ -50,7 +57,9 @@ std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& 
       const uint64_t first =
           SharedObject::kOrigin + mapping->offset + (part.start - mapping->range.start);
       if (mapping->shared_inode != 0) {
-        pieces.push_back({mapping->shared_inode, {first, first + part.bytes()}});
+        const uint64_t head = std::min(part.bytes(), minus_or_zero(end_of_pipe, part.start));
+        pieces.push_back(
+            {mapping->shared_inode, {first, first + part.bytes()}, {first, first + head}});
       }
     }
   }
@@ -87,13 +96,16 @@ void Splices::forget_ended_calls() {
   });
 }
 
-PageSet Splices::awaited(const SharedObject& object, uintptr_t base) {
+Splices::Awaited Splices::awaited(const SharedObject& object, uintptr_t base) {
   const std::lock_guard lock(mutex_);
   forget_ended_calls();
-  PageSet pages;
+  Awaited pages;
   for (const auto& [thread, call] : last_calls_) {
     for (const Piece& piece : call.second) {
-      pages |= piece.inode == object.inode() ? PageSet::within(base, piece.positions) : PageSet();
+      if (piece.inode == object.inode()) {
+        pages.named |= PageSet::within(base, piece.positions);
+        pages.next |= PageSet::within(base, piece.head);
+      }
     }
   }
   return pages;

@@ -25,12 +25,17 @@ class Splices {
   bool may_hold_private_pages() const { return !hears_every_process() || any_; }
   // The pages of the region that a call under way may yet take. An eviction must ask once it has
   // begun; a later call takes its pages out of that eviction itself.
-  PageSet awaited(const SharedObject& object, uintptr_t base);
+  struct Awaited {
+    PageSet named;  // They must go on counting as written. They may be more than the limit holds.
+    PageSet next;   // Those that fit into any pipe made without privilege. They must stay.
+  };
+  Awaited awaited(const SharedObject& object, uintptr_t base);
 
  private:
   struct Piece {
     uint64_t inode;
     Range positions;
+    Range head;  // Those of them that come next.
   };
 
   static std::vector<Piece> shared_pieces_of(const CallListener::Call& call);

@@ -117,7 +117,8 @@ void OpenGuard::answer(int event, bool allowed) const {
 
 // The SharedRegistrar then takes it for new, and makes it evictable again when it can.
 Status OpenGuard::make_resident(SharedObject& object) const {
-  if (!object.begin_open()) {
+  // One that no process maps any more has no detector, but may have pages out.
+  if (!object.begin_open() && !has_pages_out(object)) {
     object.end_open(true);
     return {};
   }

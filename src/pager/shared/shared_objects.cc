@@ -77,7 +77,7 @@ std::optional<SharedMapping> SharedObjects::resolve(const Mapping& mapping) cons
     return std::nullopt;
   }
   // mremap() can make a mapping longer than its object. The rest raises SIGBUS, without a pager
-  // too.
+  // too, unless the file has been enlarged.
   const uint64_t bytes =
       std::min(mapping.range.bytes(), minus_or_zero(object->bytes(), mapping.offset));
   return SharedMapping{std::move(object),

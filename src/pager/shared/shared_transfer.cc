@@ -41,7 +41,8 @@ int check_zeros_miss_objects(const SharedObjects& objects, ProcessHandle& proces
   // in a private mapping of a file, zeros would hide what the file holds.
   const auto view = process.uffd().is_registered_shared(page) ? process.lasting_view() : nullptr;
   const auto mapping = view ? view->mapping_from(page) : std::nullopt;
-  if (!mapping || objects.resolve(*mapping)) {
+  const auto shared = mapping ? objects.resolve(*mapping) : std::nullopt;
+  if (!mapping || (shared && page < shared->addresses.end)) {
     return ENOENT;
   }
   return mapping->shared_inode != 0 ? 0 : kStrayMapping;
@@ -101,10 +102,11 @@ Result<std::shared_ptr<const SharedMapping>> route_fault(const SharedObjects& ob
   const auto view = space->process().lasting_view();
   const auto mapping = view ? view->mapping_from(page) : std::nullopt;
   auto shared = mapping ? objects.resolve(*mapping) : std::nullopt;
-  if (!mapping || !(shared ? shared->addresses : mapping->range).contains(page)) {
+  if (!mapping || !mapping->range.contains(page)) {
     return failure("nothing is known to be mapped there");
   }
-  if (!shared) {
+  // What has been added to an object's file since it was taken on is not paged.
+  if (!shared || !shared->addresses.contains(page)) {
     return nullptr;
   }
   shared->object->add_waiter(space, page, shared->position_of(page));

@@ -9,11 +9,11 @@
 namespace programs {
 namespace {
 
-int open_file_of(const Pages& pages) {
+int open_file_of(const Pages& pages, int flags = O_RDONLY) {
   const std::string path =
       fmt::format("/proc/self/map_files/{:x}-{:x}", reinterpret_cast<uintptr_t>(pages.at(0)),
                   reinterpret_cast<uintptr_t>(pages.at(pages.count())));
-  return open(path.c_str(), O_RDONLY);
+  return open(path.c_str(), flags);
 }
 
 void check_file(int file, const Pages& pages) {
@@ -65,6 +65,42 @@ HAZARD(cold_shared_pages_that_cannot_all_come_back_keep_their_file_shut) {
     EXPECT(errno == EPERM, "open: {}", std::strerror(errno));
   }
   pages.check_all();
+}
+
+HAZARD(cold_shared_pages_that_nobody_maps_are_no_zeros_in_their_file) {
+  Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
+  pages.write_all();
+  press_until_some_are_out(pages);
+  const int handle = SYS(open_file_of(pages, O_PATH));
+  SYS(munmap(pages.at(0), pages.bytes()));
+  press_on_memory();
+  sleep(1);
+  if (const int file = open(fmt::format("/proc/self/fd/{}", handle).c_str(), O_RDONLY); file >= 0) {
+    check_file(file, pages);
+  } else {
+    EXPECT(errno == EPERM && std::getenv("MUST_OPEN") == nullptr, "open: {}", std::strerror(errno));
+  }
+}
+
+HAZARD(cold_shared_pages_get_neighbours_when_their_file_is_enlarged) {
+  constexpr size_t kAdded = 700;
+  Pages pages = Pages::map(limit_pages() / 4 + 3, kAnonymousShared);
+  pages.write_all();
+  press_until_some_are_out(pages);
+  const size_t grown = pages.bytes() + kAdded * kPage;
+  const int file = SYS(open_file_of(pages, O_RDWR));
+  SYS(ftruncate(file, static_cast<off_t>(grown)));
+  SYS(close(file));
+  pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), grown, MREMAP_MAYMOVE)), pages.count());
+  press_until_some_are_out(pages);
+  Pages all = pages;
+  all.now_at(pages.at(0), pages.count() + kAdded);
+  for (size_t page = pages.count(); page < all.count(); ++page) {
+    all.check(page);
+    all.write(page);
+  }
+  press_on_memory();
+  all.check_all();
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 // A pipe refers to the very pages that vmsplice() gives it, so its reader sees later writes.
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <random>
@@ -71,6 +73,54 @@ HAZARD(cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave) {
   std::minstd_rand random(fresh_tag());
   for (int round = 0; round < kRounds; ++round) {
     expect_pipe_sees_writes(pages, random(), [] { std::this_thread::sleep_for(3ms); });
+  }
+}
+
+// A splice() from an idle socket sleeps with its pipe locked.
+HAZARD(a_locked_pipe_holds_up_no_vmsplice_into_another) {
+  using namespace std::chrono_literals;
+  Tag word = kZeros;
+  const iovec tag{&word, sizeof word};
+  const Pipe locked;
+  const Pipe other;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const std::jthread locker(
+      [&] { splice(sockets[0], nullptr, locked.writing_end(), nullptr, 1, 0); });
+  std::this_thread::sleep_for(200ms);
+  const std::jthread waiter([&] { vmsplice(locked.writing_end(), &tag, 1, 0); });
+  std::this_thread::sleep_for(200ms);
+  SYS(vmsplice(other.writing_end(), &tag, 1, 0));
+  SYS(write(sockets[1], "x", 1));
+  spilled().check_all();  // Only now, since a stop of the process would release the lock.
+}
+
+// The call names more than the limit holds, so not all that it names can stay while it waits.
+HAZARD(cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited) {
+  using namespace std::chrono_literals;
+  constexpr size_t kGrownPages = 256;
+  Pages pages = spilled_shared();
+  const Pipe pipe;
+  std::vector<char> filling(kSplicedPages * kPage);
+  SYS(write(pipe.writing_end(), filling.data(), filling.size()));
+  size_t taken = 0;
+  std::jthread caller([&] {
+    const iovec all{pages.at(0), pages.bytes()};
+    taken = SYS(vmsplice(pipe.writing_end(), &all, 1, 0)) / kPage;
+  });
+  std::this_thread::sleep_for(200ms);
+  pages.check_all();
+  press_on_memory();
+  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, kGrownPages * kPage));
+  caller.join();
+  pipe.receive(filling.data(), filling.size());
+  pages.check_all();
+  press_on_memory();
+  for (size_t page = 0; page < taken; ++page) {
+    pages.write(page);
+    pipe.receive(filling.data(), kPage);
+    EXPECT(std::memcmp(filling.data(), pages.at(page), kPage) == 0,
+           "the pipe has missed a write to page {}", page);
   }
 }
 
