@@ -94,3 +94,21 @@ def test_the_helper_lets_nobody_into_a_process_with_a_capability(contain, public
                                capture_output=True, text=True)
     assert neighbour.stdout == ""
     assert service.finish().status == 0
+
+
+def test_nor_does_it_let_in_whoever_can_become_its_user(spilling):
+    _, puppet = spilling
+    for task in Path(f"/proc/{puppet.pid}/task").iterdir():
+        status = dict(line.split(":", 1) for line in (task / "status").read_text().splitlines())
+        for user in set(status["Uid"].split()) - {"0"}:
+            as_it = ["setpriv", f"--reuid={user}", f"--regid={status['Gid'].split()[0]}", "--clear-groups"]
+            neighbour = subprocess.run([*as_it, "bash", "-c", OPEN_EACH_THREADS_MEMORY, str(puppet.pid)],
+                                       capture_output=True, text=True)
+            assert neighbour.stdout == ""
+
+
+def test_the_helpers_root_is_no_way_out_of_a_later_chroot(spilling):
+    _, puppet = spilling
+    [helper] = [task for task in Path(f"/proc/{puppet.pid}/task").iterdir()
+                if (task / "comm").read_text() == "spillway-helper\n"]
+    assert [os.listdir(helper / way) for way in ("root", "root/..", "cwd", "cwd/..")] == [[]] * 4

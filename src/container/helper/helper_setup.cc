@@ -9,6 +9,7 @@
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/socket.h>
@@ -34,6 +35,8 @@ constexpr uint64_t kThreadFlags =
     CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
 // Not "nobody": whoever shares the helper's user could trace it, and so reach the program's memory.
 constexpr uint64_t kUnusedId = 4'294'967'293;
+// A tracer must match both its real and its effective user, so none can if the two differ.
+constexpr uint64_t kUnusedRealId = kUnusedId - 1;
 
 // Far from where the kernel puts mappings, so never in a hole that the program means to reuse.
 uintptr_t random_remote_address() {
@@ -58,6 +61,16 @@ Status check_helper_can_listen(const SeccompFilters& filters) {
     return failure("its seccomp filter forbids read or write, which paging needs");
   }
   return {};
+}
+
+// Mounted nowhere, so that it has no parent.
+const Fd& empty_file_system() {
+  static const Fd folder = [] {
+    const Fd context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+    ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+    return Fd(::fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
+  }();
+  return folder;
 }
 
 // The number came through memory that the program can write. A file that only played the part, as
@@ -370,6 +383,24 @@ Status Helper::keep(const Fd& userfaultfd) {
   return {};
 }
 
+// A program that later confines itself with chroot could get back out by way of the helper's root.
+// One that may not change the helper's may not change its own either.
+Status Helper::leave_file_system() {
+  if (!has_capability(id(), CAP_SYS_CHROOT)) {
+    return {};
+  }
+  const Fd& folder = empty_file_system();
+  if (!folder) {
+    return {};  // The pager may not mount.
+  }
+  TRY_ASSIGN(const uint64_t lent, send_descriptor(folder));
+  List list(*this);
+  list.add({SYS_fchdir, {lent}});
+  list.add({SYS_chroot, {list.attach(std::array{'.', '\0'})}});
+  list.add({SYS_close, {lent}});
+  return run(list);
+}
+
 // The helper is a way into the program's memory for whoever may trace it. So it must either become
 // a user that nobody is, or keep all its capabilities, which keep out others of the same user.
 // Should the program give those up later, the helper's filter leaves no use for them.
@@ -382,7 +413,7 @@ Status Helper::drop_identity() {
   List list(*this);
   list.add({SYS_setgroups});
   list.add({SYS_setresgid, {kUnusedId, kUnusedId, kUnusedId}});
-  list.add({SYS_setresuid, {kUnusedId, kUnusedId, kUnusedId}});
+  list.add({SYS_setresuid, {kUnusedRealId, kUnusedId, kUnusedId}});
   list.add({SYS_prctl, {PR_SET_DUMPABLE, dumpable}});
   TRY(run(list));
   if (file_owner_of(id()) != kUnusedId) {
@@ -398,6 +429,7 @@ Status Helper::drop_identity() {
 Status Helper::confine() {
   // The program can take it over, so it gets no more than that could ask for.
   run_promptly(id(), 0);
+  TRY(leave_file_system());
   TRY(drop_identity());
   const auto filter = seccomp_filter(inner_id_);
   List list(*this);
