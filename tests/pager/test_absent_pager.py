@@ -113,3 +113,28 @@ def test_the_next_agent_puts_the_limit_back_when_all_three_are_killed(cleanup, c
         puppet.do("grow 300", "check")
     else:
         assert not cgroup.pids()
+
+
+def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster):
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
+
+    def start(command):
+        started = cleanup.enter_context(subprocess.Popen(
+            command, text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        cleanup.callback(started.kill)
+        return started
+
+    first = start(cgroup.wrap([PUPPET]))
+    puppet = Puppet(first)
+    pager = start([SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket, "--cgroup", cgroup.path])
+    assert pager.stdout.readline() == "attached\n"
+    puppet.do(f"grow {2 * LIMIT // MIB}")
+    cluster[0].kill()
+    kill_both(pager.pid)
+    first.kill()
+    first.wait()
+    time.sleep(0.05)  # Start times are in ticks.
+    later = Puppet(start(cgroup.wrap([PUPPET])))
+    cluster[0].restart()
+    wait_until(lambda: "cleaned up" in cluster[0].log.read_text(), "the agent has cleaned up")
+    later.do("grow 1", "check")

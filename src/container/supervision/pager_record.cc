@@ -12,6 +12,8 @@
 #include "container/cgroups/freezer.h"
 #include "container/helper/fd_keep_alive.h"
 #include "container/procfs.h"
+#include "os/process_identity.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -92,7 +94,16 @@ void PagerRecord::clean_up_abandoned(const Path& folder, const Path& only_cgroup
   }
 }
 
-// A container whose pager never entered it has lost nothing, and runs on.
+void PagerRecord::note_engaged() const {
+  const std::chrono::duration<double> since_boot = read_cpu_clock(CLOCK_BOOTTIME);
+  contents_->engaged_at =
+      static_cast<uint64_t>(since_boot.count() * static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  contents_->engaged = true;
+}
+
+// A container whose pager never entered it has lost nothing, and runs on. So does a later job in
+// the same cgroup, which is known by having no process that was paged, or that is as old as the
+// paging.
 bool PagerRecord::clean_up() const {
   const bool had_strays = contents_->engaged && kill_strays();
   const Result<Cgroup> cgroup = Cgroup::open(contents_->cgroup.data());
@@ -108,7 +119,13 @@ bool PagerRecord::clean_up() const {
   const bool fits =
       limit == 0 || minus_or_zero(cgroup->usage(), cgroup->breakdown().page_cache) <= limit;
   const std::vector<pid_t> processes = cgroup->processes();
-  if (!processes.empty() && (contents_->engaged || !fits)) {
+  const auto is_old = [&](pid_t process) {
+    return ProcessIdentity::of(process).started <= contents_->engaged_at;
+  };
+  const bool was_paged =
+      contents_->engaged && (had_strays || contents_->afterwards == Afterwards::kRemoveCgroup ||
+                             std::ranges::any_of(processes, is_old));
+  if (!processes.empty() && (was_paged || !fits)) {
     for (const pid_t process : processes) {
       ::kill(process, SIGKILL);
     }

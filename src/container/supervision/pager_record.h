@@ -18,7 +18,7 @@ class PagerRecord {
   enum class Frozen : uint8_t { kNo, kUnderWay, kYes };
 
   struct Contents {
-    uint32_t format = 1;
+    uint32_t format = 2;
     Afterwards afterwards{};
     std::array<char, 40> boot{};
     std::array<char, PATH_MAX> cgroup{};
@@ -27,6 +27,7 @@ class PagerRecord {
 
     // Set before the pager enters any process.
     std::atomic<bool> engaged = false;
+    std::atomic<uint64_t> engaged_at = 0;  // In ticks since the boot.
     // The cgroup's own limit, if the pager may have put another in its place.
     std::atomic<uint64_t> configured_limit = 0;
     // Of the FdKeepAlive, by which paged processes that have left the cgroup are known.
@@ -48,6 +49,8 @@ class PagerRecord {
   static void clean_up_abandoned(const Path& folder, const Path& only_cgroup = {});
 
   Contents* operator->() const { return contents_.get(); }
+
+  void note_engaged() const;
 
   // Each may be repeated.
   void thaw(const Cgroup& cgroup) const;

@@ -99,7 +99,8 @@ void LimitMonitor::work() {
     throttle_.consider(reading, now);
     thawed.clear();
     if (!engaged && (throttle_.applied() || reading.free < reading.watermarks.attach)) {
-      engaged = watchdog_.record()->engaged = true;
+      watchdog_.record().note_engaged();
+      engaged = true;
     }
     if (engaged) {
       scanner_.request(scan_needed_for(reading));
