@@ -8,6 +8,7 @@
 #include "control/client.h"
 #include "control/control_channel.h"
 #include "os/local_socket.h"
+#include "os/log.h"
 
 namespace spillway {
 namespace {
@@ -292,6 +293,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 }  // namespace
 
 Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptions options) {
+  start_log_thread();
   auto borrower = std::make_unique<EnrolledBorrower>(loop, std::move(options));
   const Instant deadline = monotonic_now() + kRestartPatience;
   Status started = borrower->start();

@@ -1,14 +1,10 @@
 #include "os/local_socket.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include <future>
-
 #include "os/tcp.h"
-#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -41,35 +37,15 @@ std::optional<ucred> peer_of(const Fd& socket) {
   return known ? std::optional(peer) : std::nullopt;
 }
 
-// Runs `close`, but leaves the last reference to each file that it closes with a thread that is
-// exiting. Whatever the kernel then waits for keeps only that thread waiting, and an exiting
-// thread never lingers over a socket.
-void close_without_waiting(const std::function<void()>& close) {
-  std::promise<void> holding;
-  std::promise<void> closed;
-  const std::future<void> held = holding.get_future();
-  try {
-    const SignalsBlocked blocked;
-    std::thread([holding = std::move(holding), closed = closed.get_future()]() mutable {
-      ::unshare(CLONE_FILES);
-      holding.set_value();
-      closed.wait();
-    }).detach();
-    held.wait();
-  } catch (const std::system_error& error) {
-    spdlog::warn("cannot start a thread to close a socket: {}", error.what());
-  }
-  close();
-  closed.set_value();
-}
-
 // A connection from a user who is not trusted. That user can pass a descriptor along, and whoever
 // drops the last reference to it may sleep for as long as the user likes, as over SO_LINGER. So
 // bytes that come with one are never taken, and end the stream.
 class UntrustedStream final : public Stream {
  public:
-  UntrustedStream(EventLoop& loop, Fd socket)
-      : socket_(socket.get()), stream_(adopt_socket(loop, std::move(socket))) {
+  UntrustedStream(EventLoop& loop, Fd socket, std::shared_ptr<SocketCloser> closer)
+      : socket_(socket.get()),
+        stream_(adopt_socket(loop, std::move(socket))),
+        closer_(std::move(closer)) {
     const int yes = 1;  // Or a read would discard urgent bytes, and what came with them.
     ::setsockopt(socket_, SOL_SOCKET, SO_OOBINLINE, &yes, sizeof yes);
   }
@@ -77,7 +53,13 @@ class UntrustedStream final : public Stream {
   ~UntrustedStream() override {
     ::shutdown(socket_, SHUT_RD);
     if (char next = 0; ::recv(socket_, &next, 1, MSG_PEEK | MSG_DONTWAIT) != 0) {
-      close_without_waiting([this] { stream_.reset(); });
+      Fd last(::fcntl(socket_, F_DUPFD_CLOEXEC, 0));
+      if (last) {
+        stream_.reset();
+        closer_->close(std::move(last));
+      } else {
+        close_without_waiting([this] { stream_.reset(); });
+      }
     }
   }
 
@@ -103,6 +85,7 @@ class UntrustedStream final : public Stream {
  private:
   const int socket_;  // The stream owns it.
   std::unique_ptr<Stream> stream_;
+  const std::shared_ptr<SocketCloser> closer_;
 };
 
 Status check_vacant(const Path& path) {
@@ -180,6 +163,9 @@ Result<std::unique_ptr<LocalListener>> LocalListener::open(EventLoop& loop, cons
   TRY_ASSIGN(Fd socket, listen_local(path, mode));
   std::unique_ptr<LocalListener> listener(
       new LocalListener(loop, path, std::move(socket), std::move(accept)));
+  listener->closer_ = std::make_shared<SocketCloser>(loop, [path, mode](bool is_behind) {
+    ::chmod(path.c_str(), is_behind ? mode & S_IRWXU : mode);  // Or they could pile up without end.
+  });
   TRY_ASSIGN(listener->watch_,
              loop.watch(listener->socket_.get(), EPOLLIN,
                         [self = listener.get()](uint32_t) { self->accept_one(); }));
@@ -208,8 +194,9 @@ void LocalListener::accept_one() {
     resume_->set(loop_.now() + kAcceptPause);
   }
   if (const std::optional<ucred> caller = peer_of(socket)) {
-    accept_(is_trusted(*caller) ? adopt_socket(loop_, std::move(socket))
-                                : std::make_unique<UntrustedStream>(loop_, std::move(socket)),
+    accept_(is_trusted(*caller)
+                ? adopt_socket(loop_, std::move(socket))
+                : std::make_unique<UntrustedStream>(loop_, std::move(socket), closer_),
             *caller);
   }
 }

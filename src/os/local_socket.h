@@ -8,6 +8,7 @@
 #include "env/network.h"
 #include "os/event_loop.h"
 #include "os/file.h"
+#include "os/socket_closer.h"
 
 namespace spillway {
 
@@ -45,6 +46,7 @@ class LocalListener {
   Path path_;
   Fd socket_;
   Acceptor accept_;
+  std::shared_ptr<SocketCloser> closer_;
   std::unique_ptr<EventLoop::Watch> watch_;
   std::unique_ptr<Timer> resume_;
 };

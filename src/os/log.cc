@@ -64,6 +64,11 @@ class LogQueue {
     }
   }
 
+  void prepare() {
+    const std::lock_guard lock(mutex_);
+    start_writer();
+  }
+
   void drain() {
     std::unique_lock lock(mutex_);
     for (uint64_t seen = written_; unwritten_ > 0; seen = written_) {
@@ -151,6 +156,10 @@ void start_logging() {
   if (const char* level = std::getenv("SPILLWAY_LOG")) {
     spdlog::set_level(spdlog::level::from_str(level));
   }
+}
+
+void start_log_thread() {
+  LogQueue::instance().prepare();
 }
 
 void finish_logging() {

@@ -9,6 +9,9 @@ namespace spillway {
 // does the writing, from a bounded queue, and lines that do not fit are counted and dropped.
 void start_logging();
 
+// Its thread otherwise starts with the first line, when there may be no room for one.
+void start_log_thread();
+
 // For a process that is about to end. Waits for the queue to empty, for as long as it shrinks.
 void finish_logging();
 

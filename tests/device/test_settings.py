@@ -2,12 +2,10 @@
 
 import os
 import signal
-import tempfile
 import time
-from pathlib import Path
 
 from harness import MIB, process, wait_until
-from harness.cgroup import MOUNT, V2
+from harness.cgroup import task_limited
 from harness.checks import assert_same, needs_root
 
 
@@ -59,14 +57,8 @@ def test_an_agent_that_restarts_while_dns_is_down_keeps_its_peers(start_cluster)
 @needs_root
 def test_a_device_needs_no_new_thread_to_turn_to_its_disk(cleanup, start_cluster, start_device):
     cluster = start_cluster(hosts=3, slab="4M")
-    memberships = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
-    controller = "" if V2 else "pids"
-    cgroup = Path(tempfile.mkdtemp(dir=MOUNT / controller / memberships[controller].lstrip("/")))
-    cleanup.callback(cgroup.rmdir)
-    if V2:
-        (cgroup.parent / "cgroup.subtree_control").write_text("+pids")
-    device = start_device(cluster[0], 8 * MIB,
-                          wrapper=["sh", "-c", 'echo $$ >"$0/cgroup.procs" && exec "$@"', cgroup])
+    cgroup, wrapper = cleanup.enter_context(task_limited())
+    device = start_device(cluster[0], 8 * MIB, wrapper=wrapper)
     data = device.fill()
     (cgroup / "pids.max").write_text((cgroup / "pids.current").read_text())
     for donor in cluster[1:]:

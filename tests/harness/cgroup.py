@@ -29,6 +29,21 @@ def _delegation(parent):
         yield
 
 
+@contextlib.contextmanager
+def task_limited():
+    """A new cgroup that has a pids.max, beneath the caller's, and a wrapper that enters it."""
+    memberships = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    controller = "" if V2 else "pids"
+    cgroup = Path(tempfile.mkdtemp(dir=MOUNT / controller / memberships[controller].lstrip("/")))
+    try:
+        if V2:
+            (cgroup.parent / "cgroup.subtree_control").write_text("+pids")
+        yield cgroup, ["sh", "-c", 'echo $$ >"$0/cgroup.procs" && exec "$@"', cgroup]
+    finally:
+        wait_until(lambda: not (cgroup / ("cgroup.threads" if V2 else "tasks")).read_text(), "it is empty")
+        cgroup.rmdir()
+
+
 class Cgroup:
     def __init__(self, path):
         self.path = path

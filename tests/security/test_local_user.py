@@ -6,6 +6,8 @@ import os
 import socket
 import struct
 import tempfile
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -153,6 +155,32 @@ def test_they_cannot_hang_the_agent_by_passing_it_a_socket(cluster, cleanup, con
         caller.makefile().read()
     for _ in range(3):
         host.command("status", timeout=10)
+
+
+def test_nor_can_they_pile_up_threads_that_cannot_end(cluster, cleanup, connect):
+    """Closing an end of a pipe takes its lock, which a splice from an idle socket holds."""
+    host = cluster[0]
+    threads = len(os.listdir(f"/proc/{host.pid}/task"))
+    ends = os.pipe()
+    parcels = [os.open(f"/proc/self/fd/{ends[0]}", os.O_RDONLY) for _ in range(40)]
+    host.pause()
+    for parcel in parcels:
+        with connect(NOBODY, host.socket) as caller:
+            socket.send_fds(caller, [b"{"], [parcel])
+        os.close(parcel)
+    idle, feeder = map(cleanup.enter_context, socket.socketpair())
+    holder = threading.Thread(target=os.splice, args=(idle.fileno(), ends[1], 1))
+    holder.start()
+    try:
+        time.sleep(0.2)
+        host.resume()
+        host.command("status", timeout=10)
+        assert len(os.listdir(f"/proc/{host.pid}/task")) < threads + 5
+    finally:
+        feeder.send(b"x")
+        holder.join()
+        for end in ends:
+            os.close(end)
 
 
 @pytest.mark.parametrize("trap", ["theirs", "open to all", "their link"])
