@@ -1,6 +1,6 @@
 # The tests that changed beside the fixes
 
-Someone who wrote none of it read every change since b583d3d to a test, the harness, the simulator and the checker of
+Someone who wrote none of it read every change from b583d3d to LASTREV to a test, the harness, the simulator and the checker of
 promises, and judged from the diffs whether each is as strict as before.
 
 ## Looser, and put back
@@ -27,6 +27,10 @@ Each passes as it now stands.
 | The planted bug `last_copy_dropped` was rewritten. | Easier, since any early release is now a bug. `spare_copy_released` is the subtler one, and is new. |
 | A dead borrower's slabs go on a release message, not after an hour. | A weaker promise: see below. |
 | The harness sets `SPILLWAY_DEBUG_OPEN_USERFAULTFD` for every test. | No looser than b583d3d, which always had that door. But few tests meet the filter that ships; `make promises` does. Once without it, 273 tests of hazards, of `attach` and of hostile containers passed, and the 16 that failed were each refused their own userfaultfd. |
+| Two new programs lost their alarm of 60 s. | Looser in time. A hang still fails them, after 120 s. |
+| Two new tests of debuggers keep away from FUSE mounts. | They avoid the open part of bug 44, which has an expected failure of its own. |
+| `test_slabs_are_freed_after_a_reboot`, itself new, is now expected to fail, and its twin asks only for the memory. | Looser, and said openly: it is the price of bug 113's fix. |
+| The soak no longer sends `SIGSTOP` to five new hazards of whole transfers and timeouts. | Looser. One had failed so, with seed 1704, and its `read` is as short after `SIGSTOP` with no pager. The other four are by reading. This change is the reader's own. |
 
 ## As strict, or stricter
 
@@ -51,11 +55,12 @@ each as the price of a fix:
 | was | is | bug |
 |---|---|---|
 | A page whose holders are dead fails after 5 s, or 10 min. | Its reader waits until they return or the job is ended. | 10 |
-| A silent volume's slabs are deleted after an hour, and a hostile host holds at most `host_park_limit` and one offer. | They stay until their room is needed. | 22 |
+| A silent volume's slabs are deleted after an hour, and a hostile host holds at most `host_park_limit` and one offer. | They stay until their room is needed, even after its host has rebooted. That host may hold those and two slabs more. | 22, 111, 113 |
 | A volume keeps to `borrow_limit`. | A repair or a drain may pass it. | 69 |
 | Unsaved last copies are handed on from memory while a disk hangs. | All are saved, so a reclaim parks them at once. If the disk has only just hung, their readers wait for it. | 21 |
 | The helper sheds its privileges. | It may keep capabilities, behind its filter. | 18 |
 | Before Linux 6.13, a container under `run` may have a seccomp listener, and `vmsplice` does not wait for the pager. | It may not, and the call can fail with `EINTR`. | 27 |
+| Nothing excepted a host in FIPS mode. | It can neither lend nor borrow. | 36, 106 |
 | Shared memory is paged without fanotify, leases or `CAP_LEASE`. | It needs them. | 29 |
 
 The other new exceptions in [the limits](../docs/limits.md) describe open bugs that had not been known.

@@ -7,12 +7,12 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 |---|---|---|---|
 | 1 | A `SIGSEGV` that the kernel forced, after short pauses | Probably [49](bug-49-paused-pager-fails-calls.md): a signal frame with no memory for it. Not proved. | The soak with `--only signal` and `--only flood`, seed 1701: no `SIGSEGV` in 240 and 47 runs, with 1,418 pauses of the pager. |
 | 2 | [A container that fell silent](#a-container-that-fell-silent) | **No.** | `test_pagers_outlive_the_agent` passed 25 times. |
-| 3 | Twice, a healthy container was killed as full of what cannot be paged | **Not known.** Bugs 40 and 41 give that message, but nothing shows that either's trigger was there. | None in the 575 runs of the soak in this table. None of them cut a host off, or reclaimed. |
+| 3 | Twice, a healthy container was killed as full of what cannot be paged | **Not known.** Bugs 40 and 41 give that message, but nothing shows that either's trigger was there. | None in the 575 runs of the soak in this table, nor in 89 of any program with seed 1704. None of them cut a host off, or reclaimed. |
 | 4 | Three short counts with no signal | **No.** Bugs 75 to 77 and 92 were in that code, which has been rewritten, but none gives this. | The soak with `--only blocking_writes_are_whole`, seed 1703: none in 189 runs. Four hazards of whole transfers passed 15 times each. That is too few calls to rule it out. |
 | 5 | [A socket's stream out of step](#a-sockets-stream-out-of-step) | Very likely [59](bug-59-valid-calls-failed.md), in a part that is **still open**. | A short `recv` in 1 of those 240 runs, and in 2 of 99 with `--only ignored_signals`, seed 1702. The scene `ignored_signals_come_while_the_first_thread_writes` now shows it with no pause: 3 runs of 3, and 0 of 5 without a pager. |
 | 6 | [A wrong answer from the baseline](#a-wrong-answer-from-the-baseline) | No, but almost surely the one that 933f90f mended. | Not tried. |
 | 7 | [Guests that panic with `int3`](#a-guest-that-trapped-on-a-breakpoint-which-was-no-longer-there) | No. Probably qemu. | Not tried. |
-| 8 | [A core limit that was not put back](#a-core-limit-that-was-not-put-back) | No. Probably the race that is mended below. | Its test passed 25 times, but not under qemu. |
+| 8 | [A core limit that was not put back](#a-core-limit-that-was-not-put-back) | No. Probably the race that is mended below. | The test of that race passed 25 times, and `test_run_attach_and_kill` 3 times under qemu. |
 | 9 | `SIGBUS` in `test_an_unchanged_page_is_sent_again...`, and two failures whose output was lost | No. The first is probably what 91187ac mended. The other two are **not known**. | It passed 25 times. |
 | 10 | 16 pages left after the limit had risen | No. Probably what 421f26b mended. It harms no page. | Its test passed 25 times. |
 | 11 | `attach` did not let go while a page-out took seconds | No, but it is understood: it waits 20 s for page-outs. | With all donors paused for 5 s and for 25 s, once each, it let go. With no local disk, it did after 5 s. After 25 s it had logged why it could not, and carried on: signal it again. |

@@ -29,7 +29,13 @@ COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
                       "ignored_signals_do_not_shorten_writes", "calls_stopped_twice_over_are_whole",
-                      "cold_shared_pages_carry_futexes_and_robust_mutexes")
+                      "cold_shared_pages_carry_futexes_and_robust_mutexes",
+                      # SIGSTOP cuts their calls short without a pager too.
+                      "a_reset_follows_a_short_transfer_despite_stops",
+                      "a_zero_copy_send_takes_one_notification_despite_stops",
+                      "receives_wait_for_all_that_they_ask_despite_stops",
+                      "splice_and_sendmmsg_are_whole_despite_stops",
+                      "timeouts_of_sockets_and_terminals_expire_despite_stops")
 
 
 def pick_command(limit_mib, only):
