@@ -1,6 +1,6 @@
 # The tests that changed beside the fixes
 
-Someone who wrote none of it read every change from b583d3d to LASTREV to a test, the harness, the simulator and the checker of
+Someone who wrote none of it read every change from b583d3d to f58a5eb to a test, the harness, the simulator and the checker of
 promises, and judged from the diffs whether each is as strict as before.
 
 ## Looser, and put back
