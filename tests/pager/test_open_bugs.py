@@ -1,5 +1,8 @@
 """The known issues of what a program's calls can notice. See programs/scenes/open_bugs.cc."""
 
+import signal
+import time
+
 import pytest
 
 from harness import MIB
@@ -14,6 +17,8 @@ OPEN = {
     "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
+    "locked_window_on_shared_memory_is_widened_over_cold_pages":
+        "bug 128: the call faults before it has told the pager of the move",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
 }
 
@@ -23,3 +28,15 @@ OPEN = {
     for scene, reason in OPEN.items()])
 def test_a_call_ends_as_without_a_pager(contain, scene):
     assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0
+
+
+@pytest.mark.xfail(reason="bug 129: the watchdog's freezer cgroup becomes its root", strict=False)
+def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(contain):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes",
+                        "cgroup_namespace_is_made_while_the_pager_is_paused", LIMIT_MIB)
+    container.pager.stdout.readline()
+    container.pager.send_signal(signal.SIGSTOP)
+    print(file=container.pager.stdin, flush=True)
+    time.sleep(1.5)
+    container.pager.send_signal(signal.SIGCONT)
+    assert container.finish(30).status == 0

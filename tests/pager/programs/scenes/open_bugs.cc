@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
+#include <sched.h>
 #include <signal.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -31,6 +32,43 @@ HAZARD(futex_calls_write_to_a_cold_page) {
   uint32_t own = 0;
   SYS(syscall(SYS_futex, &own, FUTEX_WAKE_OP_PRIVATE, 1, 1, word,
               FUTEX_OP(FUTEX_OP_ADD, 1, FUTEX_OP_CMP_EQ, 0)));
+}
+
+HAZARD(locked_window_on_shared_memory_is_widened_over_cold_pages) {
+  const Pages pages = spilled_shared();
+  void* const window = SYS(mremap(pages.at(0), 0, kPage, MREMAP_MAYMOVE));
+  SYS(mlock(window, kPage));
+  press_on_memory();
+  void* const to = Pages::map(kPagesPerMiB).at(0);
+  alarm(5);
+  SYS(mremap(window, kPage, kPagesPerMiB * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  alarm(0);
+  pages.check_all();
+}
+
+// The test pauses the pager once this has printed a line, and then writes one.
+HAZARD(cgroup_namespace_is_made_while_the_pager_is_paused) {
+  const Pipe paused;
+  const pid_t grower = in_child([&] {
+    paused.await();
+    usleep(300'000);
+    Pages::map(limit_pages()).write_all();
+  });
+  spilled();
+  SYS(write(STDOUT_FILENO, "\n", 1));
+  char line = 0;
+  SYS(read(STDIN_FILENO, &line, 1));
+  paused.post();
+  const auto child = SYS(syscall(SYS_clone, CLONE_NEWCGROUP | SIGCHLD, 0, 0, 0, 0));
+  if (child == 0) {
+    sleep(1);
+    std::array<char, kPage> cgroups{};
+    SYS(read(SYS(open("/proc/self/cgroup", O_RDONLY)), cgroups.data(), cgroups.size() - 1));
+    EXPECT(std::strstr(cgroups.data(), "..") == nullptr, "it is outside its namespace's root");
+    _exit(0);
+  }
+  join_child(static_cast<pid_t>(child));
+  join_child(grower);
 }
 
 HAZARD(thread_of_glibc_names_another_exit_word) {
