@@ -183,8 +183,8 @@ std::optional<NextTransfer> rest_of_splice(pid_t thread, const Registers& call, 
   if (!source || !target || target->is_pipe() || is_at_size_limit(thread, *target)) {
     return std::nullopt;
   }
-  if (source->is_pipe()) {
-    count = std::min(count, source->bytes_to_read());
+  if (source->is_pipe() && !source->has_bytes_to_read()) {
+    return std::nullopt;
   }
   const bool has_offset = !is_sendfile && call.r10 != 0;
   // It cannot be told to raise no SIGPIPE.

@@ -11,8 +11,11 @@
 #include <termios.h>
 #include <unistd.h>
 
+#include <cstdlib>
+
 #include "base/clock.h"
 #include "container/procfs.h"
+#include "container/tracing/errand.h"
 
 namespace spillway {
 namespace {
@@ -29,15 +32,59 @@ struct TcpCounts {
 };
 static_assert(offsetof(TcpCounts, bytes_acked) == 120);
 
+// Any close can wait for a file system, and the last for a pipe's lock or a socket's peer.
+void close_elsewhere(Fd* file) {
+  run_errand([owned = std::shared_ptr<Fd>(file)] { owned->reset(); });
+}
+
+// Nothing if the answer is slow to come.
+template <typename Question>
+auto ask(const std::shared_ptr<const Fd>& file, Question question) {
+  using Answer = decltype(question(0));
+  const auto answer = std::make_shared<Answer>();
+  return run_errand([=] { *answer = question(file->get()); })
+             ? std::optional<Answer>(std::in_place, *answer)
+             : std::nullopt;
+}
+
+int events_of(int file) {
+  pollfd state{file, POLLIN | POLLOUT};
+  ::poll(&state, 1, 0);
+  return state.revents;
+}
+
+// The master of a pseudoterminal shows the other side's mode, and does not follow it.
+std::optional<std::chrono::milliseconds> timeout_of_terminal(int file) {
+  termios mode{};
+  int packet_mode = 0;
+  if (::tcgetattr(file, &mode) == 0 && (mode.c_lflag & ICANON) == 0 && mode.c_cc[VMIN] == 0 &&
+      ::ioctl(file, TIOCGPKT, &packet_mode) < 0) {
+    return mode.c_cc[VTIME] * 100ms;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<OpenFile> OpenFile::of(pid_t thread, uint64_t descriptor) {
-  auto file = borrow_descriptor(thread, static_cast<int>(descriptor));
-  struct stat status {};
-  if (!file || ::fstat(file->get(), &status) < 0) {
+  auto borrowed = borrow_descriptor(thread, static_cast<int>(descriptor));
+  if (!borrowed) {
     return std::nullopt;
   }
-  return OpenFile(*std::move(file), status);
+  std::shared_ptr<const Fd> file(new Fd(*std::move(borrowed)), close_elsewhere);
+  // Unlike fstat(), this asks no server.
+  struct statx known {};
+  if (::statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_INO | STATX_SIZE, &known) < 0) {
+    return std::nullopt;
+  }
+  struct stat status {};
+  status.st_dev = makedev(known.stx_dev_major, known.stx_dev_minor);
+  status.st_rdev = makedev(known.stx_rdev_major, known.stx_rdev_minor);
+  status.st_ino = known.stx_ino;
+  status.st_mode = known.stx_mode;
+  status.st_size = static_cast<off_t>(known.stx_size);
+  return OpenFile(std::move(file), status);
 }
 
 bool OpenFile::is_stream_socket() const {
@@ -49,7 +96,7 @@ bool OpenFile::is_unix_socket() const {
 }
 
 bool OpenFile::is_blocking() const {
-  return is_regular() || (::fcntl(file_.get(), F_GETFL) & O_NONBLOCK) == 0;
+  return is_regular() || (::fcntl(file_->get(), F_GETFL) & O_NONBLOCK) == 0;
 }
 
 bool OpenFile::fills_every_read() const {
@@ -60,7 +107,7 @@ bool OpenFile::fills_every_read() const {
 bool OpenFile::takes_every_write() const {
   if (S_ISCHR(status_.st_mode)) {
     return major(status_.st_rdev) == kMemoryDevices ? minor(status_.st_rdev) >= kFirstRandomDevice
-                                                    : ::isatty(file_.get()) != 0;
+                                                    : ask(file_, ::isatty) == 1;
   }
   return is_regular() || S_ISBLK(status_.st_mode) || is_pipe() || is_stream_socket();
 }
@@ -69,56 +116,60 @@ bool OpenFile::may_have_carried(uint64_t bytes, Direction direction) const {
   if (is_regular()) {
     return position() >= bytes;
   }
-  // In this order, a byte that is acknowledged meanwhile counts twice instead of not at all.
-  int queued = 0;
-  TcpCounts counts{};
-  socklen_t size = sizeof counts;
-  if (socket_option(SO_PROTOCOL) != IPPROTO_TCP || ::ioctl(file_.get(), SIOCOUTQ, &queued) < 0 ||
-      ::getsockopt(file_.get(), IPPROTO_TCP, TCP_INFO, &counts, &size) < 0) {
-    return true;
-  }
-  return bytes <=
-         (direction == Direction::kRead ? counts.bytes_received : counts.bytes_acked + queued);
+  const auto has_carried = [bytes, direction](int socket) {
+    // In this order, a byte that is acknowledged meanwhile counts twice instead of not at all.
+    int queued = 0;
+    TcpCounts counts{};
+    socklen_t size = sizeof counts;
+    return ::ioctl(socket, SIOCOUTQ, &queued) < 0 ||
+           ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &counts, &size) < 0 ||
+           bytes <= (direction == Direction::kRead ? counts.bytes_received
+                                                   : counts.bytes_acked + queued);
+  };
+  return socket_option(SO_PROTOCOL) != IPPROTO_TCP || ask(file_, has_carried).value_or(true);
 }
 
+// lseek() would wait for whoever is reading or writing.
 uint64_t OpenFile::position() const {
-  return ::lseek(file_.get(), 0, SEEK_CUR);
+  constexpr std::string_view kLabel = "pos:";
+  const std::string facts =
+      read_file(fmt::format("/proc/self/fdinfo/{}", file_->get())).value_or("");
+  return facts.starts_with(kLabel) ? std::strtoull(&facts[kLabel.size()], nullptr, 10) : 0;
 }
 
-uint64_t OpenFile::bytes_to_read() const {
-  int bytes = 0;
-  ::ioctl(file_.get(), FIONREAD, &bytes);
-  return bytes;
+bool OpenFile::has_bytes_to_read() const {
+  if (is_pipe()) {
+    return (events() & POLLIN) != 0;
+  }
+  return ask(file_,
+             [](int file) {
+               int bytes = 0;
+               return ::ioctl(file, FIONREAD, &bytes) == 0 && bytes > 0;
+             })
+      .value_or(false);
 }
 
 int OpenFile::events() const {
-  pollfd state{file_.get(), POLLIN | POLLOUT};
-  ::poll(&state, 1, 0);
-  return state.revents;
+  const bool takes_no_lock =
+      is_pipe() || is_unix_socket() || socket_option(SO_PROTOCOL) == IPPROTO_TCP;
+  return takes_no_lock ? events_of(file_->get()) : ask(file_, events_of).value_or(POLLIN | POLLOUT);
 }
 
 int OpenFile::socket_option(int name) const {
   int value = 0;
   socklen_t size = sizeof value;
-  ::getsockopt(file_.get(), SOL_SOCKET, name, &value, &size);
+  ::getsockopt(file_->get(), SOL_SOCKET, name, &value, &size);
   return value;
 }
 
 std::optional<std::chrono::milliseconds> OpenFile::timeout(Direction direction) const {
   const bool reads = direction == Direction::kRead;
   if (S_ISCHR(status_.st_mode)) {
-    // The master of a pseudoterminal shows the other side's mode, and does not follow it.
-    termios mode{};
-    int packet_mode = 0;
-    if (reads && ::tcgetattr(file_.get(), &mode) == 0 && (mode.c_lflag & ICANON) == 0 &&
-        mode.c_cc[VMIN] == 0 && ::ioctl(file_.get(), TIOCGPKT, &packet_mode) < 0) {
-      return mode.c_cc[VTIME] * 100ms;
-    }
-    return std::nullopt;
+    return reads ? ask(file_, timeout_of_terminal).value_or(std::nullopt) : std::nullopt;
   }
   timeval time{};
   socklen_t size = sizeof time;
-  if (::getsockopt(file_.get(), SOL_SOCKET, reads ? SO_RCVTIMEO : SO_SNDTIMEO, &time, &size) < 0 ||
+  if (::getsockopt(file_->get(), SOL_SOCKET, reads ? SO_RCVTIMEO : SO_SNDTIMEO, &time, &size) < 0 ||
       (time.tv_sec == 0 && time.tv_usec == 0) || time.tv_sec > INT32_MAX) {
     return std::nullopt;
   }

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "os/fd.h"
@@ -12,7 +13,8 @@
 namespace spillway {
 
 // What one of a thread's descriptors names just now. Keep it for a moment only: while it exists,
-// the program cannot close that file.
+// the program cannot close that file. No method sleeps for long on one of the file's locks, nor
+// does the closing: see errand.h.
 class OpenFile {
  public:
   enum class Direction : uint8_t { kRead, kWrite };
@@ -36,7 +38,8 @@ class OpenFile {
   bool may_have_carried(uint64_t bytes, Direction direction) const;
 
   uint64_t position() const;
-  uint64_t bytes_to_read() const;
+  // False if that cannot be found out just now.
+  bool has_bytes_to_read() const;
   // Those of poll() that hold now.
   int events() const;
   // Zero if it is no socket. Reading SO_ERROR clears that.
@@ -45,9 +48,10 @@ class OpenFile {
   std::optional<std::chrono::milliseconds> timeout(Direction direction) const;
 
  private:
-  OpenFile(Fd file, const struct stat& status) : file_(std::move(file)), status_(status) {}
+  OpenFile(std::shared_ptr<const Fd> file, const struct stat& status)
+      : file_(std::move(file)), status_(status) {}
 
-  Fd file_;
+  std::shared_ptr<const Fd> file_;
   struct stat status_;
 };
 

@@ -4,21 +4,25 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <bit>
 #include <climits>
 
 #include "container/memory/memory_view.h"
+#include "container/thread_handle.h"
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
 #include "container/tracing/seccomp_filters.h"
 #include "container/tracing/timed_wait.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
 
 constexpr uint64_t kRedZoneBytes = 128;
+constexpr int64_t kMillisecondsBetweenLooks = 20;
 
 // To restart a call, the kernel puts its number back where the result goes, and steps back to the
 // instruction. A thread can be stopped again just then, and the number is no count of bytes.
@@ -33,6 +37,23 @@ bool change_word(pid_t thread, uintptr_t address, const auto& change) {
   uint64_t word = 0;
   return read_arguments(thread, address, std::as_writable_bytes(std::span(&word, 1))) &&
          trace(PTRACE_POKEDATA, thread, address, change(word));
+}
+
+// The count may have gone cold, and the tracer must not wait for it to come back.
+std::shared_future<bool> add_in_memory(pid_t thread, uintptr_t address, uint32_t addend) {
+  std::packaged_task<bool()> add([handle = ThreadHandle::open(thread), address, addend] {
+    uint32_t count = 0;
+    if (!handle || !handle->read(address, std::as_writable_bytes(std::span(&count, 1)))) {
+      return false;
+    }
+    count += addend;
+    const iovec ours{&count, sizeof count};
+    const iovec theirs{reinterpret_cast<void*>(address), sizeof count};
+    return ::process_vm_writev(handle->id(), &ours, 1, &theirs, 1, 0) > 0;
+  });
+  std::shared_future<bool> added = add.get_future();
+  start_thread("add-to-count", std::move(add)).detach();
+  return added;
 }
 
 // On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
@@ -84,7 +105,17 @@ bool Remainder::belongs_to(const Registers& stopped) const {
   return place(stopped) == place(outcome_);
 }
 
+bool Remainder::is_writing() const {
+  return count_written_.valid() && count_written_.wait_for(0s) != std::future_status::ready;
+}
+
 std::optional<Registers> Remainder::begin_step() {
+  // As in Linux, a message whose length cannot be stored does not count as sent.
+  if (count_written_.valid() && (is_writing() || !std::exchange(count_written_, {}).get())) {
+    outcome_.rax = call_result(outcome_) > 1 ? call_result(outcome_) - 1 : -EFAULT;
+    count_written_ = {};
+    over_ = true;
+  }
   if (!over_ && deadline_ && monotonic_now() > *deadline_) {
     over_ = true;
     outcome_.rax = step_ == Step::kConnect ? result_at_deadline_ : outcome_.rax;
@@ -135,11 +166,19 @@ std::optional<SystemCall> Remainder::choose_step() {
   const auto allowed = [filters = SeccompFilters::of(thread_), this](const SystemCall& call) {
     return !filters.forbid(call, outcome_.rip);
   };
-  if (takes_socket_error_ && !(reads && file.bytes_to_read() > 0)) {
+  // TCP wakes a reader only when its whole low-water mark is queued, and the first part is no
+  // longer. So the rest never sleeps in the socket, but looks again and again.
+  keeps_looking_ = takes_socket_error_ && next->call.number == SYS_recvfrom &&
+                   file.socket_option(SO_RCVLOWAT) > 1;
+  if (keeps_looking_) {
+    next->call.arguments[3] |= MSG_DONTWAIT;
+  }
+  if (takes_socket_error_) {
     const int events = file.events();
     const int16_t wanted = reads ? POLLIN : POLLOUT;
     // Other errors than those of a broken connection are notices, as of MSG_ZEROCOPY.
-    if ((events & POLLHUP) != 0 || ((events & POLLERR) != 0 && number == SYS_recvmmsg)) {
+    if (((events & POLLHUP) != 0 || ((events & POLLERR) != 0 && number == SYS_recvmmsg)) &&
+        !(reads && file.has_bytes_to_read())) {
       return std::nullopt;
     }
     const uint64_t descriptor = number == SYS_splice ? outcome_.rdx : outcome_.rdi;
@@ -150,6 +189,7 @@ std::optional<SystemCall> Remainder::choose_step() {
       step_ = Step::kWait;
       return wait;
     }
+    keeps_looking_ = keeps_looking_ && (has_waited_ || (events & wanted) != 0);
   }
   // A strict filter of the program's own may know only the call that it made.
   if (!allowed(next->call) && next->call.number == SYS_sendto) {
@@ -166,12 +206,19 @@ std::optional<SystemCall> Remainder::wait_for(uint64_t descriptor, int16_t event
   if (!change_word(thread_, address, [&](uint64_t) { return wanted; })) {
     return std::nullopt;
   }
-  const int64_t milliseconds =
+  int64_t milliseconds =
       deadline_ ? std::clamp<int64_t>((*deadline_ - monotonic_now()) / 1ms + 1, 0, INT_MAX) : -1;
+  if (keeps_looking_ && (milliseconds < 0 || milliseconds > kMillisecondsBetweenLooks)) {
+    milliseconds = kMillisecondsBetweenLooks;
+  }
   return SystemCall{SYS_poll, {address, 1, static_cast<uint64_t>(milliseconds)}};
 }
 
 void Remainder::end_step(long result, bool stopped_again) {
+  if (keeps_looking_ && (step_ == Step::kWait || result == -EAGAIN)) {
+    has_waited_ = step_ == Step::kWait;
+    return;
+  }
   // A signal that ended the step is met before the next. And a stop is often made to find memory.
   if (means_interrupted(result) || (stopped_again && (result == -EFAULT || result == -ENOMEM))) {
     return;
@@ -200,10 +247,8 @@ void Remainder::end_step(long result, bool stopped_again) {
 void Remainder::add_to_count(long result) {
   if (count_address_ == 0) {
     outcome_.rax = std::max(call_result(outcome_), 0L) + result;
-  } else if (!change_word(thread_, count_address_,
-                          [&](uint64_t count) { return count + result; })) {
-    outcome_.rax = -EIO;  // Told too little, the program would send those bytes twice.
-    over_ = true;
+  } else {
+    count_written_ = add_in_memory(thread_, count_address_, result);
   }
   if (timeout_is_per_wait_) {
     start_timeout();

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <future>
 #include <optional>
 
 #include "base/clock.h"
@@ -21,6 +22,10 @@ class Remainder {
   const Registers& outcome() const { return outcome_; }
   // False if the thread has since been given something else to do.
   bool belongs_to(const Registers& stopped) const;
+
+  // Whether a step's count is still on its way to the program's memory. Until it is there, the
+  // thread must stay stopped.
+  bool is_writing() const;
 
   // The registers with which to make the next step. Nothing if the call is over.
   std::optional<Registers> begin_step();
@@ -53,6 +58,8 @@ class Remainder {
   bool timeout_is_per_wait_ = false;
   bool takes_socket_error_ = false;
   bool has_waited_ = false;
+  bool keeps_looking_ = false;
+  std::shared_future<bool> count_written_;
 };
 
 }  // namespace spillway

@@ -40,7 +40,7 @@ std::optional<Timeout> timeout_of_connect(pid_t thread, uint64_t descriptor) {
 std::optional<Timeout> timeout_of_splice(pid_t thread, uint64_t from, uint64_t to) {
   const auto source = OpenFile::of(thread, from);
   const auto target = OpenFile::of(thread, to);
-  if (!source || !target || (source->is_pipe() && source->bytes_to_read() == 0) ||
+  if (!source || !target || (source->is_pipe() && !source->has_bytes_to_read()) ||
       (target->is_pipe() && (target->events() & POLLOUT) == 0)) {
     return std::nullopt;
   }

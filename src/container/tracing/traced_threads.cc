@@ -178,7 +178,8 @@ void TracedThreads::release() {
     if (thread.state != State::kStopped || !trace(PTRACE_GETREGS, id, 0, &registers)) {
       thread.state = thread.state == State::kStopped ? State::kStopping : thread.state;  // Killed.
       ++next;
-    } else if (carry_on(id, thread, registers)) {
+    } else if ((thread.remainder && thread.remainder->is_writing() && !cut_short_) ||
+               carry_on(id, thread, registers)) {
       ++next;
     } else {
       if ((thread.repeats_advice && restart_advice(registers)) ||

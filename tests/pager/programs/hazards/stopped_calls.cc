@@ -10,11 +10,13 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 #include <termios.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <vector>
 
@@ -249,6 +251,101 @@ HAZARD(receives_wait_for_all_that_they_ask_despite_stops) {
     }
     return recvmmsg(socket, messages.data(), messages.size(), 0, nullptr);
   });
+}
+
+HAZARD(a_low_water_mark_is_reached_in_two_parts_despite_stops) {
+  const Pages pages = spilled();
+  alarm(60);
+  const Ends ends = tcp_pair();
+  std::array<char, 100> bytes{};
+  const int least = bytes.size();
+  SYS(setsockopt(ends[1], SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least));
+  const std::jthread mover = provoke_stops(pages);
+  const std::jthread sender([&] {
+    for (const size_t count : {10, 90}) {
+      let_stops_come();
+      SYS(write(ends[0], counting_bytes(count).data(), count));
+    }
+  });
+  EXPECT(SYS(read(ends[1], bytes.data(), bytes.size())) == least, "it was short");
+}
+
+// The child takes the pipe's lock when a stop cuts the splice short, and keeps it.
+HAZARD(stops_go_on_while_a_pipe_is_locked) {
+  const Pipe pipe;
+  const Pipe go;
+  const Ends idle = unix_pair(SOCK_STREAM);
+  const Ends slow = unix_pair(SOCK_STREAM);
+  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, 2 * kLong));
+  pipe.send(counting_bytes(kLong).data(), kLong);
+  const pid_t child = SYS(fork());
+  alarm(60);
+  if (child == 0) {
+    go.await();
+    SYS(splice(idle[0], nullptr, pipe.writing_end(), nullptr, 1, 0));
+    _exit(0);
+  }
+  const Pages pages = spilled();
+  const std::jthread splicer([&] {
+    SYS(splice(pipe.reading_end(), nullptr, slow[0], nullptr, kLong, 0));
+    SYS(close(slow[0]));
+  });
+  pollfd begun{slow[1], POLLIN};
+  SYS(poll(&begun, 1, -1));
+  go.post();
+  let_stops_come();
+  {
+    const std::jthread mover = provoke_stops(pages);
+    let_stops_come();
+  }
+  SYS(write(idle[1], "", 1));
+  EXPECT(read_late(slow[1]) == counting_bytes(kLong), "wrong bytes arrived");
+  SYS(waitpid(child, nullptr, 0));
+}
+
+// Each holds a lock of its socket or file while it waits for a page. The robust mutex makes every
+// eviction need a stop.
+HAZARD(threads_share_a_socket_and_a_file_despite_stops) {
+  constexpr size_t kPart = 4 << 20;
+  pthread_mutexattr_t robust{};
+  pthread_mutexattr_init(&robust);
+  pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_t mutex{};
+  pthread_mutex_init(&mutex, &robust);
+  pthread_mutex_lock(&mutex);
+  const Pages pages = spilled();
+  const Ends ends = tcp_pair();
+  const int room = kPart;
+  SYS(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &room, sizeof room));
+  const int file = scratch_file();
+  SYS(write(file, pages.at(0), kPart / 4));
+  std::atomic<size_t> parts = 0;
+  const auto next_part = [&] {
+    return pages.at(parts++ % (pages.bytes() / kPart) * kPart / kPage);
+  };
+  const auto end = std::chrono::steady_clock::now() + milliseconds(3000);
+  std::vector<std::jthread> receivers;
+  std::vector<std::jthread> others;
+  for (int i = 0; i < 3; ++i) {
+    receivers.emplace_back([&] {
+      while (SYS(recv(ends[1], next_part(), kPart, MSG_WAITALL)) > 0) {
+      }
+    });
+    others.emplace_back([&] {
+      while (std::chrono::steady_clock::now() < end) {
+        SYS(write(ends[0], next_part(), kPart));
+      }
+    });
+    others.emplace_back([&] {
+      while (std::chrono::steady_clock::now() < end) {
+        SYS(lseek(file, 0, SEEK_SET));
+        SYS(read(file, next_part(), kPart));
+      }
+    });
+  }
+  others.clear();
+  SYS(shutdown(ends[0], SHUT_WR));
+  pthread_mutex_unlock(&mutex);
 }
 
 HAZARD(timeouts_of_sockets_and_terminals_expire_despite_stops) {

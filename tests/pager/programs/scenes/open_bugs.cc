@@ -7,6 +7,7 @@
 #include <signal.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -88,6 +89,23 @@ HAZARD(thread_of_glibc_names_another_exit_word) {
   while (syscall(SYS_tgkill, getpid(), id, 0) == 0) {
     usleep(1000);
   }
+  EXPECT(*word == 0, "the word was not cleared");
+}
+
+HAZARD(sharer_of_the_memory_has_a_cold_exit_word) {
+  const Pages pages = spilled();
+  auto* const word = reinterpret_cast<volatile uint32_t*>(pages.at(pages.count() / 2));
+  *word = 1;
+  std::vector<char> stack(64 << 10);
+  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+  const pid_t sharer =
+      SYS(clone(wait_for_ever, stack.data() + stack.size(),
+                CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr, nullptr, nullptr, word));
+  for (int round = 0; round < 6; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+  }
+  SYS(kill(sharer, SIGKILL));
+  SYS(waitpid(sharer, nullptr, 0));
   EXPECT(*word == 0, "the word was not cleared");
 }
 

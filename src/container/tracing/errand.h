@@ -1,0 +1,13 @@
+#pragma once
+
+#include <functional>
+
+namespace spillway {
+
+// Runs `job` on another thread, and waits a moment for it. For what a tracer must not do itself,
+// since it can sleep on a lock of the program's: the owner may be waiting for a page, and the page
+// for the tracer. On false the job may yet run, so it must own all that it uses. If no thread can
+// be had, it is dropped.
+bool run_errand(std::function<void()> job);
+
+}  // namespace spillway

@@ -1,0 +1,30 @@
+"""A call that the pager completes tells its true count, however slow the donors are."""
+
+import time
+
+from harness import MIB
+from harness.container import Container
+from harness.program import wait_until
+from harness.puppet import PROGRAMS
+
+LIMIT_MIB = 32
+
+
+def test_sendmmsg_tells_what_it_sent_though_its_header_is_slow_to_come_back(start_cluster, tmp_path):
+    cluster = start_cluster(hosts=3)
+    turn = tmp_path / "turn"
+    turn.touch()
+    command = ["env", f"TURN={turn}", PROGRAMS / "scenes", "header_of_sendmmsg_goes_cold_while_it_waits",
+               LIMIT_MIB]
+    with Container(cluster[0], LIMIT_MIB * MIB, command) as container:
+        wait_until(lambda: not turn.exists(), "the header is cold", 120)
+        for host in cluster.hosts:
+            host.pause()
+        try:
+            turn.touch()
+            time.sleep(1)
+        finally:
+            for host in cluster.hosts:
+                host.resume()
+        outcome = container.finish()
+    assert outcome.status == 0, outcome.log
