@@ -195,6 +195,23 @@ std::optional<NextTransfer> rest_of_splice(pid_t thread, const Registers& call, 
   return NextTransfer{next, std::move(target), Direction::kWrite};
 }
 
+// False too if its vector cannot be read, since its last byte is then not found.
+bool is_used_up(pid_t thread, const BufferCall& message, uint64_t done) {
+  return (done == 0 || !rest_of_buffers(thread, message, done - 1).empty()) &&
+         rest_of_buffers(thread, message, done).empty();
+}
+
+// Of the one whose mmsghdr lies at `header`.
+std::optional<NextTransfer> rest_of_message(pid_t thread, uint64_t descriptor,
+                                            const BufferCall& message, uintptr_t header,
+                                            uint64_t done) {
+  auto next = rest_of_buffer_call(thread, descriptor, message, done);
+  if (next) {
+    next->count_address = header + offsetof(mmsghdr, msg_len);
+  }
+  return next;
+}
+
 // On a stream, the last message that counts as sent may have been sent in part.
 std::optional<NextTransfer> rest_of_sendmmsg(pid_t thread, const Registers& call, uint64_t done) {
   const uintptr_t last_address = call.rsi + (done - 1) * sizeof(mmsghdr);
@@ -203,16 +220,8 @@ std::optional<NextTransfer> rest_of_sendmmsg(pid_t thread, const Registers& call
     return std::nullopt;
   }
   const BufferCall message = message_call(last->msg_hdr, Direction::kWrite, call.r10);
-  // Its last byte is there to be found unless the vector could not be read.
-  if (last->msg_len > 0 && rest_of_buffers(thread, message, last->msg_len - 1).empty()) {
-    return std::nullopt;
-  }
-  if (!rest_of_buffers(thread, message, last->msg_len).empty()) {
-    auto next = rest_of_buffer_call(thread, call.rdi, message, last->msg_len);
-    if (next) {
-      next->count_address = last_address + offsetof(mmsghdr, msg_len);
-    }
-    return next;
+  if (!is_used_up(thread, message, last->msg_len)) {
+    return rest_of_message(thread, call.rdi, message, last_address, last->msg_len);
   }
   SystemCall next = same_again(call);
   next.arguments[2] = std::min<uint32_t>(call.rdx, IOV_MAX);
@@ -225,12 +234,29 @@ std::optional<NextTransfer> rest_of_sendmmsg(pid_t thread, const Registers& call
 }
 
 std::optional<NextTransfer> rest_of_recvmmsg(pid_t thread, const Registers& call, uint64_t done) {
+  auto socket = OpenFile::of(thread, call.rdi);
+  if (!socket || !socket->is_blocking() || (call.r10 & (MSG_DONTWAIT | MSG_WAITFORONE)) != 0 ||
+      (socket->events() & POLLHUP) != 0) {
+    return std::nullopt;
+  }
+  // On a stream, the last message may want more. No other may be begun before it has that.
+  if (socket->is_stream_socket()) {
+    const uintptr_t last_address = call.rsi + (done - 1) * sizeof(mmsghdr);
+    const auto last = read_argument<mmsghdr>(thread, last_address);
+    if (!last) {
+      return std::nullopt;
+    }
+    const BufferCall message = message_call(last->msg_hdr, Direction::kRead, call.r10);
+    if (last->msg_len > 0 &&
+        ((call.r10 & MSG_WAITALL) != 0 ||
+         std::cmp_less(last->msg_len, socket->socket_option(SO_RCVLOWAT))) &&
+        !is_used_up(thread, message, last->msg_len)) {
+      return rest_of_message(thread, call.rdi, message, last_address, last->msg_len);
+    }
+  }
   SystemCall next = same_again(call);
   next.arguments[2] = static_cast<uint32_t>(call.rdx);
-  auto socket = OpenFile::of(thread, call.rdi);
-  if (!skip_items(next.arguments[1], next.arguments[2], done, sizeof(mmsghdr)) || !socket ||
-      !socket->is_blocking() || (call.r10 & (MSG_DONTWAIT | MSG_WAITFORONE)) != 0 ||
-      (socket->events() & POLLHUP) != 0) {
+  if (!skip_items(next.arguments[1], next.arguments[2], done, sizeof(mmsghdr))) {
     return std::nullopt;
   }
   next.arguments[2] = 1;  // So that it cannot be cut short in turn.

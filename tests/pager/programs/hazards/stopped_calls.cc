@@ -253,6 +253,32 @@ HAZARD(receives_wait_for_all_that_they_ask_despite_stops) {
   });
 }
 
+HAZARD(recvmmsg_fills_each_record_of_a_stream_despite_stops) {
+  const Pages pages = spilled();
+  const std::jthread mover = provoke_stops(pages);
+  const std::vector<char> bytes = counting_bytes(300);
+  for (const Ends ends : {tcp_pair(), unix_pair(SOCK_STREAM)}) {
+    const std::jthread sender([&] {
+      for (const auto& [start, end] : {std::pair(0, 10), {10, 250}, {250, 300}}) {
+        SYS(write(ends[0], &bytes[start], end - start));
+        let_stops_come();
+      }
+    });
+    std::vector<char> got(bytes.size());
+    std::array<iovec, 3> parts{};
+    std::array<mmsghdr, 3> records{};
+    for (size_t i = 0; i < records.size(); ++i) {
+      parts[i] = {&got[100 * i], 100};
+      records[i].msg_hdr = {.msg_iov = &parts[i], .msg_iovlen = 1};
+    }
+    EXPECT(SYS(recvmmsg(ends[1], records.data(), 3, MSG_WAITALL, nullptr)) == 3, "it was short");
+    for (const mmsghdr& record : records) {
+      EXPECT(record.msg_len == 100, "a record has {} bytes", record.msg_len);
+    }
+    EXPECT(got == bytes, "wrong bytes arrived");
+  }
+}
+
 HAZARD(a_low_water_mark_is_reached_in_two_parts_despite_stops) {
   const Pages pages = spilled();
   alarm(60);
