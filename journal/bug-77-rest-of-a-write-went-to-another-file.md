@@ -13,7 +13,7 @@ that much, and a device must be one that cuts writes short. From the first stop 
 true count, as after `SIGSTOP`.
 
 **What is left.** A descriptor that was replaced before the first stop by another pipe, Unix socket or terminal, or by a file or connection that has
-come far enough.
+come far enough, or whose lock is held too long to ask ([bug 121](bug-121-tracer-waited-for-a-socket.md)).
 
 **Tried: not interrupting a sleeping thread.** In a trial program, a hardware breakpoint at the call's return, set with `perf_event_open`, did stop the
 thread on its way out. It took about 0.15 ms for each sleeper, and finding the sleepers 0.04 ms for each thread, which the throttle's race cannot spare
