@@ -9,6 +9,7 @@ kill. The log of each failure is kept, with the command and the harms done to it
 import argparse
 import collections
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -109,10 +110,10 @@ def run_once(cluster, limit_mib, command):
 
 
 def run_lane(until, keep, only, seed):
-    random.seed(seed)
     totals = collections.Counter()
     with Cluster(hosts=5, lend="1G", slab="4M") as cluster:
-        while time.time() < until:
+        for number in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
+            random.seed(f"{seed}/{number}")
             limit_mib = random.choice([48, 64])
             kind, command = pick_command(limit_mib, only)
             harms, trouble = run_once(cluster, limit_mib, command)
@@ -132,7 +133,7 @@ def main():
     parser.add_argument("--keep", type=Path, required=True, help="a folder for the failures' logs")
     parser.add_argument("--only", default="", help="run only the hazards with this in their names")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9),
-                        help="of the first draws; timing decides the later ones")
+                        help="repeats the commands and their harms, though not the timing")
     options = parser.parse_args()
     print(f"--seed {options.seed}", flush=True)
     options.keep.mkdir(parents=True, exist_ok=True)
