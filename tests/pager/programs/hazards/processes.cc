@@ -1,6 +1,7 @@
 // fork, vfork, exec and exit.
 
 #include <poll.h>
+#include <sched.h>
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -54,6 +55,27 @@ HAZARD(child_makes_one_large_read_at_once) {
     pages.check_all();
   }));
   pages.check_all();
+}
+
+// The pager cuts the call short with a poisoned page, which the other process must not meet.
+HAZARD(child_makes_one_large_read_beside_a_process_in_its_memory) {
+  Pages pages = spilled();
+  const Pages stack = Pages::map(kPagesPerMiB);
+  const int holes = scratch_file();
+  SYS(ftruncate(holes, static_cast<off_t>(pages.bytes())));
+  join_child(in_child([&] {
+    const auto touch = [](void* subject) {
+      const Pages& all = *static_cast<Pages*>(subject);
+      for (size_t page = 0; page < all.count(); ++page) {
+        (void)*static_cast<volatile char*>(all.at(page));
+      }
+      return 0;
+    };
+    const pid_t sharer = SYS(clone(touch, stack.at(stack.count()), CLONE_VM | SIGCHLD, &pages));
+    const size_t got = SYS(pread(holes, pages.at(0), pages.bytes(), 0));
+    EXPECT(got == pages.bytes(), "the read stopped after {} bytes", got);
+    join_child(sharer);
+  }));
 }
 
 HAZARD(child_makes_one_large_write_at_once) {
