@@ -11,6 +11,7 @@ Status: partly fixed. Found by: a test of the fix of [bug 29](bug-29-map-files-r
 is fixed when it is taken on, so a fault beyond that was taken for one on nothing, again and again.
 
 **The fix.** No open is allowed while a page is out. A fault beyond an object's end gets zeros, like one on any shared memory that is not paged.
+That alone hung the pager in one run of ten: an eviction took added pages from the object's last region, and could never arm them. It now chooses only the object's own. The second hazard was sharpened for this: it hung 3 runs of 3 before, and passed 20 of 20 after.
 
 **What remains.** In the first case the open fails with `EPERM`, and the log says so: pages come back only through a process's mapping, and there is none.
 Having the pager write them into the file was not tried. In the second, the added part stays resident.

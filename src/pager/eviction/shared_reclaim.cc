@@ -94,14 +94,16 @@ Status SharedReclaim::evict() {
 // If it chooses any, the eviction has begun, and commit() must follow.
 void SharedReclaim::choose(FileRegion& file) {
   const Instant now = monotonic_now();
-  const PageSet resident = file.resident();
+  // The file may have been enlarged, beyond what the detector covers.
+  const PageSet own = PageSet::within(base_, object_.positions());
+  const PageSet resident = file.resident() & own;
   // Whoever holds a mutex, or has a thread's record, has written to its page.
   const PageSet kept =
       (resident - object_.read_only(base_)).empty() ? PageSet() : pages_needed_at_exit();
   const PageSet walked = object_.policies.being_walked(base_, now);
   const std::lock_guard lock(region_);
   // Pages may have arrived since the first look, or have been removed without the map's hearing.
-  const PageSet there = file.resident() - region_.out();
+  const PageSet there = (file.resident() & own) - region_.out();
   region_.set_mapped(there);
   const PageSet costly = kept | (there - resident);
   const PageSet idle = there - costly - region_.arriving() - walked;

@@ -38,10 +38,11 @@ bool has_device(pid_t thread, const char* pattern) {
 
 Status note_resident_pages(SharedObject& object, const Fd& file) {
   const Instant now = monotonic_now();
-  for (off_t data = ::lseek(file.get(), 0, SEEK_DATA); data >= 0;) {
+  for (off_t data = ::lseek(file.get(), 0, SEEK_DATA);
+       data >= 0 && std::cmp_less(data, object.bytes());) {
     const uintptr_t base = region_of(data);
     TRY_ASSIGN(const FileRegion pages, FileRegion::map(file, base));
-    const PageSet resident = pages.resident();
+    const PageSet resident = pages.resident() & PageSet::within(base, {0, object.bytes()});
     Region& region = object.map().find_or_add(SharedObject::kOrigin + base, now);
     {
       const std::lock_guard lock(region);

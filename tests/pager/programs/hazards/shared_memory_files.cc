@@ -99,7 +99,11 @@ HAZARD(cold_shared_pages_get_neighbours_when_their_file_is_enlarged) {
     all.check(page);
     all.write(page);
   }
-  press_on_memory();
+  // The added pages begin in the same region as the last of the others, which are to leave.
+  for (int round = 0; round < 3; ++round) {
+    pages.check_all();
+    press_on_memory();
+  }
   all.check_all();
 }
 
