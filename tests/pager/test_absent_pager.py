@@ -115,7 +115,9 @@ def test_the_next_agent_puts_the_limit_back_when_all_three_are_killed(cleanup, c
         assert not cgroup.pids()
 
 
-def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster):
+@pytest.mark.parametrize("job", ["new", pytest.param("queued", marks=pytest.mark.xfail(
+    reason="bug 138: its process is as old as the paging", strict=False))])
+def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster, job):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
 
     def start(command):
@@ -124,6 +126,7 @@ def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster):
         cleanup.callback(started.kill)
         return started
 
+    queued = start(["sh", "-c", 'read _ && exec "$@"', "sh", *cgroup.wrap([PUPPET])])
     first = start(cgroup.wrap([PUPPET]))
     puppet = Puppet(first)
     pager = start([SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket, "--cgroup", cgroup.path])
@@ -134,7 +137,10 @@ def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster):
     first.kill()
     first.wait()
     time.sleep(0.05)  # Start times are in ticks.
-    later = Puppet(start(cgroup.wrap([PUPPET])))
+    if job == "queued":
+        print(file=queued.stdin, flush=True)
+    later = Puppet(queued if job == "queued" else start(cgroup.wrap([PUPPET])))
     cluster[0].restart()
     wait_until(lambda: "cleaned up" in cluster[0].log.read_text(), "the agent has cleaned up")
+    assert queued.poll() is None
     later.do("grow 1", "check")

@@ -5,6 +5,7 @@ import os
 import secrets
 import select
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -112,3 +113,20 @@ def test_the_helpers_root_is_no_way_out_of_a_later_chroot(spilling):
     [helper] = [task for task in Path(f"/proc/{puppet.pid}/task").iterdir()
                 if (task / "comm").read_text() == "spillway-helper\n"]
     assert [os.listdir(helper / way) for way in ("root", "root/..", "cwd", "cwd/..")] == [[]] * 4
+
+
+CONFINES_ITSELF_LATE = """
+import os, sys
+os.seteuid(54321)
+memory = [os.urandom(1 << 20) for _ in range(96)]
+os.seteuid(0)
+os.chroot("/proc")
+os.chdir("/")
+print([os.path.exists(f"/self/task/{task}/root{sys.argv[1]}") for task in os.listdir("/self/task")])
+"""
+
+
+@pytest.mark.xfail(reason="bug 137: only effective capabilities count", strict=False)
+def test_nor_if_the_program_had_set_its_privileges_aside(contain, tmp_path):
+    service = contain(48 * MIB, sys.executable, "-c", CONFINES_ITSELF_LATE, tmp_path)
+    assert service.finish(20).output == "[False, False]\n"
