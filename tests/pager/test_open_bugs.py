@@ -12,7 +12,8 @@ LIMIT_MIB = 32
 OPEN = {
     "futex_calls_write_to_a_cold_page": "bug 43: the kernel does not wait for a pager there",
     "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
-    "sharer_of_the_memory_has_a_cold_exit_word": "bug 127: only threads are asked for their words",
+    "sharer_of_the_memory_holds_a_cold_robust_mutex": "bug 127: a sharer is asked only for its exit word",
+    "process_confines_its_threads_beside_a_sharer": "bug 131: the helper cannot step aside",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
     "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the rest goes to the other pipe",

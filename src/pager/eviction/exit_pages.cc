@@ -10,6 +10,7 @@ namespace spillway::pager {
 namespace {
 
 constexpr Duration kListLifetime = 10ms;
+constexpr Duration kSharerListLifetime = 100ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr uint64_t kSmallestStack = 64 * kKiB;
 constexpr Duration kAnswerWithin = 20ms;
@@ -75,6 +76,7 @@ std::vector<Range> find_exit_pages(pid_t process, const MemoryView& view) {
 // Only the thread itself can tell which word it has had the kernel clear.
 void ExitPages::survey(const ProcessHandle& process, const InjectedContext& injected) {
   awaited_mutexes_.look_at(process.pid());
+  survey_sharers(process, injected);
   const std::vector<pid_t> unasked = threads_to_ask(process.pid(), injected);
   if (unasked.empty()) {
     return;
@@ -97,6 +99,49 @@ void ExitPages::survey(const ProcessHandle& process, const InjectedContext& inje
       anywhere_ = true;
     }
   }
+}
+
+void ExitPages::survey_sharers(const ProcessHandle& process, const InjectedContext& injected) {
+  for (const pid_t sharer : sharers_to_ask(process, injected)) {
+    uintptr_t word = 0;
+    const Status asked =
+        process.stop_sharer(sharer).with_thread(sharer, kAnswerWithin, [&](pid_t) -> Status {
+          if (share_memory(injected.helper->id(), sharer)) {  // It may have called exec.
+            word = injected.helper->exit_word_of(sharer).value_or(0);
+          }
+          return {};
+        });
+    const std::lock_guard lock(mutex_);
+    if (asked || asked.error().code == ESRCH) {
+      by_process_[process.pid()].sharers[sharer] = word;
+    }
+  }
+}
+
+// Most are children of vfork that are about to call exec, so none is asked at first sight.
+std::vector<pid_t> ExitPages::sharers_to_ask(const ProcessHandle& process,
+                                             const InjectedContext& injected) {
+  std::unique_lock lock(mutex_);
+  Instant& listed_at = by_process_[process.pid()].sharers_listed_at;
+  if (monotonic_now() - listed_at < kSharerListLifetime) {
+    return {};
+  }
+  listed_at = monotonic_now();
+  lock.unlock();
+  std::vector<pid_t> found = process.processes_sharing(injected.helper->id());
+  std::erase_if(found, [&](pid_t id) { return id == process.pid() || id == 0; });
+  lock.lock();
+  auto& sharers = by_process_[process.pid()].sharers;
+  const auto before = std::exchange(sharers, {});
+  std::vector<pid_t> unasked;
+  for (const pid_t id : found) {
+    const auto known = before.find(id);
+    sharers[id] = known == before.end() ? std::nullopt : known->second;
+    if (known != before.end() && !known->second) {
+      unasked.push_back(id);
+    }
+  }
+  return unasked;
 }
 
 // A thread of glibc's has no record for its first moment, so none is asked at first sight.
@@ -170,6 +215,11 @@ std::vector<Range> ExitPages::late_pages(pid_t process, const Threads& threads) 
   for (const auto& [id, thread] : threads.by_id) {
     if (thread.exit_word.value_or(0) != 0) {
       words.push_back(*thread.exit_word);
+    }
+  }
+  for (const auto& [id, exit_word] : threads.sharers) {
+    if (exit_word.value_or(0) != 0) {
+      words.push_back(*exit_word);
     }
   }
   std::vector<Range> pages;

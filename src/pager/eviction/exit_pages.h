@@ -51,6 +51,9 @@ class ExitPages {
     std::optional<Instant> ask_after;
   };
   struct Threads {
+    Instant sharers_listed_at{};
+    // The other processes in the same memory, with their exit words once they have been asked.
+    std::map<pid_t, std::optional<uintptr_t>> sharers;
     Instant listed_at{};
     std::optional<pid_t> newest;
     std::map<pid_t, Thread> by_id;
@@ -58,6 +61,8 @@ class ExitPages {
     std::array<Range, 2> strings;
   };
 
+  void survey_sharers(const ProcessHandle& process, const InjectedContext& injected);
+  std::vector<pid_t> sharers_to_ask(const ProcessHandle& process, const InjectedContext& injected);
   std::vector<pid_t> threads_to_ask(pid_t process, const InjectedContext& injected);
   void bring_up_to_date(pid_t process, const InjectedContext& injected, Threads& threads, Age age);
   std::vector<Range> late_pages(pid_t process, const Threads& threads);

@@ -286,12 +286,15 @@ HAZARD(a_low_water_mark_is_reached_in_two_parts_despite_stops) {
   std::array<char, 100> bytes{};
   const int least = bytes.size();
   SYS(setsockopt(ends[1], SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least));
-  const std::jthread mover = provoke_stops(pages);
   const std::jthread sender([&] {
-    for (const size_t count : {10, 90}) {
+    let_stops_come();
+    SYS(write(ends[0], counting_bytes(10).data(), 10));
+    {
+      const std::jthread mover = provoke_stops(pages);
       let_stops_come();
-      SYS(write(ends[0], counting_bytes(count).data(), count));
     }
+    let_stops_come();  // None does: a later one would end the wait.
+    SYS(write(ends[0], counting_bytes(90).data(), 90));
   });
   EXPECT(SYS(read(ends[1], bytes.data(), bytes.size())) == least, "it was short");
 }

@@ -92,21 +92,29 @@ HAZARD(thread_of_glibc_names_another_exit_word) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
-HAZARD(sharer_of_the_memory_has_a_cold_exit_word) {
+HAZARD(sharer_of_the_memory_holds_a_cold_robust_mutex) {
+  struct Mutex {
+    robust_list entry;
+    volatile uint32_t word;
+  };
   const Pages pages = spilled();
-  auto* const word = reinterpret_cast<volatile uint32_t*>(pages.at(pages.count() / 2));
-  *word = 1;
+  auto* const mutex = reinterpret_cast<Mutex*>(pages.at(pages.count() / 2));
+  static robust_list_head head{{&mutex->entry}, offsetof(Mutex, word)};
+  mutex->entry.next = &head.list;
   std::vector<char> stack(64 << 10);
-  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+  const auto hold_for_ever = [](void*) {
+    syscall(SYS_set_robust_list, &head, sizeof head);
+    return static_cast<int>(syscall(SYS_pause));
+  };
   const pid_t sharer =
-      SYS(clone(wait_for_ever, stack.data() + stack.size(),
-                CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr, nullptr, nullptr, word));
+      SYS(clone(hold_for_ever, stack.data() + stack.size(), CLONE_VM | SIGCHLD, nullptr));
+  mutex->word = sharer;
   for (int round = 0; round < 6; ++round) {
     SYS(munmap(spilled().at(0), pages.bytes()));
   }
   SYS(kill(sharer, SIGKILL));
   SYS(waitpid(sharer, nullptr, 0));
-  EXPECT(*word == 0, "the word was not cleared");
+  EXPECT((mutex->word & FUTEX_OWNER_DIED) != 0, "the mutex was not marked");
 }
 
 // On Linux 6.17 and later, the call that fails has moved the head already.

@@ -1,0 +1,68 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <vector>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+// The child has no helper yet, so its call is cut short at a page that the sharer waits for too.
+HAZARD(sharer_reads_along_with_a_long_call_of_a_new_child) {
+  Pages pages = spilled();
+  const int holes = scratch_file();
+  SYS(ftruncate(holes, static_cast<off_t>(pages.bytes())));
+  join_child(in_child([&] {
+    std::vector<char> stack(64 << 10);
+    const auto read_all = [](void* argument) {
+      const Pages& all = *static_cast<Pages*>(argument);
+      for (size_t page = 0; page < all.count(); ++page) {
+        (void)*reinterpret_cast<volatile char*>(all.at(page));
+      }
+      return 0;
+    };
+    const pid_t sharer =
+        SYS(clone(read_all, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &pages));
+    SYS(pread(holes, pages.at(0), pages.bytes(), 0));
+    int status = 0;
+    SYS(waitpid(sharer, &status, 0));
+    EXPECT(status == 0, "the sharer ended with status {}", status);
+  }));
+}
+
+// Sets a filter that allows all, for all threads, and then needs more memory.
+long confine_beside_a_sharer() {
+  const Pages pages = spilled();
+  std::vector<char> stack(64 << 10);
+  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+  const pid_t sharer =
+      SYS(clone(wait_for_ever, stack.data() + stack.size(), CLONE_VM | SIGCHLD, nullptr));
+  sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  const sock_fprog filter{1, &allow};
+  SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  const long result =
+      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter);
+  spilled();
+  pages.check_all();
+  SYS(kill(sharer, SIGKILL));
+  SYS(waitpid(sharer, nullptr, 0));
+  return result;
+}
+
+HAZARD(paging_goes_on_after_an_attempt_to_confine_beside_a_sharer) {
+  confine_beside_a_sharer();
+}
+
+HAZARD(process_confines_its_threads_beside_a_sharer) {
+  EXPECT(confine_beside_a_sharer() == 0, "the call was refused");
+}
+
+}  // namespace
+}  // namespace programs
