@@ -11,6 +11,8 @@ sentry and lone fault are a pinned handler, the starvation monitor and a random 
 and anchor are the fork barrier, freezer cgroup and descriptor keep-alive. Elsewhere, a volume's home is now its primary donor,
 an obituary a release message, and a signpost a read route; the undertaker and scout are the reaper and container discovery.
 
+**[The bugs](bugs.md)** have a list of their own, with the open ones first.
+
 ## Results
 
 | | |
@@ -92,5 +94,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |
 | [promise-checks](promise-checks.md) | Every run of `make promises`, and what it found broken. |
+| [attacks](attacks.md) | Which fixes testers tried to break, and what they found. |
+| [stricter-referee](stricter-referee.md) | What the simulator no longer excuses. |
 | [test-changes](test-changes.md) | Whether each test that changed beside a fix is as strict as before. |
 | [separate-machines](separate-machines.md) | The same on 24 virtual machines, and scaling to 128. |

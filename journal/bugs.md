@@ -1,0 +1,146 @@
+# The bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its tests. An outside review of b583d3d found 1 to 62, and
+testers the rest, many by [attacking the fixes](attacks.md). [The README](../README.md#known-issues) says how to avoid those that are open.
+
+## Not wholly fixed
+
+| | | what first showed |
+|---|---|---|
+| [20](bug-20-reclaim-drops-on-a-sound-disk.md) | partly fixed | A reclaim dropped last copies on a sound disk |
+| [27](bug-27-pipes-missed-writes.md) | partly fixed | A pipe gave stale bytes after `vmsplice` |
+| [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
+| [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core that the kernel had cut short was not finished |
+| [43](bug-43-priority-inheriting-mutex-aborted.md) | partly fixed | Glibc aborted a thread that waited for a priority-inheriting mutex |
+| [44](bug-44-debugger-deadlock.md) | partly fixed | `gdb -p` inside a container deadlocked all of it |
+| [46](bug-46-pager-out-of-descriptors.md) | partly fixed | Short of descriptors, `fork` hung and the watchdog could not kill |
+| [49](bug-49-paused-pager-fails-calls.md) | partly fixed | A paused or starved pager made system calls fail, or had its container killed |
+| [50](bug-50-dead-owners-mutex-stayed-locked.md) | partly fixed | A dead owner's robust mutex stayed locked, and an exit word was never cleared |
+| [54](bug-54-limit-written-during-a-loan.md) | partly fixed | Writing a container's limit during a local loan killed it, or failed |
+| [58](bug-58-local-loan-is-late.md) | partly fixed | A local loan was not back in 2 s |
+| [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
+| [62](bug-62-what-cannot-be-paged.md) | open | What cannot be paged is killed at the limit, and some calls are banned |
+| [64](bug-64-discard-leaves-old-bytes.md) | partly fixed | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
+| [70](bug-70-slab-size-changes.md) | partly fixed | Changing `slab` by a rolling restart stranded running volumes |
+| [77](bug-77-rest-of-a-write-went-to-another-file.md) | partly fixed | The rest of a blocked write went to another file |
+| [78](bug-78-failed-mremap-took-data-away.md) | open | A failed mremap had moved part of the block away |
+| [93](bug-93-upgrade-strands-a-dead-borrower.md) | open | During the upgrade from protocol 4, an old pager that crashes keeps its slabs on the old donors |
+| [97](bug-97-join-of-a-brief-thread-hung.md) | partly fixed | The join of a brief thread hung |
+| [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
+| [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalls on cgroup v2 |
+| [106](bug-106-fips-mode.md) | open | In FIPS mode no donor is usable |
+| [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
+| [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
+| [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
+| [128](bug-128-locked-shared-window-hangs.md) | open | `mremap` of locked shared memory over cold pages hangs for good |
+| [129](bug-129-namespace-rooted-in-the-freezer.md) | open | A cgroup namespace that is made while the pager is paused can get the wrong root |
+| [131](bug-131-sharers-died-of-sigbus.md) | seen once | Processes that share their memory died of SIGBUS, once, with no fault |
+
+## Fixed
+
+| | |
+|---|---|
+| [1](bug-01-calloc-returns-old-bytes.md) | With no fault, `calloc` returned a freed block's bytes, or fresh memory raised `SIGBUS` |
+| [2](bug-02-mlockall-zeroed-cold-pages.md) | `mlockall` turned cold pages into zeros, and locked pages were sent to donors |
+| [3](bug-03-pager-ended-too-soon.md) | A living process read zeros, or was killed, once its pager thought that it had finished |
+| [4](bug-04-removed-shared-pages-came-back.md) | Shared pages that had been removed came back with their old bytes |
+| [5](bug-05-restarted-agent-forgets-borrowers.md) | A rolling restart lost a paused borrower's pages, while the status showed 0 degraded |
+| [6](bug-06-one-rack-at-zero-degraded.md) | One rack's loss took both copies, while the status showed nothing degraded |
+| [7](bug-07-realloc-loses-blocks.md) | `realloc` lost whole blocks beside a long or unusual discard, a paused pager, `docker pause` or `strace` |
+| [8](bug-08-fork-on-a-hardened-kernel.md) | With `proc_mem.force_override=ptrace`, every forked child lost all its cold pages |
+| [9](bug-09-discards-lost-shared-pages.md) | A harmless `MADV_DONTNEED` destroyed cold shared pages |
+| [10](bug-10-safe-pages-given-up.md) | A job died of SIGBUS behind a firewall, though every page was safe |
+| [11](bug-11-blocked-log.md) | A job that shares its log with its pager hung for good |
+| [12](bug-12-reclaim-deletes-a-saved-copy.md) | One crash just after a reclaim lost pages that had been on the reclaiming donor's disk |
+| [13](bug-13-hook-follows-symlinks.md) | A pod made the root hook overwrite or read a host's file |
+| [14](bug-14-reused-thread-id.md) | A container read another's memory |
+| [15](bug-15-registers-after-exec.md) | The pager put a user's registers into a setuid program |
+| [16](bug-16-program-freezes-the-agent.md) | A paged service could freeze the agent and every pager for good |
+| [17](bug-17-passed-socket-hangs-agent.md) | Any local user could hang the agent |
+| [18](bug-18-helper-opens-privileged-process.md) | The helper opened a privileged process to its user |
+| [19](bug-19-bits-flipped-in-flight.md) | Bits that were flipped in flight lost acknowledged pages |
+| [21](bug-21-acknowledged-before-saved.md) | Reclaims on disks that had just turned slow lost acknowledged pages |
+| [22](bug-22-long-pause.md) | A borrower that was paused for an hour lost every page |
+| [23](bug-23-restart-discards-slabs.md) | A restart discarded slabs that were wholly on disk |
+| [24](bug-24-file-size-limit.md) | `ulimit -f` killed the device and the agent |
+| [25](bug-25-sigbus-after-a-failed-call-or-a-fork.md) | `SIGBUS` with no fault, after a failed `mmap(MAP_FIXED)` or in a forked child |
+| [26](bug-26-pages-given-up-though-there-is-a-copy.md) | Forked children lost cold pages in runs that passed, and other pages were given up though there was a copy |
+| [29](bug-29-map-files-read-zeros.md) | `/proc/PID/map_files` read zeros for cold shared pages, and a mapping of it wrote them |
+| [31](bug-31-restarted-agent-forgets-loans.md) | A restarted agent reported a local loan as back while it was held |
+| [32](bug-32-pager-takes-host-memory.md) | A small container took a GiB of its host, through its pager |
+| [33](bug-33-oom-immunity.md) | On cgroup v2 a program kept its immunity from the OOM killer |
+| [34](bug-34-unbounded-requests.md) | A stranger's scrapes made a reclaim late, and a false Serf filled the agent's memory |
+| [35](bug-35-root-writes-for-a-stranger.md) | Root wrote where a container or a local user told it to |
+| [36](bug-36-imitating-the-pager.md) | A container that imitated its pager got a userfaultfd or a free ring |
+| [36](bug-36-tokens-seen-on-the-wire.md) | A hostile donor with a tap could free every copy |
+| [37](bug-37-spawning-container-froze.md) | A container that spawned commands froze |
+| [38](bug-38-hardened-service-killed.md) | A hardened service died of SIGSYS far below its limit |
+| [39](bug-39-protection-not-restored.md) | Evicting read-only memory aborted the pager, and so killed the container |
+| [40](bug-40-shared-memory-containers-killed.md) | Containers with shared memory were killed as "cannot be paged" |
+| [41](bug-41-kernel-caches.md) | An 8 MiB program was killed for the kernel's cache of file names |
+| [42](bug-42-killed-below-total.md) | Containers were killed below their total |
+| [45](bug-45-kept-slots-fill-the-quota.md) | A job that fitted its quota hung |
+| [47](bug-47-hung-disk-blocks-writes.md) | A hung local disk blocked writes for which donors had room |
+| [47](bug-47-hung-disk-stops-the-loop.md) | A hung disk stopped the agent and its reclaim, and a borrower's reads from donors |
+| [48](bug-48-timeouts-never-expired.md) | The timeouts of connect, recvmmsg and others never expired |
+| [51](bug-51-out-of-mappings.md) | A growing heap gained mappings, and at `vm.max_map_count` the container hung |
+| [52](bug-52-nested-cgroup-hangs.md) | A process in a nested cgroup hung at that cgroup's limit |
+| [53](bug-53-fork-that-must-fail.md) | A fork that had to fail never returned |
+| [55](bug-55-departed-clients-lock-the-device.md) | 64 clients that had given up on a full device locked everybody out |
+| [56](bug-56-start-during-a-restart.md) | A container failed to start if its agent restarted just then |
+| [57](bug-57-missed-release-message.md) | A dead container's slabs stayed for an hour if its one release message was missed |
+| [60](bug-60-total-lowered-to-the-resident-size.md) | A total that was lowered to exactly the resident size was ignored |
+| [61](bug-61-donor-that-keeps-hanging-up.md) | A donor that kept welcoming and hanging up was never repaired around |
+| [63](bug-63-private-memfd-read-zeros.md) | A private mapping of a sparse memfd or tmpfs file read zeros where the file has data |
+| [65](bug-65-reading-own-mappings.md) | Reading the mappings in `/proc/self/maps` turned cold pages into zeros |
+| [66](bug-66-top-misses-a-borrower.md) | A rolling restart lost the pages of a host that was on no list, while `top` showed all whole |
+| [67](bug-67-racks-told-apart.md) | Racks whose names differed only in non-ASCII letters were taken for one |
+| [68](bug-68-reload-waits-for-dns.md) | A reload with a silent name server stopped the agent for 10 s |
+| [69](bug-69-no-repair-at-the-borrow-limit.md) | A volume at its borrow limit was never drained, nor repaired if it had no disk |
+| [71](bug-71-full-btrfs.md) | A full btrfs lost acknowledged pages in a reclaim |
+| [72](bug-72-damage-then-reclaim.md) | One donor's bad memory and then another's reclaim lost pages |
+| [73](bug-73-no-room-for-a-thread.md) | A borrower aborted, and lost every page, when it could not start a thread |
+| [74](bug-74-moved-host-keeps-its-rack.md) | A host that had been moved went on lending as its old rack |
+| [75](bug-75-reset-passed-for-a-clean-end.md) | A connection's reset passed for a clean end |
+| [76](bug-76-zero-copy-send-notified-early.md) | A blocking send with MSG_ZEROCOPY put wrong bytes on the wire |
+| [79](bug-79-int80-fork.md) | A child forked through `int 0x80` lost all its cold pages |
+| [80](bug-80-cgroup-namespace-in-the-freezer.md) | A new cgroup namespace was rooted in the pager's frozen cgroup |
+| [81](bug-81-waiting-reads-block-the-rest.md) | Reads that waited for dead donors blocked the reads of sound pages |
+| [82](bug-82-drain-gives-up-a-copy.md) | A drain took a copy from pages that already lacked one |
+| [83](bug-83-short-lease.md) | With `lease_seconds = 1`, healthy volumes were parked and repaired without end |
+| [84](bug-84-ended-borrower-stays.md) | A borrower outside the agent's PID namespace was listed as degraded for ever after it ended |
+| [85](bug-85-ghost-borrower.md) | An agent that could not see its borrower's process id listed it for ever |
+| [86](bug-86-clone-frees-a-living-volume.md) | Booting a copy of a host's disk freed the slabs of the original's living borrowers |
+| [87](bug-87-returning-borrower-shows-old-figures.md) | A borrower that returned during a status was shown as answering, with its old figures |
+| [88](bug-88-herd-overcommits-donors.md) | A herd made donors lend more than they had, and they were OOM-killed |
+| [89](bug-89-restart-while-dns-is-down.md) | An agent that restarted while DNS was down forgot every peer |
+| [90](bug-90-helper-dismissed-too-soon.md) | A main thread that started a worker and left cost its process pages |
+| [91](bug-91-name-page-read-too-early.md) | A process that was looked at while the pager attached could never be identified |
+| [92](bug-92-sendfile-to-a-pipe-hung.md) | Sendfile into the program's own pipe hung after a stop |
+| [94](bug-94-passing-fault-stays-degraded.md) | After a passing network fault, a volume with no spare room stayed degraded for ever |
+| [95](bug-95-moves-under-a-debugger-hang.md) | A program that kept moving cold memory under a debugger hung |
+| [96](bug-96-realloc-of-locked-memory-hangs.md) | `realloc` of locked memory hung the process for good |
+| [99](bug-99-mlockall-in-a-reference-check.md) | `mlockall` during a reference check turned cold pages into zeros |
+| [100](bug-100-sharers-mprotect-undone.md) | Evicting read-only memory undid the `mprotect` of a process that shares it |
+| [102](bug-102-life-lock-of-another-file.md) | An agent took another file for the life lock, and freed living borrowers' slabs |
+| [103](bug-103-released-slabs-come-back.md) | Slabs that were released while the donor's disk hung or failed came back after a restart |
+| [104](bug-104-probe-needs-room.md) | A donor at its `park_limit` stayed unfit for ever after a stall of its disk |
+| [105](bug-105-racks-are-never-forgotten.md) | A volume counted racks that no longer existed |
+| [107](bug-107-start-waits-for-headers.md) | An agent's start waited for one disk read for each slab |
+| [108](bug-108-records-on-the-loop.md) | A hung file system under the control socket stopped the agent |
+| [109](bug-109-boot-before-network.md) | After a reboot, an agent that started before its network ignored its records |
+| [110](bug-110-clone-of-an-idle-borrower.md) | A clone of a host whose borrower had no donor yet freed that borrower's slabs |
+| [111](bug-111-park-quota-deadlock.md) | Parked copies used up the quota that their own repair needed |
+| [112](bug-112-started-read-only.md) | A donor that started on a read-only disk never recovered |
+| [113](bug-113-new-boot-id-is-no-proof.md) | An agent that was shown a new boot id freed living borrowers' slabs |
+| [114](bug-114-top-forgets-a-paused-borrower.md) | `top` forgot an unlisted host's borrower once that was paused past its lease |
+| [115](bug-115-becoming-the-helpers-user.md) | Whoever could become the helper's user could read and write a privileged paged process |
+| [116](bug-116-out-by-the-helpers-root.md) | A paged service that later confined itself could get out through the helper's root |
+| [117](bug-117-vmsplice-waited-for-a-pipes-lock.md) | A pipeline of `vmsplice` and `splice` hung for good |
+| [119](bug-119-threads-that-cannot-end.md) | A local user could pile up threads in the agent that could not end |
+| [120](bug-120-low-water-mark-hung.md) | A read with SO_RCVLOWAT hung after a stop |
+| [121](bug-121-tracer-waited-for-a-socket.md) | Threads that shared a socket or file hung their container |
+| [122](bug-122-cleanup-kills-a-later-job.md) | The cleanup after a killed pager and watchdog killed a later job |
+| [123](bug-123-tracer-waited-for-a-pipe.md) | A container stood still while a pipe's writer waited on an idle socket |
+| [126](bug-126-sendmmsg-failed-after-sending.md) | Sendmmsg failed with EIO after it had sent a message |
+| [130](bug-130-recvmmsg-misframed.md) | Recvmmsg with MSG_WAITALL misframed the records of a stream |
