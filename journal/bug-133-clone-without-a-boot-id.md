@@ -1,6 +1,6 @@
 # Bug 133: a clone whose agent cannot read the boot id frees the original's slabs
 
-Status: open. Found by: an independent tester, attacking the fix of bug 113.
+Status: fixed. Found by: an independent tester, attacking the fix of bug 113.
 
 **How it shows.** `/proc/sys/kernel/random/boot_id` is hidden from the agent, as systemd's `ProcSubset=pid` would hide it; the package's unit does not set that.
 A host starts from a copy of a living host's `disk_directory`, under any name and address. It has the original's slabs deleted, and their pages are lost.
@@ -9,8 +9,8 @@ With a boot id nothing is lost. This was shown on one kernel, with a copied reco
 **Cause.** An empty boot id passes for this boot's, and the first namespaces have the same numbers on every host. So the record counts as
 in sight, its host is not compared, and the missing process is a known death.
 
-**To avoid it.** Let the agent read the boot id, and leave `enrolments` out of disk images.
+**Fix.** Without a boot id no process is in sight, so only its life lock, or its own word, tells of a death.
 
-**Not tried.** A record without a boot id could count as out of sight.
+**Cost.** None known.
 
-**Test.** `test_a_clone_that_cannot_read_its_boot_id_frees_nothing` in `tests/operations/test_open_guesses.py`, expected to fail.
+**Test.** `test_a_clone_that_cannot_read_its_boot_id_frees_nothing` in `tests/operations/test_open_guesses.py`; it failed without the fix.

@@ -139,8 +139,12 @@ uid_t file_owner_of(pid_t thread) {
   return last_status_number(thread, "Uid:").value_or(~uid_t{0});
 }
 
+uint64_t capabilities_of(pid_t thread, std::string_view set) {
+  return last_status_number(thread, set, 16).value_or(0);
+}
+
 bool has_capability(pid_t thread, int capability) {
-  return (last_status_number(thread, "CapEff:", 16).value_or(0) >> capability & 1) != 0;
+  return (capabilities_of(thread, "CapEff") >> capability & 1) != 0;
 }
 
 bool has_seccomp_filter(pid_t thread) {

@@ -64,6 +64,8 @@ std::optional<pid_t> live_thread_of(pid_t process);
 std::optional<pid_t> inner_id_of(pid_t thread);
 // Whose the files are that it makes.
 uid_t file_owner_of(pid_t thread);
+// `set` is "CapEff", "CapPrm" or "CapInh".
+uint64_t capabilities_of(pid_t thread, std::string_view set);
 bool has_capability(pid_t thread, int capability);
 bool has_seccomp_filter(pid_t thread);
 bool ignores_signal(pid_t thread, int signal);

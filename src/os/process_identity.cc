@@ -20,7 +20,9 @@ std::string link_target(const Path& link) {
 const ProcessIdentity& own_point_of_view() {
   static const ProcessIdentity view{
       .boot = read_file("/proc/sys/kernel/random/boot_id").value_or(""),
-      .namespaces = link_target("/proc/self/ns/pid") + link_target("/proc/self/ns/time")};
+      // A namespace's number is reused, and start times are shown with the reader's offset.
+      .namespaces = link_target("/proc/self/ns/pid") + link_target("/proc/self/ns/time") +
+                    read_file("/proc/self/timens_offsets").value_or("")};
   return view;
 }
 
@@ -52,7 +54,8 @@ bool ProcessIdentity::is_from_earlier_boot() const {
 }
 
 bool ProcessIdentity::is_in_sight() const {
-  return !is_from_earlier_boot() && namespaces == own_point_of_view().namespaces && pid > 0;
+  const ProcessIdentity& view = own_point_of_view();
+  return !boot.empty() && boot == view.boot && namespaces == view.namespaces && pid > 0;
 }
 
 bool ProcessIdentity::has_exited() const {

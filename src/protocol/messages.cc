@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/crypto.h"
+
 namespace spillway {
 
 Name Name::from(std::string_view source) {
@@ -11,7 +13,11 @@ Name Name::from(std::string_view source) {
 }
 
 Name Name::of_volume(std::string_view volume, std::string_view host) {
-  host = host.substr(0, sizeof(Name) / 2);
+  constexpr size_t kRoom = sizeof(Name) / 2;
+  const Digest hash = derive(Digest{}, "host", {std::as_bytes(std::span(host))});
+  const std::string shortened = fmt::format("{}{:016x}", host.substr(0, kRoom - 16),
+                                            decode<uint64_t>(Bytes(hash).first(8)).value());
+  host = host.size() > kRoom ? shortened : host;
   volume = volume.substr(0, std::min(volume.find('\0'), sizeof(Name) - host.size() - 1));
   return from(std::string(volume) + '\0' + std::string(host));
 }

@@ -86,7 +86,7 @@ struct Name {
 
   static Name from(std::string_view source);
   // A volume's name, a zero, and the name of its host, by which whoever watches the donors finds
-  // it. The host gets up to half of the room.
+  // it. The host gets up to half of the room; a longer one ends in a hash of the whole.
   static Name of_volume(std::string_view volume, std::string_view host);
   Name host_part() const;
   // Anything that could upset a terminal or a log becomes '?'.

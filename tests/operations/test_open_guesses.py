@@ -45,7 +45,6 @@ def with_boot_id(source):
 
 
 @needs_root
-@pytest.mark.xfail(reason="bug 132: the start time moves with the offset", strict=False)
 def test_an_agent_in_a_new_time_namespace_frees_nothing(cluster, start_device):
     def restart(offset):
         cluster[0].kill()
@@ -62,7 +61,6 @@ def test_an_agent_in_a_new_time_namespace_frees_nothing(cluster, start_device):
 
 
 @needs_root
-@pytest.mark.xfail(reason="bug 133: no boot id passes for this boot's", strict=False)
 def test_a_clone_that_cannot_read_its_boot_id_frees_nothing(cluster, start_device):
     hidden = with_boot_id("/dev/null")
     cluster[0].restart(hidden)
@@ -98,7 +96,6 @@ def test_top_counts_a_paused_borrower_that_its_agent_presumes_dead(cleanup, clus
     assert " 0 B degraded" not in whole
 
 
-@pytest.mark.xfail(reason="bug 135: names are cut to 64 bytes", strict=False)
 def test_top_tells_hosts_apart_whose_names_begin_alike(cleanup, cluster, start_device):
     for i, host in enumerate(cluster):
         host.configure(host="n" * 64 + str(i))

@@ -126,7 +126,6 @@ print([os.path.exists(f"/self/task/{task}/root{sys.argv[1]}") for task in os.lis
 """
 
 
-@pytest.mark.xfail(reason="bug 137: only effective capabilities count", strict=False)
 def test_nor_if_the_program_had_set_its_privileges_aside(contain, tmp_path):
     service = contain(48 * MIB, sys.executable, "-c", CONFINES_ITSELF_LATE, tmp_path)
     assert service.finish(20).output == "[False, False]\n"

@@ -115,6 +115,7 @@ class Helper {
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);
+  Status take_up_capabilities();
   Status leave_file_system();
   Status drop_identity();
   // `meanwhile` is called once the list is sure to be the next thing that the helper does.

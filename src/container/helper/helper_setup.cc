@@ -383,6 +383,23 @@ Status Helper::keep(const Fd& userfaultfd) {
   return {};
 }
 
+// A program that has set its privileges aside, as with seteuid, can take them up again.
+Status Helper::take_up_capabilities() {
+  const uint64_t permitted = capabilities_of(id(), "CapPrm");
+  if (permitted == capabilities_of(id(), "CapEff")) {
+    return {};
+  }
+  const uint64_t inheritable = capabilities_of(id(), "CapInh");
+  const auto half = [&](int shift) {
+    const auto all = static_cast<uint32_t>(permitted >> shift);
+    return __user_cap_data_struct{all, all, static_cast<uint32_t>(inheritable >> shift)};
+  };
+  const __user_cap_header_struct version{_LINUX_CAPABILITY_VERSION_3};
+  List list(*this);
+  list.add({SYS_capset, {list.attach(version), list.attach(std::array{half(0), half(32)})}});
+  return run(list);
+}
+
 // A program that later confines itself with chroot could get back out by way of the helper's root.
 // One that may not change the helper's may not change its own either.
 Status Helper::leave_file_system() {
@@ -429,6 +446,7 @@ Status Helper::drop_identity() {
 Status Helper::confine() {
   // The program can take it over, so it gets no more than that could ask for.
   run_promptly(id(), 0);
+  TRY(take_up_capabilities());
   TRY(leave_file_system());
   TRY(drop_identity());
   const auto filter = seccomp_filter(inner_id_);
