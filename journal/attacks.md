@@ -9,10 +9,11 @@ read each fix and tried to break it on real processes. Nearly all of that was on
 | 5, 6, 10, 12, 19 to 24, 36, 46, 47, 55, 57, 61, 69, 70, 81, 84 to 86, 94 | All donors killed in mid-write; old, foreign, truncated and swapped disks; garbled traffic beside reclaims; clients that leave; few descriptors. | 102 to 114 |
 | 4, 9, 11, 17, 18, 27, 29, 30, 37, 40, 73, 91 | A model of shared memory, kills inside `MADV_REMOVE`, 78 cores, and passed descriptors. | 115 to 119, 123 to 125 |
 | 43, 48, 49, 50, 54, 56, 59, 77, 79, 80, 96, 97, 100 | Calls under stops, mutexes in every kind of memory, paused and killed pagers and watchdogs during loans. | 120 to 122, 126 to 131 |
-LAST
-**Only read:** 8, 13, 14, 28, 31 to 35, 38, 41, 51 to 53, 58, 63, 66, 67, 75, 76, 78, 82, 87, 88, 92, 95, 99, 101.
+| 105, 107, 110, 113, 114, 116, 122 | Time namespaces, clones, hidden boot ids, long names, slow disks. | 132 to 138 |
 
-**Not attacked:** 15, 16, 60, 68, 71, 72, 74, 83, 89, and the fixes of 117, 118, 120, 121, 123 to 127, 130 and 131.
+**Only read:** 8, 13, 14, 28, 31 to 35, 38, 41, 51 to 53, 58, 63, 66, 67, 75, 76, 78, 82, 87, 88, 92, 95, 99, 101 to 103, 108, 109, 111, 112, 115.
+
+**Not attacked:** 15, 16, 60, 68, 71, 72, 74, 83, 89, 104, 117 to 121, 123 to 127, 130 to 133, 135, 137, and the last changes for 30 and 44.
 
 ## Leads that nobody has followed
 

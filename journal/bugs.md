@@ -35,6 +35,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [128](bug-128-locked-shared-window-hangs.md) | open | `mremap` of locked shared memory over cold pages hangs for good |
 | [129](bug-129-namespace-rooted-in-the-freezer.md) | open | A cgroup namespace that is made while the pager is paused can get the wrong root |
 | [131](bug-131-sharers-died-of-sigbus.md) | seen once | Processes that share their memory died of SIGBUS, once, with no fault |
+| [134](bug-134-top-trusts-a-forgetful-agent.md) | open | `top` shows nothing degraded for a borrower that its own agent has forgotten |
+| [136](bug-136-top-while-slabs-are-read.md) | open | `top` misses an unlisted host while a restarted donor reads its slabs |
+| [138](bug-138-cleanup-kills-a-queued-job.md) | open | The cleanup after a killed pager and watchdog kills a later job whose process is old |
 
 ## Fixed
 
@@ -144,3 +147,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [123](bug-123-tracer-waited-for-a-pipe.md) | A container stood still while a pipe's writer waited on an idle socket |
 | [126](bug-126-sendmmsg-failed-after-sending.md) | Sendmmsg failed with EIO after it had sent a message |
 | [130](bug-130-recvmmsg-misframed.md) | Recvmmsg with MSG_WAITALL misframed the records of a stream |
+| [132](bug-132-time-namespace-frees-the-living.md) | An agent that restarts with another time offset frees living borrowers' slabs |
+| [133](bug-133-clone-without-a-boot-id.md) | A clone whose agent cannot read the boot id frees the original's slabs |
+| [135](bug-135-top-confuses-long-names.md) | `top` misses an unlisted host whose name shares 64 bytes with another's |
+| [137](bug-137-helper-keeps-the-root-after-seteuid.md) | The helper keeps the old root if the program had set its privileges aside |
