@@ -47,6 +47,26 @@ Each passes as it now stands.
 | The checker's [other changes](promise-checks.md#checks-that-were-wrong), and `unknown_racks` | Compared function by function. The last still kills the rack and reads all back. |
 | `wire.py`, the format's fingerprint, the fuzzers and their planted bugs, `page_map_test`, the simulator's stand-in for X25519 | They follow the code. |
 
+## A second reading
+
+Someone else, who also wrote none of it, read the changes from f58a5eb to a779cf9, and three earlier ones. Nothing was run.
+
+| change | verdict |
+|---|---|
+| The soak spares five hazards its `SIGSTOP` (above). | Looser, and right: each demands a whole transfer or no `EINTR`, which Linux does not give across that signal. They still meet the pager's own stops, and the other harms. |
+| The soak seeds each command by itself. | As strict, with the same odds. But CI's seed 1 now draws other commands. |
+| `test_slabs_are_freed_after_a_reboot` and its twin (above) | Looser, and recorded as the cost of bug 113. `test_a_reboot_frees_memory_and_holds_up_no_drain` holds the rest. |
+| The two `test_a_copy_of_*` look for "; telling its" in the log. | Stricter: that line tells of a presumed death as well as a known one. |
+| `test_slabs_released_while_the_disk_hung_do_not_come_back` kills the donor before the thaw. | As strict, and it must now pass. The old order let the donor finish an erasure that the copy of its disk lacked, which no kill could leave. |
+| `cold_shared_pages_get_neighbours_when_their_file_is_enlarged` presses three times. | Stricter. |
+| `test_the_next_agent_spares_a_later_job_in_the_same_cgroup` has a second case. | The first is as strict. The second is bug 138. |
+| The tests of bugs 132, 133, 135 and 137 are no longer expected to fail. | Stricter: their bodies are the same. |
+| Bug 127's scene became the hazard `exit_word_of_a_sharer_is_cleared`, and waits 50 ms in each round. | It must now pass, but the waits keep it from a sharer that has not been asked yet. That part is recorded as open, and has no test. |
+| `a_low_water_mark_is_reached_in_two_parts_despite_stops`, itself new, has stops only between the parts. | Aimed better, since a later stop would end the hang. It no longer meets a stop before the first part. |
+| `test_a_sharer_never_meets_the_poison_that_ends_a_call`, which is new, accepts a stall. | Weak, as [bug 131](bug-131-sharers-died-of-sigbus.md) says. No expected failure shows that stall. |
+
+All else in that range only adds tests.
+
 ## The documents
 
 Every row of [the promises](../docs/promises.md) has its first wording. These sentences elsewhere promise less than they did,
