@@ -1,6 +1,6 @@
 # Bug 38: a hardened service died of SIGSYS far below its limit
 
-Status: fixed. Found by: an outside review of b583d3d.
+Status: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A service with `SystemCallFilter=~@privileged` was killed as soon as the pager attached.
 
@@ -16,3 +16,4 @@ helper no longer tries to change a user that it may not change (bug 18).
 still dies. A filter that forbids `read` or `write`, or under `run` or the hook `ioctl`, leaves the process resident.
 
 **Tests.** The hazards `seccomp_kills_on_privileged_calls` and `seccomp_kills_on_nearly_all_that_the_helper_calls`; both fail on b583d3d.
+`test_a_hardened_service_outlives_a_pager_that_is_under_a_filter` shows what is left, and is expected to fail.

@@ -11,6 +11,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [27](bug-27-pipes-missed-writes.md) | partly fixed | A pipe gave stale bytes after `vmsplice` |
 | [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
 | [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core that the kernel had cut short was not finished |
+| [38](bug-38-hardened-service-killed.md) | partly fixed | A hardened service died of SIGSYS far below its limit |
 | [43](bug-43-priority-inheriting-mutex-aborted.md) | partly fixed | Glibc aborted a thread that waited for a priority-inheriting mutex |
 | [44](bug-44-debugger-deadlock.md) | partly fixed | `gdb -p` inside a container deadlocked all of it |
 | [46](bug-46-pager-out-of-descriptors.md) | partly fixed | Short of descriptors, `fork` hung and the watchdog could not kill |
@@ -32,9 +33,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
 | [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
+| [127](bug-127-exit-word-of-a-sharer.md) | partly fixed | The exit word of a CLONE_VM process was never cleared |
 | [128](bug-128-locked-shared-window-hangs.md) | open | `mremap` of locked shared memory over cold pages hangs for good |
 | [129](bug-129-namespace-rooted-in-the-freezer.md) | open | A cgroup namespace that is made while the pager is paused can get the wrong root |
-| [131](bug-131-sharers-died-of-sigbus.md) | seen once | Processes that share their memory died of SIGBUS, once, with no fault |
+| [131](bug-131-sharers-died-of-sigbus.md) | partly fixed | Processes that share their memory died of SIGBUS with no fault |
 | [134](bug-134-top-trusts-a-forgetful-agent.md) | open | `top` shows nothing degraded for a borrower that its own agent has forgotten |
 | [136](bug-136-top-while-slabs-are-read.md) | open | `top` misses an unlisted host while a restarted donor reads its slabs |
 | [138](bug-138-cleanup-kills-a-queued-job.md) | open | The cleanup after a killed pager and watchdog kills a later job whose process is old |
@@ -77,7 +79,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [36](bug-36-imitating-the-pager.md) | A container that imitated its pager got a userfaultfd or a free ring |
 | [36](bug-36-tokens-seen-on-the-wire.md) | A hostile donor with a tap could free every copy |
 | [37](bug-37-spawning-container-froze.md) | A container that spawned commands froze |
-| [38](bug-38-hardened-service-killed.md) | A hardened service died of SIGSYS far below its limit |
 | [39](bug-39-protection-not-restored.md) | Evicting read-only memory aborted the pager, and so killed the container |
 | [40](bug-40-shared-memory-containers-killed.md) | Containers with shared memory were killed as "cannot be paged" |
 | [41](bug-41-kernel-caches.md) | An 8 MiB program was killed for the kernel's cache of file names |

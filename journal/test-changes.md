@@ -84,3 +84,5 @@ each as the price of a fix:
 | Shared memory is paged without fanotify, leases or `CAP_LEASE`. | It needs them. | 29 |
 
 The other new exceptions in [the limits](../docs/limits.md) describe open bugs that had not been known.
+
+At the second reader's request, the soak also keeps SIGSTOP from three later hazards that demand whole transfers, as it does from their five elders.

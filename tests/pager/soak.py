@@ -35,6 +35,9 @@ DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", 
                       "a_reset_follows_a_short_transfer_despite_stops",
                       "a_zero_copy_send_takes_one_notification_despite_stops",
                       "receives_wait_for_all_that_they_ask_despite_stops",
+                      "recvmmsg_fills_each_record_of_a_stream_despite_stops",
+                      "a_low_water_mark_is_reached_in_two_parts_despite_stops",
+                      "stops_go_on_while_a_pipe_is_locked",
                       "splice_and_sendmmsg_are_whole_despite_stops",
                       "timeouts_of_sockets_and_terminals_expire_despite_stops")
 

@@ -39,3 +39,10 @@ def test_a_call_gets_its_pages_before_the_helper_is_back(contain):
 @pytest.mark.parametrize("pager", [(), UNDER_A_FILTER], ids=["plain", "under_a_filter"])
 def test_the_password_gives_no_userfaultfd_to_use_and_no_free_ring(contain, pager):
     play(contain, "program_imitates_its_pager", wrapper=(*WITHOUT_THE_TESTS_DOOR, *pager))
+
+
+@pytest.mark.xfail(reason="bug 38: a pager that is under a filter cannot suspend the program's", strict=False)
+def test_a_hardened_service_outlives_a_pager_that_is_under_a_filter(contain):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", "seccomp_kills_on_privileged_calls",
+                        LIMIT_MIB, wrapper=("env", *UNDER_A_FILTER))
+    assert container.finish(20).status == 0
