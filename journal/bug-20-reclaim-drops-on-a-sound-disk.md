@@ -11,7 +11,8 @@ instead of after 30 s, reads of parked slabs go one at a time during a reclaim, 
 deadline. The host's own containers still do not give way to it, so that setting keeps the bug.
 
 **What remains.** No page is lost, but on processors that are heavily overloaded the memory can be late, since the agent is an
-ordinary process until it learns of the need. There is no test of that, as it takes minutes to show. Two storms of 500 borrowers
+ordinary process until it learns of the need. `test_overloaded_donor.py` shows that, and is expected to fail: beside 32 busy
+loops at nice -20 on the agent's core, a reclaim had not ended after 5 s, in three runs of three. Two storms of 500 borrowers
 each ran beside 24 busy loops on four cores, of a machine with a load average over 200, once for each row:
 
 | the agent's priority in a reclaim | pages lost | the reclaims that were late: inside the agent | with the start of the command |

@@ -20,11 +20,9 @@ container. Where only a pipe could hold the pages, such a check is now cut short
 
 - A pipe can take a shared page between its check and its punch. The hazard that aims at that fails within a second.
 - A pipe can miss writes to the pages of a batch whose check was cut short.
-- A debugger that stops the helper just as it puts a page back is still waited for, as in bug 44.
 
-**The debugger's scene still hangs now and then,** so its test is expected to fail. The test hung twice in about thirty runs, and the scene by itself in three runs at one
-moment, on a shared machine. Those three were waiting for the helper inside the check, as they would if the host had a FUSE mount just then. That was not
-confirmed. Before this fix, only hosts with NFS or FUSE had that hang.
+The debugger's scene at first still hung, twice in about thirty runs. The wait for a move back has since been [mended](bug-44-debugger-deadlock.md). A FUSE
+mount elsewhere on the host may have been another cause, so the test now hides those from its pager.
 
 **Tried for the first.** Stopping every process from before the check until the punch closed it: the hazard passed 3 runs of 3, where it
 had failed 3 of 3. But a job with 48 workers took 15.7 s instead of 5.0, and every program with shared memory would be stopped hundreds of times a second, which

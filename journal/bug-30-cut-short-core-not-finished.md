@@ -10,15 +10,18 @@ with zeros for the cold pages.
 **The fix.** A core that ends before that page is known by its first note: the id, instruction pointer and stack pointer of the thread
 that dumped. It must also be under a minute old. One that the process's own limit has cut short gets its cold pages, and keeps its warning.
 
-The review's case has a core of 144 MiB on tmpfs under a limit of 64. The pager now finds it, but since bug 32 it writes no more into
-memory than the container can spare. So it marks that core as invalid and logs why, and the case, which demands a whole core, still fails.
+The review's case has a core of 144 MiB on tmpfs under a limit of 64. Since bug 32 the pager writes no more into memory than a
+container can spare, if it has a total; a larger core is marked as invalid, and the log says why. That case's container has no total, and gets its whole core.
+What the pager adds to such a core is not counted in the limit. Counting half the limit was tried: with the kernel's own part of the core, that
+left the container no room, and it crawled in 3 of about 50 runs.
 
 **What remains.** A core has zeros for cold pages, and a warning that gdb shows, if the pager was paused for as long as the dump took. The same
 goes for a core that is piped to a program although the pager meant to ban it. The kernel does not wait for a userfaultfd while it dumps. Nothing
 was tried. It may not be impossible: a helper that was always traced would keep the memory, and hold back the parent, until the pager had acted. But then every exit would wait for
 the pager, and no debugger could attach to all the threads.
 
-**The cost.** None.
+**The cost.** A container without a total can take its host's memory through cores on tmpfs, as it could before bug 32's fix.
 
 **Tests.** `test_a_core_that_the_kernel_cut_short_is_finished`, with private and with shared memory, failed on the old code and passes.
+`test_without_a_total_a_core_on_tmpfs_is_whole` has a core that is larger than the limit.
 `test_a_dump_that_the_pager_slept_through_is_whole` shows what remains, and is expected to fail.

@@ -11,12 +11,12 @@ Status: fixed. Found by: an outside review of b583d3d.
 out. What it still needs beyond the quarter of the limit that counts inside it now counts towards the total. What it writes into a
 core on tmpfs or ramfs is kept free under the limit, and counts towards the total, until the file is deleted and closed.
 
-**Cost.** A core on tmpfs to which the pager would have to add more than half the limit is emptied and marked invalid, and the log
+**Cost.** In a container with a total, a core on tmpfs to which the pager would have to add more than half the limit is emptied and marked invalid, and the log
 says so. The pager holds such a core open, so its tmpfs cannot be unmounted until a second after the file is deleted. The time that
 dropping records takes was not measured.
 
 **Not covered.** An overlay whose upper layer is on tmpfs is taken for a disk. A container without a total has no bound on its pager,
-as it has none on its pages.
+as it has none on its pages. Nor has it one on its cores, since one that needs more than half the limit is not counted: see [bug 30](bug-30-cut-short-core-not-finished.md).
 
 **Tests.** `tests/pager/test_overhead.py`, and the two of a core on tmpfs in `test_core_dumps.py`; all three fail on b583d3d.
 

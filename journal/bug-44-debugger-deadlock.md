@@ -12,14 +12,22 @@ If nothing else can be evicted, the container gets its reserve, which the debugg
 when it runs again. It is not killed as hopeless: the first
 version of this fix did that, and `test_a_container_that_waits_for_a_stopped_helper_is_not_killed_as_hopeless` now guards against it.
 
-**What remains.** Where pages get [a reference check](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), as under `attach` and the hook, that cannot be
-abandoned: a page that the helper moved back late would be both in the process and on the map as out. If a debugger stops
-the helper inside such a check, eviction still waits until the debugger lets go.
+**Under `attach` and the hook,** [the fix of bug 27](bug-27-pipes-missed-writes.md) gave every eviction a reference check, whose moves back still
+waited without end. They could not be abandoned: a page that the helper moved back late would be both in the process and on the map
+as out. Now such pages are pinned, which makes the kernel refuse a late move. They count as arriving, so faults on them wait. The evicting thread
+lets go of the helper and the layout, has a new thread take its place, and puts the very pages back when the helper runs again. By
+reading, a page that the program remaps during that wait can come back as a copy, whose later writes a pipe would miss.
+
+**What remains.** On [a host with NFS or the like](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), and under `run` after a `vmsplice`, a debugger that stops the
+helper inside a reference check still holds up all eviction until it lets go. The same remedy was considered and not tried there: it covers only the
+moves back, and the kernel may write to a waiting page, so a child that is forked meanwhile would get an old copy.
 
 Both cases of the test below once hung in a full run, each with an evicting thread waiting for the helper. By all signs another test's FUSE
 mount had turned reference checks on, so the test now hides such mounts from its pager.
 
-**Cost.** None known.
+**Cost.** A thread and its buffer of 2 MiB for each process that is waited for.
 
 **Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, with an idle process and a busy one. Both hung
-with the old code. `test_nor_does_a_debugger_that_comes_during_a_reference_check` shows what remains, and is expected to fail.
+with the old code. `test_the_check_does_not_wait_for_a_debugger` has a scene that stops the helper exactly at a move back, under `attach`;
+it hung before. With six stops a run, four runs at once on four cores and a busy disk, it twice took over 40 s; the cause was not established.
+`test_nor_does_a_debugger_that_comes_during_a_reference_check` shows what remains, and is expected to fail.

@@ -106,7 +106,7 @@ void Pager::engage() {
     stall_monitor_.start();
     fault_server_.emplace(spaces_, page_in_path(), feedback_, cpu_cap_, demand_only_);
     core_dumps_.emplace(cgroup_, spaces_, shared_, backing_, budget_, core_ban_, counters_,
-                        unsafe_.partial_cores);
+                        unsafe_.partial_cores, size_.has_total());
     const PageOutPath page_out{budget_,   backing_, exit_pages_,
                                counters_, trace_,   twins_.emplace(backing_.slots()),
                                splices_};

@@ -35,14 +35,14 @@ def contain(cluster, cleanup):
 def run_attached(cluster, cleanup):
     """Runs a command in a cgroup that `attach` has just taken over, and returns its status."""
 
-    def run(limit, command, options=()):
+    def run(limit, command, options=(), wrapper=()):
         cgroup = cleanup.enter_context(Cgroup.create(limit))
         waiting = ["sh", "-c", 'read _ && exec "$@"', "sh", *map(str, command)]
         program = cleanup.enter_context(subprocess.Popen(cgroup.wrap(waiting), stdin=subprocess.PIPE))
         cleanup.callback(program.kill)
         pager = cleanup.enter_context(subprocess.Popen(
-            [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path, "--announce",
-             *options], stdout=subprocess.PIPE, text=True))
+            [*wrapper, SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path,
+             "--announce", *options], stdout=subprocess.PIPE, text=True))
         cleanup.callback(pager.kill)
         assert pager.stdout.readline() == "attached\n"
         program.communicate(b"\n", timeout=120)

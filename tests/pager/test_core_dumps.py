@@ -149,11 +149,11 @@ def tmpfs(cleanup, tmp_path):
     return tmp_path
 
 
-def crash_with_pages_out(contain, folder, mebibytes, final_limit):
+def crash_with_pages_out(contain, folder, mebibytes, final_limit, options=()):
     """Leaves the core as `kept`, and a puppet in the container."""
     crash = f"import os; held = b'x' * ({mebibytes} << 20); print(os.getpid(), flush=True); input(); os.abort()"
     script = f'cd {folder}; ulimit -c unlimited; "$0" -c "$1"; mv core* kept; echo ended; exec {PUPPET}'
-    container = contain(64 * MIB, "sh", "-c", script, sys.executable, crash)
+    container = contain(64 * MIB, "sh", "-c", script, sys.executable, crash, options=options)
     Cgroup.of(int(container.pager.stdout.readline())).limit_file.write_text(str(final_limit))
     print(file=container.pager.stdin, flush=True)
     assert container.pager.stdout.readline() == "ended\n"
@@ -162,10 +162,16 @@ def crash_with_pages_out(contain, folder, mebibytes, final_limit):
 
 def test_a_core_on_tmpfs_cannot_outgrow_the_limit(contain, tmpfs):
     limit = 256 * MIB
-    container = crash_with_pages_out(contain, tmpfs, 448, limit)
+    container = crash_with_pages_out(contain, tmpfs, 448, limit, options=["--total", "2G"])
     assert (tmpfs / "kept").stat().st_blocks * 512 < limit
     assert (tmpfs / "kept").read_bytes().startswith(b"PART")
     wait_until(lambda: "have cores written to a disk" in container.log(), "the log says why")
+
+
+def test_without_a_total_a_core_on_tmpfs_is_whole(contain, tmpfs):
+    crash_with_pages_out(contain, tmpfs, 192, 128 * MIB)
+    core = (tmpfs / "kept").read_bytes()
+    assert core.startswith(b"\x7fELF") and core.find(b"x" * (192 * MIB)) > 0
 
 
 def test_a_core_on_tmpfs_counts_inside_the_limit_until_it_is_deleted(contain, tmpfs):

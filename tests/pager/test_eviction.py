@@ -8,12 +8,9 @@ from pathlib import Path
 import pytest
 
 from harness import MIB, wait_until
-from harness.puppet import PROGRAMS, preloading
+from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 64
-# A FUSE mount anywhere on the host can turn reference checks on, which have a test of their own.
-WITHOUT_OTHER_TESTS_FUSE = ("unshare", "--mount", "sh", "-c",
-                            'mount -t tmpfs none /sys/class/bdi && exec "$@"', "sh")
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
 
 

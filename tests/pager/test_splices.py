@@ -3,7 +3,7 @@
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS, preloading
+from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
 UNSEEN_RACE = pytest.mark.xfail(
@@ -19,11 +19,10 @@ def test_under_attach(run_attached, hazard):
     assert run_attached(LIMIT_MIB * MIB, (PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
 
 
-@pytest.mark.timeout(30)
-@pytest.mark.xfail(reason="bug 27: now and then the check waits for a debugger after all", strict=False)
-def test_the_check_does_not_wait_for_a_debugger(run_attached):
-    scene = (PROGRAMS / "scenes", "debugger_comes_during_evictions", LIMIT_MIB)
-    assert run_attached(LIMIT_MIB * MIB, scene) == 0
+@pytest.mark.parametrize("scene", ["debugger_comes_during_evictions", "debugger_comes_as_a_page_is_put_back"])
+def test_the_check_does_not_wait_for_a_debugger(run_attached, scene):
+    command = (PROGRAMS / "scenes", scene, LIMIT_MIB)
+    assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
 
 
 def test_the_check_takes_no_page_that_mlockall_has_made_for_the_programs(contain):

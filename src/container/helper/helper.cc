@@ -117,6 +117,11 @@ bool Helper::is_held_up() const {
   return overdue_ && !has_answered(0) && thread_stat(id()).value_or(TaskStat{}).state != 'T';
 }
 
+bool Helper::catch_up() {
+  const std::lock_guard lock(mutex_);
+  return !overdue_ || await_done(Patience::kBrief) || !alive();
+}
+
 Status Helper::await_done(Patience patience) {
   const Instant start = monotonic_now();
   while (!has_answered(0) && monotonic_now() - start < kYieldFor) {

@@ -98,6 +98,8 @@ class Helper {
   bool is_impersonated() const;
   // Whether it has yet to finish something that nobody waits for any more.
   bool is_held_up() const;
+  // Waits briefly for it to finish that. False if it has not, and is still there.
+  bool catch_up();
   void kill_process() const;
   // Ends the thread and closes its userfaultfd. No page may be in the staging area.
   void dismiss();

@@ -162,12 +162,12 @@ void complete_dump(pid_t thread, pid_t process, PagedSpace& space, SharedObjects
 
 CoreDumps::CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
                      BackingStore& backing, MemoryBudget& budget, CoreBan& core_ban,
-                     const Counters& counters, bool partial_cores)
+                     const Counters& counters, bool partial_cores, bool has_total)
     : cgroup_(cgroup),
       spaces_(spaces),
       shared_(shared),
       backing_(backing),
-      in_memory_(budget),
+      in_memory_(budget, has_total),
       core_ban_(core_ban),
       counters_(counters),
       partial_cores_(partial_cores),

@@ -23,7 +23,7 @@ class CoreDumps {
  public:
   CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
             BackingStore& backing, MemoryBudget& budget, CoreBan& core_ban,
-            const Counters& counters, bool partial_cores);
+            const Counters& counters, bool partial_cores, bool has_total);
   // Finishes with the dumps that have begun, and lifts the ban.
   ~CoreDumps();
 

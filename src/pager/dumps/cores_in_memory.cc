@@ -33,11 +33,13 @@ Status CoresInMemory::account_for(CoreFile& core, const std::function<Status()>&
   TRY_ASSIGN(Fd file, core.open_again());
   const uint64_t room =
       minus_or_zero(budget_.limit() / kLimitOverMostForCores, budget_.core_bytes());
-  core.limit_writes_to(room);
+  if (has_total_) {
+    core.limit_writes_to(room);
+  }
   Status completed = complete();
   if (!completed) {
     core.discard_memory();
-  } else if (const uint64_t written = core.bytes_written(); written > 0) {
+  } else if (const uint64_t written = core.bytes_written(); written > 0 && written <= room) {
     budget_.add_core_bytes(static_cast<int64_t>(written));
     cores_.push_back({std::move(file), written});
   }

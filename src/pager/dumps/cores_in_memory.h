@@ -12,9 +12,11 @@ namespace spillway::pager {
 // it. This counts it against the container instead, for as long as the file lasts. Thread-safe.
 class CoresInMemory {
  public:
-  explicit CoresInMemory(MemoryBudget& budget) : budget_(budget) {}
+  CoresInMemory(MemoryBudget& budget, bool has_total) : budget_(budget), has_total_(has_total) {}
 
   // Runs `complete`, during which the core refuses to grow by more than the container can spare.
+  // Without a total, nothing bounds what a container has outside its limit, so a larger core
+  // is left there, uncounted.
   Status account_for(CoreFile& core, const std::function<Status()>& complete);
   // Frees the cores that have been deleted and closed. It does not wait for account_for().
   void release_deleted();
@@ -28,6 +30,7 @@ class CoresInMemory {
   void release_deleted_locked();
 
   MemoryBudget& budget_;
+  const bool has_total_;
   std::mutex mutex_;
   std::list<Core> cores_;
 };

@@ -14,6 +14,7 @@ constexpr size_t kPagesReadAtOnce = 32;
 // Enough for a clone() or an exit that is under way to end.
 constexpr Duration kQuietWithin = 2ms;
 constexpr Duration kRetryPause = 1ms;
+constexpr Duration kHelperPause = 5ms;
 constexpr int kMostMovesBack = 2000;
 
 void warn_of_vanished_pages(pid_t process) {
@@ -24,7 +25,9 @@ void warn_of_vanished_pages(pid_t process) {
 }  // namespace
 
 PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
-  move_to_staging(pages, grain);
+  if (!move_to_staging(pages, grain)) {
+    return {};
+  }
   if (!moved_.empty() && !reference_check_) {
     read_staging();
     publish();
@@ -38,8 +41,11 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
   return moved_;
 }
 
-void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
-  const std::lock_guard reservation(*injected_.helper);
+bool EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
+  std::unique_lock reservation(*injected_.helper);
+  if (space_.has_stranded_pages) {
+    return false;
+  }
   PageSet kept = exit_pages();
   // A thread could come to need a page just as it leaves, and exit before it is back.
   if (path_.exit_pages.may_appear_anywhere()) {
@@ -53,6 +59,9 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
     const std::lock_guard lock(space_.layout_lock());
     put_back_claimed_pages();
   }
+  while (reference_check_ && reference_check_->is_stranded()) {
+    wait_for_helper(reservation);
+  }
   taken_exit_pages_ = moved_.empty() ? PageSet() : exit_pages() & moved_;
   if (taken_exit_pages_.empty()) {
     stop_.reset();
@@ -61,6 +70,7 @@ void EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   }
   end_move();
   took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);
+  return true;
 }
 
 bool EvictionBatch::needs_reference_check() const {
@@ -197,6 +207,7 @@ void EvictionBatch::check_references(const std::function<void()>& settle_layout)
 void EvictionBatch::record(Region& region) {
   if (reference_check_) {
     reference_check_->take_the_rest();
+    to_put_back_ = reference_check_->claimed();
     moved_ = reference_check_->taken() | reference_check_->vanished();
   } else if (moved_.empty()) {
     return;
@@ -223,19 +234,22 @@ void EvictionBatch::record(Region& region) {
 // mapping is no longer writable, it gets what they hold after about two seconds.
 void EvictionBatch::put_back_claimed_pages() {
   const Userfaultfd& faults = space_.process().uffd();
-  PageSet left = reference_check_ ? reference_check_->claimed() : PageSet();
-  for (int tries = 0; !left.empty() && injected_.helper->alive(); ++tries) {
+  const auto stranded = [this] { return reference_check_ && reference_check_->is_stranded(); };
+  PageSet& left = to_put_back_;
+  for (int tries = 0; !left.empty() && !stranded() && injected_.helper->alive(); ++tries) {
     space_.reader().settle_layout();
     const auto places = places_of(std::exchange(left, {}));
     for (const auto& [page, address] : places) {
       const Range from = Range::of_pages(staging_.start + page * kPageSize, 1);
       const Range to = Range::of_pages(address, 1);
       bool back = true;
-      if (tries < kMostMovesBack) {
+      if (stranded()) {
+        back = false;
+      } else if (tries < kMostMovesBack) {
         faults.allow_writes(to);  // A move is refused where there is a marker.
-        (void)injected_.helper->move(std::array{Helper::Move{from, address}});
-        while (!injected_.view.scan(from, [&](Range, Residence) { back = false; }) &&
-               !space_.process().gone()) {
+        reference_check_->move(std::array{Helper::Move{from, address}});
+        const auto note = [&](Range, Residence what) { back &= what == Residence::kZeroPage; };
+        while (!injected_.view.scan(from, note) && !space_.process().gone()) {
         }
       } else {
         std::array<std::byte, kPageSize> latest;
@@ -255,6 +269,37 @@ void EvictionBatch::put_back_claimed_pages() {
       std::this_thread::sleep_for(kRetryPause);
     }
   }
+  for (const auto& [page, address] : stranded() ? places_of(left) : decltype(awaited_)()) {
+    space_.map().find(address)->claim(PageSet::only(index_in_region(address)));
+    awaited_[page] = address;
+  }
+}
+
+// A debugger that has stopped the helper may need memory before it lets go. So this waits without
+// the locks, while another thread evicts. Faults on the stranded pages wait too, as for a page-in.
+void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
+  spdlog::debug("{} pages of process {} wait for its helper", awaited_.size(),
+                space_.process().pid());
+  space_.has_stranded_pages = true;
+  reservation.unlock();
+  step_aside_();
+  while (injected_.helper->is_held_up() || !injected_.helper->catch_up()) {
+    std::this_thread::sleep_for(kHelperPause);
+  }
+  reference_check_->unpin();
+
+  reservation.lock();
+  const std::lock_guard lock(space_.layout_lock());
+  for (const auto& [page, address] : std::exchange(awaited_, {})) {
+    const size_t index = index_in_region(address);
+    if (Region* region = space_.map().find(address);
+        region != nullptr && region->source(index) == evicted_.slot_of(page)) {
+      region->unclaim(PageSet::only(index));
+      std::erase_if(region->waiters, [&](const auto& waiter) { return waiter.page == index; });
+    }
+    space_.process().uffd().wake(Range::of_pages(address, 1));
+  }
+  put_back_claimed_pages();
 }
 
 // The address of each of these pages of the batch that is still out.

@@ -11,6 +11,9 @@ namespace spillway::pager {
 // What one evicting thread has to itself.
 struct Lane {
   size_t number;  // Of the staging area that it uses in every process.
+  // Has a new thread take this one's place and number, since it must wait for a helper.
+  std::function<void()> step_aside;
+  bool has_stepped_aside = false;
   Buffer buffer{kRegionBytes};
 };
 
@@ -34,6 +37,7 @@ class EvictionBatch {
         injected_(injected),
         base_(base),
         lane_(lane.number),
+        step_aside_(lane.step_aside),
         staging_(injected.helper->staging(lane.number)),
         buffer_(lane.buffer.data()) {}
 
@@ -48,7 +52,8 @@ class EvictionBatch {
 
  private:
   // The first step: the pages leave the program's reach, and the page map records that.
-  void move_to_staging(const PageSet& pages, Grain grain);
+  // False if the staging area is not this batch's to use.
+  bool move_to_staging(const PageSet& pages, Grain grain);
   bool needs_reference_check() const;
   PageSet exit_pages() const;
   bool open_staging();
@@ -62,6 +67,7 @@ class EvictionBatch {
   void check_references(const std::function<void()>& settle_layout);
   void record(Region& region);
   void put_back_claimed_pages();
+  void wait_for_helper(std::unique_lock<Helper>& reservation);
   std::map<size_t, uintptr_t> places_of(const PageSet& pages);
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
@@ -75,11 +81,14 @@ class EvictionBatch {
   const InjectedContext& injected_;
   const uintptr_t base_;
   const size_t lane_;
+  const std::function<void()>& step_aside_;
   const Range staging_;
   std::byte* const buffer_;
 
   bool registered_ = false;  // Whether the staging area is registered.
   PageSet moved_;
+  PageSet to_put_back_;
+  std::map<size_t, uintptr_t> awaited_;  // Where those count as arriving, if they are stranded.
   bool took_locked_pages_ = false;
   PageSet taken_exit_pages_;
   std::optional<Tracer::PtraceStop> stop_;

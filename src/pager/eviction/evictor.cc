@@ -20,15 +20,36 @@ Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageI
       page_in_(page_in),
       victims_(spaces, page_in.shared, feedback) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
-    threads_.push_back(start_thread("evictor", [this, lane] { work(Lane{lane}); }));
+    start(lane);
   }
 }
 
+void Evictor::start(size_t number) {
+  const std::lock_guard lock(threads_mutex_);
+  if (closed_) {
+    return;
+  }
+  threads_.remove_if(
+      [](const auto& each) { return each.wait_for(0s) == std::future_status::ready; });
+  threads_.push_back(start_task("evictor", [this, number]() noexcept {
+    Lane lane{number};
+    lane.step_aside = [&] {
+      if (!std::exchange(lane.has_stepped_aside, true)) {
+        ++aside_;
+        start(number);
+      }
+    };
+    work(lane);
+  }));
+}
+
 Evictor::~Evictor() {
+  std::unique_lock lock(threads_mutex_);
   closed_ = true;
+  lock.unlock();
   page_out_.budget.close();
-  for (std::thread& thread : threads_) {
-    thread.join();
+  for (const std::future<void>& thread : threads_) {
+    thread.wait();
   }
 }
 
@@ -48,6 +69,9 @@ void Evictor::work(const Lane& lane) {
                                            : MemoryBudget::Need::kFallingBehind)) {
     const Instant woke_at = monotonic_now();
     while (!closed_) {
+      if (lane.has_stepped_aside) {
+        return;
+      }
       const MemoryBudget::Reading reading = budget.measure();
       const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
       const bool enough = reading.unpromised() >= needed + reading.slack;
@@ -60,6 +84,9 @@ void Evictor::work(const Lane& lane) {
       }
       if (!reclaim(victims_.next(!budget.has(kRegionPages, MemoryBudget::Priority::kBulk)), lane)) {
         std::this_thread::sleep_for(500us);
+      }
+      if (lane.has_stepped_aside) {
+        return;
       }
       const Duration fruitless = monotonic_now() - std::max(woke_at, progress_at_.load());
       if (first) {
@@ -126,14 +153,22 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
 }
 
 RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane& lane) {
-  const auto alone =
-      victim.thorough() ? std::unique_lock(thorough_) : std::unique_lock<std::mutex>();
+  std::unique_lock alone(thorough_, std::defer_lock);
+  while (victim.thorough() && !alone.try_lock_until(std::chrono::system_clock::now() + 10ms)) {
+    if (aside_ > 0) {  // Whoever has the lock may be waiting for a debugger.
+      return {};
+    }
+  }
   if (spaces_.forks() > 0) {
     page_out_.twins.note_fork();
   }
   const auto injected = victim.space->process().injected();
   page_out_.exit_pages.survey(victim.space->process(), *injected);
   RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
+  if (lane.has_stepped_aside) {
+    victim.space->has_stranded_pages = false;
+    --aside_;
+  }
   page_out_.exit_pages.survey(victim.space->process(), *injected);
   fetch_back(page_in_, victim.space, victim.base, outcome.locked);
   fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected);

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <future>
+#include <list>
 #include <mutex>
 #include <shared_mutex>
-#include <thread>
 
 #include "pager/accounting/eviction_feedback.h"
 #include "pager/eviction/region_reclaim.h"
@@ -25,6 +26,7 @@ class Evictor {
   void retire() { closed_ = true; }
 
  private:
+  void start(size_t number);
   void work(const Lane& lane);
   void report_starvation(bool starved);
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
@@ -34,13 +36,15 @@ class Evictor {
   const PageOutPath page_out_;
   const PageInPath page_in_;
   Victims victims_;
-  std::mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
+  std::timed_mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
   bool reserve_is_lent_ = false;  // To a debugger. Only for the first thread.
   std::atomic<bool> closed_ = false;
-  std::vector<std::thread> threads_;
+  std::atomic<int> aside_ = 0;  // How many threads have stepped aside, and still wait.
+  std::mutex threads_mutex_;
+  std::list<std::future<void>> threads_;
 };
 
 }  // namespace spillway::pager

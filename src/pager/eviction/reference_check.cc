@@ -42,7 +42,7 @@ void ReferenceCheck::take_the_rest() {
 }
 
 bool ReferenceCheck::undecided() const {
-  return !staged_.empty() && waits_ < kMostWaits && injected_.helper->alive();
+  return !staged_.empty() && !is_stranded() && waits_ < kMostWaits && injected_.helper->alive();
 }
 
 void ReferenceCheck::wait_and_try_again() {
@@ -107,13 +107,22 @@ void ReferenceCheck::copy(PageSet pages) {
   staged_ -= vanished_;
 }
 
+void ReferenceCheck::move(std::span<const Helper::Move> moves) {
+  if (in_time(injected_.helper->move(moves, patience_))) {
+    return;
+  }
+  if (auto pinned = pin({moves.front().from.start, moves.back().from.end})) {
+    stranded_.emplace(*std::move(pinned));
+  }
+}
+
 void ReferenceCheck::move_back() {
   std::vector<Helper::Move> moves;
   staged_.for_each([&](size_t page) {
     const uint64_t offset = page * kPageSize;
     moves.push_back({Range::of_pages(staging_.start + offset, 1), base_ + offset});
   });
-  (void)injected_.helper->move(moves);
+  move(moves);
   staged_ &= look();
   // mlockall() may since have filled the place that a page has left.
   PageSet back;
@@ -123,12 +132,15 @@ void ReferenceCheck::move_back() {
   staged_ -= process_.layout_is_changing() ? PageSet() : back;
 }
 
-// This and look() fail for a while if the kernel is short of memory, so they keep trying.
 std::optional<RemotePin> ReferenceCheck::pin() const {
   const std::vector<Range> runs = staged_.runs(staging_.start);
-  for (; !runs.empty() && injected_.helper->alive(); std::this_thread::sleep_for(kPause)) {
-    if (auto pinned =
-            RemotePin::take(injected_.helper->id(), {runs.front().start, runs.back().end})) {
+  return runs.empty() ? std::nullopt : pin({runs.front().start, runs.back().end});
+}
+
+// This and look() fail for a while if the kernel is short of memory, so they keep trying.
+std::optional<RemotePin> ReferenceCheck::pin(Range range) const {
+  for (; injected_.helper->alive(); std::this_thread::sleep_for(kPause)) {
+    if (auto pinned = RemotePin::take(injected_.helper->id(), range)) {
       return *std::move(pinned);
     }
   }

@@ -37,6 +37,13 @@ class ReferenceCheck {
   // For when pages can no longer go back to where they were: copies them as they are.
   void take_the_rest();
 
+  // Moves these pages out of the staging area. With kBrief, a helper that is held up is not waited
+  // for. What it has not moved is then pinned, so that the kernel refuses it if it tries later.
+  void move(std::span<const Helper::Move> moves);
+  bool is_stranded() const { return stranded_.has_value(); }
+  // Only once the helper has caught up.
+  void unpin() { stranded_.reset(); }
+
   // These are in the buffer.
   const PageSet& taken() const { return taken_; }
   // Those of them that the kernel may still write to. They are in the staging area as well.
@@ -53,6 +60,7 @@ class ReferenceCheck {
   void move_back();
   void wait_and_try_again();
   std::optional<RemotePin> pin() const;
+  std::optional<RemotePin> pin(Range range) const;
   PageSet look() const;
 
   const ProcessHandle& process_;
@@ -66,6 +74,7 @@ class ReferenceCheck {
   PageSet taken_;
   PageSet claimed_;
   PageSet vanished_;
+  std::optional<RemotePin> stranded_;
   int waits_ = 0;
 };
 

@@ -62,6 +62,9 @@ class PagedSpace {
   // The reserve has been given up for the sake of its debugger. Should it run again, it must not
   // fill that before the evictor has noticed.
   std::atomic<bool> barred_from_reserve = false;
+  // An eviction has pages in a staging area that it can put back only when the helper runs again.
+  // No other may begin until that one has ended.
+  std::atomic<bool> has_stranded_pages = false;
   // Since when its faults have found no room under the limit, if it has no helper yet.
   std::atomic<Instant> refused_since = Instant::max();
 

@@ -6,10 +6,14 @@
 #include <signal.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/user.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <random>
 
@@ -187,6 +191,69 @@ HAZARD(debugger_needs_memory) {
 
 HAZARD(debugger_comes_during_evictions) {
   debug(true, 4);
+}
+
+pid_t helper_of(pid_t process) {
+  for (const auto& thread :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
+    if (std::string name;
+        std::ifstream(thread.path() / "comm") >> name && name == "spillway-helper") {
+      return std::stoi(thread.path().filename());
+    }
+  }
+  return 0;
+}
+
+// Leaves it stopped at a call that moves a page back into `pages`.
+void stop_at_move_back(pid_t helper, const Pages& pages) {
+  while (ptrace(PTRACE_SEIZE, helper, 0, 0) < 0) {
+    usleep(1000);
+  }
+  for (SYS(ptrace(PTRACE_INTERRUPT, helper, 0, 0)); true;
+       SYS(ptrace(PTRACE_SYSCALL, helper, 0, 0))) {
+    user_regs_struct call{};
+    SYS(waitpid(helper, nullptr, __WALL));
+    SYS(ptrace(PTRACE_GETREGS, helper, 0, &call));
+    const uintptr_t to =
+        call.orig_rax == SYS_ioctl ? ptrace(PTRACE_PEEKDATA, helper, call.rdx, 0) : 0;
+    if (to - reinterpret_cast<uintptr_t>(pages.at(0)) < pages.bytes()) {
+      return;
+    }
+  }
+}
+
+// A pipe holds some pages all over the child's memory, so its evictions have those to put back.
+HAZARD(debugger_comes_as_a_page_is_put_back) {
+  constexpr size_t kHeld = 256;
+  Pages pages = Pages::map(2 * limit_pages());
+  const Pipe ready;
+  const Pipe resumed;
+  const pid_t child = in_doomed_child([&] {
+    std::array<int, 2> holder{};
+    SYS(pipe(holder.data()));
+    SYS(fcntl(holder[1], F_SETPIPE_SZ, kHeld * kPage));
+    pages.write_all();
+    for (size_t held = 0; held < kHeld; ++held) {
+      const iovec page{pages.at(held * (pages.count() / kHeld)), kPage};
+      SYS(vmsplice(holder[1], &page, 1, 0));
+    }
+    ready.post();
+    for (pollfd told{resumed.reading_end(), POLLIN}; poll(&told, 1, 0) <= 0;) {
+      pages.check_all();
+    }
+    pages.check_all();
+  });
+  ready.await();
+  const pid_t helper = helper_of(child);
+  EXPECT(helper != 0, "the child is not paged");
+  stop_at_move_back(helper, pages);
+  Pages symbols = Pages::map(limit_pages() / 2);
+  symbols.write_all();
+  symbols.check_all();
+  SYS(munmap(symbols.at(0), symbols.bytes()));
+  SYS(ptrace(PTRACE_DETACH, helper, 0, 0));
+  resumed.post();
+  join_child(child);
 }
 
 HAZARD(pages_are_read_and_rewritten_at_random) {
