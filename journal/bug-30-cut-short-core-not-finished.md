@@ -25,3 +25,6 @@ the pager, and no debugger could attach to all the threads.
 **Tests.** `test_a_core_that_the_kernel_cut_short_is_finished`, with private and with shared memory, failed on the old code and passes.
 `test_without_a_total_a_core_on_tmpfs_is_whole` has a core that is larger than the limit.
 `test_a_dump_that_the_pager_slept_through_is_whole` shows what remains, and is expected to fail.
+
+**Also seen,** in 4 of 70 runs under heavy load: a running pager was too late for a dump of shared memory, and said so in three of them. The thread that
+seizes the dumping one began at ordinary priority, and now begins at real-time priority. That is a guess: 48 runs on crowded cores passed both with and without it.

@@ -86,3 +86,7 @@ each as the price of a fix:
 The other new exceptions in [the limits](../docs/limits.md) describe open bugs that had not been known.
 
 At the second reader's request, the soak also keeps SIGSTOP from three later hazards that demand whole transfers, as it does from their five elders.
+
+The last two changes came with the final work on bugs 30 and 44, and were read by someone who did not write it. `test_a_core_on_tmpfs_cannot_outgrow_the_limit`
+now gives its container a total, since one without may have its whole core; that is looser, and is the price of bug 30's case. `test_the_check_does_not_wait_for_a_debugger` must now
+pass, within the usual 120 s. Neither existed at b583d3d.

@@ -179,7 +179,6 @@ CoreDumps::CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedOb
   }
   review_ban();
   thread_ = start_thread("core-dumps", [this] { listen(); });
-  run_first(thread_.native_handle());  // The dump does not wait.
 }
 
 CoreDumps::~CoreDumps() {
@@ -190,6 +189,10 @@ CoreDumps::~CoreDumps() {
 }
 
 void CoreDumps::listen() {
+  // The dump does not wait. A repair must seize its thread before it ends, and before the throttle
+  // does. So this thread is real-time, and those that it starts begin so.
+  const sched_param lowest_real_time{.sched_priority = 1};
+  ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
   std::array waits = {pollfd{closed_.get(), POLLIN},
                       pollfd{notices_ ? notices_->fd().get() : -1, POLLIN}};
   for (Instant reviewed_at = monotonic_now(); waits[0].revents == 0;) {
@@ -236,6 +239,7 @@ void CoreDumps::repair_dump(pid_t thread, pid_t process) {
   if (::ptrace(PTRACE_SEIZE, thread, 0, PTRACE_O_TRACEEXIT) < 0) {
     return;
   }
+  run_promptly(0, 0);
   claim(process);
   const Death death = await_death(thread);
   if (death.dumped && !death.stopped) {
