@@ -124,3 +124,57 @@ Scenarios run singly, with seeds 1, 2, 7 and 6108. Those that are named are now 
 | 2659e1f | Two programs move cold memory under a debugger | Both hung (95). |
 | 2659e1f | All six donors are killed at once and come back with their disks, again and again for 25 s, under load | No request failed or was wrong. |
 | b583d3d | Ten clusters with odd slabs, codes, leases and quotas, under the faults of `disturb` and a loss | All held. |
+
+## After the fixes, by someone who wrote none of them
+
+No limit, load or seed was changed. Loads are the machine's, of 32 cores; these runs had 4 to 17 of them.
+
+### The review's cases, on 0a68ff2
+
+Four at a time, at loads of 92 to 168. **Of 105 cases 96 held, 6 were broken and 3 could not tell.** They have no seed.
+
+| bug | case | why |
+|---|---|---|
+| 20 | The storm on busy cores | What remains: two reclaims took 2.76 and 2.94 s, of which at most 0.11 s in the agent. No page was lost. |
+| 20 | Three could not tell | They need a donor with unsaved bytes, and donors now write through. |
+| 30 | A core that was cut short | It lies on tmpfs, and is emptied since the fix of bug 32 (139). |
+| 43 | Futex calls on a missing page | What remains. |
+| 49 | Buffered reads through a ring | What remains. |
+| 59 | `/proc/PID/mem` | What remains. |
+| 50 | A dead owner's robust mutex | **Not explained.** Its 100 jobs did not end in 100 s, and it named no locked mutex. |
+
+To tell a hang from load, a copy of the last that times each job ran five times on 1daaa18. It ended each time, in 47 s at a load of 55 to 114
+and in 23 to 35 s at about 40. No job took over 2.5 s. So load is likely, but a hang (50, 97) is not ruled out.
+
+### 1daaa18, seed 42201
+
+All 50 scenarios, in three processes, at loads of 35 to 155, judged together. The judge caught its 18 planted errors.
+**53 promises held, 6 were broken and 13 were not exercised** (B8, F17, F19, F20, M7 to M10, G15 to G17, X3, X4). No page was lost, and no read wrong.
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan was not back after 10 s with a stopped pager, and took 5.1 s on a disk that had turned slow (58) |
+| B5 | A borrower's host crashed and never returned: its slabs stayed on disks, and in the memory of a donor without one (57, 113) |
+| B7 | `FUTEX_WAKE_OP` (43); an exit word (50); `/proc/PID/mem` (59); `mremap` of a mended mapping (59, 78); a memfd, and io_uring under `attach` (62) |
+| G11 | **New:** a core on tmpfs had none of its 24,180 pages, though its container had no total (139, from the fix of 32) |
+| L1 | 504 pages left although the program fitted its loan (58, whose own file does not mention this) |
+
+The same crash outside the checker, at loads of 94 to 122: twice on a779cf9, no page on tmpfs and all on disk. Once on b583d3d, 3,327 on tmpfs (30) and all on disk.
+
+### The simulator
+
+| commit | seeds | load | result |
+|---|---|---|---|
+| 0a68ff2 | 2,000 from 4210000 | 100 to 118 | All passed. |
+| 1daaa18 | 2,000 from 4220000 | 40 to 48 | All passed. |
+
+### The audit, on a779cf9
+
+`--seed 42101 --trials 8 --parallel 4`, on 17 cores, at loads of 15 to 122. **4 of 9 trials were broken, on time alone,** where 3 had been on b583d3d.
+In 42101, 42103, 42105 and 42107, `strings` took 271, 317, 278 and 200 s, of the 180 allowed. That is [the old failure](independent-check.md), which has no number.
+No page was wrong, or lost within the model. The longest reclaim took 1.10 s, and the longest recovery 26.2 s.
+
+### 3f66e0c, after 231ef96 changed how cores are finished
+
+At a load of about 17, once each. `contract` alone, with seed 42201: **14 held, G11 among them, and none was broken.** The case of bug 30: held.
+Nothing else above was run on this commit.
