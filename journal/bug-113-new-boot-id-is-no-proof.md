@@ -1,6 +1,6 @@
 # Bug 113: an agent that was shown a new boot id freed living borrowers' slabs
 
-Status: fixed. Found by: an independent tester. It came with the fix of [bug 57](bug-57-missed-release-message.md).
+Status: partly fixed. Found by: an independent tester. It came with the fix of [bug 57](bug-57-missed-release-message.md).
 
 **How it showed.** The agent's container restarted with a new boot id and an empty runtime folder. A device outside it lost every page.
 

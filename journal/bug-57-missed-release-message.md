@@ -1,6 +1,6 @@
 # Bug 57: a dead container's slabs stayed for an hour if its one release message was missed
 
-Status: fixed. Found by: an outside review of b583d3d.
+Status: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A container died while its agent was restarting, or while a donor's connections were being reset.
 
@@ -22,3 +22,6 @@ when the room is needed.
 peer once for each container that it had, 128 at a time. Not measured.
 
 **Tests.** `operations/test_agent_restarts.py`; the four tests of freeing fail on b583d3d.
+
+**What remains.** A host that reboots or never returns cannot be told from one that is paused or cut off. Donors free its memory, but its slabs stay on
+their disks: see [bug 113](bug-113-new-boot-id-is-no-proof.md), whose expected failure shows it.

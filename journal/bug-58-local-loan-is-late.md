@@ -28,3 +28,5 @@ Two tests had been eased, in 64b2f85 and 7d6c9e5. Their troubles are back beside
 loan is timed, since the program cannot finish before.
 
 **Runs.** Under `runc pause` the loan was back in time in 5 runs of 5.
+
+**Also still open.** A program that fits its loan can have a few pages paged before the loan comes: 504 in the last [check](promise-checks.md). Nothing was tried, and no test shows it but that check.

@@ -18,6 +18,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [49](bug-49-paused-pager-fails-calls.md) | partly fixed | A paused or starved pager made system calls fail, or had its container killed |
 | [50](bug-50-dead-owners-mutex-stayed-locked.md) | partly fixed | A dead owner's robust mutex stayed locked, and an exit word was never cleared |
 | [54](bug-54-limit-written-during-a-loan.md) | partly fixed | Writing a container's limit during a local loan killed it, or failed |
+| [57](bug-57-missed-release-message.md) | partly fixed | A dead container's slabs stayed for an hour if its one release message was missed |
 | [58](bug-58-local-loan-is-late.md) | partly fixed | A local loan was not back in 2 s |
 | [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
 | [62](bug-62-what-cannot-be-paged.md) | open | What cannot be paged is killed at the limit, and some calls are banned |
@@ -30,6 +31,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
 | [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalls on cgroup v2 |
 | [106](bug-106-fips-mode.md) | open | In FIPS mode no donor is usable |
+| [113](bug-113-new-boot-id-is-no-proof.md) | partly fixed | An agent that was shown a new boot id freed living borrowers' slabs |
 | [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
 | [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
@@ -40,6 +42,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [134](bug-134-top-trusts-a-forgetful-agent.md) | open | `top` shows nothing degraded for a borrower that its own agent has forgotten |
 | [136](bug-136-top-while-slabs-are-read.md) | open | `top` misses an unlisted host while a restarted donor reads its slabs |
 | [138](bug-138-cleanup-kills-a-queued-job.md) | open | The cleanup after a killed pager and watchdog kills a later job whose process is old |
+| [140](bug-140-audit-misses-its-time.md) | open | Programs that keep rewriting their memory outlast the audit's 180 s |
 
 ## Fixed
 
@@ -92,7 +95,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [53](bug-53-fork-that-must-fail.md) | A fork that had to fail never returned |
 | [55](bug-55-departed-clients-lock-the-device.md) | 64 clients that had given up on a full device locked everybody out |
 | [56](bug-56-start-during-a-restart.md) | A container failed to start if its agent restarted just then |
-| [57](bug-57-missed-release-message.md) | A dead container's slabs stayed for an hour if its one release message was missed |
 | [60](bug-60-total-lowered-to-the-resident-size.md) | A total that was lowered to exactly the resident size was ignored |
 | [61](bug-61-donor-that-keeps-hanging-up.md) | A donor that kept welcoming and hanging up was never repaired around |
 | [63](bug-63-private-memfd-read-zeros.md) | A private mapping of a sparse memfd or tmpfs file read zeros where the file has data |
@@ -136,7 +138,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [110](bug-110-clone-of-an-idle-borrower.md) | A clone of a host whose borrower had no donor yet freed that borrower's slabs |
 | [111](bug-111-park-quota-deadlock.md) | Parked copies used up the quota that their own repair needed |
 | [112](bug-112-started-read-only.md) | A donor that started on a read-only disk never recovered |
-| [113](bug-113-new-boot-id-is-no-proof.md) | An agent that was shown a new boot id freed living borrowers' slabs |
 | [114](bug-114-top-forgets-a-paused-borrower.md) | `top` forgot an unlisted host's borrower once that was paused past its lease |
 | [115](bug-115-becoming-the-helpers-user.md) | Whoever could become the helper's user could read and write a privileged paged process |
 | [116](bug-116-out-by-the-helpers-root.md) | A paged service that later confined itself could get out through the helper's root |
@@ -152,3 +153,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [133](bug-133-clone-without-a-boot-id.md) | A clone whose agent cannot read the boot id frees the original's slabs |
 | [135](bug-135-top-confuses-long-names.md) | `top` misses an unlisted host whose name shares 64 bytes with another's |
 | [137](bug-137-helper-keeps-the-root-after-seteuid.md) | The helper keeps the old root if the program had set its privileges aside |
+| [139](bug-139-large-core-on-tmpfs-emptied.md) | A large core on tmpfs was emptied |
