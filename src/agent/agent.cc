@@ -33,6 +33,14 @@ std::vector<BorrowingHost> hosts_of(const std::vector<TenantStats>& tenants, uin
   return hosts;
 }
 
+std::vector<Holding> holdings_of(const std::vector<TenantStats>& tenants) {
+  std::vector<Holding> holdings(tenants.size());
+  std::ranges::transform(tenants, holdings.begin(), [](const TenantStats& tenant) {
+    return Holding{tenant.id, tenant.lent_bytes + tenant.parked_bytes};
+  });
+  return holdings;
+}
+
 // A volume knows a donor by its address, so slabs are of no use to an agent at another.
 Path slab_folder_of(const AgentConfig& config) {
   return config.terms.system.disk_directory / ("slabs-" + config.donor.listen.to_string());
@@ -247,6 +255,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .local_loans = local_loans_.stats(),
           .tenants = tenants,
           .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
+          .holdings = holdings_of(tenants),
           .borrowers = borrowers,
           .totals = roster_->totals()});
   });

@@ -16,6 +16,7 @@ constexpr Duration kRuntimePatience = 300ms;
 
 // Only the first line counts, so nothing need be truncated, which could wait for a disk.
 Status overwrite_first_line(const Path& path, std::string_view line) {
+  TRY(make_private_directory(path.parent_path()));
   TRY_ASSIGN(const Fd file, open_file(path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0600));
   if (std::cmp_not_equal(::write(file.get(), line.data(), line.size()), line.size())) {
     return errno_failure("write {}", path.string());
@@ -135,15 +136,32 @@ void BorrowerRecords::remove(const Key& key) {
   runtime_scribe_.change(runtime_ / key, std::nullopt);
 }
 
+void BorrowerRecords::retry_failures() {
+  disk_scribe_.retry_failures();
+  runtime_scribe_.retry_failures();
+}
+
 void BorrowerRecords::Scribe::change(const Path& path, std::optional<std::string> text) {
   std::unique_lock lock(mutex_);
   const bool is_behind = unwritten_ != 0;
+  failed_.erase(path);
+  enqueue(path, std::move(text));
+  if (!is_behind && patience_ > 0s) {
+    written_.wait_for(lock, patience_, [this] { return unwritten_ == 0; });
+  }
+}
+
+void BorrowerRecords::Scribe::retry_failures() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [path, text] : std::exchange(failed_, {})) {
+    enqueue(path, std::move(text));
+  }
+}
+
+void BorrowerRecords::Scribe::enqueue(const Path& path, std::optional<std::string> text) {
   if (changes_.insert_or_assign(path, std::move(text)).second) {
     ++unwritten_;
     worker_.add_task([this] { write_next(); });
-  }
-  if (!is_behind && patience_ > 0s) {
-    written_.wait_for(lock, patience_, [this] { return unwritten_ == 0; });
   }
 }
 
@@ -151,12 +169,17 @@ void BorrowerRecords::Scribe::write_next() {
   std::unique_lock lock(mutex_);
   const auto next = changes_.extract(changes_.begin());
   lock.unlock();
+  Status written;
   if (const std::optional<std::string>& text = next.mapped()) {
-    log_first_failure(write_(next.key(), *text), fails_);
+    written = write_(next.key(), *text);
+    log_first_failure(written, fails_);
   } else {
     ::unlink(next.key().c_str());
   }
   lock.lock();
+  if (!written && !changes_.contains(next.key())) {
+    failed_[next.key()] = next.mapped().value_or("");
+  }
   --unwritten_;
   written_.notify_one();
 }

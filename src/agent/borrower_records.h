@@ -36,11 +36,12 @@ class BorrowerRecords {
   // known: no record can tell a reboot from a copied disk, or from a container's new boot id.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
 
-  // Failures are logged.
+  // Failures are logged, and tried again by retry_failures().
   void save(const Key& key, const BorrowerRecord& record);
   // For a change that does not matter after a reboot.
   void save_until_reboot(const Key& key, const BorrowerRecord& record);
   void remove(const Key& key);
+  void retry_failures();
 
  private:
   // Changes files on a thread of its own, since their file system may hang.
@@ -52,8 +53,10 @@ class BorrowerRecords {
 
     // No text means removal. Waits for up to the patience, unless it is behind already.
     void change(const Path& path, std::optional<std::string> text);
+    void retry_failures();
 
    private:
+    void enqueue(const Path& path, std::optional<std::string> text);
     void write_next();
 
     const Write write_;
@@ -63,6 +66,7 @@ class BorrowerRecords {
     std::mutex mutex_;
     std::condition_variable written_;
     std::map<Path, std::optional<std::string>> changes_;
+    std::map<Path, std::string> failed_;  // None of these has been changed since.
     size_t unwritten_ = 0;
     Worker worker_{"records"};
   };

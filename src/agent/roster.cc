@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/figures.h"
+#include "protocol/handshake.h"
 
 namespace spillway {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // its agent calls again four times a second.
 constexpr Duration kSurveyPatience = 1s;
 constexpr Duration kAbsenceCheckInterval = 50ms;
+constexpr Duration kRecordRetryInterval = 1s;
 // Borrowers come and degrade in crowds; one round of shares serves a whole crowd.
 constexpr Duration kReshareDelay = 50ms;
 
@@ -35,7 +37,8 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
       reaper_(env, records, terms_.secrets),
       reshare_(clock_.new_timer([this] { share_repair(); })),
       survey_end_(clock_.new_timer([this] { finish_survey(); })),
-      absence_check_(clock_.new_timer([this] { check_absent(); })) {
+      absence_check_(clock_.new_timer([this] { check_absent(); })),
+      record_retry_(clock_.new_timer([this] { retry_records(); })) {
   for (const auto& [key, record] : records.load()) {
     const auto member = members_.insert(
         members_.end(),
@@ -45,6 +48,12 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
     }
   }
   absence_check_->set_soon();
+  retry_records();
+}
+
+void Roster::retry_records() {
+  records_.retry_failures();
+  record_retry_->set(clock_.now() + kRecordRetryInterval);
 }
 
 void Roster::set_terms(Terms terms) {
@@ -286,6 +295,7 @@ void Roster::finish_survey() {
       const Enrolment& enrolment = member.record.enrolment;
       borrowers.push_back({.pid = member.record.process.pid,
                            .name = enrolment.name,
+                           .id = volume_id_for(enrolment.credential),
                            .pod = enrolment.pod,
                            .protection = enrolment.protection.to_string(),
                            .responsive = member.channel && member.question == Question::kNone &&

@@ -67,6 +67,7 @@ class Roster {
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
   void check_absent();
+  void retry_records();
   void reap(Members::iterator dead, Death death);
   void remove(Members::iterator member);
   void share_repair();
@@ -92,6 +93,7 @@ class Roster {
   size_t unanswered_ = 0;
   std::unique_ptr<Timer> survey_end_;
   std::unique_ptr<Timer> absence_check_;
+  std::unique_ptr<Timer> record_retry_;
 };
 
 }  // namespace spillway

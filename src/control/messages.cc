@@ -92,6 +92,7 @@ void describe(PodContainer& names, auto&& field) {
 void describe(BorrowerStatus& status, auto&& field) {
   field("pid", status.pid);
   field("name", status.name);
+  field("volume_id", status.id);
   describe(status.pod, field);
   field("protection", status.protection);
   field("responsive", status.responsive);
@@ -110,6 +111,11 @@ void describe(BorrowingHost& borrowing, auto&& field) {
   field("host", borrowing.host);
   field("metrics", borrowing.metrics);
   field("lent_bytes", borrowing.lent_bytes);
+}
+
+void describe(Holding& holding, auto&& field) {
+  field("volume_id", holding.id);
+  field("bytes", holding.bytes);
 }
 
 void describe(Site& site, auto&& field) {
@@ -137,6 +143,7 @@ void describe(HostStatus& status, auto&& field) {
   }
   field("tenants", status.tenants);
   field("lent_to", status.lent_to);
+  field("holdings", status.holdings);
   field("borrowers", status.borrowers);
   field("totals", status.totals);
 }

@@ -62,6 +62,7 @@ constexpr std::string_view kAttachedAnnouncement = "attached";
 struct BorrowerStatus {
   pid_t pid = 0;
   std::string name;
+  VolumeId id{};
   PodContainer pod;
   std::string protection;
   // If not, the figures are the last that it gave, and all its remote pages count as degraded.
@@ -80,6 +81,12 @@ struct BorrowingHost {
   uint64_t lent_bytes = 0;
 };
 
+// What a donor holds for one volume, in memory or parked.
+struct Holding {
+  VolumeId id{};
+  uint64_t bytes = 0;
+};
+
 struct HostStatus {
   Site site;
   std::string listen;
@@ -96,6 +103,7 @@ struct HostStatus {
   LocalLoanStats local_loans;
   std::vector<TenantStats> tenants;
   std::vector<BorrowingHost> lent_to;
+  std::vector<Holding> holdings;
   std::vector<BorrowerStatus> borrowers;
   VolumeStats totals;  // The counters of all this agent's borrowers, also those that have ended.
 };

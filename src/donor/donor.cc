@@ -100,7 +100,8 @@ class LeasingDonor final : public Donor, private Session::Host {
       TenantStats stats{.name = tenant.name,
                         .connected = tenant.owner != nullptr,
                         .host = tenant.host,
-                        .origin = {.ip = tenant.origin}};
+                        .origin = {.ip = tenant.origin},
+                        .id = tenant.volume_id};
       for (const auto& [id, slab] : tenant.slabs) {
         (slab.memory ? stats.lent_bytes : stats.parked_bytes) += slab.size;
       }

@@ -46,6 +46,7 @@ void Ledger::restore() {
     Tenant& owner = tenant(label->token);
     owner.name = label->name.printable();
     owner.host = label->name.host_part().printable();  // It was escaped before.
+    owner.volume_id = label->name.id_part();
     owner.origin = label->origin;
     owner.slabs.emplace(label->id, Slab{.tenant = owner,
                                         .id = label->id,
@@ -123,7 +124,8 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
 }
 
 std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) {
-  const SlabLabel label{tenant.token, id, tenant.origin, Name::of_volume(tenant.name, tenant.host)};
+  const SlabLabel label{tenant.token, id, tenant.origin,
+                        Name::of_volume(tenant.name, tenant.host, tenant.volume_id)};
   auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
   if (!disk && disk.error().code == ENOSPC && delete_a_slab_of_the_dead()) {
     disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));

@@ -72,6 +72,7 @@ Status Session::on_greeting(Bytes greeting) {
     tenant.origin = tenant.slabs.empty() ? peer().ip : tenant.origin;
     superseded = std::exchange(tenant.owner, this);
     tenant.host = claim.name.host_part().escaped();
+    tenant.volume_id = claim.name.id_part();
     tenant.epoch = claim.epoch;
     tenant.hear_owner();
     // Or a release message whose farewell never gets through would keep renewing the lease.

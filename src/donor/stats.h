@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "env/address.h"
+#include "protocol/messages.h"
 
 namespace spillway {
 
@@ -50,6 +51,7 @@ struct TenantStats {
   bool connected = false;
   std::string host;  // The borrower's, by its own word, escaped.
   Address origin;    // Where it calls from, with no port.
+  VolumeId id{};
 };
 
 }  // namespace spillway

@@ -34,6 +34,7 @@ struct Tenant {
   Token token{};
   std::string name;
   std::string host;  // Escaped.
+  VolumeId volume_id{};
   std::map<SlabId, Slab> slabs;
   Owner* owner = nullptr;  // None while the volume is not connected.
   uint32_t epoch = 0;

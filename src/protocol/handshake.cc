@@ -34,6 +34,10 @@ Token token_for(Bytes credential, const Address& donor) {
   return derive(credential, "token", {bytes_of(donor)});
 }
 
+VolumeId volume_id_for(Bytes credential) {
+  return decode<VolumeId>(Bytes(derive(credential, "id", {})).first(sizeof(VolumeId))).value();
+}
+
 Challenge new_challenge(const KeyPair& donor, Random& random) {
   return {{kMagic, kProtocolVersion}, random.draw<Nonce>(), donor.public_key};
 }

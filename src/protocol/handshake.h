@@ -26,6 +26,8 @@ using Nonce = std::array<std::byte, 16>;
 using Token = Digest;
 Token token_for(Bytes credential, const Address& donor);
 
+VolumeId volume_id_for(Bytes credential);
+
 enum class Role : uint32_t {
   kOwner = 1,  // Holds the lease. A volume has at most one such session with a donor.
   kReader,     // May only read.

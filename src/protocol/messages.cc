@@ -12,14 +12,21 @@ Name Name::from(std::string_view source) {
   return name;
 }
 
-Name Name::of_volume(std::string_view volume, std::string_view host) {
+Name Name::of_volume(std::string_view volume, std::string_view host, VolumeId id) {
   constexpr size_t kRoom = sizeof(Name) / 2;
   const Digest hash = derive(Digest{}, "host", {std::as_bytes(std::span(host))});
   const std::string shortened = fmt::format("{}{:016x}", host.substr(0, kRoom - 16),
                                             decode<uint64_t>(Bytes(hash).first(8)).value());
   host = host.size() > kRoom ? shortened : host;
-  volume = volume.substr(0, std::min(volume.find('\0'), sizeof(Name) - host.size() - 1));
-  return from(std::string(volume) + '\0' + std::string(host));
+  const size_t room_left = sizeof(Name) - sizeof id - host.size() - 2;  // Each name ends in a zero.
+  volume = volume.substr(0, std::min(volume.find('\0'), room_left));
+  Name name = from(std::string(volume) + '\0' + std::string(host));
+  std::memcpy(&name.text[sizeof(Name) - sizeof id], &id, sizeof id);
+  return name;
+}
+
+VolumeId Name::id_part() const {
+  return decode<VolumeId>(bytes_of(text).last(sizeof(VolumeId))).value();
 }
 
 Name Name::host_part() const {

@@ -21,6 +21,9 @@ static_assert(std::endian::native == std::endian::little, "structures are sent a
 // Chosen by the volume, which never uses one twice. It means nothing to any other volume.
 enum class SlabId : uint32_t {};
 
+// Tells a volume from all others, and gives no right to anything. Zero if it is not known.
+enum class VolumeId : uint64_t {};
+
 enum class Kind : uint8_t {
   // Requests, each of which gets one kReply.
   kPing = 1,  // Renews the lease. The reply has a Load.
@@ -85,10 +88,11 @@ struct Name {
   std::array<char, 128> text{};
 
   static Name from(std::string_view source);
-  // A volume's name, a zero, and the name of its host, by which whoever watches the donors finds
-  // it. The host gets up to half of the room; a longer one ends in a hash of the whole.
-  static Name of_volume(std::string_view volume, std::string_view host);
+  // A volume's name, its host's and its id, by which whoever watches the donors finds it. The host
+  // gets up to half of the room; a longer one ends in a hash of the whole.
+  static Name of_volume(std::string_view volume, std::string_view host, VolumeId id = {});
   Name host_part() const;
+  VolumeId id_part() const;
   // Anything that could upset a terminal or a log becomes '?'.
   std::string printable() const;
   // As harmless, but different names stay different. Hosts and racks are told apart by this.

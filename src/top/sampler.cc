@@ -83,6 +83,29 @@ std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
   return unseen;
 }
 
+uint64_t Sampler::unaccounted_bytes() const {
+  std::vector<const Sight*> answering = sights();
+  std::erase_if(answering, [](const Sight* sight) { return !sight->latest; });
+  std::set<VolumeId> listed;
+  for (const Sight* sight : answering) {
+    for (const BorrowerStatus& borrower : sight->latest->status.borrowers) {
+      listed.insert(borrower.id);
+    }
+  }
+  listed.erase(VolumeId{});
+  uint64_t unaccounted = 0;
+  for (const Sight* sight : answering) {
+    const HostStatus& host = sight->latest->status;
+    // This includes the slabs that a restarted donor has yet to read.
+    uint64_t bytes = host.donor.lent_bytes + host.donor.parked_bytes;
+    for (const Holding& holding : host.holdings) {
+      bytes = minus_or_zero(bytes, listed.contains(holding.id) ? holding.bytes : 0);
+    }
+    unaccounted += bytes;
+  }
+  return unaccounted;
+}
+
 void Sampler::fetch(std::unique_ptr<Stream> stream, std::string request, Fetch::Done done) {
   const auto entry = fetches_.emplace(fetches_.end());
   entry->emplace(loop_, std::move(stream), std::move(request),

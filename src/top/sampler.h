@@ -40,6 +40,9 @@ class Sampler {
   // The hosts that borrow from those that have answered, but are not among the sights. Nothing is
   // known of their pages' protection.
   std::vector<BorrowingHost> unseen_borrowers() const;
+  // All that the donors hold, but for the volumes that some agent lists. Nobody has said how well
+  // those pages are protected.
+  uint64_t unaccounted_bytes() const;
   // Why the other hosts could not be listed; empty if they could.
   const std::string& trouble() const { return trouble_; }
 

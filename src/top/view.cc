@@ -87,7 +87,7 @@ class Summary {
     move_rate_ += period.per_second(growth.pages_moved * kPageSize);
   }
 
-  void add_unseen(const BorrowingHost& borrowing) { degraded_ += borrowing.lent_bytes; }
+  void add_unaccounted(uint64_t bytes) { degraded_ += bytes; }
 
   size_t hosts() const { return hosts_; }
 
@@ -257,7 +257,6 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
   const auto unseen =
       scope == Scope::kCluster ? sampler.unseen_borrowers() : std::vector<BorrowingHost>();
   for (const BorrowingHost& borrowing : unseen) {
-    summary.add_unseen(borrowing);
     donors.add({{borrowing.host, "", "borrows, and cannot be asked"}, Tone::kAlarm});
   }
   std::vector<Line> lines;
@@ -268,6 +267,12 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
                    Tone::kHeading});
   if (!sampler.trouble().empty()) {
     lines.push_back({sampler.trouble(), Tone::kAlarm});
+  }
+  if (const uint64_t bytes = scope == Scope::kCluster ? sampler.unaccounted_bytes() : 0) {
+    summary.add_unaccounted(bytes);
+    lines.push_back(
+        {fmt::format("donors hold {} for borrowers that no agent lists", format_size(bytes)),
+         Tone::kWarning});
   }
   summary.render(lines);
   std::vector<Table> tables = {std::move(donors), std::move(borrowers)};

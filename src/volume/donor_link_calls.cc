@@ -30,7 +30,8 @@ constexpr unsigned kTurnedAwayOnPurpose = 2;
 
 void DonorLink::connect() {
   const Claim claim{token_for(context_.credential, address_), context_.new_epoch(), Role::kOwner,
-                    Name::of_volume(context_.options.name, context_.options.site.host)};
+                    Name::of_volume(context_.options.name, context_.options.site.host,
+                                    volume_id_for(context_.credential))};
   Call::Caller& caller = *this;
   call_ =
       std::make_unique<Call>(context_.env.network.connect(address_),

@@ -1,4 +1,4 @@
-"""The known issues of what agents and `top` conclude about borrowers that they cannot ask."""
+"""What agents and `top` conclude about borrowers that they cannot ask."""
 
 import fcntl
 import json
@@ -80,7 +80,6 @@ def test_a_clone_that_cannot_read_its_boot_id_frees_nothing(cluster, start_devic
 
 
 @needs_root
-@pytest.mark.xfail(reason="bug 134: a host that answers is believed", strict=False)
 def test_top_counts_a_paused_borrower_that_its_agent_presumes_dead(cleanup, cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()
@@ -110,7 +109,6 @@ def test_top_tells_hosts_apart_whose_names_begin_alike(cleanup, cluster, start_d
     assert " 0 B degraded" not in whole
 
 
-@pytest.mark.xfail(reason="bug 136: its tenants are not known yet", strict=False)
 def test_top_counts_the_slabs_that_a_donor_is_still_reading(cleanup, cluster, start_device):
     def stall_opens(file):
         try:
@@ -130,3 +128,31 @@ def test_top_counts_the_slabs_that_a_donor_is_still_reading(cleanup, cluster, st
         cluster[1].restart(keep_slabs=True)
         whole = cluster[1].command("top", "--cluster").stdout
     assert " 0 B degraded" not in whole
+
+
+def test_top_counts_a_paused_borrower_whose_records_are_gone(cleanup, cluster, start_device):
+    """As after an upgrade from an agent that kept none."""
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    pause(cleanup, device)
+    cluster[0].kill()
+    shutil.rmtree(cluster[0].directory / "agent.sock.enrolments")
+    shutil.rmtree(cluster[0].directory / "disk" / "enrolments", ignore_errors=True)
+    cluster[0].restart()
+    cluster[1].restart()
+    start_device(cluster[0], SIZE).fill()  # Its host does list a borrower.
+    assert " 0 B degraded" not in cluster[2].command("top", "--cluster").stdout
+    device.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: " 0 B degraded" in cluster[2].command("top", "--cluster").stdout,
+               "all is whole again")
+
+
+def test_a_record_that_could_not_be_written_is_written_later(cluster, start_device):
+    obstacle = cluster[0].directory / "disk" / "enrolments"
+    obstacle.touch()
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    wait_until(lambda: "cannot record a borrower" in cluster[0].log.read_text(), "it has failed")
+    time.sleep(2)  # For its donors to change no more.
+    obstacle.unlink()
+    await_record(cluster[0])
