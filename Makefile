@@ -5,7 +5,7 @@ INSTALL := scripts/install-packages
 IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-repeats test-planted test-sanitized lint fuzz deb image test-package \
+.PHONY: all test test-repeats test-long test-planted test-sanitized lint fuzz deb image test-package \
 	test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
 	bench-loans bench-storms sim-chaos sim-fleet format clean
 
@@ -22,6 +22,10 @@ test-repeats:
 	@$(INSTALL) build workloads test
 	@bench/engines/install
 	@scripts/run-tests repeats
+
+test-long:
+	@$(INSTALL) build workloads test
+	@scripts/run-tests long
 
 test-planted:
 	@$(INSTALL) build test

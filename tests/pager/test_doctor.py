@@ -63,8 +63,15 @@ def test_something_is_missing(cluster, script, verdict, subject, words):
     assert says(examine(cluster[0], wrapper=after(script)), verdict, subject, words)
 
 
-@pytest.mark.parametrize("directory, words", [("/dev/shm", "in memory"), ("/sys", "cannot write")])
-def test_a_disk_that_is_none(cluster, directory, words):
+@pytest.fixture
+def folder_in_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield folder
+
+
+@pytest.mark.parametrize("words", ["in memory", "cannot write"])
+def test_a_disk_that_is_none(folder_in_memory, cluster, words):
+    directory = folder_in_memory if words == "in memory" else "/sys"
     cluster[0].configure(disk_directory=directory)
     cluster[0].restart()
     assert says(examine(cluster[0]), "FAIL", "disk", words)
