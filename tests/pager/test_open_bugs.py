@@ -16,7 +16,7 @@ OPEN = {
     "process_confines_its_threads_beside_a_sharer": "bug 131: the helper cannot step aside",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
-    "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
+    "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
     "locked_window_on_shared_memory_is_widened_over_cold_pages":

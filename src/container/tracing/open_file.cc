@@ -53,6 +53,12 @@ int events_of(int file) {
   return state.revents;
 }
 
+int bytes_to_read(int file) {
+  int bytes = 0;
+  ::ioctl(file, FIONREAD, &bytes);
+  return bytes;
+}
+
 // The master of a pseudoterminal shows the other side's mode, and does not follow it.
 std::optional<std::chrono::milliseconds> timeout_of_terminal(int file) {
   termios mode{};
@@ -138,15 +144,11 @@ uint64_t OpenFile::position() const {
 }
 
 bool OpenFile::has_bytes_to_read() const {
-  if (is_pipe()) {
-    return (events() & POLLIN) != 0;
-  }
-  return ask(file_,
-             [](int file) {
-               int bytes = 0;
-               return ::ioctl(file, FIONREAD, &bytes) == 0 && bytes > 0;
-             })
-      .value_or(false);
+  return is_pipe() ? (events() & POLLIN) != 0 : ask(file_, bytes_to_read).value_or(0) > 0;
+}
+
+bool OpenFile::is_unlocked() const {
+  return ask(file_, bytes_to_read).has_value();
 }
 
 int OpenFile::events() const {

@@ -40,6 +40,8 @@ class OpenFile {
   uint64_t position() const;
   // False if that cannot be found out just now.
   bool has_bytes_to_read() const;
+  // Whether a pipe's lock is free, or soon becomes so.
+  bool is_unlocked() const;
   // Those of poll() that hold now.
   int events() const;
   // Zero if it is no socket. Reading SO_ERROR clears that.

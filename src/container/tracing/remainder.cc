@@ -58,12 +58,11 @@ std::shared_future<bool> add_in_memory(pid_t thread, uintptr_t address, uint32_t
 
 // On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
 // error of the next call. This takes that out.
-bool was_cut_short(pid_t thread, const Registers& call) {
-  const auto next = next_transfer(thread, call);
-  if (!next || call_number(call) != SYS_recvmmsg) {
-    return next.has_value();
+bool was_cut_short(const Registers& call, const NextTransfer& next) {
+  if (call_number(call) != SYS_recvmmsg) {
+    return true;
   }
-  const int error = next->file->socket_option(SO_ERROR);
+  const int error = next.file->socket_option(SO_ERROR);
   const bool has_own_timeout = call.r8 != 0;  // Nothing tells how much of that has passed.
   return (error == 0 || means_interrupted(-error)) && !has_own_timeout;
 }
@@ -84,11 +83,19 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
     remainder.step_ = Step::kConnect;
   } else if (awaited_mutex(stopped) && call_result(stopped) == kRestartAlways) {
     remainder.step_ = Step::kTouchMutex;
-  } else if (!was_cut_short(thread, stopped)) {
+  } else if (const auto next = next_transfer(thread, stopped);
+             next && was_cut_short(stopped, *next)) {
+    remainder.file_ = next->file ? std::optional(next->file->identity()) : std::nullopt;
+  } else {
     return std::nullopt;
   }
   remainder.start_timeout();
   return remainder;
+}
+
+uint64_t Remainder::descriptor() const {
+  const int number = call_number(outcome_);
+  return number == SYS_splice || number == SYS_copy_file_range ? outcome_.rdx : outcome_.rdi;
 }
 
 void Remainder::start_timeout() {
@@ -145,7 +152,7 @@ std::optional<SystemCall> Remainder::choose_step() {
                                                                    : std::optional(touch);
   }
   std::optional<NextTransfer> next = next_transfer(thread_, outcome_);
-  if (!next || (next->file && file_.value_or(next->file->identity()) != next->file->identity())) {
+  if (!next || (next->file && next->file->identity() != file_)) {
     return std::nullopt;
   }
   step_ = Step::kTransfer;
@@ -154,7 +161,6 @@ std::optional<SystemCall> Remainder::choose_step() {
     return next->call;
   }
   const OpenFile& file = *next->file;
-  file_ = file.identity();
   const int number = call_number(outcome_);
   const bool reads = next->direction == OpenFile::Direction::kRead;
   timeout_is_per_wait_ = (!reads && file.is_unix_socket()) || number == SYS_sendfile ||
@@ -181,9 +187,8 @@ std::optional<SystemCall> Remainder::choose_step() {
         !(reads && file.has_bytes_to_read())) {
       return std::nullopt;
     }
-    const uint64_t descriptor = number == SYS_splice ? outcome_.rdx : outcome_.rdi;
     const auto wait = (events & wanted) == 0 && !has_waited_ && file.is_blocking()
-                          ? wait_for(descriptor, wanted)
+                          ? wait_for(wanted)
                           : std::nullopt;
     if (wait && allowed(*wait)) {
       step_ = Step::kWait;
@@ -199,10 +204,10 @@ std::optional<SystemCall> Remainder::choose_step() {
 }
 
 // Its argument lies on the stack, where the frame of a signal would.
-std::optional<SystemCall> Remainder::wait_for(uint64_t descriptor, int16_t event) const {
+std::optional<SystemCall> Remainder::wait_for(int16_t event) const {
   const uintptr_t address =
       round_down(outcome_.rsp - kRedZoneBytes, sizeof(pollfd)) - sizeof(pollfd);
-  const auto wanted = std::bit_cast<uint64_t>(pollfd{static_cast<int>(descriptor), event});
+  const auto wanted = std::bit_cast<uint64_t>(pollfd{static_cast<int>(descriptor()), event});
   if (!change_word(thread_, address, [&](uint64_t) { return wanted; })) {
     return std::nullopt;
   }
@@ -212,6 +217,19 @@ std::optional<SystemCall> Remainder::wait_for(uint64_t descriptor, int16_t event
     milliseconds = kMillisecondsBetweenLooks;
   }
   return SystemCall{SYS_poll, {address, 1, static_cast<uint64_t>(milliseconds)}};
+}
+
+// The call cannot be skipped, since a filter of the program's would see that as an unknown call.
+void Remainder::enter_step() const {
+  if (step_ != Step::kTransfer || !file_) {
+    return;
+  }
+  const auto file = OpenFile::of(thread_, descriptor());
+  if (Registers step{};
+      (!file || file->identity() != file_) && trace(PTRACE_GETREGS, thread_, 0, &step)) {
+    step.rdi = -1;
+    trace(PTRACE_SETREGS, thread_, 0, &step);
+  }
 }
 
 void Remainder::end_step(long result, bool stopped_again) {

@@ -29,6 +29,9 @@ class Remainder {
 
   // The registers with which to make the next step. Nothing if the call is over.
   std::optional<Registers> begin_step();
+  // The thread has entered the kernel for the step. Makes that fail if its descriptor has since
+  // been given to another file.
+  void enter_step() const;
   // `stopped_again` is whether another stop has begun meanwhile. A step that was never entered
   // needs no end.
   void end_step(long result, bool stopped_again);
@@ -40,15 +43,16 @@ class Remainder {
 
   Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 
+  uint64_t descriptor() const;
   void start_timeout();
   std::optional<SystemCall> choose_step();
-  std::optional<SystemCall> wait_for(uint64_t descriptor, int16_t event) const;
+  std::optional<SystemCall> wait_for(int16_t event) const;
   void add_to_count(long result);
 
   pid_t thread_;
   Registers outcome_;
   bool over_ = false;
-  std::optional<OpenFile::Identity> file_;
+  std::optional<OpenFile::Identity> file_;  // What descriptor() named when the call was stopped.
   std::optional<Instant> deadline_;
   long result_at_deadline_ = 0;
 

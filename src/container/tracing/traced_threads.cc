@@ -10,9 +10,13 @@
 #include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
+#include "container/tracing/replaced_file.h"
 
 namespace spillway {
 namespace {
+
+// A look at a thread takes longer than interrupting it, and the throttle's stops race the process.
+constexpr size_t kMostThreadsToLookAt = 128;
 
 bool may_change_layout(long call) {
   constexpr std::array kCalls = {SYS_mmap,           SYS_munmap,  SYS_mremap, SYS_mprotect,
@@ -50,15 +54,24 @@ Status TracedThreads::interrupt_all(pid_t spared) {
   }
   Status outcome;
   for (bool found_more = true; std::exchange(found_more, false);) {
-    for (const pid_t id : threads_of(process_)) {
-      if (id == spared || threads_.contains(id)) {
-        continue;
-      }
-      if (const Status seized = seize(id)) {
+    const auto take = [&](pid_t id, bool file_was_replaced) {
+      if (const Status seized = seize(id, file_was_replaced)) {
         found_more = true;
       } else if (!has_exited(id)) {
         outcome = seized;
       }
+    };
+    // These come last, when no other thread can begin to replace their files.
+    std::vector<pid_t> writers;
+    const std::vector<pid_t> all = threads_of(process_);
+    for (const pid_t id : all) {
+      if (id != spared && !has(id)) {
+        all.size() <= kMostThreadsToLookAt&& may_wait_for_room(id) ? writers.push_back(id)
+                                                                   : take(id, false);
+      }
+    }
+    for (const pid_t id : writers) {
+      take(id, waits_for_room_in_replaced_file(id));
     }
   }
   return outcome;
@@ -75,7 +88,7 @@ void TracedThreads::repeat_advice(pid_t id) {
   }
 }
 
-Status TracedThreads::seize(pid_t id) {
+Status TracedThreads::seize(pid_t id, bool file_was_replaced) {
   being_seized_ = id;
   const Status seized =
       trace(PTRACE_SEIZE, id, 0, kStopOptions) ? Status() : errno_failure("trace thread {}", id);
@@ -84,7 +97,7 @@ Status TracedThreads::seize(pid_t id) {
   const bool interrupted = ours && trace(PTRACE_INTERRUPT, id);
   being_seized_ = 0;
   if (interrupted) {
-    threads_[id] = {};
+    threads_[id] = {.file_was_replaced = file_was_replaced};
   } else if (seized) {
     // Nobody else can have reaped it, so it has lost its id in an exec, which may never be
     // reported. What was known of the first thread must not be applied to the new program.
@@ -111,6 +124,7 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
   }
   if (thread.state == State::kEnteringRemainder && stop.kind == Stop::kSystemCall) {
     thread.state = State::kInRemainder;
+    thread.remainder->enter_step();
     if (thread.interrupted) {
       trace(PTRACE_INTERRUPT, id);  // Any stop uses up an interrupt.
     }
@@ -152,11 +166,15 @@ void TracedThreads::reap_killed() const {
   }
 }
 
+void TracedThreads::note_remainder(pid_t id, Thread& thread, const Registers& stopped) {
+  if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
+    const bool may_go_on = thread.interrupted && !thread.file_was_replaced;
+    thread.remainder = may_go_on ? Remainder::of(id, stopped) : std::nullopt;
+  }
+}
+
 // Starts the next step of the call that the thread was stopped in, if there is one.
 bool TracedThreads::carry_on(pid_t id, Thread& thread, Registers& stopped) const {
-  if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
-    thread.remainder = thread.interrupted ? Remainder::of(id, stopped) : std::nullopt;
-  }
   if (!thread.remainder || (cut_short_ && !thread.interrupted)) {
     return false;
   }
@@ -172,21 +190,28 @@ bool TracedThreads::carry_on(pid_t id, Thread& thread, Registers& stopped) const
 }
 
 void TracedThreads::release() {
-  for (auto next = threads_.begin(); next != threads_.end();) {
-    auto& [id, thread] = *next;
-    Registers registers{};
-    if (thread.state != State::kStopped || !trace(PTRACE_GETREGS, id, 0, &registers)) {
-      thread.state = thread.state == State::kStopped ? State::kStopping : thread.state;  // Killed.
-      ++next;
-    } else if ((thread.remainder && thread.remainder->is_writing() && !cut_short_) ||
-               carry_on(id, thread, registers)) {
-      ++next;
-    } else {
-      if ((thread.repeats_advice && restart_advice(registers)) ||
-          restart_if_interrupted(id, registers)) {
-        trace(PTRACE_SETREGS, id, 0, &registers);
-      }
-      next = trace(PTRACE_DETACH, id) ? threads_.erase(next) : std::next(next);
+  // Each remainder notes its file before any thread runs that could replace it.
+  std::map<pid_t, Registers> stopped;
+  for (auto& [id, thread] : threads_) {
+    if (Registers now{}; thread.state == State::kStopped && trace(PTRACE_GETREGS, id, 0, &now)) {
+      note_remainder(id, thread, now);
+      stopped.emplace(id, now);
+    } else if (thread.state == State::kStopped) {
+      thread.state = State::kStopping;  // Killed.
+    }
+  }
+  for (auto& [id, registers] : stopped) {
+    Thread& thread = threads_.at(id);
+    if ((thread.remainder && thread.remainder->is_writing() && !cut_short_) ||
+        carry_on(id, thread, registers)) {
+      continue;
+    }
+    if ((thread.repeats_advice && restart_advice(registers)) ||
+        restart_if_interrupted(id, registers)) {
+      trace(PTRACE_SETREGS, id, 0, &registers);
+    }
+    if (trace(PTRACE_DETACH, id)) {
+      threads_.erase(id);
     }
   }
 }

@@ -55,11 +55,13 @@ class TracedThreads {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
     bool repeats_advice = false;
+    bool file_was_replaced = false;  // That of the call in which it was interrupted.
     std::optional<Remainder> remainder;
   };
 
-  Status seize(pid_t id);
+  Status seize(pid_t id, bool file_was_replaced = false);
   bool advance(pid_t id, Thread& thread);
+  static void note_remainder(pid_t id, Thread& thread, const Registers& stopped);
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;
 
   pid_t process_;

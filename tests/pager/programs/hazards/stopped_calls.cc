@@ -170,6 +170,59 @@ HAZARD(a_write_stays_with_its_file_despite_stops) {
   }
 }
 
+Ends pipe_pair() {
+  Ends ends{};
+  SYS(pipe(ends.data()));
+  return {ends[1], ends[0]};
+}
+
+// Unlike a file or a new connection, these do not show that the first part never went through them.
+HAZARD(a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops) {
+  const std::vector<char> bytes = counting_bytes(16 * kLong);
+  const std::array<std::function<Ends()>, 3> kinds = {pipe_pair, tcp_pair,
+                                                      [] { return unix_pair(SOCK_STREAM); }};
+  for (const auto& first_kind : kinds) {
+    for (const Ends other : {pipe_pair(), unix_pair(SOCK_STREAM)}) {
+      const Ends first = first_kind();
+      const Pages cold = spilled();
+      size_t written = 0;
+      std::jthread writer([&] { written = SYS(write(first[0], bytes.data(), bytes.size())); });
+      pollfd begun{first[1], POLLIN};
+      SYS(poll(&begun, 1, -1));
+      let_stops_come();
+      SYS(dup2(other[0], first[0]));
+      const std::jthread mover = provoke_stops(cold);
+      const size_t arrived = read_late(first[1]).size();
+      pollfd strayed{other[1], POLLIN};
+      EXPECT(SYS(poll(&strayed, 1, 0)) == 0, "the rest went to another file");
+      writer.join();
+      EXPECT(arrived == written, "{} bytes were written, but {} arrived", written, arrived);
+    }
+  }
+}
+
+// They wake one another, and the reader waits for pages while their pipe has room.
+HAZARD(writers_that_share_a_pipe_write_all_despite_stops) {
+  const Pages moved = spilled();
+  const Pages filled = spilled();
+  const std::jthread mover = provoke_stops(moved);
+  const Ends ends = pipe_pair();
+  const std::jthread reader([&] {
+    constexpr size_t kPart = 16;
+    for (size_t page = 0; SYS(read(ends[1], filled.at(page), kPart * kPage)) > 0;) {
+      page = (page + 7 * kPart) % (filled.count() - kPart);
+    }
+  });
+  const std::vector<char> bytes = counting_bytes(kLong);
+  const auto end = std::chrono::steady_clock::now() + milliseconds(1500);
+  in_threads(4, [&](size_t) {
+    while (std::chrono::steady_clock::now() < end) {
+      EXPECT(SYS(write(ends[0], bytes.data(), kLong)) == kLong, "a write was short");
+    }
+  });
+  SYS(close(ends[0]));
+}
+
 HAZARD(sendfile_returns_at_a_full_pipe_despite_stops) {
   const Pages pages = spilled();
   const std::jthread mover = provoke_stops(pages, 1);
