@@ -4,7 +4,7 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 86]
 
 **Cause.** With no donor the record held no address, and two empty addresses matched.
 
-**Fix.** A record without donors is not written to the disk. And whatever a clone concludes, [a record from another boot releases nothing](bug-113-new-boot-id-is-no-proof.md).
+**Fix.** A record without donors is not written to the disk. And whatever a clone concludes, [a record from another boot releases nothing by itself](bug-113-new-boot-id-is-no-proof.md).
 
 **Cost.** See there.
 

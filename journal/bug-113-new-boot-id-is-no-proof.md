@@ -4,18 +4,29 @@ Status: partly fixed. Found by: an independent tester. It came with the fix of [
 
 **How it showed.** The agent's container restarted with a new boot id and an empty runtime folder. A device outside it lost every page.
 
-**Cause.** A record from another boot was taken for proof of death. Bugs 86 and 110 were the same guess, and each
-fix had only added a clue.
+**Cause.** A record from another boot was taken for proof of death. Bugs 86 and 110 were the same guess.
 
-**Fix.** A wrong guess now destroys nothing. A death is *known* only from the borrower's own word or from the running kernel, and only
-that releases slabs. Any other is *presumed*: the agent calls as a witness, which fences nothing, and the donor believes it until
-the volume speaks. After 5 s of silence it parks the slabs and leaves them out of drains. It deletes them as it does any
-silent volume's: when their room is needed, and not within the hour. The agent repeats its report for up to a week, since a donor forgets it in a restart.
+**First fix.** No record from another boot released anything. That was safe, but after a real reboot the slabs stayed on the donors' disks, against B5.
 
-**Cost.** After a real reboot, donors free the dead containers' memory but not their disk, so B5 is not kept in full for that death. For an hour
-those slabs also count towards `host_park_limit`. A drain does not wait for a living borrower that is both silent and
-wrongly presumed dead; its slabs stay on the drained host's disk. The protocol has a new role and a new flag, within version 5.
+**Second fix.** Each borrower holds a lock in a file on the disk, which outlasts both the runtime folder and a reboot. [The volume](../docs/volume.md#when-a-borrower-goes-away)
+lists what must hold before slabs are deleted. Each way to look like a reboot now meets evidence against it:
 
-**Tests.** `test_what_only_looks_like_a_reboot_costs_no_page`, `test_a_reboot_frees_memory_and_holds_up_no_drain` and the unit tests
-`PresumedDeath.*`. `test_slabs_are_freed_after_a_reboot` shows the cost, and is now expected to fail. The first fails without the fix, whether the borrower
-runs or is paused. The scripts of bugs 102, 110 and 113 and both cases of bug 57 held, once each.
+| it is really | what gives it away |
+|---|---|
+| a new or hidden boot id, a new namespace, an emptied runtime folder | The lock is still held, even by a paused borrower. |
+| a copy of the files | The lock's file has another inode and time of creation. |
+| a copy of the whole disk, on the same kernel | It is another device, and the kernel's own boot id is the same. |
+| a copy of the whole disk, on another machine | Its name, firmware id, cards or address differ, or donors see it call from elsewhere. |
+| a double that is alike in all of those, beside a running original | The volume speaks within 8 s. |
+| a paused virtual machine, or a partition | Nobody reports a death. |
+
+**What cannot be fixed.** Take a machine that is suspended or cut off, and boot a double with a bitwise copy of its disk and all of its identity. Every byte that
+the double reads, and every packet that a donor gets, is then the same as if the first had lost power and booted. B5 demands deletion in the one history, and
+B1 forbids it in the other if the first machine later resumes, so no program keeps both. Reboots are common and such doubles must be made on purpose, so the slabs are deleted.
+
+**Cost.** That case. Each borrower keeps one more descriptor, on the file system of `disk_directory`. A witness's farewell has a new flag, within version 5;
+an older donor ignores it and only parks the slabs. A drain does not wait for a living borrower that is silent and wrongly presumed dead.
+
+**Tests.** `test_slabs_are_freed_after_a_reboot` passes again, unchanged. It and the tests of freeing in `tests/operations/test_reboots.py` fail on 233727e. The rest of that file,
+`test_what_only_looks_like_a_reboot_costs_no_page` and the unit tests `PresumedDeath.*` hold the table above. `test_a_suspended_machine_outlives_its_double` shows what is left,
+and is expected to fail. Reboots are modelled on one kernel; no machine was really rebooted.

@@ -9,19 +9,15 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 **Fix.** The borrower's record ([bug 5](bug-05-restarted-agent-forgets-borrowers.md)) stays until every donor that the
 volume ever had has confirmed the release, and the message is repeated for up to a week. A borrower that died
 while no agent ran may have found donors that its record lacks, so then every peer is told. One copy of the record is on
-the disk, so a host that comes back from a power cut frees its containers' slabs. That copy is not synced: a container that
-was only seconds old may be missed. A record from another boot counts only if it [is this host's](bug-86-clone-frees-a-living-volume.md), since it
-could otherwise be from a copy of a living host's disk.
-
-Since [bug 113](bug-113-new-boot-id-is-no-proof.md), a reboot frees only their memory at once.
-
-A host that never returns looks like a paused one. Its slabs leave the donors' memory after the lease, and their disks
-when the room is needed.
+the disk, so a host that comes back from a power cut frees its containers' slabs. That copy is synced, in the background.
+[Bug 113](bug-113-new-boot-id-is-no-proof.md) tells how a reboot is told from a copy of a living host's disk.
 
 **Cost.** A volume's credential now lies in files that only the agent's user can read. After a reboot an agent calls each
-peer once for each container that it had, 128 at a time. Not measured.
+peer once for each container that it had, 128 at a time. Each change of a record is synced. Not measured.
 
 **Tests.** `operations/test_agent_restarts.py`; the four tests of freeing fail on b583d3d.
 
-**What remains.** A host that reboots or never returns cannot be told from one that is paused or cut off. Donors free its memory, but its slabs stay on
-their disks: see [bug 113](bug-113-new-boot-id-is-no-proof.md), whose expected failure shows it.
+**What remains, and cannot be fixed.** A host that never returns sends its donors exactly what a paused or cut-off one does, which is nothing, for any length of time.
+Whatever they delete after 30 s for B5, a paused host would lose against B1. The same goes for a host that returns as a stranger, with another address or name, or without its records.
+So its slabs leave the donors' memory after the lease, and their disks when the room is needed. A donor with no working disk has nowhere to park them, and keeps the memory:
+for an hour if it has no disk, and otherwise until its disk works. A reclaim still takes it. `test_the_slabs_of_a_host_that_never_returns_are_freed` shows this, and is expected to fail.

@@ -24,14 +24,23 @@ Status overwrite_first_line(const Path& path, std::string_view line) {
   return {};
 }
 
+Status sync_to_disk(const Path& path) {
+  TRY_ASSIGN(const Fd file, open_file(path, O_RDONLY));
+  if (::fsync(file.get()) != 0 && errno != EINVAL) {
+    return errno_failure("sync {}", path.string());
+  }
+  return {};
+}
+
 Status replace_record(const Path& path, std::string_view line) {
   TRY(make_private_directory(path.parent_path()));
   const Path draft = Path(path) += kDraftSuffix;
   TRY(write_file(draft, line, 0600));
+  TRY(sync_to_disk(draft));
   if (::rename(draft.c_str(), path.c_str()) != 0) {
     return errno_failure("replace {}", path.string());
   }
-  return {};
+  return sync_to_disk(path.parent_path());
 }
 
 Result<BorrowerRecord> read_record(const Path& path) {
@@ -53,10 +62,11 @@ void log_first_failure(const Status& saved, bool& has_failed) {
 
 }  // namespace
 
-BorrowerRecords::BorrowerRecords(Path runtime, Path durable, std::string host)
+BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
     : runtime_(std::move(runtime)),
-      durable_(std::move(durable)),
+      durable_(disk_directory / "enrolments"),
       host_(std::move(host)),
+      disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
       runtime_scribe_(overwrite_first_line, kRuntimePatience),
       disk_scribe_(replace_record, 0s) {}
 
@@ -68,7 +78,7 @@ Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socke
   TRY(LifeLock::create_file(runtime / kLifeLockFile, SystemRandom().draw<uint64_t>()));
   host += " on " + hardware_identity();
   return std::unique_ptr<BorrowerRecords>(
-      new BorrowerRecords(runtime, disk_directory / "enrolments", std::move(host)));
+      new BorrowerRecords(runtime, disk_directory, std::move(host)));
 }
 
 std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
@@ -97,12 +107,37 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
     return std::nullopt;
   }
   const LifeLock::State lock = record.enrolment.life_lock.state_in(runtime_ / kLifeLockFile);
-  if (!record.process.is_from_earlier_boot()) {
-    return lock == LifeLock::State::kReleased ? std::optional(Death::kKnown) : std::nullopt;
+  const bool is_old = record.process.is_from_earlier_boot();
+  if (lock == LifeLock::State::kReleased && !is_old) {
+    return Death::kKnown;
   }
-  const bool seems_so =
-      lock != LifeLock::State::kHeld && record.own_address == own_address_for(record);
-  return seems_so ? std::optional(Death::kPresumed) : std::nullopt;
+  const LifeLock::State disk_lock = disk_lock_state(record);
+  if (lock == LifeLock::State::kHeld || disk_lock == LifeLock::State::kHeld ||
+      record.own_address != own_address_for(record)) {
+    return std::nullopt;
+  }
+  if (disk_lock == LifeLock::State::kReleased) {
+    return Death::kAttested;
+  }
+  return is_old ? std::optional(Death::kPresumed) : std::nullopt;
+}
+
+LifeLock::State BorrowerRecords::disk_lock_state(const BorrowerRecord& record) const {
+  const LastingLocks::Identity& here = disk_locks_.identity();
+  const uint64_t number = disk_lock_number(record.enrolment);
+  if (disk_locks_.is_held(number)) {
+    return LifeLock::State::kHeld;
+  }
+  const bool is_same_file =
+      here.file != 0 && record.disk_lock.file == here.file &&
+      (record.disk_lock.device == here.device || record.process.is_from_another_kernel());
+  return is_same_file && disk_locks_.is_free(number) ? LifeLock::State::kReleased
+                                                     : LifeLock::State::kUnknown;
+}
+
+LastingLocks::Identity BorrowerRecords::disk_lock_of(const Enrolment& enrolment) const {
+  return disk_locks_.is_held(disk_lock_number(enrolment)) ? disk_locks_.identity()
+                                                          : LastingLocks::Identity();
 }
 
 bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {

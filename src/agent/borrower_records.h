@@ -33,8 +33,10 @@ class BorrowerRecords {
   // host's name, hardware and address are the same. The last is not known until the network is up.
   bool is_foreign(const BorrowerRecord& record) const;
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
-  // known: no record can tell a reboot from a copied disk, or from a container's new boot id.
+  // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
+  // For its record. None unless the borrower is seen to hold its lock on the disk right now.
+  LastingLocks::Identity disk_lock_of(const Enrolment& enrolment) const;
 
   // Failures are logged, and tried again by retry_failures().
   void save(const Key& key, const BorrowerRecord& record);
@@ -71,13 +73,15 @@ class BorrowerRecords {
     Worker worker_{"records"};
   };
 
-  BorrowerRecords(Path runtime, Path durable, std::string host);
+  BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
   std::string encode(BorrowerRecord record) const;
+  LifeLock::State disk_lock_state(const BorrowerRecord& record) const;
 
   const Path runtime_;
   const Path durable_;
   const std::string host_;
+  const LastingLocks disk_locks_;
   Scribe runtime_scribe_;
   Scribe disk_scribe_;
 };

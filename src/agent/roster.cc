@@ -111,6 +111,9 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
   const bool has_new_donors = add_donors(record.enrolment.donors, enrolment.donors);
   enrolment.donors = std::move(record.enrolment.donors);
   record.enrolment = std::move(enrolment);
+  if (is_new) {
+    record.disk_lock = records_.disk_lock_of(record.enrolment);
+  }
   if (is_new || has_new_donors || record.enrolment.closed) {
     records_.save(member->key, record);
   }

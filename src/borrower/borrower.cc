@@ -138,6 +138,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
                          .on_donors_changed = [this] { note_donors(); }};
     TRY_ASSIGN(volume_, Volume::create(system_->environment(), std::move(volume)));
     enrolment_.credential = volume_->credential();
+    disk_lock_.emplace(terms.system.disk_directory / kLifeLockFile,
+                       LastingLocks::IfMissing::kDoWithout);
+    disk_lock_->hold(disk_lock_number(enrolment_));
     return {};
   }
 
@@ -270,6 +273,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   BorrowerOptions options_;
   // Before the volume, so that they are held for longer. An old record may name an old one.
   std::vector<Fd> life_locks_;
+  std::optional<LastingLocks> disk_lock_;
   std::unique_ptr<SystemEnvironment> system_;
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/figures.h"
+#include "protocol/handshake.h"
 
 namespace spillway {
 namespace {
@@ -192,6 +193,8 @@ void describe(BorrowerRecord& record, auto&& field) {
   field("namespaces", record.process.namespaces);
   field("pid", record.process.pid);
   field("started", record.process.started);
+  field("disk_lock_file", record.disk_lock.file);
+  field("disk_lock_device", record.disk_lock.device);
   field("enrolled", record.enrolled);
   describe(record.enrolment, field);
   field("loan_bytes", record.loan_bytes);
@@ -298,6 +301,10 @@ std::string BorrowerStatus::condition() const {
     return "repairing";
   }
   return volume.makeshift_bytes != 0 ? "short of hosts, racks or room" : "protected";
+}
+
+uint64_t disk_lock_number(const Enrolment& enrolment) {
+  return static_cast<uint64_t>(volume_id_for(enrolment.credential));
 }
 
 std::string encode_message(const Message& message) {

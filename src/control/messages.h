@@ -10,6 +10,7 @@
 #include "base/local_loan.h"
 #include "base/pod_container.h"
 #include "donor/donor.h"
+#include "os/lasting_locks.h"
 #include "os/life_lock.h"
 #include "os/process_identity.h"
 #include "os/system_environment.h"
@@ -139,10 +140,14 @@ struct Enrolment {
   bool closed = false;  // Its volume is no more.
 };
 
+// The byte that its borrower locks in the disk directory.
+uint64_t disk_lock_number(const Enrolment& enrolment);
+
 // Where the agent with this socket keeps what must outlast it, and there the file for life locks.
 inline Path enrolments_beside(const Path& socket) {
   return Path(socket) += ".enrolments";
 }
+// There is one in the disk directory too, for LastingLocks.
 constexpr const char* kLifeLockFile = "life.lock";
 
 // From the agent; answered by VolumeStats. A borrower also sends those unasked when they must not
@@ -178,6 +183,7 @@ struct BorrowerRecord {
   std::string host;
   std::string own_address;  // From which its host calls the first of its donors.
   ProcessIdentity process;
+  LastingLocks::Identity disk_lock;  // Of the file in which the agent has seen it hold its lock.
   bool enrolled = false;
   Enrolment enrolment;      // With every donor that it has ever had.
   uint64_t loan_bytes = 0;  // The most that it may be holding of a local loan.

@@ -20,6 +20,8 @@ constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
 // For a volume that is said to have died.
 constexpr Duration kLastLease = 5s;
+// A volume that runs, and whose address can be reached, has called again well within this time.
+constexpr Duration kTimeToRefute = 8s;
 constexpr Duration kParkingStep = 5ms;
 constexpr Duration kLoadingStep = 20ms;
 
@@ -198,6 +200,11 @@ class LeasingDonor final : public Donor, private Session::Host {
   void age_lease(Tenant& tenant) {
     const DonorOptions& options = ledger_.options();
     tenant.silence += kTick;
+    if (tenant.attested_for && (*tenant.attested_for += kTick) >= kTimeToRefute) {
+      spdlog::info("the host of {} has come back without it: deleting its slabs", tenant.name);
+      tenant.attested_for.reset();
+      ledger_.release_all(tenant);
+    }
     const Duration lease = tenant.rumour == Tenant::Rumour::kDead ? kLastLease : options.lease;
     if (tenant.silence <= std::min(lease, options.lease)) {
       return;

@@ -189,6 +189,9 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 void Session::hear_witness(const Header& request) {
   const bool stands = !tenant_->slabs.empty() && tenant_->rumour != Tenant::Rumour::kRefuted;
   tenant_->rumour = stands ? Tenant::Rumour::kDead : Tenant::Rumour::kNone;
+  if (stands && (request.flags & kFlagAttested) != 0 && peer().ip == tenant_->origin) {
+    tenant_->attested_for = tenant_->attested_for.value_or(0s);
+  }
   answer_farewell(request, stands);
 }
 

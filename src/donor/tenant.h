@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "donor/slab.h"
@@ -43,6 +44,8 @@ struct Tenant {
   bool expired = false;
   bool is_losing_slabs = false;
   Rumour rumour = Rumour::kNone;
+  // How long ago its own host attested its death. Counted like silence.
+  std::optional<Duration> attested_for;
 
   Origin origin{};
   Duration need_left{};  // For this long it counts as in need of room.
@@ -50,6 +53,7 @@ struct Tenant {
 
   void hear_owner() {
     silence = {};
+    attested_for.reset();
     rumour = rumour == Rumour::kNone ? rumour : Rumour::kRefuted;
   }
   // No drain waits for it. Its slabs are kept as any silent volume's are: the witness may be wrong.

@@ -1,6 +1,8 @@
 #include "os/process_identity.h"
 
+#include <linux/magic.h>
 #include <poll.h>
+#include <sys/vfs.h>
 
 #include <sstream>
 
@@ -10,6 +12,7 @@
 namespace spillway {
 namespace {
 
+constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
 constexpr int kFieldsBeforeStartTime = 19;  // In /proc/PID/stat, after the command's name.
 
 std::string link_target(const Path& link) {
@@ -19,7 +22,7 @@ std::string link_target(const Path& link) {
 
 const ProcessIdentity& own_point_of_view() {
   static const ProcessIdentity view{
-      .boot = read_file("/proc/sys/kernel/random/boot_id").value_or(""),
+      .boot = read_file(kBootIdFile).value_or(""),
       // A namespace's number is reused, and start times are shown with the reader's offset.
       .namespaces = link_target("/proc/self/ns/pid") + link_target("/proc/self/ns/time") +
                     read_file("/proc/self/timens_offsets").value_or("")};
@@ -51,6 +54,13 @@ ProcessIdentity ProcessIdentity::of(pid_t pid) {
 bool ProcessIdentity::is_from_earlier_boot() const {
   const std::string& this_boot = own_point_of_view().boot;
   return !boot.empty() && !this_boot.empty() && boot != this_boot;
+}
+
+bool ProcessIdentity::is_from_another_kernel() const {
+  struct statfs found {};
+  return is_from_earlier_boot() && ::statfs(kBootIdFile, &found) == 0 &&
+         found.f_type == PROC_SUPER_MAGIC &&
+         read_file(kBootIdFile).value_or("") == own_point_of_view().boot;
 }
 
 bool ProcessIdentity::is_in_sight() const {

@@ -17,6 +17,8 @@ struct ProcessIdentity {
   static ProcessIdentity of(pid_t pid);
 
   bool is_from_earlier_boot() const;
+  // The same, by the kernel's own word rather than a boot id that a container is shown.
+  bool is_from_another_kernel() const;
   // Whether its id means the same here and now.
   bool is_in_sight() const;
   // True only if it is in sight, and that is certain.

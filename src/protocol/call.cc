@@ -20,16 +20,28 @@ Call::Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& clai
 Status Call::on_greeting(Bytes greeting) {
   // The challenge of another version may be shorter, and must not be waited for.
   if (const auto preamble = decode<Preamble>(greeting)) {
+    if (is_release_to_version_4(*preamble, claim_)) {
+      channel_.extend_greeting(sizeof(Version4Challenge));
+      return {};
+    }
     TRY(check_preamble(*preamble));
     channel_.extend_greeting(sizeof(Challenge));
     return {};
   }
+  if (const auto old = decode<Version4Challenge>(greeting)) {
+    send_hello(answer_version_4(*old, secret_, claim_, random_));
+    return {};
+  }
   TRY_ASSIGN(const Answer answer,
              answer_challenge(decode<Challenge>(greeting).value(), secret_, claim_, random_));
+  send_hello(answer);
+  return {};
+}
+
+void Call::send_hello(const Answer& answer) {
   channel_.greet(bytes_of(answer.hello));
   channel_.secure(answer.keys);
   greeted_ = true;
-  return {};
 }
 
 Status Call::on_payload(const Header& header, Bytes /*body*/) {

@@ -45,6 +45,7 @@ class Call final : private Channel::Receiver {
   Status on_frame(const Header& header, Bytes body) override;
   void on_end(const Channel::Ending& ending) override { caller_.on_end(ending); }
 
+  void send_hello(const Answer& answer);
   Status take_welcome(Bytes body);
 
   std::string secret_;

@@ -1,13 +1,14 @@
 #include "protocol/handshake.h"
 
+#include <functional>
+
 namespace spillway {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'s', 'p', 'i', 'l', 'l', 'w', 'a', 'y'};
 
 // The root of all that is derived for one connection. Each side's nonce makes it fresh for them.
-Digest connection_secret(const std::string& secret, const Challenge& challenge,
-                         const Nonce& nonce) {
+Digest connection_secret(const std::string& secret, const auto& challenge, const Nonce& nonce) {
   return derive(std::as_bytes(std::span(secret)), "connection",
                 {bytes_of(challenge), bytes_of(nonce)});
 }
@@ -72,6 +73,23 @@ Result<Answer> answer_challenge(const Challenge& challenge, const std::string& s
   const Digest session = session_secret(root, *exchanged);
   return Answer{{nonce, sent, prove(root, sent), prove(session, sent)},
                 {borrower_key(session), donor_key(session), claim.role == Role::kOwner}};
+}
+
+bool is_release_to_version_4(const Preamble& preamble, const Claim& claim) {
+  return preamble.magic == kMagic && preamble.version == 4 && claim.role == Role::kOwner &&
+         claim.epoch == kLastEpoch;
+}
+
+Answer answer_version_4(const Version4Challenge& challenge, const std::string& secret,
+                        const Claim& claim, Random& random) {
+  const auto nonce = random.draw<Nonce>();
+  const Digest root = connection_secret(secret, challenge, nonce);
+  Claim masked = claim;
+  std::ranges::transform(claim.token, derive(root, "mask", {}), masked.token.begin(),
+                         std::bit_xor());
+  // Its one proof took the room of these two.
+  const auto proof = std::bit_cast<std::array<Proof, 2>>(derive(root, "proof", {bytes_of(masked)}));
+  return {{nonce, masked, proof[0], proof[1]}, {borrower_key(root), donor_key(root), false}};
 }
 
 Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, const Hello& hello,

@@ -31,7 +31,7 @@ VolumeId volume_id_for(Bytes credential);
 enum class Role : uint32_t {
   kOwner = 1,  // Holds the lease. A volume has at most one such session with a donor.
   kReader,     // May only read.
-  kWitness,    // Its farewell only reports that the owner seems to have died.
+  kWitness,    // Its farewell reports that the owner has died, which the owner may refute.
 };
 
 // That of a release message. It fences whatever the dead volume still had on the wire.
@@ -83,6 +83,17 @@ struct Answer {
 };
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
                                 const Claim& claim, Random& random);
+
+// A pager of version 4 may outlive its agent's upgrade, so a release message, and nothing else, is
+// still sent to a donor of that version. That shows the token to all who know the cluster secret,
+// which is harmless only because its volume is dead.
+struct Version4Challenge {
+  Preamble preamble;
+  Nonce nonce;
+};
+bool is_release_to_version_4(const Preamble& preamble, const Claim& claim);
+Answer answer_version_4(const Version4Challenge& challenge, const std::string& secret,
+                        const Claim& claim, Random& random);
 
 struct Admission {
   Claim claim;

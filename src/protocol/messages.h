@@ -71,13 +71,14 @@ struct Header {
   uint32_t payload_size = 0;  // On an owner's connection, the body ends with its tag.
 };
 
-constexpr uint16_t kFlagDemand = 1;     // A program is waiting for this read.
-constexpr uint16_t kFlagNeed = 2;       // This ping is from a volume that finds too little room.
-constexpr uint16_t kFlagRepair = 4;     // This write restores protection, and has a deadline.
-constexpr uint16_t kFlagSlowDisk = 8;   // On a notice: page-outs would do better elsewhere.
-constexpr uint16_t kFlagThreaded = 16;  // On a demand: the program has other threads at work.
-constexpr uint16_t kFlagSpare = 32;     // On a keep: its pages have enough other copies.
-constexpr uint16_t kFlagAskAgain = 64;  // On a farewell's reply: a restart could undo it.
+constexpr uint16_t kFlagDemand = 1;      // A program is waiting for this read.
+constexpr uint16_t kFlagNeed = 2;        // This ping is from a volume that finds too little room.
+constexpr uint16_t kFlagRepair = 4;      // This write restores protection, and has a deadline.
+constexpr uint16_t kFlagSlowDisk = 8;    // On a notice: page-outs would do better elsewhere.
+constexpr uint16_t kFlagThreaded = 16;   // On a demand: the program has other threads at work.
+constexpr uint16_t kFlagSpare = 32;      // On a keep: its pages have enough other copies.
+constexpr uint16_t kFlagAskAgain = 64;   // On a farewell's reply: a restart could undo it.
+constexpr uint16_t kFlagAttested = 128;  // On a witness's farewell: see Death::kAttested.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;

@@ -20,6 +20,7 @@ class Messenger final : private Call::Caller {
         claim_{token_for(credential, donor), kLastEpoch,
                death == Death::kKnown ? Role::kOwner : Role::kWitness,
                Name::from("a release message")},
+        flags_(death == Death::kAttested ? kFlagAttested : 0),
         donor_(donor),
         delivered_(std::move(delivered)),
         retry_(env.clock.new_timer([this] { connect(); })) {
@@ -36,7 +37,7 @@ class Messenger final : private Call::Caller {
   }
 
   Status on_welcome(Site /*donor*/, std::span<const SlabReport> /*slabs*/) override {
-    call_->channel().send({.kind = Kind::kFarewell});
+    call_->channel().send({.kind = Kind::kFarewell, .flags = flags_});
     return {};
   }
 
@@ -63,6 +64,7 @@ class Messenger final : private Call::Caller {
   Environment env_;
   std::string secret_;
   Claim claim_;
+  uint16_t flags_;
   Address donor_;
   std::function<void()> delivered_;
   bool is_wanted_again_ = false;

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import MIB, network, process, wait_until
+from harness import MIB, network, process, wait_until, wire
 from harness.checks import assert_same, needs_root
 from harness.repeat import Repeat
 
@@ -36,12 +36,15 @@ def records_on_disk(host):
     return [path for path in (host.directory / "disk" / "enrolments").glob("*") if not path.suffix]
 
 
-def reboot_records(host, **changes):
-    """Leaves of the records what a reboot would."""
+def reboot_records(host, disk="same", **changes):
+    """Leaves of the records what a reboot would. The disk may be "copied", file by file."""
     wait_until(lambda: any(len(json.loads(path.read_text())["donors"]) == 2
                            for path in records_on_disk(host)), "the record is on the disk")
     host.kill()
     shutil.rmtree(host.directory / "agent.sock.enrolments")
+    if disk == "copied":
+        lock = host.directory / "disk" / "life.lock"
+        shutil.copy2(lock, lock.with_suffix(".copy")).replace(lock)
     for path in records_on_disk(host):
         path.write_text(json.dumps({**json.loads(path.read_text()), "boot": "earlier", **changes}))
 
@@ -114,10 +117,11 @@ def test_slabs_are_freed_if_their_borrower_dies_while_the_agent_is_away(cluster,
     wait_until(lambda: not records_on_disk(cluster[0]), "the record is gone")
 
 
-def test_a_reboot_frees_memory_and_holds_up_no_drain(cluster, start_device):
+@pytest.mark.parametrize("disk", ["same", "copied"])
+def test_a_reboot_frees_memory_and_holds_up_no_drain(cluster, start_device, disk):
     device = start_device(cluster[0], SIZE)
     device.fill()
-    reboot_records(cluster[0])
+    reboot_records(cluster[0], disk)
     device.kill()
     cluster[0].restart()
     wait_until(lambda: is_all_abandoned(cluster), "the slabs are abandoned", seconds=SOON)
@@ -126,7 +130,6 @@ def test_a_reboot_frees_memory_and_holds_up_no_drain(cluster, start_device):
         host.command("drain", "--timeout", "20")
 
 
-@pytest.mark.xfail(reason="bug 113: a reboot cannot be told from a copied disk", strict=False)
 def test_slabs_are_freed_after_a_reboot(cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()
@@ -136,18 +139,21 @@ def test_slabs_are_freed_after_a_reboot(cluster, start_device):
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
 
 
+@pytest.mark.idle
+@pytest.mark.parametrize("disk", ["same", "copied"])
 @pytest.mark.parametrize("state", ["running", "paused"])
-def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_device, state):
+def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_device, state, disk):
     """As when the agent's container gets a new boot id, or a perfect clone of its host starts."""
     device = start_device(cluster[0], SIZE)
     data = device.fill()
-    reboot_records(cluster[0])
+    reboot_records(cluster[0], disk)
     cleanup.callback(device.process.send_signal, signal.SIGCONT)
     if state == "paused":
         device.process.send_signal(signal.SIGSTOP)
     cluster[0].restart()
     if state == "paused":
         wait_until(lambda: all(host.lent_bytes() == 0 for host in cluster[1:]), "memory is free")
+        time.sleep(5)  # Beyond when an attested death would have had the slabs deleted.
         device.process.send_signal(signal.SIGCONT)
     else:
         time.sleep(1)
@@ -253,12 +259,15 @@ def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_devic
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
 
 
-@pytest.mark.xfail(reason="bug 93: an agent speaks only its own protocol", strict=False)
 def test_a_release_message_is_sent_to_a_donor_of_the_last_protocol(cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()
     status = cluster[1].status()
     ip, port = status["listen"].split(":")
+    secret = (cluster.directory / "secret").read_bytes().strip()
+    [record] = wait_until(lambda: records_on_disk(cluster[0]), "the record is on the disk")
+    dialled = socket.inet_pton(socket.AF_INET6, f"::ffff:{ip}") + int(port).to_bytes(2, "little")
+    token = wire.derive(bytes(json.loads(record.read_text())["credential"]), "token", dialled)
     cluster[0].kill()
     device.kill()
     cluster[1].kill()
@@ -267,5 +276,14 @@ def test_a_release_message_is_sent_to_a_donor_of_the_last_protocol(cluster, star
         cluster[0].restart()
         with old_donor.accept()[0] as call:
             call.settimeout(SOON)
-            call.sendall(b"spillway" + (status["protocol"] - 1).to_bytes(4, "little") + bytes(16))
-            assert call.recv(1), "the agent hung up without a Hello"
+            challenge = b"spillway" + (4).to_bytes(4, "little") + bytes(16)
+            call.sendall(challenge)
+            line = wire.Line(call)
+            nonce, claim, proof = line.take(16), line.take(wire.CLAIM.size), line.take(32)
+            root = wire.derive(secret, "connection", challenge, nonce)
+            assert proof == wire.derive(root, "proof", claim)
+            mask = wire.derive(root, "mask")
+            assert bytes(a ^ b for a, b in zip(claim, mask)) == token
+            line.secure(root, "donor", "borrower")
+            line.send(wire.WELCOME, body=bytes(256))
+            assert line.receive().kind == wire.FAREWELL

@@ -87,6 +87,7 @@ def test_top_counts_a_paused_borrower_that_its_agent_presumes_dead(cleanup, clus
     pause(cleanup, device)
     cluster[0].kill()
     shutil.rmtree(cluster[0].directory / "agent.sock.enrolments")
+    (cluster[0].directory / "disk" / "life.lock").unlink(missing_ok=True)
     boot_id = cluster[0].directory / "boot_id"
     boot_id.write_text("another\n")
     cluster[0].restart(with_boot_id(boot_id))

@@ -32,10 +32,11 @@ class PresumedDeath : public testing::Test {
   void SetUp() override { ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8))); }
 
   // Returns whether the donors want to hear it again.
-  bool report() {
+  bool report() { return report(witness_, Death::kPresumed); }
+  bool report(sim::Machine& from, Death death) {
     const auto message = ReleaseMessage::send(
-        witness_.environment(), {TestCluster::kSecret}, volume_.volume().credential(),
-        volume_.volume().donors(), 5s, [] {}, Death::kPresumed);
+        from.environment(), {TestCluster::kSecret}, volume_.volume().credential(),
+        volume_.volume().donors(), 5s, [] {}, death);
     cluster_.world().run_for(10s);
     EXPECT_TRUE(message->is_confirmed());
     return message->is_wanted_again();
@@ -54,6 +55,20 @@ TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
   EXPECT_TRUE(report());
   EXPECT_FALSE(report());
   EXPECT_EQ(cluster_.parked_bytes(), 0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(PresumedDeath, ThatIsAttestedIsRefutedByAVolumeThatSpeaks) {
+  report(volume_.machine(), Death::kAttested);
+  EXPECT_FALSE(report(volume_.machine(), Death::kAttested));
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(PresumedDeath, ThatIsAttestedFromAnotherAddressCostsAPausedVolumeNoPage) {
+  volume_.machine().pause();
+  EXPECT_TRUE(report(witness_, Death::kAttested));
+  cluster_.world().run_for(1min);
+  volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }
 

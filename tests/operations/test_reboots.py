@@ -1,0 +1,162 @@
+"""A host that reboots frees its dead containers' slabs, and nothing else passes for a reboot."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import assert_same, needs_root
+from harness.device import Device
+
+SIZE = 8 * MIB
+PROMISED = 30  # Seconds.
+BEYOND_DELETION = 11
+
+pytestmark = pytest.mark.idle
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(hosts=3, lend="64M", slab="4M")
+
+
+def held_bytes(cluster):
+    return sum(status["lent_bytes"] + status["parked_bytes"]
+               for status in (host.status() for host in cluster.serving()))
+
+
+def await_record(host):
+    def whole():
+        return [path for path in (host.directory / "disk" / "enrolments").glob("*")
+                if not path.suffix and len(json.loads(path.read_text())["donors"]) == 2]
+
+    return wait_until(whole, "the record is on the disk")[0]
+
+
+def cut_power(host, **changes):
+    """Ends the agent, and empties its runtime folder."""
+    record = await_record(host)
+    host.kill()
+    shutil.rmtree(host.directory / "agent.sock.enrolments")
+    record.write_text(json.dumps({**json.loads(record.read_text()), **changes}))
+
+
+def shown_boot_id(host, text):
+    (host.directory / "boot_id").write_text(text)
+    return ["unshare", "--mount", "sh", "-c",
+            f'mount --bind {host.directory}/boot_id /proc/sys/kernel/random/boot_id && exec "$@"',
+            "sh"]
+
+
+def pause(cleanup, device):
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("settings", [{}, {"park_limit": "0"}], ids=["disks", "no_disks"])
+def test_a_reboot_that_renumbers_the_disks_frees_the_slabs(start_cluster, start_device, settings):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", **settings)
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier", disk_lock_device=1)
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+    wait_until(lambda: not list((cluster[0].directory / "disk" / "enrolments").iterdir()),
+               "the record is gone")
+
+
+@needs_root
+@pytest.mark.parametrize("boot_id", ["another\n", ""], ids=["new", "hidden"])
+def test_only_the_dead_lose_their_slabs_whatever_the_boot_id(cleanup, cluster, start_device, boot_id):
+    living = start_device(cluster[0], SIZE)
+    data = living.fill()
+    await_record(cluster[0])
+    dead = start_device(cluster[0], SIZE)
+    dead.fill()
+    records = cluster[0].directory / "disk" / "enrolments"
+    wait_until(lambda: any(len(json.loads(path.read_text())["donors"]) == 2
+                           for path in records.glob(f"{dead.process.pid}-*") if not path.suffix),
+               "its record is on the disk")
+    pause(cleanup, living)
+    cut_power(cluster[0])
+    dead.kill()
+    cluster[0].restart(shown_boot_id(cluster[0], boot_id))
+    cluster[1].restart(keep_slabs=True)
+    wait_until(lambda: all(len(host.status()["tenants"]) == 1 for host in cluster[1:]),
+               "the slabs of the dead are free", seconds=PROMISED)
+    time.sleep(2)
+    living.process.send_signal(signal.SIGCONT)
+    assert_same(living.read(), data)
+
+
+@needs_root
+def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
+                                                               tmp_path):
+    def run(*command):
+        subprocess.run(command, check=True)
+
+    def mount(image):
+        run("mount", "-o", "loop", image, disk)
+        cleanup.callback(run, "umount", "--lazy", disk)
+
+    disk, image, copy = cluster[0].directory / "disk", tmp_path / "image", tmp_path / "copy"
+    cluster[0].kill()
+    run("truncate", "--size=64M", image)
+    run("mkfs.ext4", "-q", image)
+    mount(image)
+    cluster[0].restart()
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    pause(cleanup, device)
+    cut_power(cluster[0])
+    run("fsfreeze", "--freeze", disk)
+    try:
+        shutil.copy(image, copy)
+    finally:
+        run("fsfreeze", "--unfreeze", disk)
+    mount(copy)
+    cluster[0].restart(shown_boot_id(cluster[0], "another\n"))
+    wait_until(lambda: "; telling its" in cluster[0].log.read_text(), "it takes that for a reboot")
+    time.sleep(BEYOND_DELETION)
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
+
+
+@pytest.mark.xfail(reason="bug 57: a host that is gone looks like one that is paused", strict=False)
+def test_the_slabs_of_a_host_that_never_returns_are_freed(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cluster[0].kill()
+    device.kill()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", strict=False)
+def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    pause(cleanup, device)
+    # The double's kernel has no locks, and finds the file that the record names.
+    lock = cluster[0].directory / "disk" / "life.lock"
+    record = await_record(cluster[0])
+    original = json.loads(record.read_text())
+    cluster[0].kill()
+    lock.unlink()
+    cluster[0].restart()
+    with Device(cluster[0], SIZE) as other:
+        other.fill()
+        [double] = wait_until(lambda: [path for path in record.parent.glob(f"{other.process.pid}-*")
+                                       if not path.suffix], "the double has a record")
+        identity = json.loads(double.read_text())["disk_lock_file"]
+    cluster[0].kill()
+    shutil.rmtree(cluster[0].directory / "agent.sock.enrolments")
+    record.write_text(json.dumps({**original, "boot": "earlier", "disk_lock_file": identity}))
+    cluster[0].restart()
+    time.sleep(BEYOND_DELETION)
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)
