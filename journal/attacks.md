@@ -26,4 +26,3 @@ read each fix and tried to break it on real processes. Nearly all of that was on
   AddressSanitizer's heap; KVM's and AF_XDP's memory are untested.
 - By reading: taking a container's socket with `pidfd_getfd` gives it the pager's `net_cls` class; with an absolute `core_pattern` the search for a core
   follows the container's symlinks; what the pager adds to a core ignores `RLIMIT_CORE`.
-- By reading: a handshake costs a donor's thread about 1 ms, so thousands at once may make a reclaim late.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "donor/fair_share.h"
 #include "donor/held_writes.h"
@@ -22,6 +23,8 @@ constexpr Duration kHandshakeTime = 10s;
 constexpr Duration kLastLease = 5s;
 // A volume that runs, and whose address can be reached, has called again well within this time.
 constexpr Duration kTimeToRefute = 8s;
+// After so long in key exchanges, all else that is due goes first, such as a reclaim.
+constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
 constexpr Duration kLoadingStep = 20ms;
 
@@ -44,6 +47,7 @@ class LeasingDonor final : public Donor, private Session::Host {
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
         parking_timer_(clock_.new_timer([this] { park_expired(); })),
+        handshake_timer_(clock_.new_timer([this] { admit_waiting(); })),
         restore_timer_(clock_.new_timer([this] { restore(); })) {}
 
   Status listen() {
@@ -144,10 +148,41 @@ class LeasingDonor final : public Donor, private Session::Host {
 
   void close(uint64_t session) {
     strangers_.erase(session);
+    awaiting_admission_.erase(session);
     sessions_.erase(session);
   }
 
-  const KeyPair& key() const override { return key_; }
+  const KeyPair& key(Suite suite) override {
+    if (suite == Suite::kStandard) {
+      return key_;
+    }
+    if (!approved_key_) {
+      approved_key_.emplace(ledger_.env().random.draw<Digest>(), suite);
+    }
+    return *approved_key_;
+  }
+
+  bool may_admit(Session& session) override {
+    if (handshake_time_ < kHandshakeSlice && awaiting_admission_.empty()) {
+      return true;
+    }
+    awaiting_admission_.insert(session.id());
+    return false;
+  }
+
+  // A timer that is set for later than now waits for the loop's next turn.
+  void note_handshake(Duration time_taken) override {
+    handshake_time_ += time_taken;
+    if (handshake_time_ >= kHandshakeSlice) {
+      handshake_timer_->set_no_later_than(clock_.now() + 1ns);
+    }
+  }
+
+  void admit_waiting() {
+    for (handshake_time_ = {}; handshake_time_ < kHandshakeSlice && !awaiting_admission_.empty();) {
+      sessions_.at(awaiting_admission_.extract(awaiting_admission_.begin()).value())->admit_late();
+    }
+  }
 
   void on_admitted(Session& session, Owner* superseded) override {
     strangers_.erase(session.id());
@@ -258,16 +293,20 @@ class LeasingDonor final : public Donor, private Session::Host {
 
   Clock& clock_;
   KeyPair key_;
+  std::optional<KeyPair> approved_key_;
   Ledger ledger_;
   std::unique_ptr<WritePolicy> writes_;
   Reclaimer reclaimer_;
   FairShare fair_share_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::map<uint64_t, Duration> strangers_;  // The ages of the sessions not yet admitted.
+  std::set<uint64_t> awaiting_admission_;   // Those of them whose Hello has come.
+  Duration handshake_time_{};               // Of this slice.
   uint64_t next_session_id_ = 0;
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> parking_timer_;
+  std::unique_ptr<Timer> handshake_timer_;
   uint64_t loading_bytes_ = 0;  // Until the ledger has been restored.
   std::unique_ptr<Timer> restore_timer_;
   std::unique_ptr<Listener> listener_;

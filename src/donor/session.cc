@@ -23,7 +23,7 @@ Session::Session(Ledger& ledger, WritePolicy& writes, Host& host, uint64_t id,
       writes_(writes),
       host_(host),
       id_(id),
-      challenge_(new_challenge(host.key(), ledger.env().random)),
+      challenge_(new_challenge(host.key(suite_), ledger.env().random)),
       channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize, kLargestIdleOutbox}),
       in_place_timer_(ledger.env().clock.new_timer([this] { hang_up_unless_drained(); })) {
   channel_.greet(bytes_of(challenge_));
@@ -53,14 +53,42 @@ void Session::notify(SlabReport report) {
 
 // A reclaim must hear releases and rescues, however many requests before them wait for the disk.
 bool Session::is_busy() const {
-  return channel_.unsent_bytes() > kMaxUnsentBytes || writes_held_ >= kMaxHeldWrites ||
+  return waiting_hello_ || channel_.unsent_bytes() > kMaxUnsentBytes ||
+         writes_held_ >= kMaxHeldWrites ||
          disk_reads_ >= (ledger_.is_reclaiming() ? kMaxDiskReadsInReclaim : kMaxDiskReads);
 }
 
 Status Session::on_greeting(Bytes greeting) {
-  TRY_ASSIGN(const Admission admission,
-             check_hello(host_.key(), challenge_, decode<Hello>(greeting).value(),
-                         ledger_.options().secrets));
+  if (std::ranges::equal(greeting, bytes_of(request_for_approved_suite()))) {
+    suite_ = Suite::kApproved;
+    challenge_ = new_challenge(host_.key(suite_), ledger_.env().random);
+    channel_.greet(bytes_of(challenge_));
+    channel_.extend_greeting(2 * sizeof(Hello));
+    return {};
+  }
+  const Hello hello = decode<Hello>(greeting.last(sizeof(Hello))).value();
+  if (host_.may_admit(*this)) {
+    return admit(hello);
+  }
+  waiting_hello_ = std::make_unique<Hello>(hello);
+  return {};
+}
+
+void Session::admit_late() {
+  if (const Status admitted = admit(*std::exchange(waiting_hello_, nullptr))) {
+    channel_.pump();
+  } else {
+    host_.on_ended(*this, admitted.error());
+  }
+}
+
+Status Session::admit(const Hello& hello) {
+  const Instant start = ledger_.env().clock.now();
+  const Result<Admission> checked =
+      check_hello(host_.key(suite_), challenge_, hello, ledger_.options().secrets);
+  host_.note_handshake(ledger_.env().clock.now() - start);
+  TRY(checked);
+  const Admission& admission = *checked;
   const Claim& claim = admission.claim;
   Tenant& tenant = ledger_.tenant(claim.token);
   if (claim.role == Role::kOwner && claim.epoch < tenant.epoch) {

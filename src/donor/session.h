@@ -14,7 +14,10 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
  public:
   class Host {
    public:
-    virtual const KeyPair& key() const = 0;
+    virtual const KeyPair& key(Suite suite) = 0;
+    // Whether it may do its key exchange now. If not, the host calls admit_late() in its turn.
+    virtual bool may_admit(Session& session) = 0;
+    virtual void note_handshake(Duration time_taken) = 0;
     // The session is now its tenant's; an owner's predecessor must be destroyed.
     virtual void on_admitted(Session& session, Owner* superseded) = 0;
     // Must destroy the session.
@@ -36,6 +39,9 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   // The cluster secret with which it did so.
   const std::string& secret() const { return secret_; }
 
+  // May destroy the session.
+  void admit_late();
+
   void notify(SlabReport report) override;
 
  private:
@@ -49,6 +55,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void tell_of_slow_disk(const Slab& slab) override;
 
   bool is_owner() const { return tenant_ != nullptr && tenant_->owner == this; }
+  Status admit(const Hello& hello);
   void welcome();
   Status serve_owner(const Header& request, Bytes body);
   void hear_witness(const Header& request);
@@ -69,7 +76,9 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   WritePolicy& writes_;
   Host& host_;
   uint64_t id_;
+  Suite suite_ = Suite::kStandard;
   Challenge challenge_;
+  std::unique_ptr<Hello> waiting_hello_;
   Tenant* tenant_ = nullptr;
   std::string secret_;
   bool is_witness_ = false;

@@ -32,8 +32,14 @@ Status Call::on_greeting(Bytes greeting) {
     send_hello(answer_version_4(*old, secret_, claim_, random_));
     return {};
   }
-  TRY_ASSIGN(const Answer answer,
-             answer_challenge(decode<Challenge>(greeting).value(), secret_, claim_, random_));
+  const Challenge challenge = decode<Challenge>(greeting.last(sizeof(Challenge))).value();
+  if (suite_ == Suite::kStandard && needs_approved_suite(challenge)) {
+    suite_ = Suite::kApproved;
+    channel_.greet(bytes_of(request_for_approved_suite()));
+    channel_.extend_greeting(2 * sizeof(Challenge));
+    return {};
+  }
+  TRY_ASSIGN(const Answer answer, answer_challenge(challenge, secret_, claim_, random_, suite_));
   send_hello(answer);
   return {};
 }

@@ -35,6 +35,8 @@ class Call final : private Channel::Receiver {
 
   Channel& channel() { return channel_; }
   bool is_welcome() const { return welcome_; }
+  // A donor knows the same token by another name in each.
+  Suite suite() const { return suite_; }
   // The donor greeted us and then hung up, which is how it treats a wrong secret.
   bool was_turned_away() const { return greeted_ && !welcome_; }
 
@@ -52,6 +54,7 @@ class Call final : private Channel::Receiver {
   Claim claim_;
   Random& random_;
   Caller& caller_;
+  Suite suite_ = Suite::kStandard;
   bool greeted_ = false;
   bool welcome_ = false;
   iovec space_{};

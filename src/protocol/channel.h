@@ -30,7 +30,7 @@ class Channel {
   // An error from any of these ends the channel. Only on_end() may destroy it.
   class Receiver {
    public:
-    // Must call secure() or extend_greeting(), or fail.
+    // Must call secure() or extend_greeting(), or fail, or be busy until it has.
     virtual Status on_greeting(Bytes greeting) = 0;
     // A frame with a payload has begun; on_frame() follows once the payload is in.
     virtual Status on_payload(const Header& header, Bytes body) = 0;

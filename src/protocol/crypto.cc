@@ -6,6 +6,62 @@
 #include <mutex>
 
 namespace spillway {
+namespace {
+
+template <auto kRelease>
+struct Release {
+  void operator()(auto* object) const { kRelease(object); }
+};
+using Number = std::unique_ptr<gcry_mpi, Release<gcry_mpi_release>>;
+using Point = std::unique_ptr<gcry_mpi_point, Release<gcry_mpi_point_release>>;
+using Curve = std::unique_ptr<gcry_context, Release<gcry_ctx_release>>;
+
+Number number_from(Bytes big_endian) {
+  gcry_mpi_t number = nullptr;
+  CHECK(gcry_mpi_scan(&number, GCRYMPI_FMT_USG, big_endian.data(), big_endian.size(), nullptr) ==
+        0);
+  return Number(number);
+}
+
+// Either of the two points with this x coordinate, or none.
+Point p256_point_at(const Digest& x, gcry_ctx_t curve) {
+  std::array<std::byte, 1 + sizeof x> compressed{std::byte{2}};
+  std::ranges::copy(x, compressed.begin() + 1);
+  Point point(gcry_mpi_point_new(0));
+  const bool is_on_curve =
+      gcry_mpi_ec_decode_point(point.get(), number_from(compressed).get(), curve) == 0 &&
+      gcry_mpi_ec_curve_point(point.get(), curve) != 0;
+  return is_on_curve ? std::move(point) : nullptr;
+}
+
+// The x coordinate of a point of P-256 times a scalar, or zero if it is no point. Without `x`, the
+// point is the generator.
+Digest p256(const Digest& scalar, const std::optional<Digest>& x) {
+  start_crypto();
+  gcry_ctx_t context = nullptr;
+  CHECK(gcry_mpi_ec_new(&context, nullptr, "NIST P-256") == 0);
+  const Curve curve(context);
+  const Point point =
+      x ? p256_point_at(*x, context) : Point(gcry_mpi_ec_get_point("g", context, 1));
+  if (!point) {
+    return {};
+  }
+  const Number secret = number_from(derive(scalar, "p256", {}));
+  gcry_mpi_set_flag(secret.get(), GCRYMPI_FLAG_SECURE);  // Asks for a time that does not show it.
+  const Point product(gcry_mpi_point_new(0));
+  gcry_mpi_ec_mul(product.get(), secret.get(), point.get(), context);
+  const Number product_x(gcry_mpi_new(0));
+  Digest result{};
+  size_t size = 0;
+  if (gcry_mpi_ec_get_affine(product_x.get(), nullptr, product.get(), context) == 0) {
+    CHECK(gcry_mpi_print(GCRYMPI_FMT_USG, reinterpret_cast<uint8_t*>(result.data()), result.size(),
+                         &size, product_x.get()) == 0);
+  }
+  std::rotate(result.begin(), result.begin() + static_cast<ptrdiff_t>(size), result.end());
+  return result;
+}
+
+}  // namespace
 
 void start_crypto() {
   static std::once_flag once;
@@ -45,7 +101,9 @@ bool same_secret(Bytes a, Bytes b) {
 }
 
 Digest x25519(const Digest& scalar, const Digest& point) {
-  start_crypto();
+  if (is_in_fips_mode()) {
+    return {};
+  }
   Digest product{};
   const auto raw = [](const Digest& key) { return reinterpret_cast<const uint8_t*>(key.data()); };
   const gcry_error_t error = gcry_ecc_mul_point(
@@ -53,11 +111,15 @@ Digest x25519(const Digest& scalar, const Digest& point) {
   return error == 0 ? product : Digest{};
 }
 
-KeyPair::KeyPair(const Digest& secret)
-    : private_key(secret), public_key(multiply(secret, {std::byte{9}})) {}
+KeyPair::KeyPair(const Digest& secret, Suite key_suite)
+    : suite(key_suite),
+      private_key(secret),
+      public_key(suite == Suite::kApproved ? p256(secret, std::nullopt)
+                                           : multiply(secret, {std::byte{9}})) {}
 
 std::optional<Digest> KeyPair::agree(const Digest& other) const {
-  const Digest shared = multiply(private_key, other);
+  const Digest shared =
+      suite == Suite::kApproved ? p256(private_key, other) : multiply(private_key, other);
   return same_secret(shared, Digest{}) ? std::nullopt : std::optional(shared);
 }
 
@@ -98,13 +160,15 @@ FrameSigner::Signature FrameSigner::sign_next(Bytes header, Bytes body) {
   return signature;
 }
 
-PayloadTagger::PayloadTagger(const Digest& key)
-    : mac_(GCRY_MAC_POLY1305_AES, derive(key, "payload", {})) {}
+PayloadTagger::PayloadTagger(const Digest& key, Suite suite)
+    : suite_(suite),
+      mac_(suite == Suite::kApproved ? GCRY_MAC_HMAC_SHA256 : GCRY_MAC_POLY1305_AES,
+           derive(key, "payload", {})) {}
 
 PayloadTagger::Tag PayloadTagger::tag(uint64_t number, std::span<const iovec> payload) {
   std::array<std::byte, 16> nonce{};
   std::ranges::copy(bytes_of(number), nonce.begin());
-  mac_.set_nonce(nonce);
+  suite_ == Suite::kApproved ? mac_.add(nonce) : mac_.set_nonce(nonce);
   for (const iovec& part : payload) {
     mac_.add({static_cast<const std::byte*>(part.iov_base), part.iov_len});
   }

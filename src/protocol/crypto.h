@@ -19,6 +19,12 @@ void start_crypto();
 // Then libgcrypt refuses X25519 and Poly1305.
 bool is_in_fips_mode();
 
+// The key exchange and the payloads' tags of one connection.
+enum class Suite : uint8_t {
+  kStandard,  // X25519 and Poly1305-AES.
+  kApproved,  // P-256 and HMAC-SHA-256: slower, but allowed in FIPS mode.
+};
+
 using Digest = std::array<std::byte, 32>;
 
 // HMAC-SHA-256 of a label, which keeps the uses of one key apart, and then the parts.
@@ -30,9 +36,9 @@ bool same_secret(Bytes a, Bytes b);
 // A point of Curve25519 times a scalar, or zero if it is no point.
 Digest x25519(const Digest& scalar, const Digest& point);
 
-// An X25519 key, and its public half.
+// A private key, and its public half, which is zero if this host may not use the suite.
 struct KeyPair {
-  explicit KeyPair(const Digest& secret);
+  explicit KeyPair(const Digest& secret, Suite key_suite = Suite::kStandard);
 
   // The secret that only this key and the owner of `other` can work out. None if `other` is no key.
   std::optional<Digest> agree(const Digest& other) const;
@@ -40,6 +46,7 @@ struct KeyPair {
   // Only the simulator changes this: it would spend most of its time there.
   static inline Digest (*multiply)(const Digest& scalar, const Digest& point) = x25519;
 
+  Suite suite;
   Digest private_key;
   Digest public_key;
 };
@@ -78,17 +85,18 @@ class FrameSigner {
   uint64_t position_ = 0;
 };
 
-// Tags the payloads that go one way over one connection, with Poly1305-AES, which is several
-// times faster. No two payloads may be given one number.
+// Tags the payloads that go one way over one connection, faster than they could be signed. No two
+// payloads may be given one number.
 class PayloadTagger {
  public:
   using Tag = std::array<std::byte, 16>;
 
-  explicit PayloadTagger(const Digest& key);
+  explicit PayloadTagger(const Digest& key, Suite suite = Suite::kStandard);
 
   Tag tag(uint64_t number, std::span<const iovec> payload);
 
  private:
+  Suite suite_;
   Mac mac_;
 };
 

@@ -43,6 +43,14 @@ Challenge new_challenge(const KeyPair& donor, Random& random) {
   return {{kMagic, kProtocolVersion}, random.draw<Nonce>(), donor.public_key};
 }
 
+Hello request_for_approved_suite() {
+  return {.claim = {.role = {}, .name = Name::from("approved suite")}};
+}
+
+bool needs_approved_suite(const Challenge& first) {
+  return is_in_fips_mode() || first.donor_key == Digest{};
+}
+
 Status check_preamble(const Preamble& preamble) {
   if (preamble.magic != kMagic) {
     return failure("it is not a Spillway donor");
@@ -56,12 +64,9 @@ Status check_preamble(const Preamble& preamble) {
 }
 
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
-                                const Claim& claim, Random& random) {
+                                const Claim& claim, Random& random, Suite suite) {
   TRY(check_preamble(challenge.preamble));
-  if (is_in_fips_mode()) {
-    return failure("this host is in FIPS mode, which forbids the key exchange");
-  }
-  const KeyPair token(claim.token);
+  const KeyPair token(claim.token, suite);
   const std::optional<Digest> exchanged = token.agree(challenge.donor_key);
   if (!exchanged) {
     return failure("it sent a key that is not one");
@@ -72,7 +77,7 @@ Result<Answer> answer_challenge(const Challenge& challenge, const std::string& s
   const Digest root = connection_secret(secret, challenge, nonce);
   const Digest session = session_secret(root, *exchanged);
   return Answer{{nonce, sent, prove(root, sent), prove(session, sent)},
-                {borrower_key(session), donor_key(session), claim.role == Role::kOwner}};
+                {borrower_key(session), donor_key(session), claim.role == Role::kOwner, suite}};
 }
 
 bool is_release_to_version_4(const Preamble& preamble, const Claim& claim) {
@@ -106,7 +111,9 @@ Result<Admission> check_hello(const KeyPair& donor, const Challenge& challenge, 
       return failure("it does not have the token that it claims");
     }
     return Admission{
-        claim, {donor_key(session), borrower_key(session), claim.role == Role::kOwner}, secret};
+        claim,
+        {donor_key(session), borrower_key(session), claim.role == Role::kOwner, donor.suite},
+        secret};
   }
   return failure("it does not know the cluster secret");
 }

@@ -73,16 +73,22 @@ struct SessionKeys {
   Digest receiving;
   // A reader's payloads have no tags: it only takes pages that pass their seals, and blames nobody.
   bool tag_payloads;
+  Suite suite = Suite::kStandard;
 };
 
 Challenge new_challenge(const KeyPair& donor, Random& random);
+
+// If either host is in FIPS mode, the borrower sends this in place of its Hello. The donor then
+// sends a second Challenge, and the handshake starts again in the approved suite.
+Hello request_for_approved_suite();
+bool needs_approved_suite(const Challenge& first);
 
 struct Answer {
   Hello hello;
   SessionKeys keys;
 };
 Result<Answer> answer_challenge(const Challenge& challenge, const std::string& secret,
-                                const Claim& claim, Random& random);
+                                const Claim& claim, Random& random, Suite suite = Suite::kStandard);
 
 // A pager of version 4 may outlive its agent's upgrade, so a release message, and nothing else, is
 // still sent to a donor of that version. That shows the token to all who know the cluster secret,

@@ -174,6 +174,11 @@ void DonorLink::note_heard() {
 // The donor's list is the truth: a restarted donor's is empty, and it may have slabs whose
 // release, or whose grant, was lost with an earlier connection.
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
+  if (call_->suite() != suite_ && !members_.empty()) {
+    return failure(
+        "it has entered or left FIPS mode, and cannot find its slabs until that is undone");
+  }
+  suite_ = call_->suite();
   site_ = std::move(donor);
   context_.changed |= context_.racks.note(address_, site_);
   refused_ = owes_releases_ = false;

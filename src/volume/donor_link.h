@@ -119,6 +119,7 @@ class DonorLink final : private Call::Caller {
   Instant last_used_;
 
   std::unique_ptr<Call> call_;
+  Suite suite_ = Suite::kStandard;  // In which its members were leased.
   uint32_t last_request_id_ = 0;
   uint64_t ticks_ = 0;
   std::deque<Request> requests_;

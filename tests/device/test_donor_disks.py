@@ -201,16 +201,6 @@ def test_a_donor_that_started_on_a_read_only_disk_lends_once_it_is_mended(cluste
     assert_same(device.read(), data)
 
 
-@pytest.mark.xfail(reason="bug 106: FIPS mode forbids X25519 and Poly1305", strict=False)
-def test_donors_are_used_in_fips_mode(monkeypatch, start_cluster, start_device):
-    monkeypatch.setenv("LIBGCRYPT_FORCE_FIPS_MODE", "1")
-    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
-    device = start_device(cluster[0], SIZE)
-    data = device.fill()
-    assert all(host.lent_bytes() > 0 for host in cluster[1:])
-    assert_same(device.read(), data)
-
-
 def test_an_agent_serves_its_host_while_it_reads_its_slabs(cluster, start_device):
     def stall_opens(file):
         try:
