@@ -1,4 +1,4 @@
-"""What docs/security.md says that a stranger, a donor and a local user cannot do."""
+"""What docs/security.md says that a stranger, a donor, a borrower, a container and a local user cannot do."""
 import contextlib
 import shutil
 import socket
@@ -8,8 +8,10 @@ from pathlib import Path
 from subprocess import PIPE
 from time import sleep
 
+from harness import wire
+
 from .nbd_rules import WRITE, Connection
-from .rig import M, SPILLWAY, Device
+from .rig import M, SPILLWAY, Device, Program, until
 from .triggers import reclaims_in_time
 
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
@@ -58,6 +60,28 @@ print(flush=True)
 sys.stdin.read()
 """
 
+# It counts the pieces of the secret in its own memory, once paged, without ever making that string.
+LOOK_AROUND = r"""
+import contextlib, ctypes, os, re, sys
+ballast = os.urandom(96 << 20)
+own = [line.split() for line in open("/proc/self/maps")]
+pieces = 0
+for words in own:
+    low, high = (int(end, 16) for end in words[0].split("-"))
+    if words[1].startswith("rw") and high - low < 64 << 20:
+        pieces += len(re.findall(rb"(?:old){8}", (ctypes.c_char * (high - low)).from_address(low)))
+opened = []
+for name in "mem", "environ", "fd":
+    with contextlib.suppress(PermissionError):
+        os.close(os.open(f"/proc/{sys.argv[1]}/{name}", os.O_RDONLY))
+        opened.append(name)
+links = []
+for number in os.listdir("/proc/self/fd"):
+    with contextlib.suppress(OSError):
+        links += [os.readlink(f"/proc/self/fd/{number}")] * (int(number) > 2)
+print(pieces, opened, links)
+"""
+
 
 def stranger(rig):
     """Junk, half-open connections and a flood of scrapes, while a donor serves and reclaims."""
@@ -94,6 +118,89 @@ def curious_donor(rig):
         rig.saw("X2", "pieces of a page in its donor's memory", seen, "==", 0)
 
 
+def hostile_borrower(rig):
+    """A host with the secret goes for another's slabs, takes all the room, and ignores a reclaim."""
+    rig.trying("X3")
+    _, (donor, other) = rig.cluster([0, 1, 2], slab=M, lend=32 * M)
+    Device(rig, 8 * M).do("fill")
+    call = lambda source: wire.Caller(donor, b"old" * 8, source)
+    chunk = 256 * 1024
+    extent = wire.EXTENT.pack(0, chunk)
+
+    def grab(caller):
+        """Takes all the slabs that it can. Gives how many, and how many of those were not blank."""
+        count = dirty = 0
+        while caller.lease(count, M):
+            dirty += caller.ask(wire.READ, count, extent).payload != bytes(chunk)
+            caller.ask(wire.WRITE, count, extent, b"x" * chunk)
+            count += 1
+        return count, dirty
+
+    first = call("127.2.0.1")
+    obeyed = sum(
+        first.ask(kind, slab, *rest).outcome != wire.NO_SUCH_SLAB
+        for slab in range(32)
+        for kind, *rest in [
+            (wire.READ, extent),
+            (wire.WRITE, extent, bytes(chunk)),
+            (wire.RELEASE,),
+        ]
+    )
+    rig.saw("X3", "requests for another's slabs that are obeyed", obeyed, "==", 0)
+    rig.saw("X3", "slabs that it may have of an idle donor", grab(first)[0], ">", 0)
+    first.ask(wire.FAREWELL)
+    hog = call("127.2.0.2")
+    rig.saw("X3", "slabs with an earlier tenant's bytes", grab(hog)[1], "==", 0)
+    needy = Device(rig, 2 * M).do("fill")
+    served = until(lambda: hog.ask(wire.PING) and not needy.figures()["disk_bytes"], 60)
+    for promise in "X3", "F19":
+        rig.saw(promise, "a volume in need gets room beside a hog", served, "==", True)
+    kept = hog.ask(wire.READ, 0, extent).payload == b"x" * chunk
+    rig.saw("F19", "what was ousted is still there", kept, "==", True)
+    reclaims_in_time(rig, donor, "X3", "a borrower that does not answer")
+    rig.settle()
+    other.restart(empty_disk=True)
+
+
+def hostile_container(rig):
+    """A container looks for the secret and into its pager, and another borrows without end."""
+    rig.trying("X4")
+    home, _ = rig.cluster([0, 1, 2], slab=2 * M)
+    Program(rig, "heap")
+    run = [SPILLWAY, "run", "--memory", "48M", "--agent", home.socket]
+    # The shell's process id becomes the pager's.
+    script = 'exec "$@" $$'
+    spy = rig.spawn(
+        "spy",
+        "sh",
+        "-c",
+        script,
+        "-",
+        *run,
+        "--",
+        *NOBODY,
+        sys.executable,
+        "-c",
+        LOOK_AROUND,
+        stdout=PIPE,
+        text=True,
+    )
+    found = spy.communicate(timeout=90)[0].strip()
+    rig.saw("X4", "secrets, files of its pager's and descriptors found", found, "==", "0 [] []")
+    limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
+    rig.spawn(
+        "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE
+    )
+    own = lambda: next((b for b in home.status()["borrowers"] if b["name"] == "glutton"), {})
+    rig.saw(
+        "X4", "it is made to wait", until(lambda: own().get("waiting_for_room"), 60), "==", True
+    )
+    sleep(2)
+    for promise in "X4", "F19":
+        rig.saw(promise, "what it has leased", own().get("leased_bytes"), "<=", 32 * M)
+    rig.saw("X4", "what it has on disk", own().get("disk_bytes"), "<=", 16 * M)
+
+
 def local_user(rig):
     """Another user gives orders, calls a device, and passes the agent a socket that lingers."""
     _, (donor, _) = rig.cluster([0, 1, 2])
@@ -128,4 +235,4 @@ def local_user(rig):
     rig.settle()
 
 
-ALL = [stranger, curious_donor, local_user]
+ALL = [stranger, curious_donor, hostile_borrower, hostile_container, local_user]

@@ -19,6 +19,8 @@ SURVIVES = {
     "3": (2, 2),
     "4+2": (2, 3),
 }  # Any so many donors; or a rack, of at least so many.
+# These forbid a loss within the model too, from when a scenario says that it tries them.
+ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "X3", "X4"}
 
 
 class Record:
@@ -62,6 +64,7 @@ def in_force(record, borrower, figures):
     racks = {e["host"]: e["rack"] for e in record.of("host")}
     (most, racks_needed), name = SURVIVES[borrower["protection"]], borrower["name"]
     allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
+    allowed |= ON_TRIAL
     lost, reclaimed, drained, slow, last_fault = set(), set(), set(), set(), 0
     wholes = [
         {"e": "whole", "t": status["done"], "asked": status["t"]}
@@ -83,12 +86,13 @@ def in_force(record, borrower, figures):
             "missed",
             "let go",
             "rewritten",
+            "trying",
         )
         + wholes,
         key=lambda e: e["t"],
     ):
         kind, hosts = e["e"], set()
-        if e["t"] < borrower["t"]:
+        if e["t"] < borrower["t"] and kind != "trying":
             continue
         if kind == "whole" and e["asked"] > last_fault:
             lost, reclaimed = set(), set()
@@ -96,6 +100,8 @@ def in_force(record, borrower, figures):
             return timeline + [(e["t"], {"G8"})]
         elif kind == "rewritten" and name in e["names"]:
             return timeline + [(e["t"], {"F4"})]
+        elif kind == "trying":
+            tried.add(e["promise"])
         elif kind == "drain" and not e["status"]:
             drained.add(e["host"])
         elif kind == "offer":
@@ -125,7 +131,7 @@ def in_force(record, borrower, figures):
             if len(gone) > most and not (
                 len({racks[h] for h in gone}) == 1 and borrower["racks"] >= racks_needed
             ):
-                allowed -= {"F2", "S3", "M2", "M4", "B4", "S1"}
+                allowed -= {"F2", "S3", "M2", "M4", "B4", "S1"} | ON_TRIAL
         if len(lost | reclaimed) > 1:
             allowed.discard("B1")
         timeline.append((e["t"], allowed & tried))
@@ -207,7 +213,9 @@ class DeviceClient(Client):
                         rest[1:], cells.start, floor_then, floor, zeroed, writes, pending
                     )
                     self.verdicts.add(
-                        ["B2"], not wrong, f"{self.label} reads {wrong} in line {line}"
+                        {"B2"} | self.promises(t) & ON_TRIAL,
+                        not wrong,
+                        f"{self.label} reads {wrong} in line {line}",
                     )
         for _, _, _, sent, _ in pending.values() if self.end else ():
             self.verdicts.add(

@@ -101,6 +101,10 @@ class Rig:
         """Records one observation, beside what the documents say of it."""
         self.log("saw", promise=promise, what=what, got=got, relation=relation, want=want)
 
+    def trying(self, promise):
+        """From now on, a page that is lost or wrong within the model breaks this promise too."""
+        self.log("trying", promise=promise)
+
     def spawn(self, name, *command, **options):
         with open(self.record / f"{name}.log", "a") as log:
             options = {
@@ -229,6 +233,7 @@ class Host(Node):
             shell("mount", "-t", "tmpfs", "-o", "size=8G", "disk", self.disk)
 
     def configure(self, peers, settings):
+        self.peers, self.settings = peers, settings
         self.offer, self.watched = settings["lend"], settings.get("watch_cgroup")
         settings = {
             "host": self.name,
@@ -241,10 +246,13 @@ class Host(Node):
             "pressure_percent": 0,
             **settings,
         }
-        lines = [f"{key} = {json.dumps(value)}\n" for key, value in settings.items()]
+        lines = [f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in settings.items()]
         (self.folder / "agent.toml").write_text("".join(lines) + f"peers = [{peers}]\n")
         self.secrets("old")
         self.rig.log("host", host=self.name, rack=self.rack, settings=settings)
+
+    def reconfigure(self, peers=None, **changes):
+        self.configure(self.peers if peers is None else peers, {**self.settings, **changes})
 
     def secrets(self, *names):
         (self.folder / "secret").write_text("".join(f"{name * 8}\n" for name in names))

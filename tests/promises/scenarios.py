@@ -228,6 +228,7 @@ def bouts_of_loss(rig, donors, protections, most):
 
 def layouts(rig):
     """Clusters of random shapes, with some donors full or silent. One rack dies, or any donors that may."""
+    rig.trying("F20")
     draw = rig.random
     for _ in bouts(rig, share=0.5):
         racks = [
@@ -620,13 +621,16 @@ def contract(rig):
         "==",
         [137, True],
     )
+    rig.saw("G17", "a program that is killed is told why", "its total is" in said, "==", True)
     modest = Program(rig, "heap", options=["--total", "160M"], promise="G7")
 
+    crash = (
+        f"ulimit -c unlimited; rm -f started; {paged} hold 96 1 1 1000 >started & "
+        "until [ -s started ]; do sleep 0.1; done; kill -ABRT $!; wait"
+    )
+
     def pages_in_core(start):
-        start(
-            f"ulimit -c unlimited; rm -f started; {paged} hold 96 1 1 1000 >started & "
-            "until [ -s started ]; do sleep 0.1; done; kill -ABRT $!; wait"
-        )
+        start(crash)
         for core in rig.scratch.glob("core*"):
             data = core.read_bytes()
             core.unlink()
@@ -644,6 +648,10 @@ def contract(rig):
             "==",
             control,
         )
+        run(crash, "--partial-cores")  # Its pager hears of no dump.
+        for core in rig.scratch.glob("core*"):
+            says_so = b"IS INCOMPLETE" in core.read_bytes()
+            rig.saw("G17", "an unfinished core says so", says_so, "==", True)
     modest.finish()
 
     guests = [Attached(rig, mode) for mode in ("heap", "churn", "shared")]

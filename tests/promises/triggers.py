@@ -115,6 +115,27 @@ def rest_goes_on(rig):
         rig.saw("F4", f"the errno of {what}", error, "==", 0)
 
 
+def coded_rest_goes_on(rig):
+    """With 4+2, one stripe loses three members under a read, and another stripe two of them."""
+    _, donors = rig.cluster(range(12), slab=M)
+    disk = Device(rig, 8 * M, "4+2")
+    client = Connection(disk)
+    for at, holders in (0, donors[:6]), (4 * M, donors[:2] + donors[6:10]):
+        together(lambda h: h.lend(None if h in holders else 0), donors)
+        client.pipeline([(WRITE, at, 4 * M, b"a" * 4 * M)])
+        together(lambda h: h.lend(0), donors)
+        sleep(3)  # Until what it has leased ahead is back.
+    together(Host.lend, donors)
+    rig.lose(donors[:3], power=True)
+    client.send(0, READ, 0, 4 * M)
+    sleep(8)
+    newcomer, replies = Connection(disk), None
+    newcomer.socket.settimeout(20)
+    with contextlib.suppress(TimeoutError):
+        replies = newcomer.pipeline([(READ, 4 * M, 4 * M, b"")])
+    rig.saw("F4", "pages with four members are read", replies == [(0, b"a" * 4 * M)], "==", True)
+
+
 def damage_then_reclaim(rig):
     """One holder's memory is spoiled, and before any read has shown that, the other reclaims."""
     rig.cluster([0, 1, 2, 3], slab=8 * M)
@@ -185,6 +206,7 @@ def fast_clock(rig):
 
 def long_silence(rig):
     """By clocks that run 100 times as fast, a partition lasts 20 minutes and a pause 70."""
+    rig.trying("F17")
     _, donors = rig.cluster([0, 1, 2])
     disk = Device(rig, 4 * M, under=fast_clock(rig)).do("fill")
     with donors[0].cut("inbound", "outbound"), donors[1].cut("inbound", "outbound"):
@@ -384,6 +406,7 @@ ALL = [
     rejected,
     known_gone,
     rest_goes_on,
+    coded_rest_goes_on,
     damage_then_reclaim,
     full_copy_on_write_disks,
     no_threads,
