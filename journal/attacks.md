@@ -22,7 +22,7 @@ read each fix and tried to break it on real processes. Nearly all of that was on
 - Once, a young child's core had zeros though the pager was not paused.
 - With the watchdog dead and the pager stopped during a loan, whoever opens the limit's file waits, and the agent opens it too.
 - A job with 1,000 sleeping threads and a robust mutex took 49 s, against 18.5 s before; one run each.
-- By reading: kTLS decrypts into pages that are not pinned; a hugetlb mapping could be registered by accident, as in 63; the helper's addresses overlap
+- By reading: a hugetlb mapping could be registered by accident, as in 63; the helper's addresses overlap
   AddressSanitizer's heap; KVM's and AF_XDP's memory are untested.
-- By reading: taking a container's socket with `pidfd_getfd` gives it the pager's `net_cls` class; with an absolute `core_pattern` the search for a core
+- By reading: with an absolute `core_pattern` the search for a core
   follows the container's symlinks; what the pager adds to a core ignores `RLIMIT_CORE`.

@@ -6,15 +6,18 @@ Status: partly fixed. Found by: a test of the fix of [bug 27](bug-27-pipes-misse
 
 **The cause.** The pager noted only as many pages as the pipe could hold when the call began. The rest came in read-only, and left again unchecked.
 
-**The fix.** The pipe is not asked. Every shared page that a call names counts as written until the call has ended, even if it leaves meanwhile, so
+**The fix.** Every shared page that a call names counts as written until the call has ended, even if it leaves meanwhile, so
 it is checked for references whenever it leaves. The first `fs.pipe-max-size` bytes do not leave at all, which closes the gap between check and punch for them.
+A process with `CAP_SYS_RESOURCE` can make a larger pipe. So a call that names more shared memory than that has its pipe asked for its size, by an
+[errand](bug-121-tracer-waited-for-a-socket.md), since [the pipe's lock can be held for ever](bug-117-vmsplice-waited-for-a-pipes-lock.md). That much then stays.
 
-**What remains,** by reading. A process with `CAP_SYS_RESOURCE` can make a pipe larger than `fs.pipe-max-size`. A call that waits on such a pipe can take one of the further
-pages between its check and its punch. For a pipe that was that large before the call, this gap is new: it is the price of mending
-[bug 117](bug-117-vmsplice-waited-for-a-pipes-lock.md). Keeping all that a call names would close it, but a program that offers the whole rest of a large buffer
-in each call could then be killed at its limit. It has no test of its own, as the tests run without that capability. The expected failure in `test_splices.py` shows the same gap under `attach`.
+**What remains.** A pipe that such a process enlarges beyond the maximum while the call waits, or whose lock is held too long to ask, can take one of the further
+pages between its check and its punch. Two remedies were weighed and not built. Keeping all that a call names would kill, at its limit, a program that offers the whole rest of a large buffer
+in each call. Stopping the caller for each such eviction fails just when it matters: a call that is taking pages does not stop, and may be waiting for that eviction's room.
 
-**The cost.** Up to `fs.pipe-max-size` stays resident for each thread that is in such a call, rather than its pipe's capacity. The pager's work for a call grows
-with the length that it names, up to 2 GiB. Neither was measured.
+**The cost.** Up to `fs.pipe-max-size`, or the pipe's size, stays resident for each thread that is in such a call. The pager's work for a call grows
+with the length that it names, up to 2 GiB, and a locked pipe can hold up referred calls for 100 ms. None of that was measured.
 
 **Tests.** The hazard `cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited` failed without the fix, and passes. The program that showed the bug found 0 of 240 pages stale.
+`test_guest_kernel.py` has the larger pipe, under qemu, with a pager that stalls before its punch. The pipe that is large from the start missed a write in 2 runs of 2 before its size was asked, and passes. The one
+that grows is expected to fail, and did in 2 runs of 3.

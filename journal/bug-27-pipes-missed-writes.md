@@ -30,6 +30,10 @@ had failed 3 of 3. But a job with 48 workers took 15.7 s instead of 5.0, and eve
 spliced and counts on the reader seeing it. **Not tried:** a process that outlives the pager and lets referred calls through. The hook could then have them
 referred too, but a later pager would have to take the listener over, and killing that process would break `vmsplice` for good.
 
+**Checking after the punch instead** cannot mend it. The pager may then learn that a pipe has the page, but no call puts a given page back into a tmpfs file: all of them
+copy. Nor does write protection keep a pipe out, as it only reads. The page would have to be unmapped from every process, with minor faults registered for it, which splits
+the program's mappings. And "seen to splice" has nothing to go by here before a pipe has taken a page, which is when the race is run. These three were reasoned through, and not built.
+
 **The cost.**
 
 - Under the hook and `attach`, every eviction is checked. That was measured before at 1.7 times as long for a job that does nothing but evict, and not again now.

@@ -8,6 +8,7 @@ that is already up. For example:
 
 import argparse
 import fcntl
+import lzma
 import os
 import re
 import shutil
@@ -22,6 +23,10 @@ from .puppet import PROGRAMS
 KERNEL_PACKAGE = "linux-image-6.12-cloud-amd64"
 SECURITY_ARCHIVE = "deb http://deb.debian.org/debian-security bookworm-security main\n"
 KERNEL = ROOT / "build" / "vm" / "vmlinuz"
+# Those that a test can ask for, in the order of their loading.
+MODULES = {"tls": ["crypto_null", "gf128mul", "ghash-generic", "gcm", "tls"],
+           "socket_diagnostics": ["inet_diag", "tcp_diag"]}
+MODULE_FOLDER = KERNEL.with_name("modules")
 INIT = Path(__file__).with_name("vm_init.sh")
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 
@@ -37,11 +42,11 @@ def consult_archive(source, folder):
 
 
 def fetch_kernel():
-    """Unpacks the kernel from Debian's package, once. Nothing is installed."""
+    """Unpacks the kernel and those modules from Debian's package, once. Nothing is installed."""
     KERNEL.parent.mkdir(parents=True, exist_ok=True)
     with INIT.open() as lock, tempfile.TemporaryDirectory() as folder:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if KERNEL.exists():
+        if KERNEL.exists() and MODULE_FOLDER.exists():
             return
         known = subprocess.run(["apt-cache", "show", KERNEL_PACKAGE], capture_output=True).stdout
         apt = [] if known else consult_archive(SECURITY_ARCHIVE, Path(folder))
@@ -49,6 +54,10 @@ def fetch_kernel():
         package = re.search(r"linux-image-6\.12\.\S+", depends)[0]
         subprocess.run(["apt-get", *apt, "download", "-qq", package], cwd=folder, check=True)
         subprocess.run(["dpkg", "--extract", *Path(folder).glob("*.deb"), folder], check=True)
+        MODULE_FOLDER.mkdir(exist_ok=True)
+        for name in sum(MODULES.values(), []):
+            for packed in Path(folder).rglob(f"{name}.ko.xz"):  # None if it is built in.
+                (MODULE_FOLDER / packed.stem).write_bytes(lzma.decompress(packed.read_bytes()))
         shutil.move(*Path(folder).glob("boot/vmlinuz-*"), KERNEL)
 
 
@@ -63,12 +72,16 @@ def _install(program, root):
             shutil.copy(library, target)
 
 
-def _make_disk(folder, script, programs):
+def _make_disk(folder, script, programs, modules):
     root, disk = folder / "root", folder / "disk"
     for name in ("bin", "dev", "proc", "sys", "run", "tmp", "var/tmp"):
         (root / name).mkdir(parents=True)
     for program in (shutil.which("busybox"), SPILLWAY, *PROGRAMS.iterdir(), *programs):
         _install(program, root)
+    (root / "modules").mkdir()
+    for order, name in enumerate(modules):
+        for module in MODULE_FOLDER.glob(f"{name}.ko"):
+            shutil.copy(module, root / "modules" / f"{order}-{module.name}")
     shutil.copy(INIT, root / "init")
     (root / "script").write_text(script)
     subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
@@ -108,11 +121,11 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options=""):
     raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
 
 
-def run_in_vm(script, programs=(), seconds=240, kernel_options=""):
+def run_in_vm(script, programs=(), seconds=240, kernel_options="", modules=None):
     """Prints the guest's console as it comes, and returns the script's exit status."""
     fetch_kernel()
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
-        disk = _make_disk(Path(folder), script, programs)
+        disk = _make_disk(Path(folder), script, programs, MODULES[modules] if modules else [])
         return boot(KERNEL, disk, "/init", seconds, kernel_options=f"maxcpus=1 {kernel_options}")
 
 

@@ -20,6 +20,7 @@ echo +memory >/sys/fs/cgroup/cgroup.subtree_control # As systemd does.
 # comes or the last goes. So it boots on one processor, and gets the rest once it has both for good.
 mkdir /sys/fs/cgroup/lasting
 count_faults
+find /modules -type f | sort | xargs -r -n 1 insmod
 for processor in /sys/devices/system/cpu/cpu[1-9]; do
   echo 1 >"$processor/online"
 done

@@ -21,6 +21,8 @@ enum class Exposure : uint8_t { kNobody, kFuseServers, kEverybody };
 
 constexpr std::array kDrivers = {"/sys/class/cuse", "/sys/class/ublk-char",
                                  "/sys/module/vhost_scsi"};
+// It exists once the kernel has TLS, whether as a module or built in.
+constexpr const char* kTlsStatistics = "/proc/net/tls_stat";
 constexpr uint32_t kFuseMajor = 10;
 constexpr uint32_t kFuseMinor = 229;
 // To look at more would take longer than a reference check of the pages.
@@ -52,7 +54,8 @@ Exposure look_at_host() {
     worst = std::max(worst, exposure_to(device->path().filename()));
   }
   const auto in_use = [&](const char* driver) { return !fs::is_empty(driver, error) && !error; };
-  return error || std::ranges::any_of(kDrivers, in_use) ? Exposure::kEverybody : worst;
+  const bool has_tls = ::access(kTlsStatistics, F_OK) == 0;
+  return error || has_tls || std::ranges::any_of(kDrivers, in_use) ? Exposure::kEverybody : worst;
 }
 
 Exposure exposure_of_host() {

@@ -33,6 +33,10 @@ Fd find_standard_error(const Cgroup& container) {
     if (!stat || std::ranges::count(processes, stat->parent) != 0) {
       continue;  // A child's may lead into a pipeline.
     }
+    // A socket would take our network class.
+    if (std::error_code error; std::filesystem::is_socket(proc_path(process, "fd/2"), error)) {
+      return {};
+    }
     if (const Result<Fd> file = borrow_descriptor(process, STDERR_FILENO)) {
       const bool fit =
           is_of_type(*file, S_IFIFO) && (::fcntl(file->get(), F_GETFL) & O_ACCMODE) != O_RDONLY;

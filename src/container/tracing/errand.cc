@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
+#include "container/cgroups/net_class.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -67,10 +69,7 @@ class Runner {
   std::shared_ptr<Desk> desk_ = std::make_shared<Desk>();
 };
 
-}  // namespace
-
-bool run_errand(std::function<void()> job) {
-  thread_local std::unique_ptr<Runner> runner;
+bool run_on(std::unique_ptr<Runner>& runner, std::function<void()> job) {
   try {
     if (!runner) {
       runner = std::make_unique<Runner>();
@@ -82,6 +81,24 @@ bool run_errand(std::function<void()> job) {
     runner.reset();
   }
   return runner != nullptr;
+}
+
+}  // namespace
+
+bool run_errand(std::function<void()> job) {
+  thread_local std::unique_ptr<Runner> runner;
+  return run_on(runner, std::move(job));
+}
+
+bool run_errand_in(const std::string& net_class, pid_t member, std::function<void()> job) {
+  thread_local std::map<std::string, std::unique_ptr<Runner>> runners;
+  std::unique_ptr<Runner>& runner = runners[net_class];
+  return run_on(runner, [is_new = !runner, member, job = std::move(job)] {
+    if (is_new) {
+      join_net_class_of(member);
+    }
+    job();
+  });
 }
 
 }  // namespace spillway

@@ -14,6 +14,7 @@
 #include <cstdlib>
 
 #include "base/clock.h"
+#include "container/cgroups/net_class.h"
 #include "container/procfs.h"
 #include "container/tracing/errand.h"
 
@@ -37,14 +38,12 @@ void close_elsewhere(Fd* file) {
   run_errand([owned = std::shared_ptr<Fd>(file)] { owned->reset(); });
 }
 
-// Nothing if the answer is slow to come.
-template <typename Question>
-auto ask(const std::shared_ptr<const Fd>& file, Question question) {
-  using Answer = decltype(question(0));
-  const auto answer = std::make_shared<Answer>();
-  return run_errand([=] { *answer = question(file->get()); })
-             ? std::optional<Answer>(std::in_place, *answer)
-             : std::nullopt;
+template <typename Value>
+Value option_of(int name, int socket) {
+  Value value{};
+  socklen_t size = sizeof value;
+  ::getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
 }
 
 int events_of(int file) {
@@ -70,17 +69,10 @@ std::optional<std::chrono::milliseconds> timeout_of_terminal(int file) {
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<OpenFile> OpenFile::of(pid_t thread, uint64_t descriptor) {
-  auto borrowed = borrow_descriptor(thread, static_cast<int>(descriptor));
-  if (!borrowed) {
-    return std::nullopt;
-  }
-  std::shared_ptr<const Fd> file(new Fd(*std::move(borrowed)), close_elsewhere);
-  // Unlike fstat(), this asks no server.
+// Unlike stat(), this asks no server.
+std::optional<struct stat> status_of(int file, const Path& path) {
   struct statx known {};
-  if (::statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+  if (::statx(file, path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
               STATX_TYPE | STATX_INO | STATX_SIZE, &known) < 0) {
     return std::nullopt;
   }
@@ -90,7 +82,51 @@ std::optional<OpenFile> OpenFile::of(pid_t thread, uint64_t descriptor) {
   status.st_ino = known.stx_ino;
   status.st_mode = known.stx_mode;
   status.st_size = static_cast<off_t>(known.stx_size);
-  return OpenFile(std::move(file), status);
+  return status;
+}
+
+}  // namespace
+
+template <typename Question>
+auto OpenFile::ask(Question question) const {
+  using Answer = decltype(question(0));
+  const auto answer = std::make_shared<std::optional<Answer>>();
+  const auto through_our_copy = [=, file = file_] { answer->emplace(question(file->get())); };
+  const auto through_a_new_copy = [=, thread = thread_, descriptor = descriptor_] {
+    if (const Result<Fd> file = borrow_descriptor(thread, descriptor)) {
+      answer->emplace(question(file->get()));
+    }
+  };
+  const bool in_time =
+      file_ ? run_errand(through_our_copy) : run_errand_in(net_class_, thread_, through_a_new_copy);
+  return in_time ? *answer : std::optional<Answer>();
+}
+
+template <typename Question>
+auto OpenFile::ask_without_lock(Question question) const {
+  return file_ ? std::optional(question(file_->get())) : ask(question);
+}
+
+std::optional<OpenFile> OpenFile::of(pid_t thread, uint64_t descriptor) {
+  OpenFile file(thread, static_cast<int>(descriptor));
+  file.net_class_ = foreign_net_class_of(thread);
+  std::optional<struct stat> status;
+  if (!file.net_class_.empty()) {
+    status = status_of(AT_FDCWD, proc_path(thread, "fd") / std::to_string(file.descriptor_));
+  }
+  if (!status || !S_ISSOCK(status->st_mode)) {
+    auto borrowed = borrow_descriptor(thread, file.descriptor_);
+    if (!borrowed) {
+      return std::nullopt;
+    }
+    file.file_.reset(new Fd(*std::move(borrowed)), close_elsewhere);
+    status = status_of(file.file_->get(), "");
+  }
+  if (!status) {
+    return std::nullopt;
+  }
+  file.status_ = *status;
+  return file;
 }
 
 bool OpenFile::is_stream_socket() const {
@@ -102,7 +138,8 @@ bool OpenFile::is_unix_socket() const {
 }
 
 bool OpenFile::is_blocking() const {
-  return is_regular() || (::fcntl(file_->get(), F_GETFL) & O_NONBLOCK) == 0;
+  const auto flags = [](int file) { return ::fcntl(file, F_GETFL); };
+  return is_regular() || (ask_without_lock(flags).value_or(O_NONBLOCK) & O_NONBLOCK) == 0;
 }
 
 bool OpenFile::fills_every_read() const {
@@ -113,7 +150,7 @@ bool OpenFile::fills_every_read() const {
 bool OpenFile::takes_every_write() const {
   if (S_ISCHR(status_.st_mode)) {
     return major(status_.st_rdev) == kMemoryDevices ? minor(status_.st_rdev) >= kFirstRandomDevice
-                                                    : ask(file_, ::isatty) == 1;
+                                                    : ask(::isatty) == 1;
   }
   return is_regular() || S_ISBLK(status_.st_mode) || is_pipe() || is_stream_socket();
 }
@@ -132,7 +169,7 @@ bool OpenFile::may_have_carried(uint64_t bytes, Direction direction) const {
            bytes <= (direction == Direction::kRead ? counts.bytes_received
                                                    : counts.bytes_acked + queued);
   };
-  return socket_option(SO_PROTOCOL) != IPPROTO_TCP || ask(file_, has_carried).value_or(true);
+  return socket_option(SO_PROTOCOL) != IPPROTO_TCP || ask(has_carried).value_or(true);
 }
 
 // lseek() would wait for whoever is reading or writing.
@@ -144,35 +181,35 @@ uint64_t OpenFile::position() const {
 }
 
 bool OpenFile::has_bytes_to_read() const {
-  return is_pipe() ? (events() & POLLIN) != 0 : ask(file_, bytes_to_read).value_or(0) > 0;
+  return is_pipe() ? (events() & POLLIN) != 0 : ask(bytes_to_read).value_or(0) > 0;
 }
 
 bool OpenFile::is_unlocked() const {
-  return ask(file_, bytes_to_read).has_value();
+  return ask(bytes_to_read).has_value();
+}
+
+uint64_t OpenFile::capacity() const {
+  return std::max(ask([](int file) { return ::fcntl(file, F_GETPIPE_SZ); }).value_or(0), 0);
 }
 
 int OpenFile::events() const {
   const bool takes_no_lock =
       is_pipe() || is_unix_socket() || socket_option(SO_PROTOCOL) == IPPROTO_TCP;
-  return takes_no_lock ? events_of(file_->get()) : ask(file_, events_of).value_or(POLLIN | POLLOUT);
+  return (takes_no_lock ? ask_without_lock(events_of) : ask(events_of)).value_or(POLLIN | POLLOUT);
 }
 
 int OpenFile::socket_option(int name) const {
-  int value = 0;
-  socklen_t size = sizeof value;
-  ::getsockopt(file_->get(), SOL_SOCKET, name, &value, &size);
-  return value;
+  return ask_without_lock(std::bind_front(option_of<int>, name)).value_or(0);
 }
 
 std::optional<std::chrono::milliseconds> OpenFile::timeout(Direction direction) const {
   const bool reads = direction == Direction::kRead;
   if (S_ISCHR(status_.st_mode)) {
-    return reads ? ask(file_, timeout_of_terminal).value_or(std::nullopt) : std::nullopt;
+    return reads ? ask(timeout_of_terminal).value_or(std::nullopt) : std::nullopt;
   }
-  timeval time{};
-  socklen_t size = sizeof time;
-  if (::getsockopt(file_->get(), SOL_SOCKET, reads ? SO_RCVTIMEO : SO_SNDTIMEO, &time, &size) < 0 ||
-      (time.tv_sec == 0 && time.tv_usec == 0) || time.tv_sec > INT32_MAX) {
+  const auto option = std::bind_front(option_of<timeval>, reads ? SO_RCVTIMEO : SO_SNDTIMEO);
+  const timeval time = ask_without_lock(option).value_or(timeval{});
+  if ((time.tv_sec == 0 && time.tv_usec == 0) || time.tv_sec > INT32_MAX) {
     return std::nullopt;
   }
   return std::chrono::ceil<std::chrono::milliseconds>(time.tv_sec * 1s + time.tv_usec * 1us);

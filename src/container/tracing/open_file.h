@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "os/fd.h"
 
@@ -37,7 +38,10 @@ class OpenFile {
   // False if it is certain that fewer bytes than these have ever gone through it.
   bool may_have_carried(uint64_t bytes, Direction direction) const;
 
+  // Of a regular file.
   uint64_t position() const;
+  // Of a pipe. Zero if that cannot be found out just now.
+  uint64_t capacity() const;
   // False if that cannot be found out just now.
   bool has_bytes_to_read() const;
   // Whether a pipe's lock is free, or soon becomes so.
@@ -50,11 +54,21 @@ class OpenFile {
   std::optional<std::chrono::milliseconds> timeout(Direction direction) const;
 
  private:
-  OpenFile(std::shared_ptr<const Fd> file, const struct stat& status)
-      : file_(std::move(file)), status_(status) {}
+  OpenFile(pid_t thread, int descriptor) : thread_(thread), descriptor_(descriptor) {}
 
+  // Calls `question` with a descriptor for the file. Nothing if the answer is slow to come.
+  template <typename Question>
+  auto ask(Question question) const;
+  // For one that takes none of the file's locks.
+  template <typename Question>
+  auto ask_without_lock(Question question) const;
+
+  pid_t thread_;
+  int descriptor_;
+  std::string net_class_;
+  // Null for a socket of a foreign network class, which our copy would change: see net_class.h.
   std::shared_ptr<const Fd> file_;
-  struct stat status_;
+  struct stat status_ {};
 };
 
 }  // namespace spillway

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "container/procfs.h"
+#include "container/tracing/open_file.h"
 #include "os/file.h"
 
 namespace spillway::pager {
@@ -28,8 +29,7 @@ std::vector<Range> read_buffers(const CallListener::Call& call) {
   return buffers;
 }
 
-// The pipe itself is not asked: that takes its lock, with which a splice() can sleep for ever, and
-// it can be enlarged while the call waits.
+// Any pipe can be enlarged to this while the call waits.
 uint64_t largest_ordinary_pipe() {
   const auto text = read_file("/proc/sys/fs/pipe-max-size");
   return std::max<uint64_t>(text ? std::strtoull(text->c_str(), nullptr, 10) : 0, kMiB);
@@ -37,11 +37,11 @@ uint64_t largest_ordinary_pipe() {
 
 }  // namespace
 
-std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& call) {
+std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& call,
+                                                      uint64_t pipe_bytes) {
   const auto view = MemoryView::open(call.thread);
   const bool narrow = call.architecture == AUDIT_ARCH_I386 || call.number >= __X32_SYSCALL_BIT;
   std::vector<Piece> pieces;
-  const uint64_t pipe_bytes = largest_ordinary_pipe();
   uint64_t taken = 0;
   for (Range buffer : narrow ? read_buffers<uint32_t>(call) : read_buffers<uint64_t>(call)) {
     const uint64_t bytes =
@@ -69,7 +69,15 @@ std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& 
 // A page that counts as written is checked for references before it next leaves.
 void Splices::note(const CallListener::Call& call) {
   any_ = true;
-  const std::vector<Piece> pieces = shared_pieces_of(call);
+  const uint64_t ordinary = largest_ordinary_pipe();
+  std::vector<Piece> pieces = shared_pieces_of(call, ordinary);
+  if (!pieces.empty() && pieces.back().head.end < pieces.back().positions.end) {
+    const auto pipe = OpenFile::of(call.thread, call.arguments[0]);
+    if (const uint64_t capacity = pipe && pipe->is_pipe() ? pipe->capacity() : 0;
+        capacity > ordinary) {
+      pieces = shared_pieces_of(call, capacity);
+    }
+  }
   {
     const std::lock_guard lock(mutex_);
     if (last_calls_.erase(call.thread) == 0 && !pieces.empty()) {

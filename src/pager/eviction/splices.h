@@ -27,7 +27,7 @@ class Splices {
   // begun; a later call takes its pages out of that eviction itself.
   struct Awaited {
     PageSet named;  // They must go on counting as written. They may be more than the limit holds.
-    PageSet next;   // Those that fit into any pipe made without privilege. They must stay.
+    PageSet next;  // Those that its pipe could take, if enlarged without privilege. They must stay.
   };
   Awaited awaited(const SharedObject& object, uintptr_t base);
 
@@ -38,7 +38,7 @@ class Splices {
     Range head;  // Those of them that come next.
   };
 
-  static std::vector<Piece> shared_pieces_of(const CallListener::Call& call);
+  static std::vector<Piece> shared_pieces_of(const CallListener::Call& call, uint64_t pipe_bytes);
   void forget_ended_calls();
 
   const SharedObjects& objects_;

@@ -1,0 +1,39 @@
+"""What needs a module, a cgroup hierarchy or a capability that only the guest is sure to have."""
+
+import pytest
+
+from harness.vm import run_in_vm
+
+SLOW_PUNCHING = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_punching.so "
+                 "spillway run --memory 32M -- env -u LD_PRELOAD")
+IN_A_CLASS = """
+mkdir /tmp/classes && mount -t cgroup -o net_cls,net_prio none /tmp/classes
+mkdir /tmp/classes/own && echo 42 >/tmp/classes/own/net_cls.classid
+spillway run --memory 32M -- unshare -n sh -c '
+  ip link set lo up && echo $$ >/tmp/classes/own/cgroup.procs && exec "$@"' sh """
+
+pytestmark = pytest.mark.guest
+
+
+@pytest.fixture
+def machine_can_page():
+    """The guest can, whatever this machine is."""
+
+
+def test_kernel_tls_loses_no_record():
+    assert run_in_vm("spillway run --memory 32M -- scenes kernel_tls_decrypts_into_pages_that_have_gone_cold 32",
+                     modules="tls") == 0
+
+
+def test_sockets_keep_their_class():
+    assert run_in_vm(IN_A_CLASS + "scenes sockets_keep_their_class_though_their_calls_are_stopped 32 && "
+                     "rmdir /tmp/classes/own", modules="socket_diagnostics") == 0
+
+
+def test_a_pipe_beyond_the_usual_size_misses_no_write():
+    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_beyond_the_usual_size 32") == 0
+
+
+@pytest.mark.xfail(reason="bug 124: the pager does not hear of the pipe's new size", strict=False)
+def test_nor_does_one_that_grows_beyond_it_while_the_call_waits():
+    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size 32") == 0
