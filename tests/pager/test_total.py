@@ -172,3 +172,27 @@ def test_a_runtime_at_its_defaults_sizes_itself_from_the_total(cluster, contain,
         status = container.runtime.returncode
     assert status == 0 and int(output) == pytest.approx(total, rel=0.05)
     assert cluster[0].status()["totals"]["pages_out"] > 0
+
+
+DEEP = """
+import os, sys
+os.chdir(sys.argv[1])
+for name in ["x" * 200] * 30:
+    os.mkdir(name)
+    os.chdir(name)
+with open("cgroup.procs", "w") as entrance:
+    entrance.write("0")
+os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+
+def test_a_cgroup_nested_deeper_than_a_path_can_name_is_paged_and_held_to_the_total(contain):
+    container = contain(RESIDENT, "sh", "-c", 'echo $$; read cgroup; exec "$0" -c "$1" "$cgroup" "$2"',
+                        sys.executable, DEEP, PUPPET, options=("--total", TOTAL))
+    cgroup = Cgroup.of(int(container.pager.stdout.readline()))
+    print(cgroup.path, file=container.pager.stdin, flush=True)
+    puppet = Puppet(container.pager, cgroup)
+    puppet.send("grow 128 check grow 128")
+    outcome = container.finish(seconds=30)
+    assert (outcome.output.split(), outcome.status) == (["ok", "ok"], KILLED)
+    assert not cgroup.path.exists()

@@ -7,12 +7,12 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <functional>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/size.h"
 #include "base/text.h"
+#include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/delegation.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
@@ -33,17 +33,9 @@ uint64_t read_number(const Fd& file) {
   return to_number({text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))});
 }
 
-// Children before their parents.
-void for_each_cgroup(const Path& path, const std::function<void(const Path&)>& visit) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) == 0 && status.st_nlink > 2) {
-    for (const Path& entry : list_folder(path).value_or({})) {
-      if (std::error_code gone; is_directory(entry, gone)) {
-        for_each_cgroup(entry, visit);
-      }
-    }
-  }
-  visit(path);
+bool is_shortage(const Status& outcome) {
+  const int code = outcome ? 0 : outcome.error().code;
+  return code == EMFILE || code == ENFILE || code == ENOMEM;
 }
 
 ino_t inode_of(const Path& path) {
@@ -84,7 +76,7 @@ void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
     if (path != path_ && path.filename().native().starts_with(prefix) &&
         maker_has_had_its_chance(path, prefix) && !is_claimed(path)) {
       if (const auto sibling = open(path); sibling && sibling->processes().empty()) {
-        for_each_cgroup(path, [](const Path& each) { ::rmdir(each.c_str()); });
+        (void)remove_cgroups(path);
       }
     }
   }
@@ -216,13 +208,13 @@ void Cgroup::unthrottle_to(std::string_view setting) const {
 
 std::set<ino_t> Cgroup::nested() const {
   std::set<ino_t> all;
-  for_each_cgroup(here_, [&](const Path& path) { all.insert(inode_of(path)); });
+  (void)for_each_cgroup(here_, [&](const Path& path) { all.insert(inode_of(path)); });
   return all;
 }
 
 void Cgroup::unthrottle_nested(std::set<ino_t>& seen) const {
   std::set<ino_t> present;
-  for_each_cgroup(here_, [&](const Path& path) {
+  (void)for_each_cgroup(here_, [&](const Path& path) {
     const ino_t inode = inode_of(path);
     bool is_done = path == here_ || seen.contains(inode) || is_claimed(path);
     if (!is_done) {
@@ -300,18 +292,26 @@ Result<Fd> Cgroup::open_entrance() const {
   return open_file(here_ / (version_ == 2 ? "cgroup.procs" : "tasks"), O_WRONLY);
 }
 
+// A list that lacked a process for want of descriptors or memory would pass for the truth.
 std::vector<pid_t> Cgroup::processes() const {
-  std::vector<pid_t> all;
-  for_each_cgroup(here_, [&](const Path& path) {
-    const std::string text = read_file(path / "cgroup.procs").value_or("");
-    for (const std::string_view line : split(text, '\n')) {
-      // A process outside our PID namespace is listed as zero.
-      if (const uint64_t process = to_number(line); process != 0) {
-        all.push_back(static_cast<pid_t>(process));
+  for (;; std::this_thread::sleep_for(1ms)) {
+    std::vector<pid_t> all;
+    bool complete = true;
+    const Status walked = for_each_cgroup(here_, [&](const Path& path) {
+      const Result<std::string> listed = read_file(path / "cgroup.procs");
+      complete &= listed || !is_shortage(listed.error());
+      const std::string text = listed.value_or("");
+      for (const std::string_view line : split(text, '\n')) {
+        // A process outside our PID namespace is listed as zero.
+        if (const uint64_t process = to_number(line); process != 0) {
+          all.push_back(static_cast<pid_t>(process));
+        }
       }
+    });
+    if (complete && !is_shortage(walked)) {
+      return all;
     }
-  });
-  return all;
+  }
 }
 
 bool Cgroup::is_empty() const {
@@ -337,15 +337,12 @@ void Cgroup::kill_all() const {
 Status Cgroup::remove() const {
   // A process that has left the list may still be on its way out.
   for (const Instant deadline = monotonic_now() + 5s; true; std::this_thread::sleep_for(1ms)) {
-    int error = 0;
-    for_each_cgroup(path_,
-                    [&](const Path& path) { error = ::rmdir(path.c_str()) < 0 ? errno : 0; });
-    if (error == 0 || error == ENOENT) {
+    Status removed = remove_cgroups(path_);
+    if (removed) {
       Delegation::end_if_unused(path_.parent_path());
-      return {};
     }
-    if (error != EBUSY || monotonic_now() > deadline) {
-      return error_from_errno(error, "remove the cgroup " + path_.string());
+    if (removed || removed.error().code != EBUSY || monotonic_now() > deadline) {
+      return removed;
     }
   }
 }
