@@ -1,14 +1,15 @@
-# Bug 138: the cleanup after a killed pager and watchdog kills a later job whose process is old
+# Bug 138: the cleanup after a killed pager and watchdog killed a later job whose process was old
 
-Status: open. Found by: an independent tester, attacking the fix of bug 122.
+Status: fixed. Found by: an independent tester, attacking the fix of bug 122.
 
-**How it shows.** Agent, pager and watchdog are killed together, and the paged job ends. A process that had been waiting outside since before the
-paging joins the cgroup and runs the next job. The returning agent kills it, though it was never paged. A new process is spared.
+**How it showed.** Agent, pager and watchdog were killed together, and the paged job ended. A process that had been waiting outside since before the
+paging joined the cgroup and ran the next job. The returning agent killed it, though it was never paged.
 
-**Cause.** `PagerRecord::clean_up` goes by when a process started, and not by when it joined the cgroup.
+**Cause.** `PagerRecord::clean_up` went by when a process started, and then killed all that the cgroup held.
 
-**To avoid it.** Give each job a new cgroup, or restart the agent before the next job.
+**Fix.** The record lists the processes that the pager last saw in the cgroup. The cleanup kills those, their descendants, and any that has paged memory. Others
+are spared, unless the cgroup is `run`'s own, or they do not fit the limit that has to be put back.
 
-**Not tried.** The record could name the processes that the pager has entered.
+**Cost.** The record's format is now 3. An agent drops an older pager's abandoned record without cleaning up after it.
 
-**Test.** `test_the_next_agent_spares_a_later_job_in_the_same_cgroup[queued]` in `tests/pager/test_absent_pager.py`, expected to fail.
+**Test.** `test_the_next_agent_spares_a_later_job_in_the_same_cgroup[queued]` in `tests/pager/test_absent_pager.py`; it fails on 233727e.

@@ -67,7 +67,7 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
   const AttachPath path{cgroup_,  tracer_,         spaces_,
                         budget_,  core_ban_,       counters_,
                         shared_,  unsafe_.rings(), referrals_ ? &referrals_->listener() : nullptr,
-                        splices_, attach_gate_};
+                        splices_, attach_gate_,    watchdog.record()};
   limit_monitor_.emplace(path, size_, backing_, feedback_, watchdog, [this] { engage(); });
   if (size_.has_total() || size_.lender() != nullptr) {
     size_monitor_.emplace(path, size_, *limit_monitor_);

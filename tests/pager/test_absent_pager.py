@@ -115,8 +115,7 @@ def test_the_next_agent_puts_the_limit_back_when_all_three_are_killed(cleanup, c
         assert not cgroup.pids()
 
 
-@pytest.mark.parametrize("job", ["new", pytest.param("queued", marks=pytest.mark.xfail(
-    reason="bug 138: its process is as old as the paging", strict=False))])
+@pytest.mark.parametrize("job", ["new", "queued"])
 def test_the_next_agent_spares_a_later_job_in_the_same_cgroup(cleanup, cluster, job):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT))
 

@@ -94,16 +94,42 @@ void PagerRecord::clean_up_abandoned(const Path& folder, const Path& only_cgroup
   }
 }
 
-void PagerRecord::note_engaged() const {
-  const std::chrono::duration<double> since_boot = read_cpu_clock(CLOCK_BOOTTIME);
-  contents_->engaged_at =
-      static_cast<uint64_t>(since_boot.count() * static_cast<double>(::sysconf(_SC_CLK_TCK)));
-  contents_->engaged = true;
+void PagerRecord::note_members(std::span<const pid_t> processes) const {
+  bool changed = false;
+  for (size_t i = 0; i <= processes.size() && i < contents_->members.size(); ++i) {
+    if (const pid_t process = i < processes.size() ? processes[i] : 0;
+        contents_->members[i] != process) {
+      contents_->members[i] = process;
+      changed = true;
+    }
+  }
+  if (changed) {
+    const std::chrono::duration<double> since_boot = read_cpu_clock(CLOCK_BOOTTIME);
+    contents_->listed_at =
+        static_cast<uint64_t>(since_boot.count() * static_cast<double>(::sysconf(_SC_CLK_TCK)));
+  }
+}
+
+// Those that the pager saw in the cgroup, and their descendants there.
+std::vector<pid_t> PagerRecord::paged_job_among(std::vector<pid_t> processes) const {
+  std::set<pid_t> members;
+  for (size_t i = 0; i < contents_->members.size() && contents_->members[i] != 0; ++i) {
+    members.insert(contents_->members[i]);
+  }
+  const std::set<pid_t> present(processes.begin(), processes.end());
+  std::erase_if(processes, [&](pid_t heir) {
+    for (; present.contains(heir); heir = thread_stat(heir).value_or(TaskStat{}).parent) {
+      if (members.contains(heir) && ProcessIdentity::of(heir).started <= contents_->listed_at) {
+        return false;
+      }
+    }
+    return true;
+  });
+  return processes;
 }
 
 // A container whose pager never entered it has lost nothing, and runs on. So does a later job in
-// the same cgroup, which is known by having no process that was paged, or that is as old as the
-// paging.
+// the same cgroup.
 bool PagerRecord::clean_up() const {
   const bool had_strays = contents_->engaged && kill_strays();
   const Result<Cgroup> cgroup = Cgroup::open(contents_->cgroup.data());
@@ -119,16 +145,15 @@ bool PagerRecord::clean_up() const {
   const bool fits =
       limit == 0 || minus_or_zero(cgroup->usage(), cgroup->breakdown().page_cache) <= limit;
   const std::vector<pid_t> processes = cgroup->processes();
-  const auto is_old = [&](pid_t process) {
-    return ProcessIdentity::of(process).started <= contents_->engaged_at;
-  };
-  const bool was_paged =
-      contents_->engaged && (had_strays || contents_->afterwards == Afterwards::kRemoveCgroup ||
-                             std::ranges::any_of(processes, is_old));
-  if (!processes.empty() && (was_paged || !fits)) {
-    for (const pid_t process : processes) {
-      ::kill(process, SIGKILL);
-    }
+  const bool is_own = contents_->engaged && contents_->afterwards == Afterwards::kRemoveCgroup;
+  std::vector<pid_t> doomed = is_own ? processes : paged_job_among(processes);
+  if (doomed.empty() && !had_strays && !fits) {
+    doomed = processes;
+  }
+  for (const pid_t process : doomed) {
+    ::kill(process, SIGKILL);
+  }
+  if (!doomed.empty() || (had_strays && !processes.empty())) {
     return false;
   }
   restore(*cgroup);

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <climits>
+#include <span>
 
 #include "base/clock.h"
 #include "container/cgroups/cgroup.h"
@@ -18,7 +19,7 @@ class PagerRecord {
   enum class Frozen : uint8_t { kNo, kUnderWay, kYes };
 
   struct Contents {
-    uint32_t format = 2;
+    uint32_t format = 3;
     Afterwards afterwards{};
     std::array<char, 40> boot{};
     std::array<char, PATH_MAX> cgroup{};
@@ -27,7 +28,10 @@ class PagerRecord {
 
     // Set before the pager enters any process.
     std::atomic<bool> engaged = false;
-    std::atomic<uint64_t> engaged_at = 0;  // In ticks since the boot.
+    // The container's processes when they were last listed, in ticks since the boot. Zero ends the
+    // list. Those that do not fit are known by their ancestors.
+    std::array<std::atomic<pid_t>, 2048> members{};
+    std::atomic<uint64_t> listed_at = 0;
     // The cgroup's own limit, if the pager may have put another in its place.
     std::atomic<uint64_t> configured_limit = 0;
     // Of the FdKeepAlive, by which paged processes that have left the cgroup are known.
@@ -50,7 +54,8 @@ class PagerRecord {
 
   Contents* operator->() const { return contents_.get(); }
 
-  void note_engaged() const;
+  // One thread at a time.
+  void note_members(std::span<const pid_t> processes) const;
 
   // Each may be repeated.
   void thaw(const Cgroup& cgroup) const;
@@ -65,6 +70,7 @@ class PagerRecord {
 
   Status map(int flags);
   bool clean_up() const;
+  std::vector<pid_t> paged_job_among(std::vector<pid_t> processes) const;
 
   Path path_;
   Fd file_;

@@ -99,7 +99,7 @@ void LimitMonitor::work() {
     throttle_.consider(reading, now);
     thawed.clear();
     if (!engaged && (throttle_.applied() || reading.free < reading.watermarks.attach)) {
-      watchdog_.record().note_engaged();
+      watchdog_.record()->engaged = true;
       engaged = true;
     }
     if (engaged) {

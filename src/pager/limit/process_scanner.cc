@@ -138,7 +138,9 @@ void ProcessScanner::drop_kept_slots() {
 
 void ProcessScanner::update_members() {
   std::map<pid_t, Member> before = std::exchange(members_, {});
-  for (const pid_t process : path_.cgroup.processes()) {
+  const std::vector<pid_t> processes = path_.cgroup.processes();
+  path_.record.note_members(processes);
+  for (const pid_t process : processes) {
     if (auto known = before.extract(process)) {
       members_.insert(std::move(known));
     } else {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "container/procfs.h"
+#include "container/supervision/pager_record.h"
 #include "pager/accounting/counters.h"
 #include "pager/accounting/memory_budget.h"
 #include "pager/dumps/core_ban.h"
@@ -30,6 +31,7 @@ struct AttachPath {
   CallListener* listener;  // Of the filter that the container started with, or null.
   Splices& splices;
   AttachGate& gate;
+  const PagerRecord& record;
 };
 
 // The thread that scans the container's processes: it attaches to new ones, and registers their new
