@@ -8,6 +8,6 @@ Status: fixed. Found by: the check of the promises.
 
 **Fix.** It now refuses only in a container that has a total, where the core is marked invalid and the log says why.
 
-**Cost.** A container without a total can take its host's memory that way.
+**Cost.** A container without a total can take its host's memory that way, for [one core at a time](bug-32-pager-takes-host-memory.md).
 
 **Test.** `test_without_a_total_a_core_on_tmpfs_is_whole` in `tests/pager/test_core_dumps.py`.

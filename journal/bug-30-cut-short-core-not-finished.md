@@ -1,30 +1,35 @@
-# Bug 30: A core that the kernel had cut short was not finished
+# Bug 30: a core was cut short, empty, or had zeros for cold pages
 
 Status: partly fixed. Found by: an outside review of b583d3d.
 
-**How it showed.** The kernel gave up on a core for want of memory. The pager logged "the file cannot be found", and left it short,
-with zeros for the cold pages.
+**How it showed.** The kernel gave up on a core, and the pager logged "the file cannot be found" and left it short. A crash while the pager
+was paused left zeros for the cold pages. With a running pager, 4 of 146 crashes during a burst of growth on crowded cores left an empty file, and a young
+child's core once had zeros.
 
-**The cause.** The pager knew a core by the process's name page, which comes last in the file.
+**The causes, and their fixes.**
 
-**The fix.** A core that ends before that page is known by its first note: the id, instruction pointer and stack pointer of the thread
-that dumped. It must also be under a minute old. One that the process's own limit has cut short gets its cold pages, and keeps its warning.
+- *The pager knew a core by the process's name page,* which comes last in the file, and which a young child may not have yet. Such a core is now known by its
+  first note: the id, instruction pointer and stack pointer of the thread that dumped.
+- *The pager's own stop ended the dump.* On Linux 7.3, `PTRACE_INTERRUPT` makes the kernel give up: a program without Spillway got no core in 197 of 300 tries
+  that way, against none of 300 without. The throttle did that to a process that crashed while it grew. A thread that has taken a fatal signal is no
+  longer interrupted.
+- *The pager could not hold a thread that it was tracing already.* That was so in all four of those failures. A running thread can be let go only by its tracer's exit, so the
+  `Tracer` now ends that thread of its own. Real-time priority for the repair, an earlier guess, was not the cause.
+- *A paused pager heard of the dump too late.* The watchdog now listens too, and holds the dying thread until the pager has completed the core.
+- *A child runs before its address space is listed,* and its core was then passed over without a word. The repair now waits for that.
+- *A core could pass for whole that was not* (by reading; not seen). A resident page that could not be read through the process was taken for zeros, and
+  shared mappings were skipped if the process could not be found. Shared pages are now read from their file, and any other failure leaves the warning in.
 
-The review's case has a core of 144 MiB on tmpfs under a limit of 64. Since bug 32 the pager writes no more into memory than a
-container can spare, if it has a total; a larger core is marked as invalid, and the log says why. That case's container has no total, and gets its whole core.
-What the pager adds to such a core is not counted in the limit. Counting half the limit was tried: with the kernel's own part of the core, that
-left the container no room, and it crawled in 3 of about 50 runs.
+**What remains.** The kernel waits for nobody while it dumps. If neither the pager nor the watchdog runs for that long, or if the pager is paused while it
+traces the process, the core has zeros, and a warning that gdb shows. A helper that was always traced would close that, but every exit and
+`exec` would then wait for the pager, and no debugger could attach to all the threads. It was not built.
 
-**What remains.** A core has zeros for cold pages, and a warning that gdb shows, if the pager was paused for as long as the dump took. The same
-goes for a core that is piped to a program although the pager meant to ban it. The kernel does not wait for a userfaultfd while it dumps. Nothing
-was tried. It may not be impossible: a helper that was always traced would keep the memory, and hold back the parent, until the pager had acted. But then every exit would wait for
-the pager, and no debugger could attach to all the threads.
+**The cost.** While its pager is paused, the parent of a process that has dumped core waits. Each stop of a thread reads its `stat` first. The watchdog has one more
+thread and, once there is paging, a subscription to the host's crashes. None was measured.
 
-**The cost.** A container without a total can take its host's memory through cores on tmpfs, as it could before bug 32's fix.
+**Tests.** In `tests/pager/test_core_dumps.py`, those of a core that the kernel cut short, of a dump that the pager slept through, of a process that it is tracing, and of
+a child that it has not listed (its shared form; the private one passed on the old code too). `TracedThreads.StoppingAProcessDoesNotEndItsCoreDump` fails 49 of its 100 crashes without
+its fix. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` shows what remains, and is expected to fail.
 
-**Tests.** `test_a_core_that_the_kernel_cut_short_is_finished`, with private and with shared memory, failed on the old code and passes.
-`test_without_a_total_a_core_on_tmpfs_is_whole` has a core that is larger than the limit.
-`test_a_dump_that_the_pager_slept_through_is_whole` shows what remains, and is expected to fail.
-
-**Also seen,** in 4 of 70 runs under heavy load: a running pager was too late for a dump of shared memory, and said so in three of them. The thread that
-seizes the dumping one began at ordinary priority, and now begins at real-time priority. That is a guess: 48 runs on crowded cores passed both with and without it.
+**Runs.** With seven copies at once on two cores, `test_cold_pages_are_in_the_core_before_the_parent_hears[shared]` failed 3 of 98 runs before, 2 of 210 with every fix but
+that of the interrupt, and none of 140 with all.

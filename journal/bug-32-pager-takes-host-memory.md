@@ -1,6 +1,6 @@
 # Bug 32: a small container took a GiB of its host, through its pager
 
-Status: fixed. Found by: an outside review of b583d3d.
+Status: partly fixed. Found by: an outside review of b583d3d.
 
 **How it showed.** A container of 64 MiB touched and discarded one page in each of 100,000 regions and then forked; its pager grew to
 1 GiB. Another had children dump core on a tmpfs, and so held 1 GiB of files that were charged to the pager's cgroup.
@@ -16,8 +16,11 @@ says so. The pager holds such a core open, so its tmpfs cannot be unmounted unti
 dropping records takes was not measured.
 
 **Not covered.** An overlay whose upper layer is on tmpfs is taken for a disk. A container without a total has no bound on its pager,
-as it has none on its pages. Nor has it one on its cores, since one that needs more than half the limit is not counted: see [bug 30](bug-30-cut-short-core-not-finished.md).
+as it has none on its pages. It may also have one core at a time that needs more than half its limit, since [a user expects that](bug-139-large-core-on-tmpfs-emptied.md)
+to be whole. That one lies outside the limit, and may take up to a quarter of what the host has available. A second is emptied while the first lasts; at first
+there was no bound on their number. Writing it from inside the container's cgroup would only make it fail.
 
 **Tests.** `tests/pager/test_overhead.py`, and the two of a core on tmpfs in `test_core_dumps.py`; all three fail on b583d3d.
+`test_without_a_total_only_one_core_lies_outside_the_limit` fails on 233727e. `test_no_core_lies_outside_the_limit` shows what remains, and is expected to fail.
 
 **Runs.** The case that showed it held twice in two runs for each of its two ways.

@@ -18,6 +18,7 @@ Path proc_path(pid_t thread, std::string_view file);
 
 struct TaskStat {
   static constexpr uint32_t kIoWorker = 0x10;
+  static constexpr uint32_t kSignaled = 0x400;
   static constexpr uint32_t kUserWorker = 0x4000;
 
   char state = '?';
@@ -36,6 +37,8 @@ struct TaskStat {
   int wait_status = 0;  // Once it has exited.
 
   bool exited() const { return state == 'Z' || state == 'X'; }
+  // It has taken a fatal signal, and may be dumping core.
+  bool is_dying() const { return (flags & kSignaled) != 0; }
   // A thread that the kernel has added to the process, and that runs only the kernel's code.
   bool is_worker() const { return (flags & (kIoWorker | kUserWorker)) != 0; }
   bool is_io_worker() const { return (flags & kIoWorker) != 0; }

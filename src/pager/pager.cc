@@ -45,6 +45,7 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
              Cpus cpus, EventLoop& loop, PageStore& store, StallMonitor::Listener on_stalls,
              UnsafeOptions unsafe, Referrals::Source referred, DebugOptions debug)
     : cgroup_(cgroup),
+      dump_stand_in_(watchdog.dump_stand_in()),
       unsafe_(unsafe),
       demand_only_(debug.demand_only),
       trace_(std::move(debug.trace)),
@@ -105,8 +106,8 @@ void Pager::engage() {
   std::call_once(engaged_, [this] {
     stall_monitor_.start();
     fault_server_.emplace(spaces_, page_in_path(), feedback_, cpu_cap_, demand_only_);
-    core_dumps_.emplace(cgroup_, spaces_, shared_, backing_, budget_, core_ban_, counters_,
-                        unsafe_.partial_cores, size_.has_total());
+    core_dumps_.emplace(cgroup_, dump_stand_in_, tracer_, spaces_, shared_, backing_, budget_,
+                        core_ban_, counters_, unsafe_.partial_cores, size_.has_total());
     const PageOutPath page_out{budget_,   backing_, exit_pages_,
                                counters_, trace_,   twins_.emplace(backing_.slots()),
                                splices_};

@@ -55,6 +55,7 @@ class Pager {
   }
 
   const Cgroup& cgroup_;
+  const DumpStandIn& dump_stand_in_;
   const UnsafeOptions unsafe_;
   const bool demand_only_;
   Trace trace_;

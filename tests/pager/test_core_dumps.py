@@ -7,7 +7,6 @@ import signal
 import struct
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -25,11 +24,11 @@ def doom(contain, tmp_path):
     if Path("/proc/sys/kernel/core_pattern").read_text() != "core\n":
         pytest.skip("CORE DUMPS ARE TESTED ONLY UNDER QEMU: kernel.core_pattern is not `core`")
 
-    def start(grow="grow", **how):
+    def start(grow="grow", first=(), **how):
         script = f"cd {tmp_path}; ulimit -c unlimited; {PUPPET}; cp core* copy"
         container = contain(64 * MIB, "sh", "-c", script, **how)
         puppet = Puppet(container.pager, Cgroup.own())  # It may have a PID namespace.
-        puppet.do(f"{grow} 96")
+        puppet.do(*first, f"{grow} 96")
         assert puppet.bytes_out() >= 32 * MIB
         return container, puppet
 
@@ -109,26 +108,93 @@ def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contai
     puppet.do("check")
 
 
-def test_a_dump_that_the_pager_slept_through_is_reported(doom, tmp_path):
-    container, puppet = doom()
-    container.pager.send_signal(signal.SIGSTOP)
+def crash_during_a_pause(container, puppet, folder, paused):
+    process.stop(*paused)
     os.kill(puppet.pid, signal.SIGABRT)
-    wait_until(lambda: not process.state(puppet.pid), "the puppet has died")
-    container.pager.send_signal(signal.SIGCONT)
-    assert f"process {puppet.pid} dumped core" in container.finish().log
+    wait_until(lambda: any(folder.glob("core*")), "the kernel has begun the core")
+    wait_until(lambda: process.state(puppet.pid) in (None, "t"), "the kernel has ended the core")
+    for pid in paused:
+        os.kill(pid, signal.SIGCONT)
+    return container.finish()
+
+
+def both(container):
+    return container.pager.pid, process.watchdog_of(container.pager.pid)
+
+
+def test_a_dump_that_the_pager_slept_through_is_whole(doom, tmp_path):
+    container, puppet = doom()
+    crash_during_a_pause(container, puppet, tmp_path, [container.pager.pid])
+    assert not gdb_warns_of(tmp_path / "copy")
+    assert (tmp_path / "core").stat().st_blocks * 512 >= 96 * MIB
+
+
+def test_a_dump_that_the_watchdog_slept_through_too_is_reported(doom, tmp_path):
+    container, puppet = doom()
+    log = crash_during_a_pause(container, puppet, tmp_path, both(container)).log
+    assert f"process {puppet.pid} dumped core" in log
     assert gdb_warns_of(tmp_path / "copy")
 
 
-@pytest.mark.xfail(reason="bug 30: the kernel does not wait for a pager that is paused", strict=False)
-def test_a_dump_that_the_pager_slept_through_is_whole(doom, tmp_path):
+@pytest.mark.xfail(reason="bug 30: the kernel waits for nobody, and nobody was there to hold it", strict=False)
+def test_a_dump_that_the_watchdog_slept_through_too_is_whole(doom, tmp_path):
     container, puppet = doom()
-    container.pager.send_signal(signal.SIGSTOP)
-    os.kill(puppet.pid, signal.SIGABRT)
-    wait_until(lambda: any(tmp_path.glob("core*")), "the kernel has begun the core")
-    time.sleep(1)
-    container.pager.send_signal(signal.SIGCONT)
-    container.finish()
+    crash_during_a_pause(container, puppet, tmp_path, both(container))
     assert not gdb_warns_of(tmp_path / "copy")
+
+
+def test_a_process_that_the_pager_is_tracing_gets_a_whole_core(doom, contain, tmp_path):
+    """A write that the pager has cut short by attaching is traced until it ends."""
+    victim = ("import os; data = b'x' * (24 << 20); print(os.getpid(), flush=True); "
+              "os.write(os.pipe()[1], bytes(1 << 20))")
+    script = f'cd {tmp_path}; ulimit -c unlimited; ("$0" -c "$1" >pid; cp core* copy; : >done) & exec {PUPPET}'
+    container = contain(256 * MIB, "sh", "-c", script, sys.executable, victim)
+    puppet = Puppet(container.pager)
+    wait_until(lambda: (tmp_path / "pid").exists() and (tmp_path / "pid").read_text(), "the victim has begun")
+    pid = int((tmp_path / "pid").read_text())
+    wait_until(lambda: "pipe_write" in Path(f"/proc/{pid}/wchan").read_text(), "it waits in its write")
+    puppet.do("grow 320")
+    wait_until(lambda: puppet.ask("check") == "ok" and process.resident_bytes(pid) < 20 * MIB, "it has pages out")
+    assert "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text()
+    os.kill(pid, signal.SIGABRT)
+    wait_until((tmp_path / "done").exists, "its parent has copied the core", 60)
+    assert (tmp_path / "copy").read_bytes().find(b"x" * (24 * MIB)) > 0
+
+
+@pytest.mark.parametrize("grow", ["grow", "share"], ids=["private", "shared"])
+def test_a_child_that_crashes_before_the_pager_has_listed_it_gets_a_whole_core(doom, tmp_path, grow):
+    container, puppet = doom(grow, ["pin"], wrapper=preloading("slow_naming"))
+    address, length, total = map(int, puppet.ask("crash-young").split())
+    container.finish()
+    assert sum(array.array("Q", memory_in(tmp_path / "copy", address, length))) % 2**64 == total
+    assert not gdb_warns_of(tmp_path / "copy")
+
+
+def test_what_the_pager_adds_stays_within_the_limit_on_cores(doom, tmp_path):
+    container, puppet = doom()
+    puppet.do("grow 96")
+    resource.prlimit(puppet.pid, resource.RLIMIT_CORE, (128 * MIB, resource.RLIM_INFINITY))
+    os.kill(puppet.pid, signal.SIGABRT)
+    assert "RLIMIT_CORE" in container.finish().log
+    assert (tmp_path / "core").stat().st_blocks * 512 <= 129 * MIB
+    assert gdb_warns_of(tmp_path / "core")
+
+
+def test_a_link_in_the_pattern_leads_where_it_does_for_the_container(doom, contain, tmp_path):
+    """Only the pager is shown the other pattern. The folder that it names is another on the host."""
+    (tmp_path / "cores").mkdir()
+    (tmp_path / "link").symlink_to(tmp_path / "cores")
+    (tmp_path / "pattern").write_text(f"{tmp_path}/link/core\n")
+    (tmp_path / "own").mkdir()
+    shown = f'mount --bind {tmp_path}/pattern /proc/sys/kernel/core_pattern && exec "$@"'
+    script = f"cd {tmp_path}; mount --bind own cores; cd own; ulimit -c unlimited; exec {PUPPET}"
+    container = contain(64 * MIB, "unshare", "--mount", "sh", "-c", script,
+                        wrapper=("unshare", "--mount", "sh", "-c", shown, "sh"))
+    puppet = Puppet(container.pager)
+    puppet.do("grow 96")
+    os.kill(puppet.pid, signal.SIGABRT)
+    assert "core dump of" not in container.finish().log
+    assert not gdb_warns_of(tmp_path / "own" / "core")
 
 
 @pytest.mark.parametrize("options", [[], ["--partial-cores"]], ids=["by_default", "partial_cores"])
@@ -172,6 +238,20 @@ def test_without_a_total_a_core_on_tmpfs_is_whole(contain, tmpfs):
     crash_with_pages_out(contain, tmpfs, 192, 128 * MIB)
     core = (tmpfs / "kept").read_bytes()
     assert core.startswith(b"\x7fELF") and core.find(b"x" * (192 * MIB)) > 0
+
+
+@pytest.mark.xfail(reason="bug 32: without a total, one large core is kept whole instead", strict=False)
+def test_no_core_lies_outside_the_limit(contain, tmpfs):
+    crash_with_pages_out(contain, tmpfs, 128, 96 * MIB)
+    assert (tmpfs / "kept").stat().st_blocks * 512 < 96 * MIB
+
+
+def test_without_a_total_only_one_core_lies_outside_the_limit(contain, tmpfs):
+    crash = "import os; held = b'x' * (192 << 20); os.abort()"
+    script = f'cd {tmpfs}; ulimit -c unlimited; for n in 1 2 3; do "$0" -c "$1"; mv core* kept$n; done'
+    assert "have cores written to a disk" in contain(
+        128 * MIB, "sh", "-c", script, sys.executable, crash).finish().log
+    assert sum(core.stat().st_blocks * 512 for core in tmpfs.iterdir()) < 2 * 192 * MIB
 
 
 def test_a_core_on_tmpfs_counts_inside_the_limit_until_it_is_deleted(contain, tmpfs):

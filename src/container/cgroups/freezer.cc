@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
+#include "container/tracing/ptrace_calls.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -35,7 +36,7 @@ std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
       processes.insert(process);
       for (const pid_t thread : threads_of(process)) {
         if (threads.insert(thread).second && ::ptrace(PTRACE_SEIZE, thread, 0, 0) == 0) {
-          ::ptrace(PTRACE_INTERRUPT, thread, 0, 0);
+          interrupt_running(thread);
         }
       }
     }

@@ -2,10 +2,8 @@
 
 #include <elf.h>
 #include <fcntl.h>
-#include <glob.h>
 #include <linux/magic.h>
 #include <sys/procfs.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -13,10 +11,10 @@
 #include <cstring>
 
 #include "base/size.h"
+#include "base/text.h"
+#include "container/dumps/core_search.h"
 #include "container/dumps/core_warning.h"
 #include "container/procfs.h"
-#include "container/tracing/ptrace_calls.h"
-#include "container/tracing/registers.h"
 
 namespace spillway {
 namespace {
@@ -24,38 +22,20 @@ namespace {
 constexpr uint64_t kMostNoteBytes = 256 * kMiB;
 constexpr uint64_t kNoteBytesAtOnce = 64 * kKiB;
 
-// What each % stands for need not be worked out, since the file is known by its contents.
-std::string as_wildcards(std::string_view pattern) {
-  std::string wildcards;
-  for (size_t i = 0; i < pattern.size(); ++i) {
-    const bool plain = !std::strchr("%*?[\\", pattern[i]);
-    wildcards += plain ? pattern[i] : '*';
-    i += pattern[i] == '%' ? 1 : 0;
+// prlimit() is refused for another user's process without CAP_SYS_RESOURCE.
+uint64_t soft_limit(pid_t thread, std::string_view name) {
+  const std::string limits = read_file(proc_path(thread, "limits")).value_or("");
+  const size_t at = limits.find(name);
+  if (at == std::string::npos) {
+    return 0;
   }
-  return wildcards + '*';  // For kernel.core_uses_pid.
+  const std::string_view value =
+      std::string_view(limits).substr(limits.find_first_not_of(' ', at + name.size()));
+  return value.starts_with("unlimited") ? UINT64_MAX : to_number(value);
 }
 
-// The newest first.
-Result<std::vector<Path>> candidates(pid_t thread) {
-  TRY_ASSIGN(const std::string pattern, CoreFile::pattern());
-  const std::string wildcards =
-      proc_path(thread, pattern.starts_with('/') ? "root" : "cwd/").string() +
-      as_wildcards(pattern);
-  glob_t found{};
-  ::glob(wildcards.c_str(), GLOB_NOSORT, nullptr, &found);
-  std::vector<std::pair<std::filesystem::file_time_type, Path>> dated;
-  for (const char* path : std::span(found.gl_pathv, found.gl_pathc)) {
-    std::error_code gone;
-    dated.emplace_back(std::filesystem::last_write_time(path, gone), path);
-  }
-  ::globfree(&found);
-  std::ranges::sort(dated, std::greater());
-  std::vector<Path> paths;
-  paths.reserve(dated.size());
-  for (auto& [time, path] : dated) {
-    paths.push_back(std::move(path));
-  }
-  return paths;
+uint64_t core_limit(pid_t thread) {
+  return soft_limit(thread, "Max core file size");
 }
 
 Status whole(ssize_t done, size_t wanted) {
@@ -82,14 +62,18 @@ Result<std::string> CoreFile::pattern() {
   return setting.substr(0, setting.find('\n'));
 }
 
-Result<CoreFile> CoreFile::find(pid_t thread, uintptr_t address, std::span<const std::byte> mark) {
-  TRY_ASSIGN(const std::vector<Path> paths, candidates(thread));
-  const uid_t owner = file_owner_of(thread);
+Result<CoreFile> CoreFile::find(const HeldDump& dump, uintptr_t address,
+                                std::span<const std::byte> mark) {
+  TRY_ASSIGN(const std::string names, pattern());
+  const CoreSearch search(dump.thread);
+  const uid_t owner = file_owner_of(dump.thread);
   std::vector<std::byte> seen(mark.size());
-  for (const Path& path : paths) {
-    auto core = open(path, owner);
-    if (core &&
-        (core->read(address, seen) ? std::ranges::equal(seen, mark) : core->has_notes_of(thread))) {
+  for (const Path& path : search.candidates(names)) {
+    auto core = open(search.open(path, O_NOFOLLOW), owner);
+    // A young child may have died before it got its mark.
+    const bool has_mark =
+        core && core->read(address, seen) && seen != std::vector<std::byte>(mark.size());
+    if (has_mark ? std::ranges::equal(seen, mark) : core && core->has_notes_of(dump)) {
       TRY_ASSIGN(core->file_, open_file(path_to(core->file_), O_RDWR));
       return core;
     }
@@ -99,7 +83,7 @@ Result<CoreFile> CoreFile::find(pid_t thread, uintptr_t address, std::span<const
 
 // The first note has the id and the registers of the thread that dumped. A program that is started
 // again in a container may have had the same, so the file must also be new.
-bool CoreFile::has_notes_of(pid_t thread) const {
+bool CoreFile::has_notes_of(const HeldDump& dump) const {
   constexpr uint64_t kNoteHeaderBytes = sizeof(Elf64_Nhdr) + 8;  // With its name, "CORE".
   constexpr time_t kMostSecondsOld = 60;
   if (!first_note_) {
@@ -107,20 +91,17 @@ bool CoreFile::has_notes_of(pid_t thread) const {
   }
   const auto header = read_at<Elf64_Nhdr>(file_, *first_note_);
   const auto noted = read_at<elf_prstatus>(file_, *first_note_ + kNoteHeaderBytes);
-  Registers registers{};
   struct stat status {};
-  if (!header || header->n_type != NT_PRSTATUS || !noted ||
-      !trace(PTRACE_GETREGS, thread, 0, &registers) || ::fstat(file_.get(), &status) < 0) {
+  if (!header || header->n_type != NT_PRSTATUS || !noted || ::fstat(file_.get(), &status) < 0) {
     return false;
   }
   const auto then = std::bit_cast<user_regs_struct>(noted->pr_reg);
-  return noted->pr_pid == inner_id_of(thread) && then.rip == registers.rip &&
-         then.rsp == registers.rsp && ::time(nullptr) - status.st_mtime < kMostSecondsOld;
+  return noted->pr_pid == inner_id_of(dump.thread) && then.rip == dump.instruction_pointer &&
+         then.rsp == dump.stack_pointer && dump.written_at - status.st_mtime < kMostSecondsOld;
 }
 
 // The container chooses what lies at the path, so it must be a file that it could write itself.
-Result<CoreFile> CoreFile::open(const Path& path, uid_t owner) {
-  TRY_ASSIGN(const Fd handle, open_file(path, O_PATH | O_NOFOLLOW));
+Result<CoreFile> CoreFile::open(const Fd& handle, uid_t owner) {
   struct stat status {};
   if (::fstat(handle.get(), &status) < 0 || !S_ISREG(status.st_mode) || status.st_uid != owner) {
     return failure("not a file of the process's own");
@@ -169,11 +150,8 @@ Result<std::vector<Range>> CoreFile::extend(pid_t thread) {
     return blank;
   }
   const uint64_t length = cut_off_.back().offset + cut_off_.back().range.bytes();
-  for (const auto resource : {RLIMIT_CORE, RLIMIT_FSIZE}) {
-    if (rlimit limit{};
-        ::prlimit(thread, resource, nullptr, &limit) < 0 || limit.rlim_cur < length) {
-      return blank;
-    }
+  if (length > std::min(core_limit(thread), soft_limit(thread, "Max file size"))) {
+    return blank;
   }
   if (::ftruncate(file_.get(), static_cast<off_t>(length)) < 0) {
     return errno_failure("the kernel cut it short, and it cannot be extended");
@@ -184,6 +162,19 @@ Result<std::vector<Range>> CoreFile::extend(pid_t thread) {
   }
   sort_segments();
   return blank;
+}
+
+// The kernel counts what it writes, and not the holes.
+uint64_t CoreFile::room_under_limit_of(pid_t thread) const {
+  constexpr uint64_t kBlockBytes = 512;
+  const uint64_t limit = core_limit(thread);
+  struct stat status {};
+  if (::fstat(file_.get(), &status) < 0) {
+    return 0;
+  }
+  return std::cmp_greater_equal(limit, status.st_size)
+             ? UINT64_MAX
+             : minus_or_zero(limit, status.st_blocks * kBlockBytes);
 }
 
 std::vector<Range> CoreFile::ranges() const {

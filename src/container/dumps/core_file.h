@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "container/dumps/dump_hold.h"
 #include "container/range.h"
 #include "os/file.h"
 
@@ -16,10 +17,11 @@ class CoreFile {
   // Fails unless kernel.core_pattern names a file.
   static Result<std::string> pattern();
 
-  // Looks wherever kernel.core_pattern may have put the core of `thread`, which the caller must
-  // hold in a ptrace stop, for the one in which `address` holds `mark`. That must be unique to the
-  // process. A core that was cut short before that address is known by its notes.
-  static Result<CoreFile> find(pid_t thread, uintptr_t address, std::span<const std::byte> mark);
+  // Looks wherever kernel.core_pattern may have put the core, for the one in which `address` holds
+  // `mark`. That must be unique to the process. A core that has nothing at that address is known by
+  // its notes.
+  static Result<CoreFile> find(const HeldDump& dump, uintptr_t address,
+                               std::span<const std::byte> mark);
 
   // The memory that the file holds. It lacks what was filtered out, or cut off by a limit.
   std::vector<Range> ranges() const;
@@ -28,6 +30,8 @@ class CoreFile {
   // file its full length, unless the process's own limits forbid, and returns what is now blank.
   Result<std::vector<Range>> extend(pid_t thread);
   bool is_cut_short() const { return !cut_off_.empty(); }
+  // How much more the thread's RLIMIT_CORE allows to be written.
+  uint64_t room_under_limit_of(pid_t thread) const;
 
   // The bytes must lie within one of those.
   Status read(uintptr_t address, std::span<std::byte> into) const;
@@ -53,8 +57,8 @@ class CoreFile {
     uint64_t offset;
   };
 
-  static Result<CoreFile> open(const Path& path, uid_t owner);
-  bool has_notes_of(pid_t thread) const;
+  static Result<CoreFile> open(const Fd& handle, uid_t owner);
+  bool has_notes_of(const HeldDump& dump) const;
   void sort_segments();
   Result<off_t> offset_of(uintptr_t address) const;
 

@@ -19,10 +19,12 @@ namespace spillway {
 Result<std::unique_ptr<Watchdog>> Watchdog::start(const Cgroup& cgroup, const Options& options) {
   const pid_t pager = ::getpid();
   TRY_ASSIGN(Fd handle, open_pidfd(pager));
+  TRY_ASSIGN(DumpStandIn dump_stand_in, DumpStandIn::create());
   TRY_ASSIGN(PagerRecord record,
              PagerRecord::create(PagerRecord::folder_beside(options.agent_socket), cgroup,
                                  options.afterwards));
-  std::unique_ptr<Watchdog> watchdog(new Watchdog(cgroup, std::move(record), std::move(handle)));
+  std::unique_ptr<Watchdog> watchdog(
+      new Watchdog(cgroup, std::move(record), std::move(handle), std::move(dump_stand_in)));
   if (options.may_take_loans) {
     if (Result<LimitGate> gate = LimitGate::create(cgroup, watchdog->record_, pager)) {
       watchdog->gate_.emplace(*std::move(gate));
@@ -57,6 +59,7 @@ void Watchdog::guard(pid_t pager) const {
   if (gate_) {
     start_thread("limit-gate", [this] { gate_->serve(); }).detach();
   }
+  start_thread("dump-stand-in", [this] { dump_stand_in_.serve(cgroup_, pager_handle_); }).detach();
   StandIn stand_in(cgroup_, record_, pager);
   stand_in.serve(pager_handle_);
   cgroup_.kill_all();

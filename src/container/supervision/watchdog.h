@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "container/supervision/dump_stand_in.h"
 #include "container/supervision/limit_gate.h"
 #include "container/supervision/pager_record.h"
 
@@ -13,7 +14,8 @@ namespace spillway {
 // table of descriptors, so every one stays open, even that of a child forked a moment ago, until no
 // process is left to read them.
 //
-// Until then it does what must be done even while the pager is stopped: see StandIn and LimitGate.
+// Until then it does what must be done even while the pager is stopped: see StandIn, DumpStandIn
+// and LimitGate.
 //
 // Destroying this object dismisses the watchdog.
 class Watchdog {
@@ -32,18 +34,23 @@ class Watchdog {
 
   const PagerRecord& record() const { return record_; }
   bool has_died() const;
+  const DumpStandIn& dump_stand_in() const { return dump_stand_in_; }
   // Null if there are no loans.
   const LimitGate* limit_gate() const { return gate_ ? &*gate_ : nullptr; }
 
  private:
-  Watchdog(const Cgroup& cgroup, PagerRecord record, Fd pager_handle)
-      : cgroup_(cgroup), record_(std::move(record)), pager_handle_(std::move(pager_handle)) {}
+  Watchdog(const Cgroup& cgroup, PagerRecord record, Fd pager_handle, DumpStandIn dump_stand_in)
+      : cgroup_(cgroup),
+        record_(std::move(record)),
+        pager_handle_(std::move(pager_handle)),
+        dump_stand_in_(std::move(dump_stand_in)) {}
 
   [[noreturn]] void guard(pid_t pager) const;
 
   const Cgroup& cgroup_;
   const PagerRecord record_;
   const Fd pager_handle_;
+  const DumpStandIn dump_stand_in_;
   std::optional<LimitGate> gate_;
   pid_t process_ = 0;
 };

@@ -11,6 +11,10 @@
 
 namespace spillway {
 
+bool interrupt_running(pid_t thread) {
+  return thread_stat(thread).value_or(TaskStat{}).is_dying() || trace(PTRACE_INTERRUPT, thread);
+}
+
 Stop poll_stop(pid_t thread) {
   constexpr int kOurs = __WALL | __WNOTHREAD | WNOHANG;
   siginfo_t info{};

@@ -18,6 +18,10 @@ bool trace(int request, pid_t thread, A address = 0, D data = 0) {
   return ::syscall(SYS_ptrace, request, thread, address, data) == 0;
 }
 
+// PTRACE_INTERRUPT for a thread that may be running. One that is dying is left to do that, since
+// the kernel would give up on its core dump.
+bool interrupt_running(pid_t thread);
+
 struct Stop {
   enum Kind : uint8_t { kNone, kGone, kTrap, kSystemCall, kClone, kExec, kSignal };
   Kind kind = kNone;

@@ -49,7 +49,7 @@ Status seize_that_very(const ThreadHandle& thread) {
 Status TracedThreads::interrupt_all(pid_t spared) {
   for (auto& [id, thread] : threads_) {
     if (!thread.interrupted && thread.state != State::kStopped) {
-      thread.interrupted = trace(PTRACE_INTERRUPT, id);
+      thread.interrupted = interrupt_running(id);
     }
   }
   Status outcome;
@@ -88,13 +88,22 @@ void TracedThreads::repeat_advice(pid_t id) {
   }
 }
 
+void TracedThreads::abandon() {
+  threads_.clear();
+  abandoned_ = true;
+}
+
 Status TracedThreads::seize(pid_t id, bool file_was_replaced) {
+  if (abandoned_) {
+    return Error{ESRCH, "it is dumping core"};
+  }
   being_seized_ = id;
   const Status seized =
       trace(PTRACE_SEIZE, id, 0, kStopOptions) ? Status() : errno_failure("trace thread {}", id);
   // The first thread's id is ours already if one of our threads has called exec.
-  const bool ours = seized || (id == process_ && !has_exited(id));
-  const bool interrupted = ours && trace(PTRACE_INTERRUPT, id);
+  const bool interrupted = seized
+                               ? interrupt_running(id)
+                               : id == process_ && !has_exited(id) && trace(PTRACE_INTERRUPT, id);
   being_seized_ = 0;
   if (interrupted) {
     threads_[id] = {.file_was_replaced = file_was_replaced};

@@ -37,6 +37,8 @@ class TracedThreads {
   void release();
   // Ends the transfers that release() is seeing through, so that it need not wait for them.
   void cut_remainders_short();
+  // For a new tracing thread, after the old one has exited: no thread is traced, or ever will be.
+  void abandon();
   bool empty() const { return threads_.empty(); }
   bool has(pid_t id) const { return threads_.contains(id); }
   bool is_stopped(pid_t id) const { return has(id) && threads_.at(id).state == State::kStopped; }
@@ -68,6 +70,7 @@ class TracedThreads {
   std::map<pid_t, Thread> threads_;
   std::atomic<pid_t> being_seized_ = 0;
   bool cut_short_ = false;
+  bool abandoned_ = false;
 };
 
 // Lets one thread of a process that SIGSTOP has halted run until `done` says so.

@@ -54,7 +54,8 @@ class Tracer::Session {
   // Retries `attempt` on the session's thread until it has an answer.
   Status call_until(Duration patience, const std::function<std::optional<Status>()>& attempt) {
     return call([&]() -> Status {
-      for (const Instant deadline = monotonic_now() + patience; monotonic_now() < deadline;) {
+      for (const Instant deadline = monotonic_now() + patience;
+           monotonic_now() < deadline && !must_abandon;) {
         threads.collect();
         if (auto outcome = attempt()) {
           return *outcome;
@@ -66,10 +67,10 @@ class Tracer::Session {
   }
 
   // Returns, with the lock held, when no PtraceStop on the process is left and all its threads have
-  // been let go.
+  // been let go, or at once if they are to be abandoned.
   void serve(std::unique_lock<std::mutex>& lock) {
     Duration pause = kShortestPause;
-    while (stops > 0 || !threads.empty()) {
+    while ((stops > 0 || !threads.empty()) && !must_abandon) {
       auto due = std::exchange(jobs, {});
       const bool unwanted = stops == 0;
       const bool releasing = unwanted && monotonic_now() >= linger_until;
@@ -86,7 +87,8 @@ class Tracer::Session {
       }
       lock.lock();
       const bool news = changed.wait_for(lock, pause, [&] {
-        return !jobs.empty() || unwanted != (stops == 0) || (releasing && threads.empty());
+        return !jobs.empty() || must_abandon || unwanted != (stops == 0) ||
+               (releasing && threads.empty());
       });
       pause = news ? kShortestPause : std::min(pause * 3 / 2, kLongestPause);
       if (tracer_closing && !threads.empty()) {
@@ -106,6 +108,7 @@ class Tracer::Session {
   std::optional<Instant> stopped_since;
   Instant linger_until{};
   bool tracer_closing = false;
+  std::atomic<bool> must_abandon = false;
   std::atomic<pid_t> spared = 0;
 };
 
@@ -117,19 +120,36 @@ Tracer::~Tracer() {
   session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
+// A thread that is running can be let go only by the exit of its tracer.
+void Tracer::start_serving(const std::shared_ptr<Session>& session) {
+  std::thread tracing = start_thread("tracer", [this, session] {
+    ::prctl(PR_SET_TIMERSLACK, 1000);
+    std::unique_lock held(mutex_);
+    session->serve(held);
+    if (session->must_abandon.exchange(false)) {
+      session->threads.abandon();
+      return start_serving(session);
+    }
+    sessions_.erase(session->process);
+    session_ended_.notify_all();
+  });
+  run_first(tracing.native_handle());  // A stop often races the process.
+  tracing.detach();
+}
+
+void Tracer::abandon(pid_t process) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = sessions_.find(process); found != sessions_.end()) {
+    found->second->must_abandon = true;
+    found->second->changed.notify_one();
+  }
+}
+
 Tracer::PtraceStop Tracer::join_session(pid_t process, std::string_view purpose) {
   std::shared_ptr<Session>& entry = sessions_[process];
   if (!entry) {
     entry = std::make_shared<Session>(*this, process);
-    std::thread tracing = start_thread("tracer", [this, process, session = entry] {
-      ::prctl(PR_SET_TIMERSLACK, 1000);
-      std::unique_lock held(mutex_);
-      session->serve(held);
-      sessions_.erase(process);
-      session_ended_.notify_all();
-    });
-    run_first(tracing.native_handle());  // A stop often races the process.
-    tracing.detach();
+    start_serving(entry);
   }
   const std::shared_ptr<Session> session = entry;
   if (const auto spared = spared_.find(process); spared != spared_.end()) {

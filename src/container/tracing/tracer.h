@@ -78,12 +78,16 @@ class Tracer {
   std::vector<StoppedProcess> stopped_processes();
   // Whether a PtraceStop on it exists.
   bool is_stopping(pid_t process);
+  // The process is dumping core, and another is to trace it. Soon after, its threads are let go as
+  // they are, and the PtraceStops that are left fail.
+  void abandon(pid_t process);
   // The process has ended.
   void forget(pid_t process);
 
  private:
   // Needs the lock.
   PtraceStop join_session(pid_t process, std::string_view purpose);
+  void start_serving(const std::shared_ptr<Session>& session);
 
   std::mutex mutex_;
   std::condition_variable session_ended_;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "container/dumps/dump_notices.h"
+#include "container/supervision/dump_stand_in.h"
 #include "pager/accounting/counters.h"
 #include "pager/dumps/core_ban.h"
 #include "pager/dumps/cores_in_memory.h"
@@ -21,9 +22,10 @@ namespace spillway::pager {
 // core_warning.h, and is logged.
 class CoreDumps {
  public:
-  CoreDumps(const Cgroup& cgroup, const SpaceRegistry& spaces, SharedObjects& shared,
-            BackingStore& backing, MemoryBudget& budget, CoreBan& core_ban,
-            const Counters& counters, bool partial_cores, bool has_total);
+  CoreDumps(const Cgroup& cgroup, const DumpStandIn& stand_in, Tracer& tracer,
+            const SpaceRegistry& spaces, SharedObjects& shared, BackingStore& backing,
+            MemoryBudget& budget, CoreBan& core_ban, const Counters& counters, bool partial_cores,
+            bool has_total);
   // Finishes with the dumps that have begun, and lifts the ban.
   ~CoreDumps();
 
@@ -31,10 +33,14 @@ class CoreDumps {
   void listen();
   void review_ban();
   void consider(const DumpNotices::Notice& notice);
-  void repair_dump(pid_t thread, pid_t process);
-  bool claim(pid_t process);
+  void start_repair(std::function<void()> repair);
+  bool seize(pid_t thread, pid_t process);
+  void complete(const HeldDump& dump);
+  bool forget(pid_t thread);
 
   const Cgroup& cgroup_;
+  const DumpStandIn& stand_in_;
+  Tracer& tracer_;
   const SpaceRegistry& spaces_;
   SharedObjects& shared_;
   BackingStore& backing_;
@@ -46,7 +52,7 @@ class CoreDumps {
   Fd closed_;
   std::list<std::future<void>> repairs_;
   std::mutex mutex_;
-  std::deque<pid_t> claimed_;  // The latest processes whose dumps have been handled.
+  std::deque<pid_t> unheld_;  // The latest threads that were about to dump, and have not been held.
   std::thread thread_;
 };
 

@@ -15,8 +15,8 @@ class CoresInMemory {
   CoresInMemory(MemoryBudget& budget, bool has_total) : budget_(budget), has_total_(has_total) {}
 
   // Runs `complete`, during which the core refuses to grow by more than the container can spare.
-  // Without a total, nothing bounds what a container has outside its limit, so a larger core
-  // is left there, uncounted.
+  // A container without a total may have one larger core at a time, outside its limit, if the host
+  // can well spare that.
   Status account_for(CoreFile& core, const std::function<Status()>& complete);
   // Frees the cores that have been deleted and closed. It does not wait for account_for().
   void release_deleted();
@@ -24,7 +24,7 @@ class CoresInMemory {
  private:
   struct Core {
     Fd file;
-    uint64_t bytes;
+    uint64_t bytes;  // Counted against the container. None if it lies outside the limit.
   };
 
   void release_deleted_locked();

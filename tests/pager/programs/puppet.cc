@@ -29,6 +29,7 @@
 //   spawn       starts another program, which sleeps, and answers with its process id
 //   spawn-late  the same, but the child waits for SIGUSR1, or 2 s, before its exec
 //   crash       answers with the last mapping's address, length and sum of words, then aborts
+//   crash-young the same, but a new child aborts at once, and then this process exits
 //   churn       answers, then forks, reads and writes until it is killed
 //
 // A SIGBUS is answered with "SIGBUS address" and then ends the program.
@@ -221,11 +222,15 @@ void load(size_t bytes, size_t at_once) {
   SYS(close(zeros));
 }
 
-[[noreturn]] void crash(const Pages& pages) {
+void describe(const Pages& pages) {
   const auto* words = reinterpret_cast<const uint64_t*>(pages.at(0));
   const uint64_t sum = std::accumulate(words, words + pages.bytes() / sizeof sum, uint64_t{0});
   std::cout << reinterpret_cast<uintptr_t>(words) << ' ' << pages.bytes() << ' ' << sum
             << std::endl;
+}
+
+[[noreturn]] void crash(const Pages& pages) {
+  describe(pages);
   // So that it dies in the middle of an eviction.
   std::thread([] {
     for (Pages more = Pages::map(64 * kPagesPerMiB);;) {
@@ -297,6 +302,11 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
     std::cin >> step;
     visit_by_columns(memory.back(), step);
     return "ok";
+  }
+  if (command == "crash-young") {
+    describe(memory.back());
+    SYS(waitpid(in_child(std::abort), nullptr, 0));
+    std::exit(0);
   }
   if (command == "crash") {
     crash(memory.back());

@@ -6,13 +6,12 @@
 #include <cstdlib>
 #include <string_view>
 
-extern "C" int stalling_glob(const char* pattern, int flags, void* on_error,
-                             void* found) asm("glob");
-int stalling_glob(const char* pattern, int flags, void* on_error, void* found) {
-  static const auto real = reinterpret_cast<decltype(&stalling_glob)>(dlsym(RTLD_NEXT, "glob"));
-  while (std::string_view(pattern).find("/cwd/") != std::string_view::npos &&
-         access(getenv("STALL_TRIGGER"), F_OK) == 0) {
+extern "C" int stalling_fnmatch(const char* pattern, const char* name, int flags) asm("fnmatch");
+int stalling_fnmatch(const char* pattern, const char* name, int flags) {
+  static const auto real =
+      reinterpret_cast<decltype(&stalling_fnmatch)>(dlsym(RTLD_NEXT, "fnmatch"));
+  while (std::string_view(pattern) == "core*" && access(getenv("STALL_TRIGGER"), F_OK) == 0) {
     usleep(1000);
   }
-  return real(pattern, flags, on_error, found);
+  return real(pattern, name, flags);
 }
