@@ -11,6 +11,8 @@ namespace spillway {
 namespace {
 
 constexpr std::string_view kDraftSuffix = ".new";
+constexpr const char* kCannotRecord =
+    "cannot record a borrower, so the next agent may not know of it";
 // With a reclaim's deadline, this is still under 2 s.
 constexpr Duration kRuntimePatience = 300ms;
 
@@ -53,13 +55,6 @@ std::string own_address_for(const BorrowerRecord& record) {
   return donors.empty() ? "" : own_address_towards(donors.front());
 }
 
-void log_first_failure(const Status& saved, bool& has_failed) {
-  if (!std::exchange(has_failed, !saved) && !saved) {
-    spdlog::error("cannot record a borrower, so the next agent may not know of it: {}",
-                  saved.error().message);
-  }
-}
-
 }  // namespace
 
 BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
@@ -67,8 +62,8 @@ BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::
       durable_(disk_directory / "enrolments"),
       host_(std::move(host)),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
-      runtime_scribe_(overwrite_first_line, kRuntimePatience),
-      disk_scribe_(replace_record, 0s) {}
+      runtime_scribe_("records", overwrite_first_line, kRuntimePatience, kCannotRecord),
+      disk_scribe_("records", replace_record, 0s, kCannotRecord) {}
 
 Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socket,
                                                                const Path& disk_directory,
@@ -174,49 +169,6 @@ void BorrowerRecords::remove(const Key& key) {
 void BorrowerRecords::retry_failures() {
   disk_scribe_.retry_failures();
   runtime_scribe_.retry_failures();
-}
-
-void BorrowerRecords::Scribe::change(const Path& path, std::optional<std::string> text) {
-  std::unique_lock lock(mutex_);
-  const bool is_behind = unwritten_ != 0;
-  failed_.erase(path);
-  enqueue(path, std::move(text));
-  if (!is_behind && patience_ > 0s) {
-    written_.wait_for(lock, patience_, [this] { return unwritten_ == 0; });
-  }
-}
-
-void BorrowerRecords::Scribe::retry_failures() {
-  const std::lock_guard lock(mutex_);
-  for (auto& [path, text] : std::exchange(failed_, {})) {
-    enqueue(path, std::move(text));
-  }
-}
-
-void BorrowerRecords::Scribe::enqueue(const Path& path, std::optional<std::string> text) {
-  if (changes_.insert_or_assign(path, std::move(text)).second) {
-    ++unwritten_;
-    worker_.add_task([this] { write_next(); });
-  }
-}
-
-void BorrowerRecords::Scribe::write_next() {
-  std::unique_lock lock(mutex_);
-  const auto next = changes_.extract(changes_.begin());
-  lock.unlock();
-  Status written;
-  if (const std::optional<std::string>& text = next.mapped()) {
-    written = write_(next.key(), *text);
-    log_first_failure(written, fails_);
-  } else {
-    ::unlink(next.key().c_str());
-  }
-  lock.lock();
-  if (!written && !changes_.contains(next.key())) {
-    failed_[next.key()] = next.mapped().value_or("");
-  }
-  --unwritten_;
-  written_.notify_one();
 }
 
 }  // namespace spillway

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "control/messages.h"
-#include "os/worker.h"
+#include "os/scribe.h"
 #include "volume/release_message.h"
 
 namespace spillway {
@@ -46,33 +44,6 @@ class BorrowerRecords {
   void retry_failures();
 
  private:
-  // Changes files on a thread of its own, since their file system may hang.
-  class Scribe {
-   public:
-    using Write = Status (*)(const Path&, std::string_view);
-
-    Scribe(Write write, Duration patience) : write_(write), patience_(patience) {}
-
-    // No text means removal. Waits for up to the patience, unless it is behind already.
-    void change(const Path& path, std::optional<std::string> text);
-    void retry_failures();
-
-   private:
-    void enqueue(const Path& path, std::optional<std::string> text);
-    void write_next();
-
-    const Write write_;
-    const Duration patience_;
-    bool fails_ = false;  // The worker's.
-
-    std::mutex mutex_;
-    std::condition_variable written_;
-    std::map<Path, std::optional<std::string>> changes_;
-    std::map<Path, std::string> failed_;  // None of these has been changed since.
-    size_t unwritten_ = 0;
-    Worker worker_{"records"};
-  };
-
   BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
   std::string encode(BorrowerRecord record) const;

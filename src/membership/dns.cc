@@ -1,7 +1,6 @@
 #include "membership/dns.h"
 
 #include <netdb.h>
-#include <spdlog/spdlog.h>
 
 #include <cstring>
 #include <set>
@@ -48,25 +47,6 @@ std::string to_text(const std::vector<Candidate>& peers) {
   return text;
 }
 
-std::vector<Candidate> saved_answer(const Path& file) {
-  std::vector<Candidate> peers;
-  const std::string text = read_file(file).value_or("");
-  for (const std::string_view line : split(text, '\n')) {
-    if (const Result<Address> address = Address::parse(line)) {
-      peers.push_back({.address = *address});
-    }
-  }
-  return peers;
-}
-
-void save_answer(const Path& file, const std::vector<Candidate>& peers) {
-  const Status saved = saved_answer(file) == peers ? Status() : replace_file(file, to_text(peers));
-  if (!saved) {
-    spdlog::warn("{}; don't restart this agent while DNS is down, or it may know no peers",
-                 saved.error().message);
-  }
-}
-
 // A look-up cannot be cancelled, so it has a thread that can be left behind.
 std::future<PeerSource::Answer> begin_resolving(const DnsName& dns) {
   std::packaged_task<PeerSource::Answer()> task([dns] { return resolve(dns); });
@@ -94,18 +74,29 @@ Result<DnsName> DnsName::parse(std::string_view text) {
   return DnsName{std::string(name), *port};
 }
 
-std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& options,
+std::vector<Candidate> saved_dns_answer(const DnsOptions& options) {
+  std::vector<Candidate> peers;
+  const std::string text = read_file(options.answer_file).value_or("");
+  for (const std::string_view line : split(text, '\n')) {
+    if (const Result<Address> address = Address::parse(line)) {
+      peers.push_back({.address = *address});
+    }
+  }
+  return peers;
+}
+
+std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, Scribe& scribe, const DnsOptions& options,
                                        std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change) {
   auto source = std::make_unique<PeerSource>(loop, options.name.name, std::move(on_change));
-  source->accept(meanwhile.empty() ? saved_answer(options.answer_file) : std::move(meanwhile));
+  source->accept(std::move(meanwhile));
   auto first = begin_resolving(options.name).share();
   if (first.wait_for(patience) == std::future_status::ready) {
     source->accept(first.get());
   } else if (patience > 0s) {
     source->accept(failure("the look-up is slow"));
   }
-  source->start([options, first](const PeerSource::Follower& follower) {
+  source->start([&scribe, options, first](const PeerSource::Follower& follower) {
     for (auto answer = first; true; answer = begin_resolving(options.name).share()) {
       while (answer.wait_for(kStopCheckInterval) != std::future_status::ready) {
         if (follower.stop().stop_requested()) {
@@ -113,7 +104,7 @@ std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& option
         }
       }
       if (answer.get()) {
-        save_answer(options.answer_file, *answer.get());
+        scribe.change(options.answer_file, to_text(*answer.get()));
       }
       follower.tell(answer.get());
       if (!follower.sleep(options.interval)) {

@@ -4,6 +4,7 @@
 
 #include "membership/peer_source.h"
 #include "os/file.h"
+#include "os/scribe.h"
 
 namespace spillway {
 
@@ -27,9 +28,11 @@ struct DnsOptions {
   bool operator==(const DnsOptions&) const = default;
 };
 
-// Blocks for at most `patience`. Until the first look-up has succeeded, the list is
-// `meanwhile`, or if that is empty, the one that was saved.
-std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, const DnsOptions& options,
+// Waits for the disk.
+std::vector<Candidate> saved_dns_answer(const DnsOptions& options);
+
+// Blocks for at most `patience`. Until the first look-up has succeeded, the list is `meanwhile`.
+std::unique_ptr<PeerSource> follow_dns(EventLoop& loop, Scribe& scribe, const DnsOptions& options,
                                        std::vector<Candidate> meanwhile, Duration patience,
                                        std::function<void()> on_change);
 

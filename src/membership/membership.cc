@@ -6,17 +6,28 @@ namespace spillway {
 namespace {
 
 constexpr Duration kFirstLookUpPatience = 2s;  // Less than the hook waits for an agent.
+// A reload may have to wait this long for a follower.
+constexpr Duration kSavePatience = 100ms;
+
+Status save_if_changed(const Path& file, std::string_view text) {
+  return read_file(file).value_or("") == text ? Status() : replace_file(file, text);
+}
 
 }  // namespace
 
 Membership::Membership(EventLoop& loop, MembershipOptions options, const Candidate& self,
                        std::function<void()> on_change, RackListener on_rack)
-    : loop_(loop), on_change_(std::move(on_change)) {
+    : loop_(loop),
+      on_change_(std::move(on_change)),
+      scribe_("peers", save_if_changed, kSavePatience,
+              "cannot save the list of peers; don't restart this agent while DNS or Serf is down, "
+              "or it may know none") {
   if (options.serf) {
-    serf_ = follow_serf(loop_, *options.serf, self, on_change_, std::move(on_rack));
+    serf_ = follow_serf(loop_, scribe_, *options.serf, self, on_change_, std::move(on_rack));
   }
   if (options.dns) {
-    dns_ = follow_dns(loop_, *options.dns, {}, kFirstLookUpPatience, on_change_);
+    dns_ = follow_dns(loop_, scribe_, *options.dns, saved_dns_answer(*options.dns),
+                      kFirstLookUpPatience, on_change_);
   }
   options_ = std::move(options);
 }
@@ -24,7 +35,7 @@ Membership::Membership(EventLoop& loop, MembershipOptions options, const Candida
 void Membership::reconfigure(MembershipOptions options) {
   if (options.dns != options_.dns) {
     const auto known = dns_ ? dns_->candidates() : std::vector<Candidate>();
-    dns_ = options.dns ? follow_dns(loop_, *options.dns, known, 0s, on_change_) : nullptr;
+    dns_ = options.dns ? follow_dns(loop_, scribe_, *options.dns, known, 0s, on_change_) : nullptr;
   }
   options_ = std::move(options);
 }

@@ -37,6 +37,7 @@ class Membership {
   EventLoop& loop_;
   std::function<void()> on_change_;
   MembershipOptions options_;
+  Scribe scribe_;  // Of the last answers.
   std::unique_ptr<PeerSource> dns_;
   std::unique_ptr<PeerSource> serf_;
 };

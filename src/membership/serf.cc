@@ -36,6 +36,8 @@ class RollKeeper {
         roll_(SerfRoll::from_text(saved_, monotonic_now())) {}
 
   const SerfRoll& roll() const { return roll_; }
+  // From now on it does not wait for a disk that hangs.
+  void save_through(Scribe& scribe) { scribe_ = &scribe; }
 
   // Returns this host's own member.
   Result<SerfMember> refresh(SerfClient& serf) {
@@ -63,7 +65,9 @@ class RollKeeper {
     if (std::exchange(saved_, text) == text) {
       return;
     }
-    if (const Status saved = replace_file(file_, text); !saved) {
+    if (scribe_ != nullptr) {
+      scribe_->change(file_, text);
+    } else if (const Status saved = replace_file(file_, text); !saved) {
       spdlog::warn("{}; don't restart this agent while Serf is down, or it may know no peers",
                    saved.error().message);
     }
@@ -72,6 +76,7 @@ class RollKeeper {
   Path file_;
   std::string saved_;
   SerfRoll roll_;
+  Scribe* scribe_ = nullptr;
 };
 
 // The tags are lost whenever the Serf agent restarts.
@@ -127,7 +132,7 @@ Result<RackTag> rack_from_serf(const SerfOptions& options) {
   return RackTag{keeper.roll().own_rack(), keeper.roll().boot() != this_boot()};
 }
 
-std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& options,
+std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, Scribe& scribe, const SerfOptions& options,
                                         const Candidate& self, std::function<void()> on_change,
                                         RackListener on_rack) {
   auto source = std::make_unique<PeerSource>(loop, describe(options), std::move(on_change));
@@ -137,6 +142,7 @@ std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& opti
   if (!asked) {
     source->accept(asked.error());
   }
+  keeper.save_through(scribe);
   source->start([access = options.access, keeper, self,
                  on_rack = std::move(on_rack)](const auto& follower) mutable {
     do {

@@ -3,6 +3,7 @@
 #include "membership/peer_source.h"
 #include "membership/serf_client.h"
 #include "os/file.h"
+#include "os/scribe.h"
 
 namespace spillway {
 
@@ -28,7 +29,7 @@ using RackListener = std::function<void(const std::string& rack)>;
 
 // Keeps `self` advertised in the tags of this host's Serf member, and lists all who are. A
 // wildcard in its address stands for the member's own. Blocks briefly for the first list.
-std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, const SerfOptions& options,
+std::unique_ptr<PeerSource> follow_serf(EventLoop& loop, Scribe& scribe, const SerfOptions& options,
                                         const Candidate& self, std::function<void()> on_change,
                                         RackListener on_rack);
 

@@ -24,10 +24,17 @@ class DonorLinks {
   void close_unused() {
     std::erase_if(links_, [this](const auto& entry) {
       const bool unused = entry.second.use_count() == 1 && entry.second->is_dispensable();
-      context_.donors_changed |= unused && entry.second->may_hold_slabs();
+      if (unused && entry.second->may_hold_slabs()) {
+        context_.donors_changed = true;
+        note_departure(entry.first);
+      }
       return unused;
     });
   }
+
+  // A donor's disk may bring back slabs that were released, after a fault or from a backup. So each
+  // former donor is called again, ever more seldom, and its welcome has them released anew.
+  void revisit_former_donors();
 
   // Asks each donor that holds slabs to answer, unless it has since `time`. True if none is left to
   // wait for, which one is not after `patience` of silence.
@@ -62,8 +69,17 @@ class DonorLinks {
   }
 
  private:
+  struct FormerDonor {
+    Instant left_at;
+    Instant next_visit;
+  };
+
+  void note_departure(const Address& donor);
+
   Context& context_;
   std::map<Address, std::shared_ptr<DonorLink>> links_;
+  std::map<Address, FormerDonor> former_donors_;
+  Instant next_visit_ = Instant::max();
 };
 
 }  // namespace spillway

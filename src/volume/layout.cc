@@ -293,9 +293,6 @@ void Layout::free(Stripe& stripe) {
 }
 
 void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
-  const auto is_in_doubt = [confirmed_since](const Member& member) {
-    return member.link() != nullptr && !member.link()->is_confirmed(confirmed_since);
-  };
   stats.metadata_bytes += pages().memory_bytes();
   for_each_stripe([&](const Stripe& stripe) {
     const uint64_t bytes = uint64_t{stripe.live_pages()} * page_size_;
@@ -307,8 +304,8 @@ void Layout::add_to(VolumeStats& stats, Instant confirmed_since) const {
     stats.stored_bytes += bytes;
     stats.remote_bytes += remote != 0 ? bytes : 0;
     stats.disk_bytes += local != 0 ? bytes : 0;
-    const bool is_whole = !stripe.is_degraded() && stripe.members_where(is_in_doubt) == 0 &&
-                          stripe.unreadable_pages() == 0;
+    const bool is_whole =
+        stripe.is_confirmed_whole(confirmed_since) && stripe.unreadable_pages() == 0;
     stats.degraded_bytes += is_whole ? 0 : bytes;
     stats.makeshift_bytes += stripe.grade() != Grade::kWhole ? bytes : 0;
     const uint64_t lost =

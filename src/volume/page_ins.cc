@@ -327,7 +327,7 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
     page.failed |= bit(asked.member_index);
     page.erred |= bit(asked.member_index);
     const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
-    blame(stripe.member(asked.member_index), page.number);
+    blame(context_, stripe.member(asked.member_index), page.number);
   }
   context_.wake();
 }
@@ -353,7 +353,7 @@ void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
     page.failed |= bit(member_index);
     Member& member = stripe.member(member_index);
     context_.totals.pages_damaged += member.standing == Standing::kTorn ? 0 : 1;
-    blame(member, page.number);
+    blame(context_, member, page.number);
   }
 }
 
@@ -372,18 +372,18 @@ bool PageIns::decode(Page& page, const PageEntry& entry, unsigned newest, std::b
   return false;
 }
 
-void PageIns::blame(Member& member, PageNumber page) {
+void blame(Context& context, Member& member, PageNumber page) {
   if (member.is_gone() || std::exchange(member.damaged, true)) {
     return;
   }
-  context_.note_change();
+  context.note_change();
   DonorLink* const link = member.link();
   if (link != nullptr) {
     link->condemn();
   }
   spdlog::warn(
       "{}: {} has no good copy of page {}; moving its pages elsewhere. Have its hardware checked",
-      context_.options.name, link != nullptr ? link->site().host : "local disk",
+      context.options.name, link != nullptr ? link->site().host : "local disk",
       static_cast<uint32_t>(page));
 }
 

@@ -10,6 +10,9 @@
 
 namespace spillway {
 
+// The member has no good copy of the page, so all that its holder has will be moved.
+void blame(Context& context, Member& member, PageNumber page);
+
 // The page-ins in flight. Each page is first asked of the one member that suits it best. If that
 // is late or fails, it is asked of all the others, and the first answer to pass the seal wins.
 class PageIns {
@@ -87,7 +90,6 @@ class PageIns {
   void on_answer(const Asked& asked, Outcome outcome, Bytes payload);
   void take_copy(Batch& batch, unsigned index, unsigned member_index, const std::byte* copy);
   bool decode(Page& page, const PageEntry& entry, unsigned newest, std::byte* plain);
-  void blame(Member& member, PageNumber page);
 
   void restart(Page& page, uint64_t write_number);
   void give_up(Batch& batch, unsigned index, const char* reason);

@@ -332,7 +332,9 @@ void PageOuts::reroute(Attempt& attempt) {
 void PageOuts::end(Attempt& attempt) {
   Batch* const batch = attempt.batch;
   // A member may have said yes and been lost since. An acknowledgement means every copy is held.
-  const auto is_lost = [](Member& one) { return one.is_gone() || one.standing == Standing::kTorn; };
+  const auto is_lost = [](Member& one) {
+    return one.is_gone() || one.standing == Standing::kTorn || one.reach() == Reach::kSilent;
+  };
   if (attempt.failed || attempt.stripe.members_where(is_lost) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
@@ -351,6 +353,16 @@ void PageOuts::end(Attempt& attempt) {
     batch->unsaved &= ~attempt.pages;
   }
   layout_.settle(attempt.stripe, attempt.rows);
+}
+
+void PageOuts::add_to(VolumeStats& stats, Instant confirmed_since) const {
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.batch != nullptr && !attempt.failed &&
+        !attempt.stripe.is_confirmed_whole(confirmed_since)) {
+      stats.degraded_bytes +=
+          std::popcount(attempt.pages & attempt.batch->unsaved) * context_.options.page_size;
+    }
+  }
 }
 
 void PageOuts::complete_saved() {

@@ -44,6 +44,10 @@ class PageOuts {
   void collect();
   void dispatch();
 
+  // Counts as degraded the pages that may yet be committed to a stripe that is not confirmed whole:
+  // a donor that has acknowledged them may have died since.
+  void add_to(VolumeStats& stats, Instant confirmed_since) const;
+
   // Whether pages are waiting for room.
   bool is_blocked() const { return blocked_; }
   bool disk_is_lagging() const { return urgent_.disk_is_lagging(); }

@@ -71,6 +71,12 @@ bool Stripe::is_degraded() const {
   return exposed || std::ranges::any_of(members_, &Member::is_impaired);
 }
 
+bool Stripe::is_confirmed_whole(Instant time) const {
+  return !is_degraded() && std::ranges::all_of(members_, [time](const auto& member) {
+    return member->link() == nullptr || member->link()->is_confirmed(time);
+  });
+}
+
 // The borrower's own disk is lost only with the borrower.
 bool Stripe::depends_on_one_rack() const {
   return std::ranges::any_of(members_, [this](const auto& member) {

@@ -71,6 +71,8 @@ class Stripe {
   bool is_sound() const;  // Every member would take a write now.
   bool has_slow_disk() const;
   bool is_degraded() const;
+  // It is not degraded, and each of its donors has answered a request from `time` or later.
+  bool is_confirmed_whole(Instant time) const;
   bool depends_on_one_rack() const;
   bool is_enough(MemberMask members) const;  // To read every page.
 

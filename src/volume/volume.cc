@@ -4,6 +4,7 @@
 #include "volume/mover.h"
 #include "volume/recalls.h"
 #include "volume/release_message.h"
+#include "volume/scrubber.h"
 
 namespace spillway {
 namespace {
@@ -26,7 +27,8 @@ struct Parts {
         page_outs(context, layout, sealer, code),
         recalls(context, layout),
         placer(context, links, layout),
-        mover(context, layout, page_ins, page_outs, placer) {}
+        mover(context, layout, page_ins, page_outs, placer),
+        scrubber(context, layout, sealer, code) {}
 
   Sealer sealer;
   ErasureCode code;
@@ -37,6 +39,7 @@ struct Parts {
   Recalls recalls;
   Placer placer;
   Mover mover;
+  Scrubber scrubber;
 };
 
 class StripedVolume final : public Volume {
@@ -178,6 +181,7 @@ class StripedVolume final : public Volume {
     stats.received_bytes += keys_.received_bytes;
     if (parts_) {
       parts_->layout.add_to(stats, time);
+      parts_->page_outs.add_to(stats, time);
       stats.leased_bytes = parts_->links.leased_bytes();
       stats.donors = donors().size();
       stats.waiting_for_room = lacks_room();
@@ -239,6 +243,8 @@ class StripedVolume final : public Volume {
     parts.mover.step(changed || tidy);
     ask_for_room(parts);
     parts.placer.step();
+    parts.scrubber.step();
+    parts.links.revisit_former_donors();
 
     if (!parts.layout.empty() || !parts.links.empty()) {
       context_.wake_by(next_housekeeping_);

@@ -250,3 +250,18 @@ def test_a_borrowers_hung_disk_stops_no_read_from_a_donor(cluster, start_device,
     wait_until(lambda: "refuses connections" in device.log.read_text(), "the repair has begun")
     assert device.status()["degraded_bytes"] > 0
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_hung_disk_keeps_nobody_from_hearing_of_new_peers(cluster, freezable_disk):
+    host, names = cluster[0], cluster.directory / "hosts"
+    addresses = [each.status()["listen"].split(":") for each in cluster.hosts]
+    names.write_text(f"{addresses[0][0]} spillway.test\n")
+    freeze = freezable_disk(host)
+    host.configure(peers=[], dns=f"spillway.test:{addresses[0][1]}", dns_interval_seconds=1)
+    host.restart(["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', names])
+    freeze()
+    names.write_text("".join(f"{ip} spillway.test\n" for ip, _ in addresses))
+    wait_until(lambda: host.status()["peers"] == len(addresses), "it has heard", seconds=15)
+    host.configure(dns_interval_seconds=2)
+    host.command("reload", timeout=15)

@@ -1,0 +1,11 @@
+# Bug 150: slabs that a living volume had released came back, and the donor's drain never ended
+
+Status: fixed. Found by: an independent tester. It was left by the fix of [bug 103](bug-103-released-slabs-come-back.md).
+
+**Cause.** The donor's disk had hung, failed or been rolled back, so the slabs were there again after its restart. The volume had closed its link, and had no reason to call.
+
+**Fix.** A volume calls each former donor that is still a peer: after 8 s, then after twice as long each time up to five minutes, for a week. The welcome has unknown slabs released.
+
+**Cost.** Those calls. A drain may wait up to five minutes for one. If a disk is rolled back to before a volume's death, nobody is left to call: those slabs are like [a lost host's](bug-57-missed-release-message.md).
+
+**Test.** `FormerDonor.*` in `tests/unit/unnoticed_damage_test.cc`. It fails on 233727e.
