@@ -5,6 +5,7 @@ import errno
 import os
 import random
 import re
+import signal
 import socket
 import subprocess
 
@@ -192,13 +193,24 @@ def test_no_thread_outruns_a_pager_that_stalls_before_it_moves_pages(contain, ha
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_moving")))
 
 
-@pytest.mark.parametrize("change", ["discard", "move", pytest.param(
-    "move_before_a_fork", marks=pytest.mark.xfail(
-        reason="bug 98: a child is not told where the cold pages went", strict=False))])
+@pytest.mark.parametrize("change", [
+    "discard", "move", "move_before_a_fork", "move_before_the_old_place_is_mapped_again",
+    "move_before_another_to_the_old_place", "move_that_leaves_the_old_place_mapped",
+    pytest.param("move_onto_cold_pages", marks=pytest.mark.xfail(
+        reason="bug 98: a marker does not say whose it is", strict=False))])
 def test_a_killed_process_may_take_its_event_along(contain, change, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     command = (PROGRAMS / "hazards", f"sharer_is_killed_in_a_{change}", LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
+
+
+def test_pages_that_two_killed_processes_have_moved_are_right_or_lost(contain, tmp_path):
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    hazard = "sharer_is_killed_in_a_move_and_another_in_a_second"
+    outcome = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB,
+                      wrapper=stalled).finish()
+    assert "FAILED" not in outcome.log
+    assert outcome.status == 0 or (outcome.status == -signal.SIGBUS and LOSS.search(outcome.log))
 
 
 def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):

@@ -78,6 +78,24 @@ Residence residence(const PageRun& run) {
   return (run.kind & PageRun::kHuge) != 0 ? Residence::kHugePages : Residence::kSmallPages;
 }
 
+bool scan_pages(const Fd& pagemap, PageScan scan, const auto& found) {
+  std::array<PageRun, 256> runs;
+  scan.runs = runs.data();
+  scan.max_runs = runs.size();
+  while (!scan.range.empty()) {
+    const long count =
+        despite_shortage([&] { return ::ioctl(pagemap.get(), kPageScanIoctl, &scan); });
+    if (count < 0 || scan.stopped_at <= scan.range.start) {
+      return false;
+    }
+    for (const PageRun& run : std::span(runs).first(count)) {
+      found(run);
+    }
+    scan.range.start = scan.stopped_at;
+  }
+  return true;
+}
+
 bool is_on_anonymous_shared_device(const MapQuery& query) {
   return (query.found_flags & MapQuery::kShared) != 0 &&
          makedev(query.device_major, query.device_minor) == anonymous_shared_device();
@@ -174,22 +192,18 @@ std::vector<Mapping> MemoryView::anonymous_shared_mappings() const {
 }
 
 bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& found) const {
-  std::array<PageRun, 256> runs;
-  while (!range.empty()) {
-    PageScan scan{.range = range, .runs = runs.data(), .max_runs = runs.size()};
-    const long count =
-        despite_shortage([&] { return ::ioctl(pagemap_.get(), kPageScanIoctl, &scan); });
-    if (count < 0 || scan.stopped_at <= range.start) {
-      return false;
+  return scan_pages(pagemap_, {.range = range}, [&](const PageRun& run) {
+    if ((run.kind & (PageRun::kPresent | PageRun::kUnprotected)) != 0) {  // Else it is a marker.
+      found(run.range, residence(run));
     }
-    for (const PageRun& run : std::span(runs).first(count)) {
-      if ((run.kind & (PageRun::kPresent | PageRun::kUnprotected)) != 0) {  // Else it is a marker.
-        found(run.range, residence(run));
-      }
-    }
-    range.start = scan.stopped_at;
-  }
-  return true;
+  });
+}
+
+bool MemoryView::find_markers(Range range, const std::function<void(Range)>& found) const {
+  const PageScan markers{.range = range,
+                         .inverted = PageRun::kUnprotected,
+                         .required = PageRun::kUnprotected | PageRun::kSwapped};
+  return scan_pages(pagemap_, markers, [&](const PageRun& run) { found(run.range); });
 }
 
 void MemoryView::find_shared(Range range, const std::function<void(uintptr_t)>& found) const {

@@ -56,6 +56,9 @@ class MemoryView {
   // Reports the runs of mapped pages in order. False if the memory could not be looked at.
   bool scan(Range range, const std::function<void(Range, Residence)>& found) const;
 
+  // The same for the markers that write-protect missing pages.
+  bool find_markers(Range range, const std::function<void(Range)>& found) const;
+
   // Reports each page that another process maps too, as after a fork.
   void find_shared(Range range, const std::function<void(uintptr_t)>& found) const;
   // Reports each page that a userfaultfd has write-protected, be it mapped or not.

@@ -6,8 +6,8 @@
 
 #include "pager/faults/admission.h"
 #include "pager/shared/shared_transfer.h"
+#include "pager/spaces/marker_audit.h"
 #include "pager/spaces/stray_mappings.h"
-#include "pager/spaces/unreported_moves.h"
 
 namespace spillway::pager {
 namespace {
@@ -17,7 +17,7 @@ using Stage = LastFaults::Stage;
 constexpr Duration kStopPatience = 2s;
 // No fault can be read during a copy, which takes about a microsecond a page.
 constexpr size_t kLongestCopy = 32;
-constexpr int kUnknownMarkers = EILSEQ;
+constexpr int kWrongMarkers = EILSEQ;
 
 // Never written, so all of it is the kernel's one page of zeros.
 alignas(kPageSize) std::array<std::byte, kMaxBatchPages * kPageSize> zeros;
@@ -52,6 +52,25 @@ bool demand_is_still_wanted(const Transfer& transfer) {
 bool poison_if_still_wanted(const Transfer& transfer) {
   const std::lock_guard lock(transfer.space->layout_lock());
   return demand_is_still_wanted(transfer) && poison_demanded_page(transfer);
+}
+
+// Whether the page table has this run of private pages as the map does. Returns an error if not.
+int check_markers(const Transfer& transfer, Range run) {
+  using State = Userfaultfd::State;
+  ProcessHandle& process = transfer.space->process();
+  if (!(transfer.zeros() ? has_markers(process, run) : lacks_markers(process, run))) {
+    return 0;
+  }
+  switch (process.uffd().state_of(run)) {
+    case State::kChanging:
+      return EAGAIN;
+    case State::kGone:
+      return ESRCH;
+    case State::kUnregistered:
+      return transfer.zeros() ? 0 : kWrongMarkers;
+    default:
+      return kWrongMarkers;
+  }
 }
 
 // Other processes in the same memory. Nothing if one cannot be stopped.
@@ -191,7 +210,7 @@ PageSet PageInstaller::note_fetched(const Transfer& transfer, PageMask lost) {
 void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
   PagedSpace& space = *transfer.space;
   size_t longest = kLongestCopy;
-  markers_are_explained_ = false;
+  has_audited_ = false;
   while (!pages.empty()) {
     int error = 0;
     {
@@ -210,11 +229,10 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       longest /= 2;  // One call cannot span two mappings.
     } else if (error == EEXIST || error == ENOENT) {
       pages.remove(pages.next(0));
-    } else if (error == kUnknownMarkers) {
-      markers_are_explained_ = explain_markers(space, transfer.base);
-      if (!markers_are_explained_) {
-        return;
-      }
+    } else if (error == kWrongMarkers) {
+      const std::lock_guard lock(space.layout_lock());
+      space.layout().audit();
+      has_audited_ = true;
     } else if (error == kStrayMapping) {
       unregister_if_stray(space, address_of(transfer, pages.next(0)));
       return;
@@ -244,20 +262,19 @@ int PageInstaller::copy_run(const Transfer& transfer, PageSet& pages, size_t lon
     return 0;
   }
   ++region->copies_in_flight;
+  const bool all_marked = (region->unmarked() & pages).empty();
   lock.unlock();
 
   const size_t first = pages.next(0);
   const Range run =
       Range::of_pages(address_of(transfer, first), std::min((~pages).next(first) - first, longest));
   const size_t offset = (first_ + rank_of(transfer, first)) * kPageSize;
-  const bool suspect =
-      transfer.zeros() && !transfer.shared && !markers_are_explained_ &&
-      has_markers(transfer.space->process(), run) &&
-      transfer.space->process().uffd().state_of(run) == Userfaultfd::State::kRegistered;
+  const int objection =
+      transfer.shared || has_audited_ || !all_marked ? 0 : check_markers(transfer, run);
   const auto [copied, error] =
-      suspect ? Userfaultfd::Progress{.error = kUnknownMarkers}
-              : copy_pages(path_.shared, transfer, run,
-                           transfer.zeros() ? zeros.data() : buffer_.data() + offset);
+      objection != 0 ? Userfaultfd::Progress{.error = objection}
+                     : copy_pages(path_.shared, transfer, run,
+                                  transfer.zeros() ? zeros.data() : buffer_.data() + offset);
   if (ioctl != nullptr) {
     ioctl->done();
   }

@@ -35,8 +35,8 @@ class PageInstaller {
   const PageInPath path_;
   BackingStore::Reader reader_;
   Buffer buffer_;
-  bool markers_are_explained_ = false;  // For the transfer at hand.
-  size_t first_ = 0;                    // Where in it the transfer at hand begins, in pages.
+  bool has_audited_ = false;  // For the transfer at hand.
+  size_t first_ = 0;          // Where in it the transfer at hand begins, in pages.
 };
 
 }  // namespace spillway::pager

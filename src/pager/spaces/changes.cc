@@ -36,6 +36,12 @@ bool Changes::ends_a_move(Range unmapped, const Reading& reading) {
   return false;
 }
 
+bool Changes::are_all_discards() const {
+  return moves_.empty() && std::ranges::all_of(erasures_, [](const Erasure& erasure) {
+           return erasure.kind == Erasure::kDiscard;
+         });
+}
+
 RangeSet Changes::touched() const {
   RangeSet all;
   for (const Move& move : moves_) {

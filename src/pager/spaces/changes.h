@@ -49,6 +49,7 @@ class Changes {
   const std::vector<Move>& moves() const { return moves_; }
   const std::vector<Erasure>& erasures() const { return erasures_; }
 
+  bool are_all_discards() const;
   // All that any of them names.
   RangeSet touched() const;
   // Wherever these pages could be after any of the moves, in any order.

@@ -9,6 +9,7 @@
 #include "container/memory/spinning_threads.h"
 #include "container/procfs.h"
 #include "pager/spaces/inheritance.h"
+#include "pager/spaces/marker_audit.h"
 
 namespace spillway::pager {
 namespace {
@@ -117,6 +118,12 @@ void LayoutTracker::follow(std::optional<Message> first) {
   }
 }
 
+void LayoutTracker::audit() {
+  for (audit_is_due_ = true; audit_is_due_;) {
+    follow(std::nullopt);
+  }
+}
+
 bool LayoutTracker::has_forks(const Round& round) const {
   return !round.children.empty() || process_.fork_is_under_way();
 }
@@ -179,6 +186,14 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
 
 // False if another change has begun meanwhile.
 bool LayoutTracker::try_to_apply(Round& round) {
+  // A child could not tell afterwards where the pages came from, and a move would overwrite them.
+  if (audit_is_due_ || !round.children.empty() || lands_on_cold_pages(round.changes, map_)) {
+    const Audit audit = audit_markers(process_, map_, round.changes);
+    audit_is_due_ = audit != Audit::kDone;
+    if (audit == Audit::kUnsteady) {
+      return false;
+    }
+  }
   const RangeSet touched = round.changes.touched();
   for (const Range range : round.children.empty() ? touched : kUserAddresses) {
     evictions_.finish(range);
@@ -215,14 +230,25 @@ bool LayoutTracker::try_to_apply(Round& round) {
     evictions_.wait_until_all_read();
     forks_.release(round.children);
   }
+  apply(outcome);
+  return true;
+}
+
+void LayoutTracker::apply(const Outcome& outcome) {
+  const Changes& changes = outcome.changes();
+  const RangeSet discarded =
+      changes.are_all_discards() ? map_.pages_out(changes.touched()) : RangeSet();
   for (const auto& [address, pages] : outcome.apply_to(map_)) {
     discards_.note(address, pages * kPageSize);
+  }
+  // MADV_FREE leaves the markers, and each that is met later would set off an audit.
+  for (const Range run : discarded) {
+    process_.uffd().allow_writes(run);
   }
   if (outcome.moves().size() > 1) {
     find_resident_pages(outcome);
   }
-  trace(round.changes);
-  return true;
+  trace(changes);
 }
 
 // They have no markers, so the map may have put them in the wrong place, and never evict them.
@@ -251,6 +277,10 @@ void LayoutTracker::forget_unregistered(Range range) {
   const auto is_registered = [&](Range pages) {
     return process_.uffd().state_of(pages) != Userfaultfd::State::kUnregistered;
   };
+  if (const RangeSet out = map_.pages_out(range);
+      std::ranges::any_of(out, [&](Range run) { return !is_registered(run); })) {
+    audit();
+  }
   for (const Range run : map_.pages_out(range)) {
     for (uintptr_t page = run.start; page < run.end; page += kPageSize) {
       // An mremap that begins during a question also makes the page seem absent. Its event stays

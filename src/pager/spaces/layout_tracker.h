@@ -36,6 +36,8 @@ class LayoutTracker {
                           const Changes& changes = {});
   // `first` is an event that has been read already.
   void follow(std::optional<Message> first);
+  // For when the page table does not agree with the map: see marker_audit.h.
+  void audit();
   // The userfaultfd has been found to have no event left. It is enough to hold the lock for
   // reading.
   void note_at_rest() { holds_in_a_row_ = 0; }
@@ -64,6 +66,7 @@ class LayoutTracker {
   void read_one(Round& round, const FaultTaker& take_fault);
   void gather(Message event, bool precedes_forks, Round& round);
   bool try_to_apply(Round& round);
+  void apply(const Outcome& outcome);
   void find_resident_pages(const Outcome& outcome);
   void register_replacement(Range unmapped);
   void trace(const Changes& changes);
@@ -76,6 +79,7 @@ class LayoutTracker {
   ForkHandler forks_;
 
   Discards discards_;
+  bool audit_is_due_ = false;
   Instant last_hold_{};
   int holds_in_a_row_ = 0;  // Since the layout was last seen at rest.
 };

@@ -29,9 +29,7 @@ Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
   const RangeSet touched = changes.touched();
   RangeSet unmarked = map.unmarked() & touched;
   marked_ = map.pages_out(touched) - unmarked;
-  const auto is_discard = [](const Erasure& erasure) { return erasure.kind == Erasure::kDiscard; };
-  const bool only_discards =
-      changes.moves().empty() && std::ranges::all_of(changes.erasures(), is_discard);
+  const bool only_discards = changes.are_all_discards();
   markers_ = table.with_markers(changes.reach_of(marked_));
   if (!marked_.empty() && !only_discards && table.is_changing()) {
     return;
@@ -43,7 +41,8 @@ Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
     const RangeSet pages =
         unmarked.empty() ? unmarked : unmarked & changes.original_part_of(erasure);
     if (!pages.empty() && erasure.kind != Erasure::kEndOfMove &&
-        (is_discard(erasure) || !has_failed(erasure, pages, table, was_mapped_over))) {
+        (erasure.kind == Erasure::kDiscard ||
+         !has_failed(erasure, pages, table, was_mapped_over))) {
       of_unmarked_.push_back(erasure);
       gone_before_moves_ |= pages;
     }

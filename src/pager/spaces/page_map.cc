@@ -100,6 +100,18 @@ void PageMap::forget(const RangeSet& pages) {
   }
 }
 
+void PageMap::lose(const RangeSet& pages) {
+  for (const Range range : pages) {
+    for (uintptr_t base = region_of(range.start); base < range.end; base += kRegionBytes) {
+      Region& region = find_or_add(base, monotonic_now());
+      const PageSet unmarked = region.unmarked();
+      region.forget(PageSet::within(base, range));
+      region.lose(PageSet::within(base, range));
+      set_unmarked(base, region, unmarked);
+    }
+  }
+}
+
 size_t PageMap::discard(Range range) {
   size_t resident = 0;
   for_each(range, [&](uintptr_t base, Region& region) {

@@ -46,6 +46,8 @@ class PageMap {
   void note_mapped(Range range);
   // These have been unmapped.
   void forget(const RangeSet& pages);
+  // These have markers, but what they hold is not known.
+  void lose(const RangeSet& pages);
   // The range stays mapped, but reads as zeros from now on. Returns how many pages were resident.
   size_t discard(Range range);
 

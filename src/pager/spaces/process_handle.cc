@@ -7,6 +7,11 @@
 #include "container/procfs.h"
 
 namespace spillway::pager {
+namespace {
+
+constexpr Duration kInCgroupWithin = 50ms;
+
+}  // namespace
 
 ProcessHandle::ProcessHandle(const Cgroup& cgroup, Tracer& tracer, const MessageReader& reader,
                              UffdHandles handles)
@@ -88,7 +93,6 @@ std::shared_ptr<const MemoryView> ProcessHandle::view() {
 }
 
 std::shared_ptr<const MemoryView> ProcessHandle::lasting_view() {
-  constexpr Duration kInCgroupWithin = 50ms;
   if (const auto known = injected()) {
     return {known, &known->view};
   }
@@ -108,6 +112,14 @@ std::shared_ptr<const MemoryView> ProcessHandle::lasting_view() {
   }
   early_view_.store(opened);
   return opened;
+}
+
+std::shared_ptr<const MemoryView> ProcessHandle::view_unless_newborn() {
+  if (const auto known = injected()) {
+    return {known, &known->view};
+  }
+  return pid_ != 0 && monotonic_now() - made_at_ > kInCgroupWithin ? lasting_view()
+                                                                   : early_view_.load();
 }
 
 bool ProcessHandle::gone() const {

@@ -62,6 +62,8 @@ class ProcessHandle {
   // The same, but certain to be of this memory, and kept for the next call. It also finds a child
   // that has left the cgroup.
   std::shared_ptr<const MemoryView> lasting_view();
+  // The same, but it does not search for a child that has only just been forked.
+  std::shared_ptr<const MemoryView> view_unless_newborn();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
   Tracer::PtraceStop stop_thread(pid_t thread) const { return tracer_.stop_thread(pid_, thread); }
   Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }

@@ -22,6 +22,7 @@ class RangeSet {
   uintptr_t first_page() const { return runs_.front().start; }
   uintptr_t last_page() const { return runs_.back().end - kPageSize; }
 
+  bool operator==(const RangeSet&) const = default;
   RangeSet operator|(const RangeSet& other) const;
   RangeSet operator&(const RangeSet& other) const;
   RangeSet operator-(const RangeSet& other) const;

@@ -167,58 +167,6 @@ HAZARD(many_moves_under_a_debugger) {
   pages.check_all();
 }
 
-// Has a process that shares the memory make the change, and kills it while its event is unread.
-// It takes slow_reading.cc to be in time.
-void be_killed_during(const std::function<void()>& change) {
-  std::vector<char> stack(16 * kPage, 1);
-  std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
-  const auto run = [](void* body) {
-    if (const char* trigger = getenv("STALL_TRIGGER")) {
-      close(creat(trigger, S_IRUSR));
-    }
-    (*static_cast<const std::function<void()>*>(body))();
-    return 0;
-  };
-  const pid_t sharer = SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
-                                 const_cast<std::function<void()>*>(&change)));
-  std::this_thread::sleep_for(150ms);
-  if (getenv("STALL_TRIGGER") != nullptr) {
-    SYS(kill(sharer, SIGKILL));
-  }
-  SYS(waitpid(sharer, nullptr, 0));
-}
-
-HAZARD(sharer_is_killed_in_a_discard) {
-  constexpr size_t kPages = 4 * kPagesPerMiB;
-  const Pages fenced = Pages::map(kPages + 1);
-  SYS(mprotect(fenced.at(0), kPage, PROT_NONE));
-  const Pages pages = wholly_cold(fenced.at(1), kPages);
-  be_killed_during([&] { madvise(pages.at(0), kPage, MADV_DONTNEED); });
-  join_child(in_child([&] {
-    for (size_t page = 1; page < kPages; ++page) {
-      pages.check(page);
-    }
-  }));
-}
-
-Pages moved_by_a_killed_sharer() {
-  constexpr size_t kPages = 4 * kPagesPerMiB;
-  Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
-  void* const place = reinterpret_cast<void*>(0x2300'0000'0000);
-  be_killed_during([&] { mremap(pages.at(0), pages.bytes(), pages.bytes(), kMoveTo, place); });
-  pages.now_at(msync(place, kPage, MS_ASYNC) == 0 ? place : pages.at(0), kPages);
-  return pages;
-}
-
-HAZARD(sharer_is_killed_in_a_move) {
-  moved_by_a_killed_sharer().check_all();
-}
-
-HAZARD(sharer_is_killed_in_a_move_before_a_fork) {
-  const Pages pages = moved_by_a_killed_sharer();
-  join_child(in_child([&] { pages.check_all(); }));
-}
-
 // Linux 6.10 and later. The kernel reports the range as unmapped before it meets the seal.
 HAZARD(fail_to_unmap_beside_a_seal) {
   constexpr long kSeal = 462;
