@@ -1,15 +1,22 @@
 # Bug 78: a failed mremap had moved part of the block away
 
-Status: open. Found by: an independent tester.
+Status: partly fixed. Found by: an independent tester.
 
-**Cause.** The head of a block that is mapped afresh is a mapping of its own under a pager ([bug 59](bug-59-valid-calls-failed.md)). Linux 6.17 and later move
-several mappings one by one, refuse at the first that is registered, and undo nothing.
+**Cause.** The head of a block that is mapped afresh is a mapping of its own under a pager ([bug 59](bug-59-valid-calls-failed.md)). It merges with the rest only if it is
+registered before anything touches it. Linux 6.17 and later move several mappings one by one, refuse at the first that is registered, and undo nothing.
 
-**Tried.** The pager now registers such a head as soon as it has read of the unmapping, and it then merges. But reading that event lets the thread go, and the
-tester's program writes at once: its `mremap` succeeded in 6 of 8 runs, where it had in none. A head that is unmapped first, and mapped by a second call,
-raises no event at all.
+**Fix.** At first the pager registered such a head once it had read of the unmapping. But reading that event lets the thread go, and the tester's program writes at once: its `mremap`
+succeeded in 6 of 8 runs. Now the pager looks before every read whether an event is on its way, finds the threads that wait in `mmap(MAP_FIXED)`, and registers
+their ranges first. The tester's program passed 10 runs of 10.
 
-Referring `mremap` to the pager would leave no window, but only under `run`, and would let every such call of any program
+**What is left.** A head that is unmapped first, and mapped by a second call, raises no event at all. The pager also leaves a replacement alone while a fork, a move or
+an eviction is under way, since it must then be able to tell it from the old mapping; and its own scan for new memory can touch it first. Except on Linux 6.12,
+where [bug 64](bug-64-discard-leaves-old-bytes.md) has it ask anyway, it does not ask a process of more than 32 threads.
+
+Referring `mremap` to the pager could only turn the partial move into a clean `EFAULT`, only under `run`, and would let such calls of any program
 [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). That was not built.
 
-**Tests.** `block_is_moved_after_its_head_was_unmapped_and_mapped_again` in `test_open_bugs.py` is expected to fail.
+**Cost.** An ioctl for each fault, and a question to each thread for each event. Not timed.
+
+**Tests.** `test_a_part_that_is_mapped_again_merges_though_it_is_written_at_once` failed 2 runs of 2 on 233727e.
+`block_is_moved_after_its_head_was_unmapped_and_mapped_again` in `test_open_bugs.py` is expected to fail.

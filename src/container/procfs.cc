@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -159,6 +160,10 @@ bool ignores_signal(pid_t thread, int signal) {
   const bool by_default =
       signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
   return listed("SigIgn:") || (by_default && !listed("SigCgt:"));
+}
+
+bool SleepingCall::maps_over() const {
+  return number == SYS_mmap && (arguments[3] & MAP_FIXED) != 0;
 }
 
 std::optional<SleepingCall> sleeping_call(pid_t thread) {

@@ -78,6 +78,10 @@ struct SleepingCall {
   std::array<uint64_t, 6> arguments{};
   uintptr_t stack = 0;
   bool gone = false;
+
+  // For a call whose first arguments are an address and a length.
+  Range range() const { return {arguments[0], arguments[0] + round_up(arguments[1], kPageSize)}; }
+  bool maps_over() const;  // Whether it is mmap(MAP_FIXED).
 };
 // The system call in which the thread sleeps; nothing if it runs. One that is falling asleep is
 // waited for.

@@ -24,7 +24,7 @@ HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_
                     ["cold_shared_pages_follow_advice_by_pidfd", "a_pipe_sees_writes_after_vmsplice",
                      "seccomp_kills_on_privileged_calls", "exit_word_of_a_bare_thread_is_cleared"]]
 SPLIT_DISCARD = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_reading.so spillway run --memory 32M "
-                 "-- env -u LD_PRELOAD hazards discard_while_another_thread_splits_the_mapping 32")
+                 "-- env -u LD_PRELOAD hazards {} 32")
 
 pytestmark = pytest.mark.guest
 slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
@@ -48,13 +48,17 @@ def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections(
 
 
 def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():
-    assert run_in_vm(SPLIT_DISCARD) == 0
+    hazards = ["discard_while_another_thread_splits_the_mapping",
+               "discard_while_a_sharer_splits_the_mapping",
+               "split_the_mapping_while_a_sharer_discards"]
+    assert run_in_vm(" && ".join(map(SPLIT_DISCARD.format, hazards))) == 0
 
 
 @pytest.mark.xfail(reason="bug 64: a thread that a debugger has cannot be made to call again",
                    strict=False)
 def test_so_is_a_discard_under_a_debugger():
-    assert run_in_vm(f"DEBUGGED=1 {SPLIT_DISCARD}") == 0
+    hazard = "discard_while_another_thread_splits_the_mapping"
+    assert run_in_vm("DEBUGGED=1 " + SPLIT_DISCARD.format(hazard)) == 0
 
 
 @pytest.mark.xfail(reason="bug 101: nothing can be evicted until the call has ended", strict=False)

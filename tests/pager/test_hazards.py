@@ -179,6 +179,12 @@ def test_a_new_mapping_gets_no_old_pages_though_it_is_registered_too_soon(contai
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=surprised))
 
 
+def test_a_part_that_is_mapped_again_merges_though_it_is_written_at_once(contain):
+    hazard = "block_is_moved_after_its_head_was_mapped_again_and_written_at_once"
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB,
+                        wrapper=preloading("slow_reading")))
+
+
 @pytest.mark.xfail(reason="bug 28: a page looks empty between its eviction and its marker", strict=False)
 def test_pagemap_shows_cold_pages_to_a_process_that_has_only_just_opened_it(contain):
     command = ("env", "REOPEN=1", PROGRAMS / "hazards", "pagemap_shows_cold_pages", LIMIT_MIB)

@@ -12,52 +12,21 @@ namespace spillway::pager {
 namespace {
 
 constexpr Duration kPauseBetweenQuestions = 20us;
-constexpr int kMostQuestions = 1000;
 constexpr int kMostWaitsForCalls = 20'000;
 
 }  // namespace
 
-void DiscardCheck::before_read() {
-  // Events are read oldest first. Asking again for each would let spinning faults keep them out.
-  if (events_known_ > 0 || !is_needed()) {
-    return;
-  }
-  events_known_ = 1;
-  const auto any = process_.any_thread();
-  std::vector<pid_t> threads = any ? threads_of(*any) : std::vector<pid_t>();
-  if (const auto injected = process_.injected()) {
-    std::erase(threads, injected->helper->id());
-  }
-  for (int i = 0; threads.size() > 1 && i < kMostQuestions && !hold_callers(threads) &&
-                  process_.layout_is_changing();
-       ++i) {
-    std::this_thread::sleep_for(kPauseBetweenQuestions);
-  }
-}
-
-// False if the event's thread may be among those that run, which do not say what call they are in.
-bool DiscardCheck::hold_callers(std::span<const pid_t> threads) {
-  int waiting = 0;
-  bool all_asleep = true;
-  for (const pid_t thread : threads) {
-    const auto call = sleeping_call(thread);
-    all_asleep &= call.has_value();
-    if (!call) {
-      continue;
-    }
-    if (call->number != SYS_futex && wait_channel(thread).starts_with("userfaultfd_event")) {
-      ++waiting;
-    }
-    const auto advice = static_cast<int>(call->arguments[2]);
-    if (call->number == SYS_madvise &&
-        (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED) && !callers_.contains(thread)) {
-      const Range range{call->arguments[0],
-                        call->arguments[0] + round_up(call->arguments[1], kPageSize)};
-      callers_.emplace(thread, Caller{process_.stop_thread(thread), range});
+void DiscardCheck::hold_callers(const EventCallers::Found& found) {
+  for (const auto& [process, thread, call] : found.callers) {
+    const auto advice = static_cast<int>(call.arguments[2]);
+    const bool discards =
+        call.number == SYS_madvise && (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED);
+    // A thread that has exited since may have split it already.
+    if (is_needed() && discards && !callers_.contains(thread) &&
+        !(found.alone && process_.is_surely_registered(call.range()))) {
+      callers_.emplace(thread, Caller{process_.stop_thread(process, thread), call.range()});
     }
   }
-  events_known_ = std::max(waiting, 1);
-  return waiting > 0 || all_asleep;
 }
 
 void DiscardCheck::await_calls() const {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "pager/spaces/changes.h"
-#include "pager/spaces/process_handle.h"
+#include "pager/spaces/event_callers.h"
 
 namespace spillway::pager {
 
@@ -17,9 +17,7 @@ class DiscardCheck {
 
   explicit DiscardCheck(ProcessHandle& process) : process_(process) {}
 
-  // For when a message has just been seen.
-  void before_read();
-  void after_event() { --events_known_; }
+  void hold_callers(const EventCallers::Found& found);
   bool has_callers() const { return !callers_.empty(); }
   // Waits until the discards are done, unless another event comes first.
   void await_calls() const;
@@ -31,10 +29,7 @@ class DiscardCheck {
     Range range;
   };
 
-  bool hold_callers(std::span<const pid_t> threads);
-
   ProcessHandle& process_;
-  int events_known_ = 0;  // Unread ones whose threads have been seen.
   std::map<pid_t, Caller> callers_;
 };
 

@@ -1,8 +1,5 @@
 #include "pager/spaces/hold.h"
 
-#include <sys/mman.h>
-#include <sys/syscall.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -62,9 +59,8 @@ void Hold::note_calls_in(std::span<const pid_t> processes) {
   for (const pid_t process : processes) {
     for (const pid_t thread : threads_of(process)) {
       const auto call = await_sleep(thread);
-      if (call && call->number == SYS_mmap && (call->arguments[3] & MAP_FIXED) != 0) {
-        const uintptr_t start = call->arguments[0];
-        mapped_over_.push_back({start, start + round_up(call->arguments[1], kPageSize)});
+      if (call && call->maps_over()) {
+        mapped_over_.push_back(call->range());
       }
     }
   }

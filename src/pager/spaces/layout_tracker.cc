@@ -94,7 +94,7 @@ void LayoutTracker::fill_with_zeros(uintptr_t page, const Changes& changes) {
 }
 
 void LayoutTracker::follow(std::optional<Message> first) {
-  Round round{DiscardCheck(process_)};
+  Round round{EventCallers(process_, DiscardCheck::is_needed()), DiscardCheck(process_)};
   if (first) {
     gather(*std::move(first), false, round);
   }
@@ -141,7 +141,16 @@ void LayoutTracker::hold(Round& round) {
 }
 
 void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
-  round.discard_check.before_read();
+  const EventCallers::Found found = round.callers.before_read(round.children.size());
+  if (!found.may_read) {
+    return;
+  }
+  round.discard_check.hold_callers(found);
+  for (const EventCallers::Caller& caller : found.callers) {
+    if (caller.call.maps_over() && may_register(round)) {
+      register_replacement(caller.call.range());
+    }
+  }
   // A loose thread may fork the moment that its event has been read.
   const bool loose = round.hold && !round.hold->is_complete();
   if (loose && has_unmarked_pages()) {
@@ -158,11 +167,9 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
 }
 
 void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
-  round.discard_check.after_event();
-  // Only markers can then say what it did, so that must be all there is to ask.
+  round.callers.after_event();
   if (const auto* unmapping = std::get_if<Unmapped>(&event);
-      unmapping != nullptr && round.changes.moves().empty() && !has_unmarked_pages() &&
-      !has_forks(round)) {
+      unmapping != nullptr && may_register(round)) {
     register_replacement(unmapping->range);
   }
   const bool amid_faults = round.has_faults || !fault_queue_.empty();
@@ -257,6 +264,11 @@ void LayoutTracker::find_resident_pages(const Outcome& outcome) {
   for (const Changes::Move& move : view ? outcome.moves() : std::vector<Changes::Move>()) {
     view->scan(move.destination(), [&](Range run, Residence) { map_.note_mapped(run); });
   }
+}
+
+// Only markers can then say what an unmapping did, so that must be all there is to ask.
+bool LayoutTracker::may_register(const Round& round) const {
+  return round.changes.moves().empty() && !has_unmarked_pages() && !has_forks(round);
 }
 
 // What mmap(MAP_FIXED) puts into a registered mapping merges with the rest of that only if it is

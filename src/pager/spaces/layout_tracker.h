@@ -27,14 +27,12 @@ class LayoutTracker {
         trace_(trace),
         forks_(process, std::move(sink)) {}
 
-  // If so, events should be left for follow() to read. It is enough that ioctls are paused.
-  bool must_act_before_reading() const { return has_unmarked_pages() || DiscardCheck::is_needed(); }
   // Has `read_some` read messages until no event is on its way. The faults that it hands to its
   // argument are not served: their threads are woken at the end, and fault again. `changes` are
   // those that have been read, and that the map does not show.
   void read_until_settled(const std::function<void(const FaultTaker&)>& read_some,
                           const Changes& changes = {});
-  // `first` is an event that has been read already.
+  // Events are best left for this to read. `first` is one that has come in place of a fault.
   void follow(std::optional<Message> first);
   // For when the page table does not agree with the map: see marker_audit.h.
   void audit();
@@ -51,6 +49,7 @@ class LayoutTracker {
  private:
   // All that has been read since the layout was last at rest.
   struct Round {
+    EventCallers callers;
     DiscardCheck discard_check;
     Changes changes;
     std::deque<ForkHandler::Child> children;
@@ -68,6 +67,7 @@ class LayoutTracker {
   bool try_to_apply(Round& round);
   void apply(const Outcome& outcome);
   void find_resident_pages(const Outcome& outcome);
+  bool may_register(const Round& round) const;
   void register_replacement(Range unmapped);
   void trace(const Changes& changes);
 

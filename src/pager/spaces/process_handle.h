@@ -65,7 +65,9 @@ class ProcessHandle {
   // The same, but it does not search for a child that has only just been forked.
   std::shared_ptr<const MemoryView> view_unless_newborn();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
-  Tracer::PtraceStop stop_thread(pid_t thread) const { return tracer_.stop_thread(pid_, thread); }
+  Tracer::PtraceStop stop_thread(pid_t process, pid_t thread) const {
+    return tracer_.stop_thread(process, thread);
+  }
   Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }
   bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 

@@ -69,7 +69,7 @@ void UffdReader::settle_layout() {
 
 // For when a message has just been seen. If it is an event, all that follow are read too.
 void UffdReader::read_one(const FaultTaker& take_fault) {
-  if (layout_.must_act_before_reading() && process_.layout_is_changing()) {
+  if (process_.layout_is_changing()) {
     lock_.upgrade();
     layout_.follow(std::nullopt);
   } else if (auto message = process_.read_message();

@@ -27,5 +27,29 @@ HAZARD(mremap_takes_a_mapping_of_which_a_part_was_mapped_again) {
   fail("mremap failed every time");
 }
 
+// It takes slow_reading.cc to be sure that the write comes before the pager has seen the event.
+HAZARD(block_is_moved_after_its_head_was_mapped_again_and_written_at_once) {
+  constexpr size_t kPages = 2 * kPagesPerMiB;
+  constexpr size_t kHeadPages = 16;
+  for (int tries = 0; tries < 8; ++tries) {
+    const Pages fenced = Pages::map(kPages + 1);
+    SYS(mprotect(fenced.at(0), kPage, PROT_NONE));
+    Pages pages = wholly_cold(fenced.at(1), kPages);
+    void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+    pages.write(0);   // So that nothing which that takes is cold.
+    usleep(300'000);  // So that the pager has nothing else to read.
+    SYS(mmap(pages.at(0), kHeadPages * kPage, kReadWrite, kPrivate | MAP_FIXED, -1, 0));
+    for (size_t page = 0; page < kHeadPages; ++page) {
+      pages.write(page);
+    }
+    if (mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to) ==
+        to) {
+      pages.now_at(to, kPages);
+      return pages.check_all();
+    }
+  }
+  fail("mremap failed every time");
+}
+
 }  // namespace
 }  // namespace programs

@@ -261,8 +261,10 @@ HAZARD(sharer_moves_and_extends_a_locked_mapping) {
   });
 }
 
+using Call = std::function<void()>;
+
 // Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
-HAZARD(discard_while_another_thread_splits_the_mapping) {
+void discard_beside_a_split(const std::function<void(const Call&, const Call&)>& do_both) {
   constexpr size_t kPages = 64;
   const Pages ballast = spilled();
   if (getenv("DEBUGGED") != nullptr) {
@@ -272,18 +274,49 @@ HAZARD(discard_while_another_thread_splits_the_mapping) {
   Pages pages(ballast.at(kPages), kPages);
   pages.write_all();
   std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
-  const std::jthread splitter([&] {
+  const char* trigger = getenv("STALL_TRIGGER");
+  const auto discard = [&] {
+    std::this_thread::sleep_for(50ms);
+    if (trigger != nullptr) {
+      close(SYS(creat(trigger, S_IRUSR)));
+    }
+    SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
+  };
+  const auto split = [&] {
     std::this_thread::sleep_for(200ms);
     SYS(madvise(pages.at(kPages / 2), pages.bytes() / 2, MADV_DONTDUMP));
-  });
-  const char* trigger = getenv("STALL_TRIGGER");
-  std::this_thread::sleep_for(50ms);
-  if (trigger != nullptr) {
-    close(SYS(creat(trigger, S_IRUSR)));
-  }
-  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
+  };
+  do_both(discard, split);
   pages.now_zeros();
   pages.check_all();
+}
+
+void beside_a_sharer(const Call& own, const Call& sharers) {
+  std::vector<char> stack(16 * kPage, 1);
+  const auto run = [](void* body) {
+    (*static_cast<const Call*>(body))();
+    return 0;
+  };
+  const pid_t sharer =
+      SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD, const_cast<Call*>(&sharers)));
+  own();
+  join_child(sharer);
+}
+
+HAZARD(discard_while_another_thread_splits_the_mapping) {
+  discard_beside_a_split([](const Call& discard, const Call& split) {
+    const std::jthread splitter(split);
+    discard();
+  });
+}
+
+HAZARD(discard_while_a_sharer_splits_the_mapping) {
+  discard_beside_a_split(beside_a_sharer);
+}
+
+HAZARD(split_the_mapping_while_a_sharer_discards) {
+  discard_beside_a_split(
+      [](const Call& discard, const Call& split) { beside_a_sharer(split, discard); });
 }
 
 // As a pooling allocator finds the pages that it has to clear.
