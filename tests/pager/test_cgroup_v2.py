@@ -49,6 +49,7 @@ def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections(
 
 def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():
     hazards = ["discard_while_another_thread_splits_the_mapping",
+               "discard_over_a_hole_while_another_thread_splits_the_mapping",
                "discard_while_a_sharer_splits_the_mapping",
                "split_the_mapping_while_a_sharer_discards"]
     assert run_in_vm(" && ".join(map(SPLIT_DISCARD.format, hazards))) == 0

@@ -1,6 +1,7 @@
 #include "container/tracing/interrupted_call.h"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -11,9 +12,18 @@
 namespace spillway {
 namespace {
 
+bool is_discard(const Registers& call) {
+  const auto advice = static_cast<int>(call.rdx);
+  return call_number(call) == SYS_madvise &&
+         (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED);
+}
+
 // These change nothing when they fail, and at the limit of cgroup v1 they fail at once. Poison is
 // how the pager cuts short a call that finds no room.
 bool failed_for_want_of_memory(const Registers& call) {
+  if (is_discard(call)) {
+    return false;  // It takes no memory. ENOMEM says that its range has a hole.
+  }
   const long result = call_result(call);
   constexpr std::array kCalls = {SYS_mmap,   SYS_mprotect, SYS_madvise, SYS_clone,
                                  SYS_clone3, SYS_fork,     SYS_vfork,   SYS_read,
@@ -43,7 +53,7 @@ bool restart_if_interrupted(pid_t thread, Registers& stopped) {
 }
 
 bool restart_advice(Registers& stopped) {
-  if (!in_system_call(stopped) || call_number(stopped) != SYS_madvise || stopped.rax != 0) {
+  if (!in_system_call(stopped) || !is_discard(stopped)) {
     return false;
   }
   stopped.rax = kRestartAlways;

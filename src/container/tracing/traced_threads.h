@@ -27,7 +27,7 @@ class TracedThreads {
   Status interrupt_all(pid_t spared);
   // The same for one thread.
   Status interrupt(pid_t id);
-  // If the thread stops after an madvise() that has succeeded, it will make that call again.
+  // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
   void repeat_advice(pid_t id);
   // Takes note of the threads that have stopped or died. Does not wait.
   void collect();

@@ -264,7 +264,8 @@ HAZARD(sharer_moves_and_extends_a_locked_mapping) {
 using Call = std::function<void()>;
 
 // Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
-void discard_beside_a_split(const std::function<void(const Call&, const Call&)>& do_both) {
+void discard_beside_a_split(const std::function<void(const Call&, const Call&)>& do_both,
+                            bool with_hole = false) {
   constexpr size_t kPages = 64;
   const Pages ballast = spilled();
   if (getenv("DEBUGGED") != nullptr) {
@@ -273,6 +274,10 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
   }
   Pages pages(ballast.at(kPages), kPages);
   pages.write_all();
+  if (with_hole) {
+    SYS(munmap(pages.at(kPages), kPage));
+    alarm(30);
+  }
   std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
   const char* trigger = getenv("STALL_TRIGGER");
   const auto discard = [&] {
@@ -280,7 +285,8 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
     if (trigger != nullptr) {
       close(SYS(creat(trigger, S_IRUSR)));
     }
-    SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTNEED));
+    const int result = madvise(pages.at(0), pages.bytes() + (with_hole ? kPage : 0), MADV_DONTNEED);
+    EXPECT(with_hole ? result < 0 && errno == ENOMEM : result == 0, "it gave {}", result);
   };
   const auto split = [&] {
     std::this_thread::sleep_for(200ms);
@@ -303,11 +309,22 @@ void beside_a_sharer(const Call& own, const Call& sharers) {
   join_child(sharer);
 }
 
-HAZARD(discard_while_another_thread_splits_the_mapping) {
-  discard_beside_a_split([](const Call& discard, const Call& split) {
-    const std::jthread splitter(split);
-    discard();
+void beside_a_thread(const Call& own, const Call& others) {
+  const Pipe done;
+  const std::jthread other([&] {
+    others();
+    done.await();
   });
+  own();
+  done.post();
+}
+
+HAZARD(discard_while_another_thread_splits_the_mapping) {
+  discard_beside_a_split(beside_a_thread);
+}
+
+HAZARD(discard_over_a_hole_while_another_thread_splits_the_mapping) {
+  discard_beside_a_split(beside_a_thread, true);
 }
 
 HAZARD(discard_while_a_sharer_splits_the_mapping) {
