@@ -2,16 +2,20 @@
 
 Status: partly fixed. Found by: an independent tester.
 
-**Cause.** The fix of bug 50 asks a process's threads for their exit words, but not the other processes in its memory. Such a word went cold, and
+**Cause.** The fix of [bug 50](bug-50-dead-owners-mutex-stayed-locked.md) looked at a process's threads, but not at the other processes in its memory. Such a word went cold, and
 an exit waits for no pager.
 
-**Fix.** While it evicts from a process, the pager lists those others every 100 ms, and asks each that it finds twice. The word is fetched back and stays in.
-None is asked at first sight, since most are children of `vfork`.
+**Fix.** The threads of those sharers now count as the process's own, for exit words, records, robust mutexes and awaited ones. While it evicts from a process, the pager
+lists its sharers every 100 ms, and once more after the last eviction. None is asked at first sight, since most are children of `vfork`. But once one has had
+such a word, all are listed, stopped and asked before each move.
 
-**What is left.** A sharer that exits before it has been asked. Its further threads, its robust mutexes, and the priority-inheriting ones that it
-awaits: these were not attempted.
+The new test also found that two sharers, asked at the same moment, wrote their answers to one place, so that one could be given the other's word. They now take turns.
 
-**Cost.** One `kcmp` for each process of the container in each such listing, and one stop for each sharer; unmeasured.
+**What is left.** The container's first such sharer, if it exits before it has been asked, which takes up to 200 ms. And words in anonymous shared memory are
+known only of the sharers that were listed while private pages left.
 
-**Tests.** The hazard `exit_word_of_a_sharer_is_cleared`, which failed as a scene before the fix. The tester's case held once.
-`sharer_of_the_memory_holds_a_cold_robust_mutex` in `test_open_bugs.py` is expected to fail.
+**Cost.** One `kcmp` for each process of the container in each listing, and one stop for each sharer; after the first such word, both for each batch. Unmeasured.
+
+**Tests.** The hazards `exit_word_of_a_sharer_is_cleared`, `sharer_of_the_memory_holds_a_cold_robust_mutex`, `a_wait_of_a_sharer_for_a_priority_inheriting_mutex_outlasts_evictions`,
+`exit_word_of_a_sharer_that_starts_as_paging_ends_is_cleared` and `exit_words_of_brief_sharers_are_cleared`. The last four failed on 233727e, the third of them in 4 of 5 runs.
+The last now passed 70 times on crowded cores. `first_sharer_exits_at_once` in `test_open_bugs.py` shows what is left, and is expected to fail.

@@ -2,22 +2,28 @@
 
 Status: partly fixed. Found by: an outside review of b583d3d.
 
-**Cause.** `FUTEX_LOCK_PI`, its kin and `FUTEX_WAKE_OP` fault their word in without waiting for a pager, and give `EFAULT` if it is out.
-A mutex went cold while a thread slept on it, and a stop or a signal then made the wait start again.
+**Cause.** `FUTEX_LOCK_PI`, its kin and `FUTEX_WAKE_OP` fault their word in by `fixup_user_fault`, in a way that allows no retry, and a userfaultfd refuses
+such a fault. So they give `EFAULT` if the word is out. A mutex went cold while a thread slept on it, and a stop or a signal then made the wait start again.
 
-**Fix.** Around each reclaim the pager looks at what the threads sleep in (`AwaitedMutexes`), keeps those pages in for 30 s, and fetches
-back one that has left already. A wait that its own stop has interrupted reads its word first, in a way that does wait.
+**Fix.**
 
-**What is left.** A call on a word that its caller has not touched, and a mutex that leaves just as it is first waited for.
+- Around each reclaim, and once more after the last, the pager looks at what the threads sleep in (`AwaitedMutexes`), keeps those pages in for 30 s, and
+  fetches back one that has left already. A wait that its own stop has interrupted reads its word first, in a way that does wait.
+- That alone was not enough for a program with many mutexes, each awaited only briefly. So once one wait has been seen in the container, each move is made with the
+  process stopped. A page then stays if a thread waits for a word in it, is in the handler of a signal that interrupted such a wait, or was running and has
+  its address in a register, as it must on its way to the call. Write protection of shared memory is treated alike.
 
-**Tried: referring these calls to the pager by seccomp,** which would close both. A referred call fails with `EINTR` if a handler without
+**What is left.** A call on a word that its caller has not touched. The container's first waits, until one has been seen. A handler that is more than 16 KiB deep,
+and a thread that gets no processor to stop on for 50 ms, if no look has seen their wait.
+
+**Tried: referring these calls to the pager by seccomp,** which would close all of that. A referred call fails with `EINTR` if a handler without
 `SA_RESTART` runs before it is answered. `FUTEX_LOCK_PI` never does that, so glibc takes it for success. With a listener that let every call
 through and a hundred signals a second, two threads owned one mutex within 40 ms. That is worse than the bug, and would reach programs that are
-never paged.
+never paged. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` does not cover the time before the listener has read the call. The only other way to hold a call is to trace
+every thread for life, which shuts out debuggers.
 
-**Cost.** One read of `/proc` for each thread, held to about a twentieth of the time of eviction.
+**Cost.** One read of `/proc` for each thread, held to about a twentieth of the time of eviction, but made for every batch of shared pages. A container with such waits has a
+ptrace stop for each batch, and reads of each thread's call and stack. Unmeasured.
 
-**Tests.** The two hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs.
-`futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail.
-
-Of the review's cases, the waiter's held twice, with donors that write behind; the one with bare calls still fails.
+**Tests.** The hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs. The two `brief_waits_for_priority_inheriting_mutexes_*`
+aborted on 233727e, and now passed 25 times each on crowded cores. `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail, as does the review's case with bare calls.

@@ -2,7 +2,7 @@
 
 Status: partly fixed. Found by: an outside review of b583d3d.
 
-**Cause.** An exiting thread waits for no pager, so the words that it writes must be in. The pager listed them and then moved pages while
+**Cause.** A userfaultfd refuses the faults of an exiting thread, so the words that it writes must be in. The pager listed them and then moved pages while
 the program ran on, so a thread could lock a mutex in between and exit before it was back. The list could be 10 ms old. In shared memory,
 write protection did the same. And the exit word of a thread that glibc had not made was not on the list at all.
 
@@ -11,16 +11,27 @@ write protection did the same. And the exit word of a thread that glibc had not 
 - The list is made afresh before and after each move, and what has been taken by mistake is fetched back with the process stopped.
 - Once a robust mutex has been seen held in the container, each move is made with its process stopped, which leaves no window. The same goes
   for the write protection of a shared object in which one has been seen, unless all the process's threads sleep in calls.
-- A thread without a record is asked for its word, once, with `PR_GET_TID_ADDRESS`.
+- A thread without a record is asked for its word, once, with `PR_GET_TID_ADDRESS`. At first that waited until it had been seen twice, so brief threads always
+  escaped. Now, once one such word has been seen in the heap, every new thread is asked during the stop before each move.
+- What the pager puts off while pages are leaving, it makes up for 100 ms after the last (`LastSurveys`).
 
 **What is left.** The container's first robust mutex, if it is locked and its owner dies within one move. A word that is named by
-`set_tid_address` after the thread has been asked, or in a thread of glibc's. Referring `exit` to the pager would not cover a process that is
-killed, and a referred call can fail with `EINTR` ([bug 43](bug-43-priority-inheriting-mutex-aborted.md)), which `exit_group` must not.
+`set_tid_address` after the thread has been asked, or in a thread of glibc's; or that is cold when it is named, if no page leaves afterwards.
+
+**Ways to end it all, and why we took none.** These were reasoned about, not built.
+
+| | |
+|---|---|
+| Refer `exit` to the pager | It does not cover a kill, nor `attach`. A referred call can fail with `EINTR` ([bug 43](bug-43-priority-inheriting-mutex-aborted.md)), and fails for good without a pager. |
+| Do afterwards what the kernel could not | It forgets a dead thread's word and list, and tells nobody of the failure. To find them by their contents would be to write into a program on a guess. |
+| Stop every process for every batch | It closes the gap of the first. But every program would then meet [what a stop can do to a call](../docs/limits.md#small-things) hundreds of times a second. |
+| Ask glibc's threads for their words too | A stop and a borrowed thread for each thread of every program, for a call that already breaks `pthread_join`. It could be made again at any time. |
 
 **Cost.** Two reads of memory for each thread, twice for each batch. A container with robust mutexes has a ptrace stop for each batch, which also wakes
-its sleeping threads. Both are unmeasured. A runtime such as Go's is stopped once for each thread that it starts while it is paged.
+its sleeping threads. A program with 1,000 of those, which writes 256 MiB three times under a limit of 160, took 10.0 s without a robust mutex and 23.5 s with one on 233727e.
+The stops of the evicting threads now overlap, and it took 10.0 and 14.8 s; one run each, on a busy machine. With no other thread it takes 2 to 4 s either way.
+A runtime such as Go's is stopped once for each thread that it starts while it is paged.
 
 **Tests.** The hazards `exit_word_of_a_bare_thread_is_cleared` and `*robust_mutexes_are_marked_though_their_owners_die_during_evictions`.
-They fail on b583d3d, the one for shared memory in 1 of 4 runs. `thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.
-
-The review's three cases held twice, with donors that write behind.
+They fail on b583d3d, the one for shared memory in 1 of 4 runs. `exit_words_of_brief_bare_threads_are_cleared` failed on 233727e, and now passed 25 times on crowded cores.
+`thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.

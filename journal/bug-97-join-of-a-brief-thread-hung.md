@@ -10,7 +10,9 @@ the top of a guarded stack, each move is made with the process stopped. A thread
 needs a seccomp listener, so it holds under `attach` too.
 
 **What is left.** The container's first such thread, if its whole life falls within one move; and a `clone` that the stop waits 2 ms for in vain.
+Bug 50 lists the ways to close that which we weighed.
 
 **Cost.** For such containers, a ptrace stop for each batch; unmeasured.
 
 **Tests.** The hazard `brief_threads_on_stacks_in_the_heap_can_be_joined`, also with a pager that stalls. Both fail on b583d3d.
+`test_the_first_threads_on_stacks_in_the_heap_can_be_joined` stalls the pager for 0.6 s around one move to show what is left, and is expected to fail.

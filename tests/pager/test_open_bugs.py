@@ -6,13 +6,13 @@ import time
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, preloading
 
 LIMIT_MIB = 32
 OPEN = {
     "futex_calls_write_to_a_cold_page": "bug 43: the kernel does not wait for a pager there",
+    "first_sharer_exits_at_once": "bug 127: it has gone before it can be asked for its word",
     "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
-    "sharer_of_the_memory_holds_a_cold_robust_mutex": "bug 127: a sharer is asked only for its exit word",
     "process_confines_its_threads_beside_a_sharer": "bug 131: the helper cannot step aside",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
@@ -42,3 +42,12 @@ def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(conta
     time.sleep(1.5)
     container.pager.send_signal(signal.SIGCONT)
     assert container.finish(30).status == 0
+
+
+@pytest.mark.xfail(reason="bug 97: nothing tells of a container's first such thread", strict=False)
+def test_the_first_threads_on_stacks_in_the_heap_can_be_joined(contain, tmp_path):
+    stalled = (*preloading("slow_moving"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes",
+                        "first_threads_on_stacks_in_the_heap_live_within_one_move", LIMIT_MIB,
+                        wrapper=stalled)
+    assert container.finish().status == 0

@@ -140,6 +140,7 @@ class Helper {
   Fd done_;
   int userfaultfd_ = -1;  // In the helper's table.
 
+  mutable std::mutex answer_mutex_;  // Each process in this memory has a tracer of its own.
   std::recursive_mutex mutex_;
   int cpu_ = -1;
   std::atomic<bool> overdue_ = false;  // Whether the answer to the last list has not been read.

@@ -177,6 +177,7 @@ Result<uintptr_t> Helper::exit_word_of(pid_t stopped_thread) const {
   // A filter of the program's own might kill it for asking.
   const bool may_ask = thread.unfiltered() || status_number(stopped_thread, "Seccomp_filters") <=
                                                   status_number(::getpid(), "Seccomp_filters") + 1;
+  const std::lock_guard lock(answer_mutex_);
   const auto asked =
       may_ask ? thread.call({SYS_prctl, {PR_GET_TID_ADDRESS, answer}}) : failure("not asked");
   TRY(thread.give_back());

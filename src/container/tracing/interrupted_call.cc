@@ -3,10 +3,12 @@
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/ucontext.h>
 
 #include <algorithm>
 #include <cerrno>
 
+#include "container/memory/memory_view.h"
 #include "container/tracing/timed_wait.h"
 
 namespace spillway {
@@ -75,6 +77,25 @@ std::optional<uintptr_t> mutex_awaited_by(long call, const std::array<uint64_t, 
     default:
       return std::nullopt;
   }
+}
+
+std::optional<uintptr_t> mutex_awaited_after_handler(pid_t thread, uintptr_t stack) {
+  constexpr size_t kDeepestHandler = 16 * kKiB;
+  constexpr uint64_t kUserSegments = 0x002b'0000'0000'0033;
+  std::array<uint64_t, kDeepestHandler / sizeof(uint64_t)> words{};
+  // It reads as far as it can. The signal's frame has the registers with which the call restarts.
+  (void)peek_memory(thread, round_down(stack, sizeof(uint64_t)),
+                    std::as_writable_bytes(std::span(words)));
+  for (size_t at = 0; at + NGREG <= words.size(); ++at) {
+    const auto saved = std::span(words).subspan(at, NGREG);
+    const std::array<uint64_t, 6> arguments{saved[REG_RDI], saved[REG_RSI], saved[REG_RDX],
+                                            saved[REG_R10], saved[REG_R8]};
+    const auto word = mutex_awaited_by(static_cast<long>(saved[REG_RAX]), arguments);
+    if (word && saved[REG_CSGSFS] == kUserSegments) {
+      return word;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace spillway

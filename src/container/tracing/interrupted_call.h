@@ -29,5 +29,7 @@ bool means_interrupted(long result);
 
 // The address of the priority-inheriting mutex that such a call waits for, or will go on to.
 std::optional<uintptr_t> mutex_awaited_by(long call, const std::array<uint64_t, 6>& arguments);
+// The same for a wait that a signal has interrupted, if the thread is in the handler now.
+std::optional<uintptr_t> mutex_awaited_after_handler(pid_t thread, uintptr_t stack);
 
 }  // namespace spillway

@@ -244,6 +244,29 @@ bool TracedThreads::quiet() const {
   });
 }
 
+std::vector<uintptr_t> TracedThreads::possible_futex_words() const {
+  std::vector<uintptr_t> words;
+  for (const auto& [id, thread] : threads_) {
+    Registers at{};
+    SleepingCall call;
+    if (!trace(PTRACE_GETREGS, id, 0, &at)) {
+      call = sleeping_call(id).value_or(SleepingCall());
+    } else if (in_system_call(at)) {
+      call = {call_number(at), {at.rdi, at.rsi, at.rdx, at.r10, at.r8}, at.rsp};
+    } else {
+      call.stack = at.rsp;
+      words.insert(words.end(), {at.rax, at.rbx, at.rcx, at.rdx, at.rsi, at.rdi, at.rbp, at.r8,
+                                 at.r9, at.r10, at.r11, at.r12, at.r13, at.r14, at.r15});
+    }
+    if (const auto awaited = mutex_awaited_by(call.number, call.arguments)) {
+      words.push_back(*awaited);
+    } else if (const auto later = mutex_awaited_after_handler(id, call.stack)) {
+      words.push_back(*later);
+    }
+  }
+  return words;
+}
+
 std::optional<std::vector<pid_t>> TracedThreads::all_stopped() const {
   std::vector<pid_t> stopped;
   for (const auto& [id, thread] : threads_) {

@@ -45,6 +45,9 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
+  // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was
+  // stopped on its way to that call has the address in a register, so it gives all of those.
+  std::vector<uintptr_t> possible_futex_words() const;
   // All the threads, if all have stopped.
   std::optional<std::vector<pid_t>> all_stopped() const;
   // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.

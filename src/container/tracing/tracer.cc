@@ -17,6 +17,8 @@ constexpr Duration kShortestPause = 20us;
 constexpr Duration kLongestPause = 5ms;
 constexpr Duration kFirstThreadPatience = 500ms;
 constexpr Duration kNewcomerPatience = 100ms;
+// A thread shows its registers only once it has had a processor to stop on.
+constexpr Duration kRegistersPatience = 50ms;
 
 }  // namespace
 
@@ -248,6 +250,17 @@ bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
     const Status complete = threads.interrupt_all(session_->spared);
     return !complete || threads.quiet() ? std::optional(complete) : std::nullopt;
   }));
+}
+
+std::vector<uintptr_t> Tracer::PtraceStop::possible_futex_words() const {
+  wait_until_quiet(kRegistersPatience);
+  std::vector<uintptr_t> words;
+  (void)session_->call([&] {
+    session_->threads.collect();
+    words = session_->threads.possible_futex_words();
+    return Status();
+  });
+  return words;
 }
 
 Status Tracer::PtraceStop::with_stopped_thread(Duration patience,

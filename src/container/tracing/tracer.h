@@ -33,6 +33,8 @@ class Tracer {
     void include_newcomers() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
+    // Waits briefly for the threads to be quiet, and gives TracedThreads::possible_futex_words().
+    std::vector<uintptr_t> possible_futex_words() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
     // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;

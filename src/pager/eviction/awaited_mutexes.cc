@@ -13,25 +13,33 @@ constexpr size_t kMostRemembered = 256;  // Besides those of the last look.
 
 }  // namespace
 
-void AwaitedMutexes::look_at(pid_t process) {
+bool AwaitedMutexes::look_is_due(pid_t process) {
   const Instant now = monotonic_now();
-  std::unique_lock lock(mutex_);
-  if (now < by_process_[process].next_look) {
-    return;
+  const std::lock_guard lock(mutex_);
+  Instant& next_look = by_process_[process].next_look;
+  if (now < next_look) {
+    return false;
   }
-  by_process_[process].next_look = now + kRestPerThread;
-  lock.unlock();
+  next_look = now + kRestPerThread;
+  return true;
+}
 
-  const std::vector<pid_t> threads = threads_of(process);
+void AwaitedMutexes::look_at(pid_t process, std::span<const pid_t> sharers) {
+  const Instant now = monotonic_now();
+  std::vector<pid_t> threads = threads_of(process);
+  for (const pid_t sharer : sharers) {
+    std::ranges::copy(threads_of(sharer), std::back_inserter(threads));
+  }
   std::vector<uintptr_t> awaited;
   for (const pid_t thread : threads) {
     const auto call = sleeping_call(thread);
     if (const auto word = call ? mutex_awaited_by(call->number, call->arguments) : std::nullopt) {
       awaited.push_back(*word);
+      any_seen_ = true;
     }
   }
 
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   Sightings& own = by_process_[process];
   own.next_look = now + std::ssize(threads) * kRestPerThread;
   const bool crowded = own.last_seen.size() > kMostRemembered;

@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -15,8 +17,12 @@ namespace spillway::pager {
 // Nothing tells of a wait that begins, so this looks at the threads now and then. Thread-safe.
 class AwaitedMutexes {
  public:
-  // Does nothing if it has looked a moment ago.
-  void look_at(pid_t process);
+  // Looking only when this says so holds its cost to about a twentieth of the time.
+  bool look_is_due(pid_t process);
+  // What the other processes in its memory await counts as its own.
+  void look_at(pid_t process, std::span<const pid_t> sharers = {});
+  // Whether any thread has ever been seen to wait for one.
+  bool any_seen() const { return any_seen_; }
   // Those that have been seen lately, since they are likely to be waited for again.
   std::vector<uintptr_t> of(pid_t process);
 
@@ -26,6 +32,7 @@ class AwaitedMutexes {
     std::map<uintptr_t, Instant> last_seen;
   };
 
+  std::atomic<bool> any_seen_ = false;
   std::mutex mutex_;
   std::map<pid_t, Sightings> by_process_;
 };

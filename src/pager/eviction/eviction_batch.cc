@@ -11,8 +11,6 @@ namespace spillway::pager {
 namespace {
 
 constexpr size_t kPagesReadAtOnce = 32;
-// Enough for a clone() or an exit that is under way to end.
-constexpr Duration kQuietWithin = 2ms;
 constexpr Duration kRetryPause = 1ms;
 constexpr Duration kHelperPause = 5ms;
 constexpr int kMostMovesBack = 2000;
@@ -42,16 +40,16 @@ PageSet EvictionBatch::run(const PageSet& pages, Grain grain) {
 }
 
 bool EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
+  // A thread could come to need a page just as it leaves, and exit before it is back.
+  ExitPages::Stopped stopped = path_.exit_pages.stop_if_needed(space_.process(), injected_);
   std::unique_lock reservation(*injected_.helper);
   if (space_.has_stranded_pages) {
     return false;
   }
+  stops_ = std::move(stopped.stops);
   PageSet kept = exit_pages();
-  // A thread could come to need a page just as it leaves, and exit before it is back.
-  if (path_.exit_pages.may_appear_anywhere()) {
-    stop_.emplace(space_.process().stop_threads());
-    stop_->wait_until_quiet(kQuietWithin);
-    kept = exit_pages();
+  for (const uintptr_t word : stopped.futex_words) {
+    kept |= region_of(word) == base_ ? PageSet::only(index_in_region(word)) : PageSet();
   }
   if (open_staging() && (needs_reference_check() || !try_beside_faults(pages - kept, grain))) {
     move_exclusively(pages - kept, grain);
@@ -64,9 +62,9 @@ bool EvictionBatch::move_to_staging(const PageSet& pages, Grain grain) {
   }
   taken_exit_pages_ = moved_.empty() ? PageSet() : exit_pages() & moved_;
   if (taken_exit_pages_.empty()) {
-    stop_.reset();
-  } else if (!stop_) {
-    stop_.emplace(space_.process().stop_threads());
+    stops_.clear();
+  } else if (stops_.empty()) {
+    stops_.push_back(space_.process().stop_threads());
   }
   end_move();
   took_locked_pages_ = !moved_.empty() && injected_.helper->staging_is_locked(lane_);

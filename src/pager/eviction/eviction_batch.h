@@ -48,7 +48,7 @@ class EvictionBatch {
   // Those that became ExitPages just as they were moving. If there are any, the process has been
   // stopped, and must stay so until they have been fetched back.
   const PageSet& taken_exit_pages() const { return taken_exit_pages_; }
-  std::optional<Tracer::PtraceStop> take_stop() { return std::move(stop_); }
+  std::vector<Tracer::PtraceStop> take_stops() { return std::move(stops_); }
 
  private:
   // The first step: the pages leave the program's reach, and the page map records that.
@@ -91,7 +91,7 @@ class EvictionBatch {
   std::map<size_t, uintptr_t> awaited_;  // Where those count as arriving, if they are stranded.
   bool took_locked_pages_ = false;
   PageSet taken_exit_pages_;
-  std::optional<Tracer::PtraceStop> stop_;
+  std::vector<Tracer::PtraceStop> stops_;
   std::optional<ReferenceCheck> reference_check_;  // Only where plain references are possible.
   EvictedPages evicted_{path_, base_, buffer_};
 };

@@ -18,7 +18,8 @@ Evictor::Evictor(SpaceRegistry& spaces, const PageOutPath& page_out, const PageI
     : spaces_(spaces),
       page_out_(page_out),
       page_in_(page_in),
-      victims_(spaces, page_in.shared, feedback) {
+      victims_(spaces, page_in.shared, feedback),
+      last_surveys_(std::bind_front(&Evictor::survey_once_more, this)) {
   for (size_t lane = 0; lane < std::min(threads, Helper::kStagingLanes); ++lane) {
     start(lane);
   }
@@ -163,17 +164,30 @@ RegionReclaim::Outcome Evictor::reclaim_private(const Victim& victim, const Lane
     page_out_.twins.note_fork();
   }
   const auto injected = victim.space->process().injected();
-  page_out_.exit_pages.survey(victim.space->process(), *injected);
+  page_out_.exit_pages.survey(victim.space->process(), *injected, ExitPages::Age::kRecent);
   RegionReclaim::Outcome outcome = RegionReclaim(page_out_, victim, *injected, lane).run();
   if (lane.has_stepped_aside) {
     victim.space->has_stranded_pages = false;
     --aside_;
   }
-  page_out_.exit_pages.survey(victim.space->process(), *injected);
+  page_out_.exit_pages.survey(victim.space->process(), *injected, ExitPages::Age::kRecent);
   fetch_back(page_in_, victim.space, victim.base, outcome.locked);
   fetch_held_mutexes(page_in_, page_out_.exit_pages, victim.space, *injected);
   outcome.stops.clear();
+  if (outcome.evicted > 0) {
+    last_surveys_.note_eviction(victim.space);
+  }
   return outcome;
+}
+
+// Surveys are rationed while pages leave, so the last of those may have missed a thread.
+void Evictor::survey_once_more(const SpaceRegistry::Pointer& space) {
+  const std::shared_lock lock(reclaiming_);
+  const auto injected = space->process().injected();
+  if (!closed_ && injected && injected->helper->alive()) {
+    page_out_.exit_pages.survey(space->process(), *injected, ExitPages::Age::kCurrent);
+    fetch_held_mutexes(page_in_, page_out_.exit_pages, space, *injected);
+  }
 }
 
 }  // namespace spillway::pager

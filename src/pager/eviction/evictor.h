@@ -6,6 +6,7 @@
 #include <shared_mutex>
 
 #include "pager/accounting/eviction_feedback.h"
+#include "pager/eviction/last_surveys.h"
 #include "pager/eviction/region_reclaim.h"
 #include "pager/faults/page_in_path.h"
 
@@ -31,6 +32,7 @@ class Evictor {
   void report_starvation(bool starved);
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
   RegionReclaim::Outcome reclaim_private(const Victim& victim, const Lane& lane);
+  void survey_once_more(const SpaceRegistry::Pointer& space);
 
   const SpaceRegistry& spaces_;
   const PageOutPath page_out_;
@@ -45,6 +47,7 @@ class Evictor {
   std::atomic<int> aside_ = 0;  // How many threads have stepped aside, and still wait.
   std::mutex threads_mutex_;
   std::list<std::future<void>> threads_;
+  LastSurveys last_surveys_;  // Its thread uses the rest.
 };
 
 }  // namespace spillway::pager

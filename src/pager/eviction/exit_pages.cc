@@ -1,6 +1,5 @@
 #include "pager/eviction/exit_pages.h"
 
-#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
 
@@ -13,13 +12,22 @@ constexpr Duration kListLifetime = 10ms;
 constexpr Duration kSharerListLifetime = 100ms;
 constexpr Duration kForgetAfter = 10s;
 constexpr uint64_t kSmallestStack = 64 * kKiB;
-constexpr Duration kAnswerWithin = 20ms;
+constexpr Duration kAnswerWithin = 50ms;
 constexpr Duration kAskAgainAfter = 500ms;
+// Enough for a clone() or an exit that is under way to end.
+constexpr Duration kQuietWithin = 2ms;
 // The thread's id, which the kernel clears, lies this close to the address that it is known by. So
 // does its rseq area: if the kernel cannot write to that, as at the limit, it raises SIGSEGV.
 constexpr uintptr_t kReach = 2 * kKiB;
 
-// `read_word` replaces an address with the word at it, and returns false if it cannot.
+// The function replaces an address with the word at it, and returns false if it cannot.
+auto word_reader(const MemoryView& view) {
+  return [&view](uintptr_t& word) {
+    return static_cast<bool>(view.peek(std::array{Range{word, word + sizeof word}},
+                                       reinterpret_cast<std::byte*>(&word)));
+  };
+}
+
 void add_held_mutexes(const auto& read_word, uintptr_t head, std::vector<uintptr_t>& mutexes) {
   constexpr uintptr_t kInheritsPriority = 1;
   // A mutex that is being locked is not on the list yet, and one that is being unlocked no longer.
@@ -57,10 +65,7 @@ bool is_thread_stack(const Mapping& mapping, const MemoryView& view) {
 }
 
 std::vector<Range> find_exit_pages(pid_t process, const MemoryView& view) {
-  const auto read_word = [&](uintptr_t& word) {
-    return static_cast<bool>(view.peek(std::array{Range{word, word + sizeof word}},
-                                       reinterpret_cast<std::byte*>(&word)));
-  };
+  const auto read_word = word_reader(view);
   std::vector<uintptr_t> addresses;
   for (const pid_t thread : threads_of(process)) {
     if (const auto record = thread_record_of(thread)) {
@@ -73,96 +78,114 @@ std::vector<Range> find_exit_pages(pid_t process, const MemoryView& view) {
   return pages;
 }
 
-// Only the thread itself can tell which word it has had the kernel clear.
-void ExitPages::survey(const ProcessHandle& process, const InjectedContext& injected) {
-  awaited_mutexes_.look_at(process.pid());
-  survey_sharers(process, injected);
-  const std::vector<pid_t> unasked = threads_to_ask(process.pid(), injected);
-  if (unasked.empty()) {
-    return;
+void ExitPages::survey(const ProcessHandle& process, const InjectedContext& injected, Age age) {
+  const std::vector<pid_t> sharers = list_sharers(process, injected, age);
+  if (age == Age::kCurrent || awaited_mutexes_.look_is_due(process.pid())) {
+    awaited_mutexes_.look_at(process.pid(), sharers);
   }
-  const Tracer::PtraceStop stop = process.stop_threads();
-  const Instant deadline = monotonic_now() + kAnswerWithin;
-  for (const pid_t thread : unasked) {
-    uintptr_t word = 0;
-    const Duration patience = std::max<Duration>(deadline - monotonic_now(), 100us);
-    const Status asked = stop.with_thread(thread, patience, [&](pid_t) -> Status {
-      word = injected.helper->exit_word_of(thread).value_or(0);
-      return {};
-    });
-    const std::lock_guard lock(mutex_);
-    if (asked) {
-      by_process_[process.pid()].by_id[thread].exit_word = word;
-    }
-    if (word != 0 && word != injected.helper->exit_word() &&
-        !is_atop_a_stack(word, injected.view)) {
-      anywhere_ = true;
-    }
-  }
+  ask_for_exit_words(process, injected, age);
 }
 
-void ExitPages::survey_sharers(const ProcessHandle& process, const InjectedContext& injected) {
-  for (const pid_t sharer : sharers_to_ask(process, injected)) {
-    uintptr_t word = 0;
-    const Status asked =
-        process.stop_sharer(sharer).with_thread(sharer, kAnswerWithin, [&](pid_t) -> Status {
-          if (share_memory(injected.helper->id(), sharer)) {  // It may have called exec.
-            word = injected.helper->exit_word_of(sharer).value_or(0);
-          }
-          return {};
-        });
-    const std::lock_guard lock(mutex_);
-    if (asked || asked.error().code == ESRCH) {
-      by_process_[process.pid()].sharers[sharer] = word;
-    }
-  }
-}
-
-// Most are children of vfork that are about to call exec, so none is asked at first sight.
-std::vector<pid_t> ExitPages::sharers_to_ask(const ProcessHandle& process,
+ExitPages::Stopped ExitPages::stop_if_needed(const ProcessHandle& process,
                                              const InjectedContext& injected) {
-  std::unique_lock lock(mutex_);
-  Instant& listed_at = by_process_[process.pid()].sharers_listed_at;
-  if (monotonic_now() - listed_at < kSharerListLifetime) {
+  const bool with_futexes = awaited_mutexes_.any_seen();
+  if (!anywhere_ && !with_futexes) {
     return {};
   }
-  listed_at = monotonic_now();
+  if (with_futexes) {  // A thread that waits for a page shows its call only until the stop begins.
+    awaited_mutexes_.look_at(process.pid());
+  }
+  Stopped stopped;
+  stopped.stops.push_back(process.stop_threads());
+  if (auto sharers = sharers_matter_ || with_futexes ? process.stop_sharers() : std::nullopt) {
+    std::ranges::move(*sharers, std::back_inserter(stopped.stops));
+  }
+  for (const Tracer::PtraceStop& stop : stopped.stops) {
+    if (with_futexes) {
+      std::ranges::copy(stop.possible_futex_words(), std::back_inserter(stopped.futex_words));
+    } else {
+      stop.wait_until_quiet(kQuietWithin);
+    }
+  }
+  list_sharers(process, injected, sharers_matter_ ? Age::kCurrent : Age::kRecent);
+  ask_for_exit_words(process, injected, Age::kCurrent);
+  return stopped;
+}
+
+std::vector<pid_t> ExitPages::list_sharers(const ProcessHandle& process,
+                                           const InjectedContext& injected, Age age) {
+  std::unique_lock lock(mutex_);
+  Threads& known = by_process_[process.pid()];
+  if (age == Age::kRecent && monotonic_now() - known.sharers_listed_at < kSharerListLifetime) {
+    return known.sharers;
+  }
+  known.sharers_listed_at = monotonic_now();
   lock.unlock();
   std::vector<pid_t> found = process.processes_sharing(injected.helper->id());
   std::erase_if(found, [&](pid_t id) { return id == process.pid() || id == 0; });
   lock.lock();
-  auto& sharers = by_process_[process.pid()].sharers;
-  const auto before = std::exchange(sharers, {});
-  std::vector<pid_t> unasked;
-  for (const pid_t id : found) {
-    const auto known = before.find(id);
-    sharers[id] = known == before.end() ? std::nullopt : known->second;
-    if (known != before.end() && !known->second) {
-      unasked.push_back(id);
+  // Another thread's list may be newer, and a cgroup does not list a process that is exiting.
+  for (const pid_t earlier : by_process_[process.pid()].sharers) {
+    if (std::ranges::count(found, earlier) == 0 && share_memory(injected.helper->id(), earlier)) {
+      found.push_back(earlier);
     }
   }
-  return unasked;
+  return by_process_[process.pid()].sharers = found;
 }
 
-// A thread of glibc's has no record for its first moment, so none is asked at first sight.
-std::vector<pid_t> ExitPages::threads_to_ask(pid_t process, const InjectedContext& injected) {
+// Only the thread itself can tell which word it has had the kernel clear.
+void ExitPages::ask_for_exit_words(const ProcessHandle& process, const InjectedContext& injected,
+                                   Age age) {
+  for (const auto& [member, unasked] : threads_to_ask(process.pid(), injected, age)) {
+    const Tracer::PtraceStop stop = process.stop_sharer(member);
+    const Instant began = monotonic_now();
+    for (const auto& [id, within] : unasked) {
+      uintptr_t word = 0;
+      const Duration patience = std::max<Duration>(began + within - monotonic_now(), 100us);
+      const Status asked = stop.with_thread(id, patience, [&](pid_t stopped) -> Status {
+        if (share_memory(injected.helper->id(), stopped)) {  // It may have called exec.
+          word = injected.helper->exit_word_of(stopped).value_or(0);
+        }
+        return {};
+      });
+      const std::lock_guard lock(mutex_);
+      Thread& thread = by_process_[process.pid()].by_id[id];
+      thread.process = member;
+      thread.was_asked = true;
+      if (asked) {
+        thread.exit_word = word;
+      }
+      if (word != 0 && word != injected.helper->exit_word() &&
+          !is_atop_a_stack(word, injected.view)) {
+        note_unusual(process.pid(), thread);
+      }
+    }
+  }
+}
+
+// With kRecent none is asked at first sight: a thread of glibc's has no record for its first
+// moment, and most sharers are about to call exec.
+std::map<pid_t, std::vector<ExitPages::Question>> ExitPages::threads_to_ask(
+    pid_t process, const InjectedContext& injected, Age age) {
   const std::lock_guard lock(mutex_);
   Threads& threads = by_process_[process];
-  bring_up_to_date(process, injected, threads, Age::kRecent);
+  bring_up_to_date(process, injected, threads, age);
   const Instant now = monotonic_now();
-  std::vector<pid_t> unasked;
+  std::map<pid_t, std::vector<Question>> unasked;
   for (auto& [id, thread] : threads.by_id) {
     if (thread.record || thread.exit_word || id == injected.helper->id()) {
       continue;
     }
-    if (!thread.ask_after) {
-      thread.ask_after = now;
-    } else if (now >= *thread.ask_after) {
-      thread.ask_after = now + kAskAgainAfter;
+    if (age == Age::kRecent && !thread.ask_after) {
+      thread.ask_after = now + (thread.process == process ? 0s : kSharerListLifetime);
+    } else if (age == Age::kCurrent || now >= *thread.ask_after) {
       if (const auto stat = thread_stat(id); !stat || stat->exited() || stat->is_worker()) {
         thread.exit_word = 0;
       } else {
-        unasked.push_back(id);
+        // One that was too slow to stop may be waiting for the very room that eviction makes.
+        const bool patient = age == Age::kRecent || !thread.was_asked;
+        unasked[thread.process].push_back({id, patient ? kAnswerWithin : Duration()});
+        thread.ask_after = now + kAskAgainAfter;
       }
     }
   }
@@ -210,16 +233,17 @@ std::map<uintptr_t, PageSet> ExitPages::found_late(pid_t process, const Injected
   return pages;
 }
 
+std::vector<Range> ExitPages::last_seen(pid_t process) {
+  const std::lock_guard lock(mutex_);
+  const auto known = by_process_.find(process);
+  return late_pages(process, known == by_process_.end() ? Threads() : known->second);
+}
+
 std::vector<Range> ExitPages::late_pages(pid_t process, const Threads& threads) {
   std::vector<uintptr_t> words = awaited_mutexes_.of(process);
   for (const auto& [id, thread] : threads.by_id) {
     if (thread.exit_word.value_or(0) != 0) {
       words.push_back(*thread.exit_word);
-    }
-  }
-  for (const auto& [id, exit_word] : threads.sharers) {
-    if (exit_word.value_or(0) != 0) {
-      words.push_back(*exit_word);
     }
   }
   std::vector<Range> pages;
@@ -241,40 +265,63 @@ void ExitPages::bring_up_to_date(pid_t process, const InjectedContext& injected,
     threads.strings = {stat->arguments, stat->environment};
   }
   const auto newest = newest_thread_of(process);
-  if (stale || !newest || newest != threads.newest) {
+  if (stale || !newest || newest != threads.newest || !threads.sharers.empty()) {
     threads.listed_at = stale ? now : threads.listed_at;
     threads.newest = newest;
-    std::map<pid_t, Thread> before = std::exchange(threads.by_id, {});
-    for (const pid_t id : threads_of(process)) {
-      Thread& thread = threads.by_id[id] = before[id];
+    list_threads(process, injected, threads);
+  }
+  find_records_and_mutexes(process, injected, threads);
+}
+
+void ExitPages::list_threads(pid_t process, const InjectedContext& injected, Threads& threads) {
+  std::map<pid_t, Thread> before = std::exchange(threads.by_id, {});
+  const auto add_threads_of = [&](pid_t member) {
+    for (const pid_t id : threads_of(member)) {
+      Thread thread = before[id];
+      thread.process = member;
       // An exiting thread disowns its record a moment before the kernel writes to it.
       thread.record = thread.record ? thread_record_of(id).value_or(*thread.record) : thread.record;
+      if (member == process || share_memory(injected.helper->id(), id)) {
+        threads.by_id[id] = thread;
+      }
     }
-  }
-  threads.mutexes.clear();
-  const auto memory = open_file(proc_path(injected.helper->id(), "mem"), O_RDONLY);
-  const bool is_its_own = memory && injected.helper->thread().lives();
-  const auto read_word = [&](uintptr_t& word) {
-    return ::pread(memory->get(), &word, sizeof word, static_cast<off_t>(word)) == sizeof word;
   };
+  add_threads_of(process);
+  std::ranges::for_each(threads.sharers, add_threads_of);
+}
+
+void ExitPages::find_records_and_mutexes(pid_t process, const InjectedContext& injected,
+                                         Threads& threads) {
+  threads.mutexes.clear();
+  const auto read_word = word_reader(injected.view);
   for (auto& [id, thread] : threads.by_id) {
     if (!thread.record) {  // A new thread may not have had one yet.
       thread.record = thread_record_of(id);
+      if (thread.process != process && !share_memory(injected.helper->id(), id)) {
+        thread.record.reset();  // It has called exec.
+      }
       if (thread.record && id != process && !is_atop_a_stack(*thread.record, injected.view)) {
-        anywhere_ = true;
+        note_unusual(process, thread);
       }
     }
     const size_t of_others = threads.mutexes.size();
-    if (is_its_own && thread.record) {
+    if (thread.record) {
       add_held_mutexes(read_word, *thread.record, threads.mutexes);
     }
     // The record of a thread that has gone may hold anything by now.
     if (threads.mutexes.size() > of_others && thread_record_of(id) != thread.record) {
       threads.mutexes.resize(of_others);
     }
+    if (threads.mutexes.size() > of_others) {
+      note_unusual(process, thread);
+    }
   }
-  if (!threads.mutexes.empty()) {
-    anywhere_ = true;
+}
+
+void ExitPages::note_unusual(pid_t process, const Thread& thread) {
+  anywhere_ = true;
+  if (thread.process != process) {
+    sharers_matter_ = true;
   }
 }
 

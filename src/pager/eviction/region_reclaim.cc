@@ -188,9 +188,7 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
   const auto evict_batch = [&](const PageSet& some, EvictionBatch::Grain grain) {
     EvictionBatch batch(path_, space_, injected_, base_, lane_);
     const PageSet evicted = batch.run(some, grain);
-    if (auto stop = batch.take_stop()) {
-      exit_stops_.push_back(*std::move(stop));
-    }
+    std::ranges::move(batch.take_stops(), std::back_inserter(exit_stops_));
     locked_ |= batch.took_locked_pages() ? evicted : batch.taken_exit_pages();
     return evicted;
   };

@@ -67,7 +67,8 @@ Status SharedReclaim::evict() {
     }
     // Whoever locks a mutex from now on writes to its page, and so keeps it. An exiting thread
     // cannot write to a protected page, so those of mutexes that are held are released at once.
-    const PageSet needed = writable_.empty() ? PageSet() : pages_needed_at_exit() & chosen_;
+    const PageSet needed =
+        writable_.empty() ? PageSet() : pages_needed_at_exit(Age::kCurrent) & chosen_;
     unprotect(needed);
     stops_.clear();
     const Splices::Awaited awaited = path_.splices.awaited(object_, base_);
@@ -98,8 +99,9 @@ void SharedReclaim::choose(FileRegion& file) {
   const PageSet own = PageSet::within(base_, object_.positions());
   const PageSet resident = file.resident() & own;
   // Whoever holds a mutex, or has a thread's record, has written to its page.
-  const PageSet kept =
-      (resident - object_.read_only(base_)).empty() ? PageSet() : pages_needed_at_exit();
+  const PageSet kept = (resident - object_.read_only(base_)).empty()
+                           ? PageSet()
+                           : pages_needed_at_exit(Age::kRecent);
   const PageSet walked = object_.policies.being_walked(base_, now);
   const std::lock_guard lock(region_);
   // Pages may have arrived since the first look, or have been removed without the map's hearing.
@@ -113,39 +115,51 @@ void SharedReclaim::choose(FileRegion& file) {
   writable_ = chosen_.empty() ? PageSet() : object_.begin_eviction(base_, chosen_);
 }
 
-PageSet SharedReclaim::pages_needed_at_exit() const {
+PageSet SharedReclaim::pages_needed_at_exit(Age age) const {
   PageSet needed;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     if (const auto view = space->process().lasting_view()) {
-      needed |= pages_needed_by(*space, *view);
+      needed |= pages_needed_by(*space, *view, age);
     }
   }
   return needed;
 }
 
-PageSet SharedReclaim::pages_needed_by(PagedSpace& space, const MemoryView& view) const {
+PageSet SharedReclaim::pages_needed_by(PagedSpace& space, const MemoryView& view, Age age) const {
   const std::vector<SharedMapping> mappings = mappings_of(object_, objects_, space, view);
   if (mappings.empty()) {
     return {};
   }
   const pid_t process = space.process().pid();
-  const std::vector<Range> at_exit = find_exit_pages(process, view);
   AwaitedMutexes& awaited = path_.exit_pages.awaited_mutexes();
-  awaited.look_at(process);
+  if (age == Age::kCurrent || awaited.look_is_due(process)) {
+    awaited.look_at(process);
+  }
+  std::vector<Range> written = find_exit_pages(process, view);
+  std::ranges::copy(path_.exit_pages.last_seen(process), std::back_inserter(written));
   PageSet needed;
   for (const SharedMapping& mapping : mappings) {
-    for (const Range pages : at_exit) {
+    for (const Range pages : written) {
       needed |= PageSet::within(base_, mapping.positions_of(pages));
       if (pages.overlaps(mapping.addresses)) {
-        object_.has_robust_mutexes = true;
+        object_.has_kernel_written_words = true;
       }
-    }
-    for (const uintptr_t word : awaited.of(process)) {
-      needed |= PageSet::within(
-          base_, mapping.positions_of(Range::of_pages(round_down(word, kPageSize), 1)));
     }
   }
   return needed;
+}
+
+PageSet SharedReclaim::pages_of(std::span<const uintptr_t> words,
+                                std::span<const SharedMapping> mappings) const {
+  PageSet pages;
+  for (const SharedMapping& mapping : mappings) {
+    for (const uintptr_t word : words) {
+      if (mapping.addresses.contains(word) && region_of(mapping.position_of(word)) == base_) {
+        pages.add(index_in_region(mapping.position_of(word)));
+      }
+    }
+  }
+  return pages;
 }
 
 // mremap() can extend a mapping in place at any moment, without an event and without protection.
@@ -167,13 +181,21 @@ bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
   bool complete = false;
   PageSet unprotected;
   PageSet spared;
-  // An exiting thread cannot write to a protected page, and so could not mark its mutex.
-  if (object_.has_robust_mutexes && !writable_.empty() &&
+  // Neither an exiting thread nor FUTEX_LOCK_PI can write to a protected page.
+  if (object_.has_kernel_written_words && !writable_.empty() &&
       !mappings_of(object_, objects_, space, view).empty()) {
-    if (!is_idle(space.process().pid())) {
+    const bool with_futexes = path_.exit_pages.awaited_mutexes().any_seen();
+    if (with_futexes) {  // See ExitPages::stop_if_needed().
+      path_.exit_pages.awaited_mutexes().look_at(space.process().pid());
+    }
+    if (with_futexes || !is_idle(space.process().pid())) {
       stops_.push_back(space.process().stop_threads());
     }
-    spared = pages_needed_by(space, view);
+    if (with_futexes) {
+      spared = pages_of(stops_.back().possible_futex_words(),
+                        mappings_of(object_, objects_, space, view));
+    }
+    spared |= pages_needed_by(space, view, Age::kRecent);
     staying_ |= spared;
   }
   with_steady_layout(space, [&] {

@@ -23,10 +23,13 @@ class SharedReclaim {
   size_t run();
 
  private:
+  using Age = ExitPages::Age;
+
   Status evict();
   void choose(FileRegion& file);
-  PageSet pages_needed_at_exit() const;
-  PageSet pages_needed_by(PagedSpace& space, const MemoryView& view) const;
+  PageSet pages_needed_at_exit(Age age) const;
+  PageSet pages_needed_by(PagedSpace& space, const MemoryView& view, Age age) const;
+  PageSet pages_of(std::span<const uintptr_t> words, std::span<const SharedMapping> mappings) const;
   PageSet within_reach_of_growth(std::span<const SharedMapping> mappings) const;
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;

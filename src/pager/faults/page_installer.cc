@@ -73,23 +73,6 @@ int check_markers(const Transfer& transfer, Range run) {
   }
 }
 
-// Other processes in the same memory. Nothing if one cannot be stopped.
-std::optional<std::map<pid_t, Tracer::PtraceStop>> stop_sharers_of(const ProcessHandle& process) {
-  std::map<pid_t, Tracer::PtraceStop> stops;
-  const pid_t thread = live_thread_of(process.pid()).value_or(process.pid());
-  for (bool found_more = true; std::exchange(found_more, false);) {
-    for (const pid_t sharer : process.processes_sharing(thread)) {
-      if (sharer != process.pid() && !stops.contains(sharer)) {
-        if (!stops.emplace(sharer, process.stop_sharer(sharer)).first->second.wait_until_begun()) {
-          return std::nullopt;
-        }
-        found_more = true;
-      }
-    }
-  }
-  return stops;
-}
-
 }  // namespace
 
 PageInstaller::PageInstaller(const PageInPath& path)
@@ -167,7 +150,7 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
     return;
   }
   const Tracer::PtraceStop stop = space.process().stop_threads();
-  const auto sharers = stop.wait_until_begun() ? stop_sharers_of(space.process()) : std::nullopt;
+  const auto sharers = stop.wait_until_begun() ? space.process().stop_sharers() : std::nullopt;
   if (!sharers || !poison_if_still_wanted(transfer)) {
     return;
   }

@@ -75,7 +75,8 @@ class SharedObject {
   void wake_waiters(uintptr_t base, const PageSet& pages);
 
   ThreadPolicies policies;
-  std::atomic<bool> has_robust_mutexes = false;  // A thread has been seen to hold one in it.
+  // A thread has been seen to hold a robust mutex in it, or to await one that inherits priority.
+  std::atomic<bool> has_kernel_written_words = false;
 
  private:
   struct Waiter {

@@ -3,6 +3,7 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <set>
 
 #include "container/procfs.h"
 
@@ -74,6 +75,24 @@ std::vector<pid_t> ProcessHandle::processes_sharing(pid_t thread) const {
                 [&](pid_t other) { return other == own || !share_memory(thread, other); });
   processes.push_back(own);
   return processes;
+}
+
+// They can make more of their kind until they have stopped.
+std::optional<std::vector<Tracer::PtraceStop>> ProcessHandle::stop_sharers() const {
+  std::vector<Tracer::PtraceStop> stops;
+  std::set<pid_t> seen{0, pid()};
+  const pid_t thread = live_thread_of(pid()).value_or(pid());
+  for (bool found_more = true; std::exchange(found_more, false);) {
+    for (const pid_t sharer : processes_sharing(thread)) {
+      if (seen.insert(sharer).second) {
+        if (!stops.emplace_back(stop_sharer(sharer)).wait_until_begun()) {
+          return std::nullopt;
+        }
+        found_more = true;
+      }
+    }
+  }
+  return stops;
 }
 
 std::optional<pid_t> ProcessHandle::any_thread() {

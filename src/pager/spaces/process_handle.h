@@ -69,6 +69,8 @@ class ProcessHandle {
     return tracer_.stop_thread(process, thread);
   }
   Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }
+  // Stops all the other processes in its memory. Nothing if one cannot be stopped.
+  std::optional<std::vector<Tracer::PtraceStop>> stop_sharers() const;
   bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
 
   // Whether no process uses this memory any more.

@@ -1,10 +1,12 @@
 // Words that the kernel writes to without waiting for a pager.
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <sys/rseq.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -56,6 +58,54 @@ HAZARD(a_wait_for_a_priority_inheriting_mutex_in_shared_memory_outlasts_eviction
   wait_for_an_inheriting_mutex(spilled_shared());
 }
 
+// Each mutex is fought over only once in a while, so having seen a wait for it is of no use.
+void contend_for_many_inheriting_mutexes(const Pages& pages) {
+  constexpr size_t kOwners = 3;
+  const auto mutex_in = [&](size_t page) {
+    return reinterpret_cast<pthread_mutex_t*>(pages.at(page % pages.count()));
+  };
+  for (size_t page = 0; page < pages.count(); ++page) {
+    make_mutex(mutex_in(page), PTHREAD_PRIO_INHERIT, PTHREAD_MUTEX_STALLED);
+  }
+  // The first wait lasts long enough for a pager to see that the program has such mutexes.
+  pthread_mutex_lock(mutex_in(0));
+  std::jthread first([&] { pthread_mutex_lock(mutex_in(0)), pthread_mutex_unlock(mutex_in(0)); });
+  usleep(100'000);
+  for (size_t page = 0; page < 2 * pages.count(); ++page) {
+    *reinterpret_cast<volatile char*>(pages.at(page % pages.count()) + kPage / 2) = 1;
+  }
+  pthread_mutex_unlock(mutex_in(0));
+  first.join();
+
+  // A signal makes a wait start again, and the kernel then looks at the word anew.
+  signal(SIGUSR1, [](int) {});
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  const std::jthread writer([&](const std::stop_token& token) {
+    for (size_t page = 0; !token.stop_requested(); ++page) {
+      *reinterpret_cast<volatile char*>(pages.at(page % pages.count()) + kPage / 2) = 1;
+    }
+  });
+  in_threads(kOwners, [&](size_t number) {
+    for (size_t page = number; std::chrono::steady_clock::now() < end; page += 1031) {
+      pthread_mutex_t* const mutex = mutex_in(page);
+      pthread_mutex_lock(mutex);
+      std::jthread waiter([&] { pthread_mutex_lock(mutex), pthread_mutex_unlock(mutex); });
+      usleep(1000);
+      pthread_kill(waiter.native_handle(), SIGUSR1);
+      usleep(100);
+      pthread_mutex_unlock(mutex);
+    }
+  });
+}
+
+HAZARD(brief_waits_for_priority_inheriting_mutexes_outlast_evictions) {
+  contend_for_many_inheriting_mutexes(spilled());
+}
+
+HAZARD(brief_waits_for_priority_inheriting_mutexes_in_shared_memory_outlast_evictions) {
+  contend_for_many_inheriting_mutexes(spilled_shared());
+}
+
 // As a runtime does that makes its threads itself, and keeps in its heap the word that it joins on.
 HAZARD(exit_word_of_a_bare_thread_is_cleared) {
   const Pages pages = spilled();
@@ -78,6 +128,142 @@ HAZARD(exit_word_of_a_bare_thread_is_cleared) {
     usleep(1000);
   }
   EXPECT(*word == 0, "the word was not cleared, so a join would hang");
+}
+
+// `flags` make threads, or processes in the same memory.
+void join_brief_clones(int flags) {
+  constexpr size_t kStackPages = 4;
+  const Pages pages = spilled();
+  const Pages stacks = Pages::map(kSpots * kStackPages);
+  const auto word = [&](size_t number) { return reinterpret_cast<pid_t*>(spot(pages, number)); };
+  const auto start = [&](size_t number, int (*body)(void*), const void* argument) {
+    return SYS(clone(body, stacks.at((number + 1) * kStackPages),
+                     flags | CLONE_VM | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID,
+                     const_cast<void*>(argument), word(number), nullptr, word(number)));
+  };
+  const auto join = [&](size_t number, pid_t id) {
+    while ((flags & CLONE_THREAD) != 0 ? tgkill(getpid(), id, 0) == 0
+                                       : waitpid(id, nullptr, 0) < 0) {
+      usleep(100);
+    }
+    EXPECT(*word(number) == 0, "the word was not cleared, so a join would hang");
+  };
+  const auto read_between = [&] {
+    for (size_t page = 0; page < pages.count(); ++page) {
+      if (page % (pages.count() / kSpots) > 2) {
+        (void)*reinterpret_cast<volatile char*>(pages.at(page));
+      }
+    }
+  };
+  // The first lives long enough for a pager to see that the program has such words.
+  const Pipe go;
+  const auto await_word = [](void* pipe) {
+    char byte = 0;
+    return static_cast<int>(syscall(SYS_read, static_cast<Pipe*>(pipe)->reading_end(), &byte, 1));
+  };
+  const pid_t first = start(0, await_word, &go);
+  for (int round = 0; round < 5; ++round) {
+    read_between();
+    usleep(100'000);
+  }
+  go.post();
+  join(0, first);
+  const std::jthread reader([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      read_between();
+    }
+  });
+  const auto linger = [](void*) {
+    const timespec moment{.tv_nsec = 1'000'000};
+    return static_cast<int>(syscall(SYS_nanosleep, &moment, nullptr));
+  };
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+       std::chrono::steady_clock::now() < end;) {
+    std::array<pid_t, kSpots> ids{};
+    for (size_t number = 0; number < kSpots; ++number) {
+      ids[number] = start(number, linger, nullptr);
+    }
+    for (size_t number = 0; number < kSpots; ++number) {
+      join(number, ids[number]);
+    }
+  }
+}
+
+HAZARD(exit_words_of_brief_bare_threads_are_cleared) {
+  join_brief_clones(CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD);
+}
+
+HAZARD(exit_words_of_brief_sharers_are_cleared) {
+  join_brief_clones(SIGCHLD);
+}
+
+// Too few pages leave after it has started for the pager to see it twice.
+HAZARD(exit_word_of_a_sharer_that_starts_as_paging_ends_is_cleared) {
+  Pages pages = spilled();
+  size_t cold = 0;
+  while (cold + 1 < pages.count() && !pages.is_out(cold)) {
+    ++cold;
+  }
+  auto* const word = reinterpret_cast<pid_t*>(pages.at(cold));
+  const Pages stack = Pages::map(16);
+  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+  const pid_t sharer =
+      SYS(clone(wait_for_ever, stack.at(15), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr,
+                nullptr, nullptr, word));
+  for (size_t before = pages.pages_out(), steps = 0;
+       steps < limit_pages() / kPagesPerMiB && pages.pages_out() <= before; ++steps) {
+    Pages::map(kPagesPerMiB).write_all();
+  }
+  for (int waits = 0; waits < 200 && pages.is_out(cold); ++waits) {
+    usleep(100'000);
+  }
+  SYS(kill(sharer, SIGKILL));
+  SYS(waitpid(sharer, nullptr, 0));
+  EXPECT(*word == 0, "the word was not cleared");
+}
+
+HAZARD(a_wait_of_a_sharer_for_a_priority_inheriting_mutex_outlasts_evictions) {
+  const Pages pages = spilled();
+  auto* const word = reinterpret_cast<pid_t*>(spot(pages, kSpots / 2));
+  *word = gettid();
+  signal(SIGUSR1, [](int) {});
+  const Pages stack = Pages::map(16);
+  const auto lock = [](void* mutex) {
+    return static_cast<int>(syscall(SYS_futex, mutex, FUTEX_LOCK_PI_PRIVATE, 0, nullptr));
+  };
+  const pid_t sharer = SYS(clone(lock, stack.at(15), CLONE_VM | SIGCHLD, word));
+  usleep(300'000);
+  for (int round = 0; round < 6; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+    SYS(kill(sharer, SIGUSR1));
+  }
+  usleep(100'000);
+  SYS(syscall(SYS_futex, word, FUTEX_UNLOCK_PI_PRIVATE));
+  join_child(sharer);
+}
+
+HAZARD(sharer_of_the_memory_holds_a_cold_robust_mutex) {
+  struct Mutex {
+    robust_list entry;
+    volatile uint32_t word;
+  };
+  const Pages pages = spilled();
+  auto* const mutex = reinterpret_cast<Mutex*>(pages.at(pages.count() / 2));
+  static robust_list_head head{{&mutex->entry}, offsetof(Mutex, word)};
+  mutex->entry.next = &head.list;
+  const Pages stack = Pages::map(16);
+  const auto hold_for_ever = [](void*) {
+    syscall(SYS_set_robust_list, &head, sizeof head);
+    return static_cast<int>(syscall(SYS_pause));
+  };
+  const pid_t sharer = SYS(clone(hold_for_ever, stack.at(15), CLONE_VM | SIGCHLD, nullptr));
+  mutex->word = sharer;
+  for (int round = 0; round < 6; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+  }
+  SYS(kill(sharer, SIGKILL));
+  SYS(waitpid(sharer, nullptr, 0));
+  EXPECT((mutex->word & FUTEX_OWNER_DIED) != 0, "the mutex was not marked");
 }
 
 // The kernel clears a word in the thread's record, which lies on the stack that it is given.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <signal.h>
+#include <sys/rseq.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -92,29 +93,48 @@ HAZARD(thread_of_glibc_names_another_exit_word) {
   EXPECT(*word == 0, "the word was not cleared");
 }
 
-HAZARD(sharer_of_the_memory_holds_a_cold_robust_mutex) {
-  struct Mutex {
-    robust_list entry;
-    volatile uint32_t word;
-  };
+HAZARD(first_sharer_exits_at_once) {
+  auto* const word = static_cast<pid_t*>(page_that_is_out(spilled()));
+  const Pages stack = Pages::map(16);
+  const auto end = [](void*) { return 0; };
+  join_child(SYS(clone(end, stack.at(15), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr,
+                       nullptr, nullptr, word)));
+  EXPECT(*word == 0, "the word was not cleared");
+}
+
+// The pager stalls around its next move once the trigger is there: see slow_moving.cc.
+HAZARD(first_threads_on_stacks_in_the_heap_live_within_one_move) {
+  constexpr size_t kStackPages = 16;
   const Pages pages = spilled();
-  auto* const mutex = reinterpret_cast<Mutex*>(pages.at(pages.count() / 2));
-  static robust_list_head head{{&mutex->entry}, offsetof(Mutex, word)};
-  mutex->entry.next = &head.list;
-  std::vector<char> stack(64 << 10);
-  const auto hold_for_ever = [](void*) {
-    syscall(SYS_set_robust_list, &head, sizeof head);
-    return static_cast<int>(syscall(SYS_pause));
-  };
-  const pid_t sharer =
-      SYS(clone(hold_for_ever, stack.data() + stack.size(), CLONE_VM | SIGCHLD, nullptr));
-  mutex->word = sharer;
-  for (int round = 0; round < 6; ++round) {
-    SYS(munmap(spilled().at(0), pages.bytes()));
+  const char* const trigger = getenv("STALL_TRIGGER");
+  SYS(close(SYS(creat(trigger, 0600))));
+  const std::jthread grower([] { Pages::map(limit_pages() / 4).write_all(); });
+  for (int waits = 0; waits < 5000 && access(trigger, F_OK) == 0; ++waits) {
+    usleep(1000);
   }
-  SYS(kill(sharer, SIGKILL));
-  SYS(waitpid(sharer, nullptr, 0));
-  EXPECT((mutex->word & FUTEX_OWNER_DIED) != 0, "the mutex was not marked");
+  // It touches no memory between its sleep and its exit, as if it had lost its processor there.
+  const auto linger = [](void*) -> void* {
+    syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
+            RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+    const timespec moment{.tv_nsec = 450'000'000};
+    asm volatile("syscall; mov %3, %%eax; syscall" ::"a"(SYS_nanosleep), "D"(&moment), "S"(0),
+                 "i"(SYS_exit)
+                 : "memory");
+    return nullptr;
+  };
+  std::vector<pthread_t> threads;
+  for (size_t page = 0; page + kStackPages <= pages.count(); page += kPagesPerMiB) {
+    pthread_attr_t place;
+    pthread_attr_init(&place);
+    pthread_attr_setstack(&place, pages.at(page), kStackPages * kPage);
+    if (absent_pages(pages.at(page), kStackPages) == 0) {
+      EXPECT(pthread_create(&threads.emplace_back(), &place, linger, nullptr) == 0, "no thread");
+    }
+  }
+  for (const pthread_t thread : threads) {
+    const timespec deadline{.tv_sec = time(nullptr) + 4};
+    EXPECT(pthread_timedjoin_np(thread, nullptr, &deadline) == 0, "its word was not cleared");
+  }
 }
 
 // On Linux 6.17 and later, the call that fails has moved the head already.
