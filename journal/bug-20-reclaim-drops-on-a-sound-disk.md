@@ -10,9 +10,9 @@ While a reclaim runs, the agent's threads have real-time priority. With the sett
 instead of after 30 s, reads of parked slabs go one at a time during a reclaim, and a stall of over 100 ms is added to the
 deadline. The host's own containers still do not give way to it, so that setting keeps the bug.
 
-**What remains.** No page is lost, but on processors that are heavily overloaded the memory can be late, since the agent is an
-ordinary process until it learns of the need. `test_overloaded_donor.py` shows that, and is expected to fail: beside 32 busy
-loops at nice -20 on the agent's core, a reclaim had not ended after 5 s, in three runs of three. Two storms of 500 borrowers
+**Overloaded processors.** The memory could still be late, since the agent was an ordinary process until it learned of the need: beside 32 busy loops at nice -20 on its core, a
+reclaim had not ended after 5 s. Now a real-time thread lends the loop that priority for 5 ms whenever it has stood still for 0.2 s, which is enough to hear of a reclaim.
+`test_overloaded_donor.py` was expected to fail, and passes unchanged. Before that change, two storms of 500 borrowers
 each ran beside 24 busy loops on four cores, of a machine with a load average over 200, once for each row:
 
 | the agent's priority in a reclaim | pages lost | the reclaims that were late: inside the agent | with the start of the command |
@@ -23,7 +23,10 @@ each ran beside 24 busy loops on four cores, of a machine with a load average ov
 
 Repairs took over 30 s in all three. Real-time priority at all times was not tried: the loop polls, and serves strangers.
 
-**Cost.** That of writing through. A reclaim can keep other work from a few processors for up to 1.6 s.
+**What remains.** An agent that may not have real-time priority can still be late, and the `reclaim` command is itself an ordinary process. With `write_behind`, `unsaved_floor` or
+no disk, a reclaim can drop pages: those settings choose to acknowledge what only memory holds, and then either the page or the 2 s must go. All are off by default.
+
+**Cost.** That of writing through. An idle agent wakes 20 times a second more. A reclaim can keep other work from a few processors for up to 1.6 s.
 
 **Tests.** Those of bug 21, and `test_a_reclaim_goes_before_the_hosts_other_work`. The review's three cases with a busy disk or
 stalls first demand that a donor has unsaved bytes, which it no longer has; with that demand taken out, they lost nothing.

@@ -125,6 +125,13 @@ void SimulatedDisk::finish() {
   start_next();
 }
 
+Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate_probe(uint64_t size) {
+  const uint64_t usual = std::exchange(limit, UINT64_MAX);
+  auto slab = allocate(size);
+  limit = usual;
+  return slab;
+}
+
 Result<std::unique_ptr<DiskSlab>> SimulatedDisk::allocate(uint64_t size) {
   return allocate_lasting(size, {});
 }

@@ -17,6 +17,7 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(Machine& machine) : machine_(machine) {}
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
+  Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
   DiskBoard* board() override { return shared_board; }

@@ -131,12 +131,14 @@ void OfferKeeper::share_affordable(uint64_t bytes) {
 
 void OfferKeeper::start_reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) {
   if (reclaims_running_++ == 0) {
+    guard_.set_urgent(true);
     favour_.emplace();
   }
   loans_.note_donor(donor_.stats().unsaved_bytes, true);
   donor_.reclaim(bytes, [this, done = std::move(done)](const ReclaimReport& report) {
     if (--reclaims_running_ == 0) {
       favour_.reset();
+      guard_.set_urgent(false);
     }
     spdlog::info("reclaimed {} in {} ms; {} of it is parked on disk, and borrowers repair the rest",
                  format_size(report.freed_bytes), report.took / 1ms,

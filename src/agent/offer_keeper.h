@@ -7,6 +7,7 @@
 #include "agent/local_loans.h"
 #include "donor/donor.h"
 #include "os/process_favour.h"
+#include "os/starvation_guard.h"
 
 namespace spillway {
 
@@ -47,6 +48,7 @@ class OfferKeeper {
   uint64_t affordable_ = UINT64_MAX;  // For the donor.
   unsigned reclaims_running_ = 0;
   std::optional<ProcessFavour> favour_;  // Meanwhile: a host that is short of memory is busy too.
+  StarvationGuard guard_{clock_};        // So that it hears of the need in time.
   bool draining_ = false;
   bool suspended_ = false;
   bool blind_ = false;

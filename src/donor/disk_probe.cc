@@ -12,8 +12,11 @@ void DiskProbe::try_disk() {
   next_try_ = now + kInterval;
   const uint64_t size = std::min(ledger_.options().slab_size, kPageSize);
   auto slab = ledger_.env().disk.allocate(size);
+  if (!slab && !rewrite_a_lent_page(size)) {
+    slab = ledger_.env().disk.allocate_probe(size);
+  }
   if (!slab) {
-    return rewrite_a_lent_page(size);
+    return;
   }
   slab_ = *std::move(slab);
   const auto zeros = std::make_shared<Buffer>(size);
@@ -26,7 +29,7 @@ void DiskProbe::try_disk() {
 }
 
 // A full disk has no room for a new slab, but must still take writes to those that it has.
-void DiskProbe::rewrite_a_lent_page(uint64_t size) {
+bool DiskProbe::rewrite_a_lent_page(uint64_t size) {
   ledger_.for_each_slab([&](Slab& slab) {
     if (slab.is_writable() && while_rewriting_.expired()) {
       while_rewriting_ = slab.while_in_memory;
@@ -37,6 +40,7 @@ void DiskProbe::rewrite_a_lent_page(uint64_t size) {
       });
     }
   });
+  return !while_rewriting_.expired();
 }
 
 void DiskProbe::judge(const Status& written) {

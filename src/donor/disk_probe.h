@@ -20,7 +20,8 @@ class DiskProbe {
   void try_disk();
 
  private:
-  void rewrite_a_lent_page(uint64_t size);
+  // False if none is in memory.
+  bool rewrite_a_lent_page(uint64_t size);
   void judge(const Status& written);
 
   Ledger& ledger_;

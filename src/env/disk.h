@@ -86,6 +86,8 @@ class Disk {
 
   // Never waits for the disk. Fails, saying why, and with ENOSPC if the disk or its quota is full.
   virtual Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) = 0;
+  // The same, whatever the quota, for one page with which to try the disk.
+  virtual Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) = 0;
   // The same for a slab that outlasts the process, with a label of up to a KiB, until it is erased.
   virtual Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) = 0;
   // The size of the files that an earlier process has left, for as long as they are being read.

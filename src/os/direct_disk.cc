@@ -287,6 +287,13 @@ Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate(uint64_t size) {
   return allocate(size, {});
 }
 
+Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate_probe(uint64_t size) {
+  const uint64_t limit = std::exchange(limit_, std::max(limit_, allocated_ + size));
+  auto slab = allocate(size);
+  limit_ = limit;
+  return slab;
+}
+
 Result<std::unique_ptr<DiskSlab>> DirectDisk::allocate_lasting(uint64_t size, Bytes label) {
   return allocate(size, lasting_folder_.empty() ? Bytes() : label);
 }

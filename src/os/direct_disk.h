@@ -26,6 +26,7 @@ class DirectDisk final : public Disk {
   Status keep_in(const Path& folder);
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
+  Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
   uint64_t loading_bytes() const override { return loading_; }

@@ -34,6 +34,7 @@ class Call final : private Channel::Receiver {
        Caller& caller);
 
   Channel& channel() { return channel_; }
+  const std::string& secret() const { return secret_; }
   bool is_welcome() const { return welcome_; }
   // A donor knows the same token by another name in each.
   Suite suite() const { return suite_; }

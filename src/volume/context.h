@@ -58,6 +58,7 @@ class Context {
   const VolumeCredential credential;
   Racks racks{options};
   VolumeStats totals;
+  uint64_t hosts_slab_size = options.slab_size;
 
   bool changed = false;
   bool donors_changed = false;

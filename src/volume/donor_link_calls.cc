@@ -124,7 +124,8 @@ void DonorLink::tick() {
     spdlog::warn("{} talks, but leaves requests unanswered; it gets no new slabs", describe());
     distrust();
     disconnect();
-  } else if (call_ && call_silence_ > kCallPatience) {
+  } else if (call_ && (call_silence_ > kCallPatience ||
+                       std::ranges::count(context_.options.secrets, call_->secret()) == 0)) {
     disconnect();
   } else if (!call_ && now >= reconnect_at_) {
     connect();

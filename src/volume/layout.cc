@@ -203,6 +203,10 @@ bool Layout::can_add() const {
   return !unused_indexes_.empty() || (stripes_.size() + 1) * stripe_capacity_ <= kPlaces;
 }
 
+bool Layout::is_short_of_stripes() const {
+  return (stripes_.size() - unused_indexes_.size()) * stripe_capacity_ > kPlaces / 8 * 7;
+}
+
 Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   CHECK(can_add());
   if (unused_indexes_.empty()) {

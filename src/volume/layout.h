@@ -59,6 +59,8 @@ class Layout {
   void free_if_empty(Stripe& stripe);
 
   bool can_add() const;
+  // Stripes of small slabs have taken most of the places. The rest are left for local disk.
+  bool is_short_of_stripes() const;
   Stripe& add(Protection shape, Grade grade, Stripe::Members members);
   uint64_t stripes_ever_added() const { return stripes_ever_added_; }
   // Takes account of changes in the members, and frees the stripes that are empty and unfit.

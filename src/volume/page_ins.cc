@@ -23,6 +23,8 @@ constexpr Duration kHedgeMovesAfter = 500ms;
 constexpr Duration kHedgeDisksAfter = 1s;
 // Bounds the memory for decoding, and with it how fast a code is repaired from busy disks.
 constexpr size_t kMaxRowsGathering = 256;
+// Pages that wait for absent donors may keep only these, since they may wait for ever.
+constexpr size_t kMaxRowsStranded = kMaxRowsGathering / 2;
 constexpr Duration kLossLogPause = 1s;
 
 Duration patience_of(PageIns::Client client) {
@@ -209,8 +211,14 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
       stripe.members_where([](Member& one) { return one.reach() < Reach::kSilent; });
   batch.stranded &= ~bit(index);
   batch.stranded |= can_read(page, location, usable & (near | page.gathered)) ? 0 : bit(index);
+  const bool is_stranded = (batch.stranded & bit(index)) != 0;
+  if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
+    restart(page, page.write_number);
+    batch.to_plan |= bit(index);
+    return context_.wake();
+  }
   if (can_read(page, location, usable)) {
-    for (const unsigned member : SetBits(choose(page, location, usable))) {
+    for (const unsigned member : SetBits(choose(page, location, usable, is_stranded))) {
       page.asked |= bit(member);
       add_request(stripe, member, index, location.cell.row);
     }
@@ -246,7 +254,8 @@ bool PageIns::can_read(const Page& page, const Layout::Location& location, Membe
 }
 
 // Whom to ask now.
-MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberMask usable) {
+MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberMask usable,
+                           bool is_stranded) {
   const Stripe& stripe = location.stripe;
   const MemberMask connected = usable & stripe.members_where(std::mem_fn(&Member::can_ask));
   const MemberMask fresh = connected & ~page.asked & ~page.gathered;
@@ -266,7 +275,8 @@ MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberM
   if (!stripe.shape().is_coded() || page.row) {
     return fresh;
   }
-  if (!stripe.is_enough(connected & ~bit(location.cell.column))) {
+  if (!stripe.is_enough(connected & ~bit(location.cell.column)) ||
+      (is_stranded && rows_gathering_ >= kMaxRowsStranded)) {
     return holders;
   }
   if (rows_were_short_ || rows_gathering_ == kMaxRowsGathering) {

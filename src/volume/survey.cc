@@ -31,6 +31,17 @@ constexpr uint64_t kSlackSlabs = 2;
 constexpr uint64_t kSlackFraction = 16;
 constexpr unsigned kMaxTimesOutdated = 2;
 
+// A hostile donor could use up the volume's stripes with tiny slabs, or its borrow limit with huge
+// ones. But a size that this host's own agent has taken is the operator's choice.
+bool is_usable_size(uint64_t size, const Context& context) {
+  const VolumeOptions& options = context.options;
+  const uint64_t largest = std::max(options.slab_size * kOddestSize,
+                                    options.borrow_limit == INT64_MAX ? kMaxSlabSize : 0);
+  return size >= options.page_size &&
+         (size == context.hosts_slab_size ||
+          (size >= options.slab_size / kOddestSize && size <= largest));
+}
+
 }  // namespace
 
 Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes)
@@ -159,8 +170,7 @@ bool Survey::is_fit(Offer& offer) {
   }
   const uint64_t size = offer.load.slab_size;
   offer.has_odd_size = size != options.slab_size;
-  const bool will_do = size >= std::max(options.slab_size / kOddestSize, options.page_size) &&
-                       size <= options.slab_size * kOddestSize;
+  const bool will_do = is_usable_size(size, context_);
   if (offer.has_odd_size && !std::exchange(history_.slab_size_warned, true)) {
     spdlog::warn("{}: donor {} lends slabs of {}, and this volume began with {}, so {}",
                  options.name, link.site().host, format_size(size), format_size(options.slab_size),

@@ -117,6 +117,11 @@ class StripedVolume final : public Volume {
     context_.options.secrets = std::move(secrets);
   }
 
+  void set_host(std::string name, uint64_t slab_size) override {
+    context_.options.site.host = std::move(name);
+    context_.hosts_slab_size = slab_size;
+  }
+
   void set_repair_rate(uint64_t bytes_per_second) override {
     context_.options.repair_rate = bytes_per_second;
   }

@@ -34,10 +34,7 @@ def test_a_new_deadline_ends_a_read_that_waits_for_dead_donors(start_cluster, st
     assert device.status()["lost_bytes"] > 0
 
 
-@pytest.mark.parametrize("slab, seconds", [
-    ("4M", 60),
-    pytest.param("128M", 5, marks=pytest.mark.xfail(
-        reason="bug 70: a volume uses no slabs over 64 times its own size", strict=False))])
+@pytest.mark.parametrize("slab, seconds", [("4M", 60), ("128M", 5)])
 def test_pages_return_to_donors_that_lend_another_size(start_cluster, start_device, slab, seconds):
     cluster = start_cluster(hosts=3, slab="1M")
     device = start_device(cluster[0], MIB)
@@ -48,3 +45,26 @@ def test_pages_return_to_donors_that_lend_another_size(start_cluster, start_devi
         wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
     wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave the disk", seconds)
     assert_same(device.read(), data)
+
+
+@pytest.mark.parametrize("before, after", [("1M", "128M"), ("128M", "1M")])
+def test_a_volume_follows_its_own_host_to_any_size(start_cluster, start_device, before, after):
+    cluster = start_cluster(hosts=3, slab=before, lend="1G", borrow_limit="2G")
+    device = start_device(cluster[0], 2 * MIB)
+    data = device.fill()
+    for host in cluster:
+        host.configure(slab=after)
+        host.restart()
+        wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave the disk")
+    assert_same(device.read(), data)
+
+
+def test_a_renamed_host_lends_nothing_to_its_own_borrower(start_cluster, start_device):
+    cluster = start_cluster(hosts=2, slab="1M")
+    device = start_device(cluster[0], 4 * MIB)
+    cluster[0].configure(host="renamed")
+    cluster[0].restart()
+    wait_until(lambda: "the agent is back" in device.log.read_text(), "it has its new terms")
+    device.fill()
+    assert cluster[0].lent_bytes() == 0

@@ -14,7 +14,6 @@ BUSY_LOOP = ["bash", "-c", "read _; while ((SECONDS < 20)); do :; done"]
 
 
 @pytest.mark.alone
-@pytest.mark.xfail(reason="bug 20: the agent is an ordinary process until it has heard of a reclaim", strict=False)
 def test_a_reclaim_starts_in_time_beside_work_of_higher_priority(cleanup, start_cluster, start_device):
     cluster = start_cluster(hosts=3, slab="4M")
     start_device(cluster[0], 16 * MIB).fill()

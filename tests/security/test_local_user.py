@@ -1,6 +1,7 @@
 """Someone with an account on a host, but neither root nor the agent's user."""
 
 import contextlib
+import fcntl
 import json
 import os
 import socket
@@ -204,3 +205,13 @@ def test_cluster_up_writes_into_no_folder_that_they_control(cleanup, trap):
                        check=False)
     assert canary.read_text() == "root's own"
     assert refusal.returncode == 1 and "another user" in refusal.stderr
+
+
+def test_a_lock_on_the_pid_file_keeps_no_agent_from_starting(cluster):
+    cluster.directory.chmod(0o755)
+    cluster[0].kill()
+    with acting_as(NOBODY):
+        file = (cluster[0].directory / "agent.pid").open()
+    with file:
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 0, 0, 0))
+        cluster[0].restart()

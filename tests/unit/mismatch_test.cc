@@ -63,6 +63,24 @@ TEST(Mismatch, AVolumeStoresNothingOnADonorWithAnotherSecret) {
   EXPECT_EQ(volume.stats().disk_bytes, 0);
 }
 
+TEST(Mismatch, AVolumeLeavesADonorThatHasOnlyAWithdrawnSecret) {
+  TestCluster cluster({.donors = 3, .racks = 3});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kTestSlabPages)));
+  const size_t shut_out = cluster.holders().front();
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    if (i != shut_out) {
+      cluster.donor(i).set_secrets({"the new one"});
+    }
+  }
+  volume.volume().set_secrets({"the new one"});
+  cluster.world().run_for(10s);
+  EXPECT_GT(cluster.donor(shut_out).stats().rejected_connections, 0);
+  cluster.crash(shut_out);
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+  EXPECT_TRUE(volume.read_all());
+}
+
 TEST(Mismatch, TheHandshakeNamesBothVersions) {
   sim::SeededRandom random(1);
   Challenge challenge = new_challenge(KeyPair({}), random);

@@ -86,6 +86,20 @@ TEST_P(WriteThrough, TrustsAFullDiskAgainOnceItIsMended) {
   EXPECT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 0; }, 2min));
 }
 
+TEST_P(WriteThrough, TrustsADiskThatIsFullOfParkedSlabsAgainOnceItIsMended) {
+  volume_.discard(CheckedVolume::range(0, kTestSlabPages / 2));
+  set_trouble(0, true);
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 8)));
+  run_for(10ms);
+  disk(0).limit = disk(0).used();
+  volume_.machine().pause();
+  run_for(20s);
+  ASSERT_EQ(stats().disk_unfit, 1);
+  set_trouble(0, false);
+  EXPECT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 0; }, 2min));
+  volume_.machine().resume();
+}
+
 TEST_P(WriteThrough, FreesASilentVolumesMemoryWithoutTheDisk) {
   set_trouble(0, true);
   volume_.machine().pause();
