@@ -15,6 +15,9 @@ namespace fs = std::filesystem;
 // Nothing tells of a pager that has let go, so the search is also repeated unprompted.
 constexpr Duration kLongestRest = 1s;
 constexpr Duration kShortestRest = 2ms;
+// A process may enter a cgroup whose pager is just leaving, having seen it empty.
+constexpr Duration kRecheckFor = 2s;
+constexpr Duration kRecheckEvery = 10ms;
 
 // Whether writing this file can make a cgroup a container.
 bool is_telling(std::string_view file) {
@@ -51,6 +54,7 @@ void ContainerDiscovery::work(const std::stop_token& stop) {
 // Each directory is watched before it is read, so that no change falls between the two.
 void ContainerDiscovery::search() {
   const std::set<int> earlier = std::exchange(watches_, {});
+  containers_.clear();
   Path prefix;
   for (const Path& part : root_) {
     if (std::error_code absent; !fs::exists(prefix / part, absent)) {
@@ -78,12 +82,14 @@ void ContainerDiscovery::search_beneath(const Path& cgroup) {
 }
 
 void ContainerDiscovery::consider(const Path& path) {
+  const int watched = watch(path);
   if (Cgroup::is_claimed(path)) {
+    containers_[watched] = path;
     return;
   }
-  watch(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
   if (cgroup && cgroup->limit() && !read_file(path / "cgroup.procs").value_or("").empty()) {
+    containers_[watched] = path;
     if (const std::optional<AttachRequest> request = scope_.request_for(path)) {
       loop_.post([this, request] { found_(*request); });
     }
@@ -93,8 +99,10 @@ void ContainerDiscovery::consider(const Path& path) {
 }
 
 // Should that fail, the unprompted search still finds the container, only later.
-void ContainerDiscovery::watch(const Path& directory) {
-  watches_.insert(::inotify_add_watch(inotify_.get(), directory.c_str(), IN_CREATE | IN_MODIFY));
+int ContainerDiscovery::watch(const Path& directory) {
+  const int watched = ::inotify_add_watch(inotify_.get(), directory.c_str(), IN_CREATE | IN_MODIFY);
+  watches_.insert(watched);
+  return watched;
 }
 
 void ContainerDiscovery::wait_for_news() {
@@ -105,23 +113,37 @@ void ContainerDiscovery::wait_for_news() {
     if (milliseconds <= 0) {
       return;
     }
-    ::poll(waits.data(), waits.size(), milliseconds);
+    ::poll(waits.data(), waits.size(),
+           recheck() ? static_cast<int>(kRecheckEvery / 1ms) : milliseconds);
   }
+}
+
+// Whether any container is to be looked at again soon.
+bool ContainerDiscovery::recheck() {
+  std::erase_if(touched_at_, [&](const auto& entry) {
+    return monotonic_now() - entry.second > kRecheckFor || !containers_.contains(entry.first);
+  });
+  for (const auto& [watched, time] : touched_at_) {
+    consider(Path(containers_.at(watched)));
+  }
+  return !touched_at_.empty();
 }
 
 // Whether anything has happened that could have made a container.
 bool ContainerDiscovery::read_news() {
   alignas(inotify_event) std::array<char, 16 * kKiB> buffer;
   const ssize_t got = ::read(inotify_.get(), buffer.data(), buffer.size());
+  bool has_news = false;
   for (ssize_t at = 0; at < got;) {
     const auto* event = reinterpret_cast<const inotify_event*>(&buffer[at]);
     if ((event->mask & (IN_CREATE | IN_Q_OVERFLOW)) != 0 ||
         (event->len > 0 && is_telling(event->name))) {
-      return true;
+      touched_at_[event->wd] = monotonic_now();
+      has_news |= !containers_.contains(event->wd) || (event->mask & IN_Q_OVERFLOW) != 0;
     }
     at += static_cast<ssize_t>(sizeof *event + event->len);
   }
-  return false;
+  return has_news;
 }
 
 }  // namespace spillway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <thread>
@@ -33,9 +34,10 @@ class ContainerDiscovery {
   void search();
   void search_beneath(const Path& cgroup);
   void consider(const Path& cgroup);
-  void watch(const Path& directory);
+  int watch(const Path& directory);
   void wait_for_news();
   bool read_news();
+  bool recheck();
 
   EventLoop& loop_;
   const Path root_;
@@ -44,6 +46,8 @@ class ContainerDiscovery {
   Fd inotify_;
   Fd interruption_;
   std::set<int> watches_;
+  std::map<int, Path> containers_;  // By watch, like the next.
+  std::map<int, Instant> touched_at_;
   std::jthread thread_;
 };
 

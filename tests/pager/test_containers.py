@@ -255,3 +255,18 @@ class TestAttachUnder:
         container = start(hook=host, annotations={**ENABLED, "spillway.protection": "3"})
         spill(container)
         assert [borrower["protection"] for borrower in host.status()["borrowers"]] == ["3"]
+
+
+@pytest.mark.alone
+def test_the_next_job_in_a_cgroup_gets_its_pager_at_once(discovery, host, parent, cleanup):
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT, parent))
+    waits = []
+    for _ in range(3):
+        with subprocess.Popen(cgroup.wrap(["cat"]), stdin=subprocess.PIPE):
+            began = time.monotonic()
+            wait_until(lambda: pagers(host), "it has a pager")
+            waits.append(time.monotonic() - began)
+            time.sleep(1.1)  # The agent has then just searched, and found the cgroup claimed.
+        wait_until(lambda: not pagers(host), "the pager has left")
+        time.sleep(0.05)
+    assert min(waits[1:]) < 0.3
