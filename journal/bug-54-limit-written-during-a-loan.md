@@ -10,16 +10,18 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 **Fix.** While the limit is raised, the file has a fanotify mark that holds whoever opens it. The watchdog lets readers through at once. For
 a writer, it has the pager page the loan out first. The loan comes back a second later.
 
-**Cost.** Such a write takes as long as paging the loan out, and the program then faults it back in. If the watchdog is stopped or
-frozen during a loan, all who open that file wait. A container that may borrow takes one of the host's 128 fanotify groups; without one, it
-warns and behaves as before.
+If a signal has stopped the pager, the watchdog resumes it for a writer. The pager does the same for a stopped watchdog. And a watchdog's death sends its pager `SIGCONT`, since only the
+pager can then open the gate; before, whoever opened the file waited for as long as the pager was stopped.
 
-**Still open.** While the pager is stopped, nothing can leave. The write is then refused after 3 s, on v2 as well, and the container lives.
+**Cost.** Such a write takes as long as paging the loan out, and the program then faults it back in. If the watchdog is frozen during a loan, or stopped together with the pager,
+all who open that file wait. A container that may borrow takes one of the host's 128 fanotify groups; without one, it warns and behaves as before.
+
+**Still open.** While the pager is frozen or held by a debugger, nothing can leave. The write is then refused, after 30 s or under a debugger 3 s, on v2 as well, and the container lives.
 So it is after 30 s if the pager runs and the loan has not left. At first such a writer was let through after 3 s without progress, and a
 container in a crowded guest was killed, most likely by that.
 A writer that has kept the file open since before the loan is not held.
 
-**Tests.** `test_a_limit_can_be_written_during_a_loan` in `tests/pager/test_written_limit.py` fails on b583d3d; its variant with a paused
-pager is expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
+**Tests.** In `tests/pager/test_written_limit.py`, `test_a_limit_can_be_written_during_a_loan` fails on b583d3d; its variants with one of the two paused, and
+`test_a_dead_watchdog_holds_nobody[paused pager]`, fail on 233727e. The one with a debugger is expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
 
 **Runs.** `runc update` during a loan succeeded in 10 runs of 10, on three crowded cores.

@@ -14,13 +14,22 @@ been paged out. Once unpageable shared memory takes half the resident size, the 
 **Cost.** Pausing a container on a loan takes as long as paging the loan out. A container whose memfds outgrow its resident size is now killed
 as it would be on a host that makes no loans; before, it kept its host's memory for good.
 
-**Still open.** With a stopped pager nobody can take the pages. With no donor, a disk that has just fallen to 32 MiB/s cannot take 128 MiB in
-2 s. Copies kept ahead would help with the second only for pages that are not rewritten, and a program can rewrite its loan faster than any
-disk takes it; that was not tried. The only other way is to kill, which is worse. Freezing a cgroup above the container's is not held, and
-memfds that grow within one count of 50 ms, or locked pages, can still fill a loan.
+**A stopped pager** is now resumed by the agent when its loan is called, since nobody else can take the pages. That overrides whoever stopped it, and is logged.
+`run` does not pass that `SIGCONT` on, and stops again if its command is stopped, so that a shell's `fg` still works.
+
+**A program that fitted its loan was paged a little,** because it reached its limit before the pager had asked or the agent had answered. The evictor now waits for the
+loan, for up to 0.5 s, while the throttle holds the program. A program of 160 MiB under 64 had 460 to 1,008 pages paged in each of 25 runs, and now none in 25. The cost is
+that wait, once, where the agent has less to lend than is asked.
+
+**Still open.** A pager that is frozen, or held by a debugger, cannot be resumed. And with no donor, a disk that has just fallen to 32 MiB/s cannot take 128 MiB in
+2 s. No design keeps both promises there: if nothing is paged while a loan is enough, memory has the only copy, and no path out is quick enough. Writing ahead would have to
+page every lent page, and again after each write, which is what a loan is there to spare. It was not built. The only other way is to kill, which is worse. Freezing a cgroup
+above the container's is not held, and memfds that grow within one count of 50 ms, or locked pages, can still fill a loan.
 
 **Tests.** In `tests/pager/test_local_loans.py`, `test_a_paused_container_has_no_loan_to_be_late_with` and
-`test_nothing_is_lent_for_memory_that_could_not_leave` fail on b583d3d. `test_a_loan_is_back_in_time_whatever_happens` is expected to fail.
+`test_nothing_is_lent_for_memory_that_could_not_leave` fail on b583d3d. `test_a_stopped_pagers_loan_is_back_in_time`,
+`test_a_job_that_its_shell_has_stopped_gives_its_loan_back_and_stays_stopped` and `test_a_program_that_outgrows_its_limit_before_the_loan_comes_waits_for_it` fail on 233727e.
+`test_a_loan_is_back_in_time_whatever_happens` is expected to fail. It and two tests of late loans now hold the pager with ptrace, where they used `SIGSTOP`.
 
 Two tests had been eased, in 64b2f85 and 7d6c9e5. Their troubles are back beside them:
 `test_loans_are_back_in_time_on_a_disk_that_has_slowed_since_it_was_measured` is the first as it was. In
@@ -28,5 +37,3 @@ Two tests had been eased, in 64b2f85 and 7d6c9e5. Their troubles are back beside
 loan is timed, since the program cannot finish before.
 
 **Runs.** Under `runc pause` the loan was back in time in 5 runs of 5.
-
-**Also still open.** A program that fits its loan can have a few pages paged before the loan comes: 504 in the last [check](promise-checks.md). Nothing was tried, and no test shows it but that check.

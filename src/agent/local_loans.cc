@@ -71,10 +71,11 @@ Duration LocalLoans::time_for_donors() const {
   return std::chrono::milliseconds(to_spare / per_millisecond) / kDonorTimeDivisor;
 }
 
-void LocalLoans::note(Id id, std::string name, const LocalLoan& loan, Grant grant) {
+void LocalLoans::note(Id id, std::string name, const LocalLoan& loan, Grant grant, Wake wake) {
   Account& account = accounts_[id];
   account.name = std::move(name);
   account.grant = std::move(grant);
+  account.wake = std::move(wake);
   account.loan = loan;
   review_->set_soon();
 }
@@ -134,6 +135,7 @@ void LocalLoans::review() {
   }
   share();
   send_grants();
+  wake_debtors();
   if (std::ranges::any_of(accounts_, [](const auto& entry) {
         return entry.second.loan.held > entry.second.granted;
       })) {
@@ -157,6 +159,15 @@ void LocalLoans::send_grants() {
     const bool call_has_ended = call_is_over && std::exchange(account.call_is_open, false);
     if (std::exchange(account.must_be_told, false) || call_has_ended) {
       account.grant({account.granted, for_donors, account.call_is_open});
+    }
+  }
+}
+
+// Only its pager can give a loan back, and the host's need comes before whoever has stopped that.
+void LocalLoans::wake_debtors() {
+  for (auto& [id, account] : accounts_) {
+    if (account.loan.held > account.granted && account.wake && account.wake()) {
+      spdlog::warn("resumed the stopped pager of {}, whose local loan is called", account.name);
     }
   }
 }
@@ -194,7 +205,7 @@ void LocalLoans::check_deadline(Account& account) {
     account.overdue = true;
     ++late_returns_;
     spdlog::warn(
-        "{} is late in giving back {} of its local loan: its pager is stopped, or its pages cannot "
+        "{} is late in giving back {} of its local loan: its pager is frozen, or its pages cannot "
         "leave fast enough. Until `spillway lend`, local loans are limited to {}",
         account.name, format_size(account.loan.held - account.granted), format_size(returnable()));
   }

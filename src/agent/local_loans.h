@@ -39,13 +39,15 @@ class LocalLoans {
   enum class Id : uint64_t {};
   // Must not call back.
   using Grant = std::function<void(const LoanGrant&)>;
+  // Resumes a pager that a signal has stopped, and says whether it did. Must not call back.
+  using Wake = std::function<bool()>;
   // Given how much became free. It fails if a loan is still not back long after the deadline.
   using Returned = std::function<void(const Result<uint64_t>& freed)>;
 
   LocalLoans(EventLoop& loop, const Settings& settings);
 
   // What a container's pager has said, and how to reach it until forget().
-  void note(Id id, std::string name, const LocalLoan& loan, Grant grant);
+  void note(Id id, std::string name, const LocalLoan& loan, Grant grant, Wake wake = {});
   void forget(Id id);
 
   // The most that the host can spare for all loans together. At first, nothing.
@@ -64,6 +66,7 @@ class LocalLoans {
   struct Account {
     std::string name;
     Grant grant;
+    Wake wake;
     LocalLoan loan;
     uint64_t granted = 0;
     Instant due = Instant::max();  // While it holds more than it is granted.
@@ -89,6 +92,7 @@ class LocalLoans {
   void review();
   bool is_any_returning() const;
   void send_grants();
+  void wake_debtors();
   void review_gauge();
   void check_deadline(Account& account);
   void share();

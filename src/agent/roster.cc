@@ -150,16 +150,18 @@ void Roster::note_loan(Members::iterator member, const LocalLoan& loan) {
   member->loan = loan;
   record_loan(*member);
   const BorrowerRecord& record = member->record;
-  loans_.note(member->id, fmt::format("{} (process {})", record.enrolment.name, record.process.pid),
-              loan, [this, member](const LoanGrant& grant) {
-                if (member->channel) {
-                  // It may have taken the last grant without having said so yet.
-                  member->loan.held = std::max(member->loan.held, member->granted);
-                  member->granted = grant.bytes;
-                  record_loan(*member);
-                  member->channel->send(grant);
-                }
-              });
+  loans_.note(
+      member->id, fmt::format("{} (process {})", record.enrolment.name, record.process.pid), loan,
+      [this, member](const LoanGrant& grant) {
+        if (member->channel) {
+          // It may have taken the last grant without having said so yet.
+          member->loan.held = std::max(member->loan.held, member->granted);
+          member->granted = grant.bytes;
+          record_loan(*member);
+          member->channel->send(grant);
+        }
+      },
+      [member] { return member->record.process.resume_if_stopped(); });
 }
 
 void Roster::record_loan(Member& member) {

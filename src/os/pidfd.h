@@ -13,4 +13,7 @@ Result<Fd> open_pidfd(pid_t pid);
 
 Status send_signal(const Fd& pidfd, int signal);
 
+// Ends a stop by SIGSTOP or the like, with a SIGCONT that the process can tell from kill()'s.
+Status resume(const Fd& pidfd);
+
 }  // namespace spillway

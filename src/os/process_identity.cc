@@ -68,6 +68,15 @@ bool ProcessIdentity::is_in_sight() const {
   return !boot.empty() && boot == view.boot && namespaces == view.namespaces && pid > 0;
 }
 
+bool ProcessIdentity::resume_if_stopped() const {
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  if (!is_in_sight() || !stat.substr(stat.rfind(')') + 1).starts_with(" T")) {
+    return false;
+  }
+  const Result<Fd> process = open_pidfd(pid);
+  return process && started != 0 && start_time_of(pid) == started && resume(*process);
+}
+
 bool ProcessIdentity::has_exited() const {
   if (!is_in_sight()) {
     return false;

@@ -23,6 +23,8 @@ struct ProcessIdentity {
   bool is_in_sight() const;
   // True only if it is in sight, and that is certain.
   bool has_exited() const;
+  // Whether it was in sight, was stopped by a signal, and now runs again.
+  bool resume_if_stopped() const;
 
   bool operator==(const ProcessIdentity&) const = default;
 };

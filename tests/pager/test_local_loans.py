@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import GIB, MIB, SPILLWAY, wait_until
+from harness import GIB, MIB, SPILLWAY, process, wait_until
 from harness.cgroup import MOUNT, V2, Cgroup
 from harness.puppet import PUPPET, Puppet
 from harness.throttle import throttled
@@ -232,17 +232,16 @@ def test_containers_share_equally(host, borrow):
     first.do("check")
 
 
-def test_a_stopped_pager_keeps_its_loan_until_it_runs(host, borrow):
+def test_a_held_pager_keeps_its_loan_until_it_runs(host, borrow):
     host.configure(lend_locally="512M")
     host.restart()
     container, puppet = borrow(256, "--total", "384M")
     _, other = borrow(256, "--total", "384M")
-    container.pager.send_signal(signal.SIGSTOP)
-    with subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "16M"]) as reclaim:
+    with process.held(container.pager.pid):
+        reclaim = subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "16M"])
         wait_until(lambda: limit_of(other) == LIMIT, "the other has made up for it")
         assert host.status()["local_overdue_bytes"] > 0 and reclaim.poll() is None
-        container.pager.send_signal(signal.SIGCONT)
-    assert reclaim.returncode == 0 and limit_of(puppet) < 256 * MIB
+    assert reclaim.wait() == 0 and limit_of(puppet) < 256 * MIB
     puppet.do("check")
 
 
@@ -303,16 +302,14 @@ def test_an_attached_cgroup_never_keeps_a_loan(cleanup, host):
     wait_until(lambda: limit_of(puppet) == LIMIT, "the watchdog has put the limit back")
 
 
-def test_a_stopped_pagers_loan_is_still_owed_to_the_next_agent(cleanup, host, borrow):
+def test_a_held_pagers_loan_is_still_owed_to_the_next_agent(host, borrow):
     container, puppet = borrow(200)
-    os.kill(container.pager.pid, signal.SIGSTOP)
-    cleanup.callback(container.pager.send_signal, signal.SIGCONT)
-    host.restart()
-    assert host.status()["local_lent_bytes"] >= limit_of(puppet) - LIMIT > 0
-    reclaim = subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"])
-    with pytest.raises(subprocess.TimeoutExpired):
-        reclaim.wait(1)
-    container.pager.send_signal(signal.SIGCONT)
+    with process.held(container.pager.pid):
+        host.restart()
+        assert host.status()["local_lent_bytes"] >= limit_of(puppet) - LIMIT > 0
+        reclaim = subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"])
+        with pytest.raises(subprocess.TimeoutExpired):
+            reclaim.wait(1)
     reclaim.wait(30)
     wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan is back")
     assert limit_of(puppet) == LIMIT
@@ -365,14 +362,45 @@ def test_nothing_is_lent_for_memory_that_could_not_leave(host, contain):
     assert limit_of(puppet) == LIMIT
 
 
+@pytest.mark.alone
+def test_a_stopped_pagers_loan_is_back_in_time(host, borrow):
+    container, puppet = borrow(256)
+    process.stop(container.pager.pid)
+    assert seconds_to_reclaim(host) < DEADLINE and limit_of(puppet) == LIMIT
+    puppet.do("check")
+
+
+def test_a_job_that_its_shell_has_stopped_gives_its_loan_back_and_stays_stopped(host, borrow):
+    container, puppet = borrow(256)
+    process.stop(container.pager.pid, puppet.pid)
+    host.reclaim()
+    assert limit_of(puppet) == LIMIT and process.state(puppet.pid) in "Tt"
+    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager has stopped again")
+    os.killpg(container.pager.pid, signal.SIGCONT)
+    puppet.do("check")
+
+
+@pytest.mark.alone
+def test_a_program_that_outgrows_its_limit_before_the_loan_comes_waits_for_it(host, contain):
+    container = contain(LIMIT, PUPPET)
+    puppet = Puppet(container.pager)
+    host.pause()
+    puppet.send("grow 256")
+    wait_until(lambda: puppet.cgroup.uncached_bytes() > LIMIT // 2, "it nears its limit")
+    time.sleep(0.15)
+    host.resume()
+    assert container.pager.stdout.readline() == "ok\n"
+    assert puppet.bytes_out() == 0
+
+
 @pytest.mark.xfail(reason="bug 58: a loan holds the only copy of its pages", strict=False)
-@pytest.mark.parametrize("trouble", ["stopped pager", "disk that slows just then"])
+@pytest.mark.parametrize("trouble", ["held pager", "disk that slows just then"])
 def test_a_loan_is_back_in_time_whatever_happens(cleanup, cluster, host, borrow, trouble):
     for donor in cluster[1:]:
         donor.lend(0)
     container, puppet = borrow(256)
-    if trouble == "stopped pager":
-        container.pager.send_signal(signal.SIGSTOP)
+    if trouble == "held pager":
+        cleanup.enter_context(process.held(container.pager.pid))
     else:
         cleanup.enter_context(throttled([container.pager.pid], host.directory, 32 * MIB))
     reclaim = cleanup.enter_context(subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"]))

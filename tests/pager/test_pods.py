@@ -6,6 +6,9 @@
 import os
 import re
 import signal
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -111,3 +114,15 @@ def test_a_container_stays_below_its_own_limit_even_with_a_loan(host, start, ann
     else:
         container.puppet().do("grow 48", "check")
     assert int(container.cgroup.limit_file.read_text()) <= LIMIT - 4 * MIB
+
+
+def test_files_that_an_earlier_container_left_in_memory_do_not_get_the_pod_killed(start, parent, cleanup):
+    parent.limit_file.write_text(str(4 * LIMIT))
+    volume = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    with Cgroup.create(parent=parent) as earlier:
+        subprocess.run(earlier.wrap(["fallocate", f"--length={2 * LIMIT}", volume / "left"]), check=True)
+    puppet = start(ENABLED, limit=4 * LIMIT).puppet()
+    wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) < 2 * LIMIT, "it has made room for them", 5)
+    puppet.do("grow 300", "check")
+    (volume / "left").unlink()
+    wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) > 3 * LIMIT, "it has that room back")

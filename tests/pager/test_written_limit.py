@@ -9,20 +9,20 @@ import pytest
 
 from harness import MIB, SPILLWAY, process, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet
+from harness.puppet import PUPPET, Puppet, preloading
 
 LIMIT = 128 * MIB
 
 
 @pytest.fixture
 def attach(cleanup, cluster):
-    def start(limit, *options):
+    def start(limit, *options, wrapper=()):
         cgroup = cleanup.enter_context(Cgroup.create(limit))
         pipes = cleanup.enter_context(subprocess.Popen(
             cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         puppet = Puppet(pipes)
         pager = cleanup.enter_context(subprocess.Popen(
-            [SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket, "--cgroup", cgroup.path,
+            [*wrapper, SPILLWAY, "attach", "--announce", "--agent", cluster[0].socket, "--cgroup", cgroup.path,
              *options], stdout=subprocess.PIPE, text=True))
         cleanup.callback(pager.kill)
         assert pager.stdout.readline() == "attached\n"
@@ -57,23 +57,34 @@ def test_a_limit_can_be_written_during_a_loan(on_loan, limit):
     assert puppet.cgroup.oom_kills() == 0
 
 
-@pytest.mark.xfail(reason="bug 54: only a running pager can give a loan back", strict=False)
-def test_a_limit_can_be_written_during_a_loan_while_the_pager_is_paused(on_loan):
+@pytest.mark.parametrize("paused", ["pager", "watchdog"])
+def test_a_limit_can_be_written_during_a_loan_while_one_is_paused(on_loan, paused):
     pager, puppet = on_loan
-    process.stop(pager.pid)
-    puppet.cgroup.limit_file.write_text(str(LIMIT))
-
-
-def test_a_paused_pager_holds_no_writer_for_long_and_loses_nothing_by_it(on_loan):
-    pager, puppet = on_loan
-    process.stop(pager.pid)
-    subprocess.run(["sh", "-c", f'echo {LIMIT} >"$0"', puppet.cgroup.limit_file], timeout=15)
-    pager.send_signal(signal.SIGCONT)
+    os.kill(pager.pid if paused == "pager" else process.watchdog_of(pager.pid), signal.SIGSTOP)
+    subprocess.run(["sh", "-c", f'echo {LIMIT} >"$0"', puppet.cgroup.limit_file], timeout=30, check=True)
     puppet.do("check")
 
 
-def test_a_dead_watchdog_holds_nobody(on_loan):
+def write_while_held(pager, puppet):
+    with process.held(pager.pid):
+        return subprocess.run(["sh", "-c", f'echo {LIMIT} >"$0"', puppet.cgroup.limit_file], timeout=15)
+
+
+@pytest.mark.xfail(reason="bug 54: only a running pager can give a loan back", strict=False)
+def test_a_limit_can_be_written_during_a_loan_while_a_debugger_holds_the_pager(on_loan):
+    assert write_while_held(*on_loan).returncode == 0
+
+
+def test_a_held_pager_holds_no_writer_for_long_and_loses_nothing_by_it(on_loan):
+    write_while_held(*on_loan)
+    on_loan[1].do("check")
+
+
+@pytest.mark.parametrize("paused", [False, True], ids=["running pager", "paused pager"])
+def test_a_dead_watchdog_holds_nobody(on_loan, paused):
     pager, puppet = on_loan
+    if paused:
+        process.stop(pager.pid)
     os.kill(process.watchdog_of(pager.pid), signal.SIGKILL)
     subprocess.run(["cat", puppet.cgroup.limit_file], timeout=10, check=True)
 
@@ -97,3 +108,16 @@ def test_no_other_write_is_taken_for_that(attach):
             puppet.cgroup.limit_file.write_text("no number")
     time.sleep(0.5)
     puppet.do("check")
+
+
+@pytest.mark.alone
+def test_the_later_of_two_quick_writes_is_the_total(attach):
+    """The library makes the pager's own write take 5 ms to land."""
+    _, puppet = attach(4 * LIMIT, "--memory", "128M", wrapper=preloading("slow_limit_writes"))
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the limit is the resident size")
+    with puppet.cgroup.limit_file.open("wb", buffering=0) as file:
+        file.write(b"160M")
+        time.sleep(0.002)
+        file.write(b"512M")
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the limit is the resident size again")
+    puppet.do("grow 300", "check")

@@ -12,17 +12,29 @@ LimitWrites::LimitWrites(const Cgroup& cgroup)
 }
 
 std::optional<uint64_t> LimitWrites::new_limit(uint64_t expected) {
-  const bool written = take_foreign_write();
+  const bool written = take_foreign_write() || has_news_;
+  has_news_ = false;
   const uint64_t limit = cgroup_.limit().value_or(Cgroup::kUnlimited);
   event_is_due_ |= limit != expected && !written;
+  written_at_ = limit != expected ? monotonic_now() : written_at_;
   return written || limit != expected ? std::optional(limit) : std::nullopt;
+}
+
+bool LimitWrites::is_settled_at(uint64_t expected) {
+  constexpr Duration kQuietFor = 50ms;
+  has_news_ |= take_foreign_write();
+  return monotonic_now() - written_at_ > kQuietFor &&
+         cgroup_.limit().value_or(Cgroup::kUnlimited) == expected;
 }
 
 bool LimitWrites::take_foreign_write() {
   bool written = false;
   for (fanotify_event_metadata event{}; ::read(events_.get(), &event, sizeof event) > 0;) {
     const Fd opened(event.fd);
-    written |= opened && event.pid != ::getpid() && !std::exchange(event_is_due_, false);
+    if (opened && event.pid != ::getpid()) {
+      written |= !std::exchange(event_is_due_, false);
+      written_at_ = monotonic_now();
+    }
   }
   return written;
 }

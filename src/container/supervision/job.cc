@@ -21,6 +21,9 @@ namespace {
 
 constexpr Duration kForksFinishWithin = 5s;
 constexpr int kForkCheckMilliseconds = 20;
+// Not a signal: the agent or the watchdog has resumed this process, so that a local loan can leave.
+constexpr int kResumedForALoan = -1;
+constexpr Duration kStayResumedFor = 3s;
 
 // A fork that spans a SIGSTOP to the process group and the SIGCONT after it makes a child that gets
 // only the first. A fork waits for us, and we stop with the group, so here that is no rare thing.
@@ -128,16 +131,30 @@ int Job::next_signal() const {
       info.ssi_pid == static_cast<uint32_t>(::getpid())) {
     return 0;
   }
-  return static_cast<int>(info.ssi_signo);
+  const bool is_sent_by_kill = info.ssi_code == SI_USER || info.ssi_code == SI_TKILL;
+  return info.ssi_signo == SIGCONT && !is_sent_by_kill ? kResumedForALoan
+                                                       : static_cast<int>(info.ssi_signo);
 }
 
 Job::Outcome Job::wait(const Remains& remains) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
+  std::optional<Instant> resumed_until;
   for (Instant wary_until{}; waits[0].revents == 0;) {
     const bool wary = monotonic_now() < wary_until;
-    ::poll(waits.data(), waits.size(), wary ? kForkCheckMilliseconds : -1);
+    ::poll(waits.data(), waits.size(), wary || resumed_until ? kForkCheckMilliseconds : -1);
     const int signal = next_signal();
+    if (signal == kResumedForALoan) {
+      resumed_until = monotonic_now() + kStayResumedFor;
+      continue;
+    }
+    // If the whole job was stopped, its shell must see that again, or `fg` would not resume it.
+    if (signal == SIGCONT || (resumed_until && monotonic_now() > *resumed_until)) {
+      resumed_until.reset();
+      if (signal != SIGCONT && thread_stat(process_).value_or(TaskStat{}).state == 'T') {
+        ::raise(SIGSTOP);
+      }
+    }
     (void)send_signal(handle_, signal);
     if (signal == SIGCONT) {
       wary_until = monotonic_now() + kForksFinishWithin;
@@ -163,7 +180,7 @@ void Job::wait_for_orphans(const Remains& remains) const {
     }
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
-    if (const int signal = next_signal(); signal != 0) {
+    if (const int signal = next_signal(); signal > 0) {
       for (const pid_t process : remains.processes()) {
         ::kill(process, signal);
       }

@@ -13,6 +13,7 @@
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/supervision/stand_in.h"
+#include "os/pidfd.h"
 
 namespace spillway {
 namespace {
@@ -98,7 +99,7 @@ void LimitGate::answer(const Fd& opened, uint32_t verdict) const {
   (void)!::write(events_.get(), &response, sizeof response);
 }
 
-void LimitGate::serve() const {
+void LimitGate::serve(const Fd& pager_handle) const {
   std::vector<Fd> writers;
   Instant held_since{};
   for (pollfd wait{events_.get(), POLLIN}; true;) {
@@ -120,6 +121,9 @@ void LimitGate::serve() const {
     record_->limit_wanted_back_until = now + kKeepLoanAwayFor;
     const uint64_t configured = record_->configured_limit;
     const bool is_back = cgroup_.limit() <= configured;
+    if (!is_back && thread_stat(pager_).value_or(TaskStat{}).state == 'T' && resume(pager_handle)) {
+      continue;
+    }
     if (!is_back &&
         now - held_since < (is_stopped(pager_) ? kPatienceWithStoppedPager : kLongestHold)) {
       continue;

@@ -8,7 +8,7 @@ namespace spillway {
 // limit, even the one that it had written before, version 2 would kill and version 1 would refuse.
 // And if it paused the container, no page could leave. So whoever opens the file for either, to
 // write, is held there with fanotify until the loan has been paged out. The watchdog does the
-// holding, so that a stopped pager holds nobody for long.
+// holding, so that a stopped pager holds no reader. For a writer, it resumes that pager.
 class LimitGate {
  public:
   // The record must outlive it.
@@ -19,7 +19,7 @@ class LimitGate {
   // Lets everybody through, for good.
   void abandon() const;
   // For a thread of the watchdog. It does not return.
-  void serve() const;
+  void serve(const Fd& pager_handle) const;
 
  private:
   LimitGate(const Cgroup& cgroup, const PagerRecord& record, pid_t pager, Fd events)

@@ -33,7 +33,10 @@ Result<std::unique_ptr<Watchdog>> Watchdog::start(const Cgroup& cgroup, const Op
                    gate.error().message);
     }
   }
-  const long process = ::syscall(SYS_clone, CLONE_FILES, nullptr, nullptr, nullptr, 0);
+  // Only the pager can open the gate of a dead watchdog, so that death resumes it if it is stopped.
+  const int signal_at_exit = watchdog->gate_ ? SIGCONT : 0;
+  const long process =
+      ::syscall(SYS_clone, CLONE_FILES | signal_at_exit, nullptr, nullptr, nullptr, 0);
   if (process < 0) {
     return errno_failure("start the pager's watchdog");
   }
@@ -57,7 +60,7 @@ void Watchdog::guard(pid_t pager) const {
   ::sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
 
   if (gate_) {
-    start_thread("limit-gate", [this] { gate_->serve(); }).detach();
+    start_thread("limit-gate", [this] { gate_->serve(pager_handle_); }).detach();
   }
   start_thread("dump-stand-in", [this] { dump_stand_in_.serve(cgroup_, pager_handle_); }).detach();
   StandIn stand_in(cgroup_, record_, pager);
@@ -81,6 +84,13 @@ bool Watchdog::has_died() const {
   siginfo_t info{};
   return ::waitid(P_PID, process_, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0 ||
          info.si_pid != 0;
+}
+
+void Watchdog::resume_if_stopped() const {
+  if (siginfo_t info{};
+      ::waitid(P_PID, process_, &info, WSTOPPED | WNOHANG | __WALL) == 0 && info.si_pid != 0) {
+    ::kill(process_, SIGCONT);
+  }
 }
 
 Watchdog::~Watchdog() {

@@ -34,6 +34,7 @@ class Watchdog {
 
   const PagerRecord& record() const { return record_; }
   bool has_died() const;
+  void resume_if_stopped() const;
   const DumpStandIn& dump_stand_in() const { return dump_stand_in_; }
   // Null if there are no loans.
   const LimitGate* limit_gate() const { return gate_ ? &*gate_ : nullptr; }

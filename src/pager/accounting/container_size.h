@@ -16,7 +16,8 @@ struct SizeOptions {
   uint32_t total_multiple = 0;    // Of the configured limit.
   uint64_t resident = 0;          // The configured limit is then the total.
   LocalLender* lender = nullptr;  // Null if the host makes no local loans.
-  // If set, the cgroup's limit stays this far below the configured one, whatever the loan.
+  // Set for a container of a pod: its cgroup's limit stays this far below the configured one,
+  // whatever the loan.
   uint64_t margin = 0;
   // Told each configured limit, if the pager may put another in its place. It must not block.
   std::function<void(uint64_t)> on_configured;
@@ -40,11 +41,14 @@ class ContainerSize {
     }
   }
   void set_granted(uint64_t bytes) { granted_ = bytes; }
+  // The most that its pod has room for. See PodRoom.
+  void set_pod_room(uint64_t bytes) { pod_room_ = bytes; }
   // While the pager is letting go, the container may keep its configured limit resident.
   void set_letting_go(bool letting_go) { letting_go_ = letting_go; }
 
   uint64_t configured() const { return configured_; }
   LocalLender* lender() const { return options_.lender; }
+  bool is_in_pod() const { return options_.margin != 0; }
   bool configured_is_total() const { return options_.resident != 0; }
   bool has_total() const {
     return options_.total != 0 || options_.total_multiple != 0 || options_.resident != 0;
@@ -67,7 +71,7 @@ class ContainerSize {
 
  private:
   uint64_t ceiling() const {
-    const uint64_t limit = configured_;
+    const uint64_t limit = std::min(configured_.load(), pod_room_.load());
     const bool applies = options_.margin != 0 && !letting_go_ && limit < Cgroup::kUnlimited;
     return applies ? limit - std::min(options_.margin, limit / 2) : Cgroup::kUnlimited;
   }
@@ -75,6 +79,7 @@ class ContainerSize {
   const SizeOptions options_;
   std::atomic<uint64_t> configured_ = 0;
   std::atomic<uint64_t> granted_ = 0;
+  std::atomic<uint64_t> pod_room_ = Cgroup::kUnlimited;
   std::atomic<bool> letting_go_ = false;
 };
 

@@ -74,6 +74,11 @@ class MemoryBudget {
   // The limit is to be lowered by this much. Until then faults wait, and pages are evicted, as if
   // it had been.
   void set_excess(int64_t bytes) { excess_ = bytes; }
+  // Until then the limit is about to rise by a local loan, so a shortage is to be waited out.
+  void expect_loan_until(Instant until) { loan_expected_until_ = until; }
+  bool expects_loan() const {
+    return excess_ == 0 && monotonic_now() < loan_expected_until_.load();
+  }
   // The size of the shared objects that can be evicted from.
   void set_evictable_shared(int64_t bytes) { evictable_shared_ = bytes; }
   // For a while, lets the reserve take half of a small limit rather than a quarter.
@@ -138,6 +143,7 @@ class MemoryBudget {
   std::atomic<int64_t> kept_for_faults_ = 0;
   std::atomic<Instant> reserve_enlarged_until_{};
   std::atomic<Instant> victims_expected_until_{};
+  std::atomic<Instant> loan_expected_until_{};
   std::atomic<Instant> doubted_since_ = Instant::max();
   std::atomic<Instant> believe_starvation_until_{};
   std::atomic<bool> starved_ = false;

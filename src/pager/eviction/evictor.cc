@@ -68,7 +68,7 @@ void Evictor::work(const Lane& lane) {
   const bool first = lane.number == 0;
   while (!closed_ && budget.wait_for(first ? MemoryBudget::Need::kShortage
                                            : MemoryBudget::Need::kFallingBehind)) {
-    const Instant woke_at = monotonic_now();
+    Instant woke_at = monotonic_now();
     while (!closed_) {
       if (lane.has_stepped_aside) {
         return;
@@ -76,6 +76,14 @@ void Evictor::work(const Lane& lane) {
       const MemoryBudget::Reading reading = budget.measure();
       const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
       const bool enough = reading.unpromised() >= needed + reading.slack;
+      if (budget.expects_loan()) {
+        if (enough) {
+          break;
+        }
+        std::this_thread::sleep_for(1ms);
+        woke_at = monotonic_now();
+        continue;
+      }
       // A page-out can take seconds, and by then there may be so much room that nothing need leave.
       if (enough && first && !budget.plentiful() && reclaim(victims_.next_to_sample(), lane)) {
         continue;

@@ -89,8 +89,13 @@ void LimitMonitor::work() {
   while (!closed_) {
     if (gate_is_set_ && watchdog_.has_died()) {
       watchdog_.limit_gate()->abandon();
+    } else if (gate_is_set_) {
+      watchdog_.resume_if_stopped();  // Whoever opens the limit's file waits for it.
     }
     follow_limit(monotonic_now());
+    if (size_.is_in_pod()) {
+      size_.set_pod_room(pod_room_.review(size_.configured(), monotonic_now()));
+    }
     approach_allowed_size();
     ++rounds_;
     std::vector<Tracer::PtraceStop> thawed = take_over_from_watchdog();
@@ -209,6 +214,9 @@ void LimitMonitor::change_limit(int64_t limit) {
 }
 
 bool LimitMonitor::write_limit(int64_t limit) {
+  if (limit_writes_ && !limit_writes_->is_settled_at(limit_ + limit_raised_by_)) {
+    return false;
+  }
   const bool written = static_cast<bool>(cgroup_.set_limit(limit));
   if (written && limit_writes_) {
     limit_writes_->note_own_write();

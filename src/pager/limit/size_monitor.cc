@@ -23,6 +23,8 @@ constexpr uint64_t kLeastCachesWorthDropping = 4 * kMiB;
 constexpr uint64_t kLoanAhead = 512 * kMiB;
 constexpr uint64_t kLeastLoanStep = 16 * kMiB;
 constexpr Duration kKeepUnneededLoanFor = 5s;
+// The agent does not answer a request that it cannot meet.
+constexpr Duration kPatienceWithAgent = 500ms;
 
 // A page that a parent and its forked children share counts once, as it would if it were resident.
 uint64_t evicted_pages(const SpaceRegistry& registry) {
@@ -58,6 +60,11 @@ uint64_t kernel_bytes(const Cgroup& cgroup) {
   return minus_or_zero(cgroup.usage(), kinds.page_cache + kinds.anonymous + kinds.shared);
 }
 
+// Whether the evictor would be at work.
+bool is_short(const MemoryBudget::Reading& reading) {
+  return reading.unpromised() < reading.watermarks.plenty + reading.slack;
+}
+
 Duration time_to_grow(uint64_t bytes, uint64_t per_millisecond) {
   const uint64_t longest = kLongestCountInterval / 1ms;
   return std::chrono::milliseconds(std::min(bytes / per_millisecond, longest));
@@ -70,6 +77,7 @@ SizeMonitor::SizeMonitor(const AttachPath& path, ContainerSize& size,
     : path_(path), size_(size), limit_monitor_(limit_monitor) {
   if (size_.lender() != nullptr) {
     size_.lender()->listen([this](uint64_t granted) { take_grant(granted); });
+    path_.budget.expect_loan_until(monotonic_now() + kPatienceWithAgent);
   }
   thread_ = start_thread("size-monitor", [this] { work(); });
 }
@@ -84,6 +92,7 @@ SizeMonitor::~SizeMonitor() {
   }
   woken_.notify_one();
   thread_.join();
+  path_.budget.expect_loan_until({});
 }
 
 void SizeMonitor::take_grant(uint64_t granted) {
@@ -174,15 +183,17 @@ Duration SizeMonitor::review_loan(uint64_t in_use, Duration when_idle, Instant n
   const uint64_t margin = ahead + path_.budget.attach_distance();
   const uint64_t asks_from = std::max(resident / 2, minus_or_zero(resident, margin));
   const uint64_t most = minus_or_zero(size_.total(), resident);
+  const MemoryBudget::Reading reading = path_.budget.measure_without_waiting();
   const uint64_t needed =
-      in_use > asks_from ? std::min(round_up(in_use + margin - resident, step), most) : 0;
+      in_use > asks_from || is_short(reading)
+          ? std::min(round_up(minus_or_zero(in_use + margin, resident), step), most)
+          : 0;
   if (needed >= loan_.wanted || now - loan_needed_at_ > kKeepUnneededLoanFor) {
     loan_.wanted = needed;
     loan_needed_at_ = now;
   }
   // What cannot leave must fit the resident size, or the loan could never be given back.
-  if (const MemoryBudget::Reading reading = path_.budget.measure_without_waiting();
-      static_cast<uint64_t>(reading.unpageable_shared) > resident / 2) {
+  if (static_cast<uint64_t>(reading.unpageable_shared) > resident / 2) {
     const uint64_t can_leave =
         reading.breakdown.anonymous + reading.breakdown.shared - reading.unpageable_shared;
     loan_.wanted = std::min(loan_.wanted, round_down(can_leave, kLeastLoanStep));
@@ -193,6 +204,7 @@ Duration SizeMonitor::review_loan(uint64_t in_use, Duration when_idle, Instant n
   loan_.used =
       std::min(round_down(minus_or_zero(uncached_bytes(path_.cgroup), resident), kMiB), loan_.held);
   path_.counters.peak_loan_used = std::max(path_.counters.peak_loan_used.load(), loan_.used);
+  review_expectation(reading, now);
   if (limit > allowed) {
     return kShortestCountInterval;  // The agent is waiting to hear that the loan is back.
   }
@@ -201,6 +213,27 @@ Duration SizeMonitor::review_loan(uint64_t in_use, Duration when_idle, Instant n
   const bool could_get_more = loan_.held >= loan_.wanted && loan_.wanted < most;
   return std::min(could_get_more ? std::max(to_attach, when_idle) : kLongestCountInterval,
                   loan_.wanted > 0 ? kCountIntervalWithLoan : kLongestCountInterval);
+}
+
+// A program can outgrow its limit before the loan has come, or has even been asked for. It then
+// waits for that, rather than be paged though it fits.
+void SizeMonitor::review_expectation(const MemoryBudget::Reading& reading, Instant now) {
+  const uint64_t allowed = size_.allowed();
+  const uint64_t has = std::min(allowed, static_cast<uint64_t>(reading.limit));
+  if (has >= std::exchange(last_asked_, size_.resident() + loan_.wanted)) {
+    unanswered_since_.reset();
+  }
+  if (allowed < std::exchange(last_allowed_, allowed)) {
+    unanswered_since_ = Instant();  // A loan that has just been called is not about to grow.
+  }
+  if (has < last_asked_) {
+    unanswered_since_ = unanswered_since_.value_or(now);
+    path_.budget.expect_loan_until(*unanswered_since_ + kPatienceWithAgent);
+    return;
+  }
+  unanswered_since_.reset();
+  const bool could_get_more = !is_short(reading) && allowed < size_.total();
+  path_.budget.expect_loan_until(could_get_more ? now + kPatienceWithAgent : Instant());
 }
 
 }  // namespace spillway::pager

@@ -22,6 +22,7 @@ class SizeMonitor {
   // Each returns how long the next count can wait.
   Duration enforce_total(uint64_t in_use);
   Duration review_loan(uint64_t in_use, Duration when_idle, Instant now);
+  void review_expectation(const MemoryBudget::Reading& reading, Instant now);
   uint64_t without_surplus(uint64_t in_use);
   void take_grant(uint64_t granted);
 
@@ -34,6 +35,9 @@ class SizeMonitor {
   Instant surplus_stale_at_{};
   LocalLoan loan_;
   Instant loan_needed_at_{};
+  uint64_t last_allowed_ = 0;
+  uint64_t last_asked_ = 0;                  // With the resident size.
+  std::optional<Instant> unanswered_since_;  // While it has less than it has asked for.
 
   std::mutex mutex_;
   std::condition_variable woken_;

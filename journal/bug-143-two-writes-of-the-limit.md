@@ -1,0 +1,15 @@
+# Bug 143: two quick writes of the limit got a container killed far below its total
+
+Status: fixed. Found by: an independent tester, attacking the fix of bug 60.
+
+**How it showed.** The owner of a container with `spillway.memory` wrote 160M and, up to 300 us later, 1G. The total stayed 160M, and the container was killed. With the same
+value written again and again, the pager once took the resident size for the total.
+
+**Cause.** The first write woke the pager, which wrote the resident size back just as the second landed. That was overwritten, or its event came after the pager's write.
+
+**Fix.** The pager writes only once nobody else has for 50 ms, and looks at the file again just before.
+
+**Cost.** The limit stays at the total for 50 ms after each write. A cgroup has no compare-and-swap, so by reading a lone write that lands in the microseconds between that look and the
+pager's write is still lost, as is the order of one whose writer stalls for 50 ms before its event is sent. Neither has been seen.
+
+**Test.** `test_the_later_of_two_quick_writes_is_the_total` in `tests/pager/test_written_limit.py`; it fails on 233727e. The container also lived through 15 s of each of the tester's two loads.

@@ -1,0 +1,18 @@
+// Preloaded into a pager, makes it slow between deciding on a cgroup's limit and writing it.
+
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <string_view>
+
+extern "C" ssize_t pwrite(int file, const void* from, size_t size, off_t offset) {
+  constexpr useconds_t kStall = 5'000;
+  std::array<char, 16> thread{};
+  prctl(PR_GET_NAME, thread.data());
+  if (std::string_view(thread.data()) == "limit-monitor") {
+    usleep(kStall);
+  }
+  return syscall(SYS_pwrite64, file, from, size, offset);
+}
