@@ -40,14 +40,8 @@ the parent's flags show whether a fork has wiped them.
 
 ## What the evidence does not cover
 
-We know of these by reasoning alone. Each needs several coincidences, and no test has met one:
-
-- Unmarked pages are all that a mapping has within 2 MiB, a fork copies it, and another thread changes its `MADV_WIPEONFORK` before it is
-  held. The child gets them as if that call had come first.
-- Unmarked pages are all the cold ones in the range of a `munmap` that fails, as on a seal, and their mapping begins below that range.
-  They count as unmapped.
-- `MREMAP_DONTUNMAP`, with no fixed address, lands where another thread has just moved or unmapped cold pages, that thread has yet to queue its event,
-  and the first acts on the new place before it is held. Two orders can then fit the same markers.
+Three coincidences were first known by reasoning alone. All three could be provoked, and became bugs [183](bug-183-failed-munmap-took-an-unmarked-page.md),
+[184](bug-184-two-moves-swapped-cold-pages.md) and [186](bug-186-fork-taken-to-have-wiped-pages.md). Each of those entries names the further coincidence that its fix does not cover.
 
 ## Cost
 

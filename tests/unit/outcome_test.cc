@@ -285,5 +285,46 @@ TEST(Outcome, FollowsAThreadThatCannotBeHeld) {
   check_stories(Threads::kOneThatIsLoose, false);
 }
 
+// One mapping, whose first page has a marker and whose last is out with none.
+struct TwoColdPages {
+  explicit TwoColdPages(uint64_t length) : range(Range::of_pages(kRegionBytes, length)) {
+    parent.empty(range, false);
+    for (const uintptr_t address : {range.start, range.end - kPageSize}) {
+      const PageSet one = PageSet::only(index_in_region(address));
+      Region& region = map.find_or_add(address, {});
+      region.lose(one);  // Any slot will do.
+      parent.pages[address].slot = region.slot(index_in_region(address));
+      map.set_unmarked(region_of(address), region, address == range.start ? PageSet() : one);
+    }
+    parent.pages[range.start].entry = Memory::Page::kMarker;
+  }
+
+  bool child_is_right(const RangeSet& wiped_by_the_flags) {
+    Memory child = parent.fork();
+    const Outcome outcome(changes, map, parent, [](Range) { return false; });
+    PageMap inherited = inherit(map, outcome, parent, child, [&] { return wiped_by_the_flags; });
+    return is_true_of(inherited, child);
+  }
+
+  const Range range;
+  Slots slots{[] {}};
+  PageMap map{slots};
+  Memory parent;
+  Changes changes;
+};
+
+TEST(Outcome, TakesNoDiscardedNeighbourForASignOfWiping) {
+  TwoColdPages story(2);
+  const Range first = Range::of_pages(story.range.start, 1);
+  story.parent.empty(first, false);
+  story.changes.add(Removed{first}, {.held = true});
+  EXPECT_TRUE(story.child_is_right({}));
+}
+
+TEST(Outcome, BelievesADistantMarkerRatherThanFlagsThatHaveChangedSinceTheFork) {
+  TwoColdPages story(3 * kRegionPages);
+  EXPECT_TRUE(story.child_is_right(story.range));
+}
+
 }  // namespace
 }  // namespace spillway::pager

@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "container/tracing/ptrace_calls.h"
 #include "os/threads.h"
 
 namespace spillway {
@@ -19,6 +20,7 @@ constexpr Duration kFirstThreadPatience = 500ms;
 constexpr Duration kNewcomerPatience = 100ms;
 // A thread shows its registers only once it has had a processor to stop on.
 constexpr Duration kRegistersPatience = 50ms;
+constexpr Duration kResultPatience = 2s;
 
 }  // namespace
 
@@ -310,6 +312,29 @@ Status Tracer::PtraceStop::with_each_thread(Duration patience,
     }
     return outcome;
   });
+}
+
+std::optional<long> Tracer::PtraceStop::result_of_call(pid_t thread) const {
+  const auto result = std::make_shared<long>();
+  std::unique_lock lock(session_->tracer.mutex_);
+  std::future<Status> done =
+      session_->queue([&threads = session_->threads, thread, result]() -> Status {
+        for (const Instant deadline = monotonic_now() + kResultPatience;
+             threads.has(thread) && monotonic_now() < deadline;
+             std::this_thread::sleep_for(kShortestPause)) {
+          threads.collect();
+          if (Registers registers{};
+              threads.is_stopped(thread) && trace(PTRACE_GETREGS, thread, 0, &registers)) {
+            *result = call_result(registers);
+            return {};
+          }
+        }
+        return failure("it has not stopped");
+      });
+  lock.unlock();
+  // An earlier job may be waiting for our caller.
+  const bool known = done.wait_for(kResultPatience) == std::future_status::ready && done.get();
+  return known ? std::optional(*result) : std::nullopt;
 }
 
 void Tracer::PtraceStop::repeat_advice(pid_t thread) const {

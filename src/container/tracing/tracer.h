@@ -43,6 +43,8 @@ class Tracer {
                        const std::function<Status(pid_t)>& job) const;
     // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
+    // What the call has returned at whose end the thread stops. Nothing unless that is soon known.
+    std::optional<long> result_of_call(pid_t thread) const;
     // See TracedThreads::repeat_advice().
     void repeat_advice(pid_t thread) const;
     // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.

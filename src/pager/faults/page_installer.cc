@@ -216,7 +216,8 @@ void PageInstaller::copy_in(const Transfer& transfer, PageSet pages) {
       const std::lock_guard lock(space.layout_lock());
       space.layout().audit();
       has_audited_ = true;
-    } else if (error == kStrayMapping) {
+    } else if (error == kStrayMapping || (error == EINVAL && !transfer.shared)) {
+      // One of hugetlb passes for anonymous memory, until it refuses small pages.
       unregister_if_stray(space, address_of(transfer, pages.next(0)));
       return;
     } else if (error != 0) {

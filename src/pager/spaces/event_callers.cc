@@ -75,7 +75,7 @@ EventCallers::Wait EventCallers::look_at(Caller thread, Found& found) {
   if (!call || call->number == SYS_futex) {
     return Wait::kOther;
   }
-  if (call->number == SYS_mmap || call->number == SYS_madvise) {
+  if (call->number == SYS_mmap || call->number == SYS_mremap || call->number == SYS_madvise) {
     thread.call = *call;
     found.callers.push_back(thread);
   }

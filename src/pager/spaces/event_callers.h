@@ -18,7 +18,7 @@ class EventCallers {
     SleepingCall call;
   };
   struct Found {
-    std::vector<Caller> callers;  // All that are asleep in mmap() or madvise().
+    std::vector<Caller> callers;  // All that are asleep in mmap(), mremap() or madvise().
     bool alone = false;           // No other thread runs in this memory.
     bool may_read = true;         // False if no event is on its way after all.
   };

@@ -1,5 +1,7 @@
 #include "pager/spaces/hold.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -27,6 +29,13 @@ std::optional<SleepingCall> await_sleep(pid_t thread) {
   }
 }
 
+bool unmaps(const SleepingCall& call, Range range) {
+  return call.number == SYS_munmap
+             ? call.range() == range
+             : call.number == SYS_mremap &&
+                   (call.range().end == range.end || call.arguments[4] == range.start);
+}
+
 }  // namespace
 
 Hold::Hold(ProcessHandle& process) : process_(process) {
@@ -50,15 +59,24 @@ void Hold::note_loose_calls() {
   note_calls_in(loose_);
 }
 
-bool Hold::was_mapped_over(Range range) {
+// After an mmap() that succeeds, the range holds a new mapping, and no neighbour can grow there.
+bool Hold::shows_failure(Range range) {
   note_calls_in(std::array{process_.pid()});
-  return std::ranges::count(mapped_over_, range) > 0;
+  return std::ranges::count(mapped_over_, range) > 0 ||
+         std::ranges::any_of(last_calls_, [&](const auto& entry) {
+           const auto& [thread, call] = entry;
+           const long result =
+               stop_ && unmaps(call, range) ? stop_->result_of_call(thread).value_or(0) : 0;
+           // Other errors can meet mremap() when it has made room already.
+           return result == -EPERM || (result < 0 && call.number == SYS_munmap);
+         });
 }
 
 void Hold::note_calls_in(std::span<const pid_t> processes) {
   for (const pid_t process : processes) {
     for (const pid_t thread : threads_of(process)) {
       const auto call = await_sleep(thread);
+      last_calls_[thread] = call.value_or(SleepingCall{});
       if (call && call->maps_over()) {
         mapped_over_.push_back(call->range());
       }

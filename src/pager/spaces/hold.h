@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "container/procfs.h"
 #include "pager/spaces/process_handle.h"
 
 namespace spillway::pager {
@@ -18,8 +20,9 @@ class Hold {
   void after_move();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
-  // Whether a thread has called mmap(MAP_FIXED) on the range, and been seen in that call.
-  bool was_mapped_over(Range range);
+  // For a range whose unmapping has been reported, and that is registered all the same. Whether a
+  // thread's call shows that it has failed.
+  bool shows_failure(Range range);
   // Keeps the process stopped for this long, even if the hold ends sooner.
   void linger(Duration duration) const;
 
@@ -27,8 +30,9 @@ class Hold {
   void note_calls_in(std::span<const pid_t> processes);
 
   ProcessHandle& process_;
-  std::optional<Tracer::PtraceStop> stop_;  // Unless the process has gone.
-  std::vector<pid_t> loose_;                // Processes.
+  std::optional<Tracer::PtraceStop> stop_;    // Unless the process has gone.
+  std::vector<pid_t> loose_;                  // Processes.
+  std::map<pid_t, SleepingCall> last_calls_;  // By thread.
   std::vector<Range> mapped_over_;
 };
 

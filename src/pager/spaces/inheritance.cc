@@ -43,14 +43,24 @@ class Heir {
     // One marker shows that its mapping was not wiped. One that is missing shows nothing of others.
     kept |= in_mappings(marked - touched_, [&](Range span) { return has_page(span.start); });
     kept |= child_.with_markers(in_mappings(marked - touched_ - kept, [](Range) { return true; }));
-    kept |= in_mappings(unmarked - left_out_,
-                        [&](Range span) { return !is_wiped(span, marked - left_out_); });
+    // A marker that a discard may have taken is no sign of a wiping.
+    const RangeSet witnesses = marked - (changes_.reach_of(discarded()) - kept) - left_out_;
+    kept |=
+        in_mappings(unmarked - left_out_, [&](Range span) { return !is_wiped(span, witnesses); });
     map_.forget((marked | unmarked) - kept);
     return std::move(map_);
   }
 
  private:
   bool has_page(uintptr_t page) { return !child_.occupied(one_page(page)).empty(); }
+
+  RangeSet discarded() const {
+    RangeSet all;
+    for (const Changes::Erasure& erasure : changes_.erasures()) {
+      all |= erasure.kind == Changes::Erasure::kDiscard ? erasure.range : Range();
+    }
+    return all;
+  }
 
   // For each move, a place in its source that was occupied until then.
   void find_witnesses() {
@@ -169,7 +179,7 @@ class Heir {
   bool is_wiped(Range span, const RangeSet& marked) {
     const Range near{minus_or_zero(span.start, kRegionBytes),
                      std::min(span.end + kRegionBytes, kUserAddresses.end)};
-    const RangeSet due = (marked & near) | parent_.occupied(RangeSet(near) - touched_);
+    const RangeSet due = marked | parent_.occupied(RangeSet(near) - touched_);
     const RangeSet below = due & Range{0, span.start};
     const RangeSet above = due - below;
     RangeSet witnesses;

@@ -1,5 +1,6 @@
 #include "pager/spaces/layout_tracker.h"
 
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -41,6 +42,13 @@ void back_off(int tries) {
 bool waits_for_a_page_in_mremap(pid_t thread) {
   const auto call = sleeping_call(thread);
   return call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault";
+}
+
+// The kernel may choose a place that a move has left which is not reported yet. And this call has
+// only one event, so a hold after that would not keep it from moving its pages on.
+bool may_overtake_a_move(const SleepingCall& call) {
+  return call.number == SYS_mremap &&
+         (call.arguments[3] & (MREMAP_DONTUNMAP | MREMAP_FIXED)) == MREMAP_DONTUNMAP;
 }
 
 }  // namespace
@@ -149,6 +157,8 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
   for (const EventCallers::Caller& caller : found.callers) {
     if (caller.call.maps_over() && may_register(round)) {
       register_replacement(caller.call.range());
+    } else if (may_overtake_a_move(caller.call)) {
+      hold(round);
     }
   }
   // A loose thread may fork the moment that its event has been read.
@@ -208,7 +218,7 @@ bool LayoutTracker::try_to_apply(Round& round) {
   const bool at_stake = !round.children.empty() || !map_.pages_out(touched).empty();
   ViewedPageTable table(process_.handles(), at_stake ? process_.lasting_view() : nullptr);
   const Outcome outcome(round.changes, map_, table, [&](Range range) {
-    return round.hold && round.hold->was_mapped_over(range);
+    return round.hold && round.hold->shows_failure(range);
   });
   if (!outcome.is_known()) {
     return false;

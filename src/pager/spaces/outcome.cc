@@ -24,7 +24,7 @@ RangeSet registered_part_of(const RangeSet& pages, PageTable& table) {
 }  // namespace
 
 Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
-                 const WasMappedOver& was_mapped_over)
+                 const ThreadShowsFailure& thread_shows_failure)
     : changes_(changes) {
   const RangeSet touched = changes.touched();
   RangeSet unmarked = map.unmarked() & touched;
@@ -42,7 +42,7 @@ Outcome::Outcome(const Changes& changes, PageMap& map, PageTable& table,
         unmarked.empty() ? unmarked : unmarked & changes.original_part_of(erasure);
     if (!pages.empty() && erasure.kind != Erasure::kEndOfMove &&
         (erasure.kind == Erasure::kDiscard ||
-         !has_failed(erasure, pages, table, was_mapped_over))) {
+         !has_failed(erasure, pages, table, thread_shows_failure))) {
       of_unmarked_.push_back(erasure);
       gone_before_moves_ |= pages;
     }
@@ -73,9 +73,9 @@ std::optional<uintptr_t> Outcome::witness_of(const Erasure& erasure) const {
 }
 
 // If the pages are still in a registered mapping, either the call has failed and put that back, or
-// a neighbour has grown into the place. After an mmap() that succeeds there is no room to grow.
+// a neighbour has grown into the place.
 bool Outcome::has_failed(const Erasure& unmapping, const RangeSet& unmarked, PageTable& table,
-                         const WasMappedOver& was_mapped_over) const {
+                         const ThreadShowsFailure& thread_shows_failure) const {
   if (const auto witness = witness_of(unmapping)) {
     return !(markers_ & Range::of_pages(*witness, 1)).empty();
   }
@@ -88,7 +88,8 @@ bool Outcome::has_failed(const Erasure& unmapping, const RangeSet& unmarked, Pag
     return false;
   }
   const Range from_below{unmapping.range.start - kPageSize, still_there.first_page() + kPageSize};
-  return (moves_.empty() && !table.is_registered(from_below)) || was_mapped_over(unmapping.range);
+  return (moves_.empty() && !table.is_registered(from_below)) ||
+         thread_shows_failure(unmapping.range);
 }
 
 // For the pages that were resident. No byte depends on this.

@@ -14,12 +14,13 @@ namespace spillway::pager {
 // the process is held before any of them is read.
 class Outcome {
  public:
-  // Whether a thread that is held has just called mmap(MAP_FIXED) on this range.
-  using WasMappedOver = std::function<bool(Range)>;
+  // Whether a thread that is held shows that the unmapping of this range, which is still
+  // registered, has failed.
+  using ThreadShowsFailure = std::function<bool(Range)>;
 
   // `map` is as it was before the changes. `changes` must outlive this.
   Outcome(const Changes& changes, PageMap& map, PageTable& table,
-          const WasMappedOver& was_mapped_over);
+          const ThreadShowsFailure& thread_shows_failure);
 
   // False if a further change, made while it was looking, could have misled it. It is then of no
   // use.
@@ -36,7 +37,7 @@ class Outcome {
 
  private:
   bool has_failed(const Changes::Erasure& unmapping, const RangeSet& unmarked, PageTable& table,
-                  const WasMappedOver& was_mapped_over) const;
+                  const ThreadShowsFailure& thread_shows_failure) const;
   void find_vacated(PageMap& map, PageTable& table);
 
   const Changes& changes_;

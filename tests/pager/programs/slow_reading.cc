@@ -1,6 +1,7 @@
 // Preloaded into a pager, stalls it around the reading of a userfaultfd: for long before the first
 // read after the file $STALL_TRIGGER has been made, and briefly after each read of a discard or an
-// unmapping, and before each registration of the program's memory.
+// unmapping, and before each registration of the program's memory. With $SLOW_AFTER_MOVES, so it
+// does after a move.
 //
 // With $PHANTOM_CHANGE, the layout also seems to be changing just before the long stall, as it does
 // while a fork is failing or the last event's thread has yet to run. A thread in the call numbered
@@ -25,6 +26,7 @@ constexpr useconds_t kLongStall = 300'000;
 constexpr useconds_t kBriefStall = 3'000;
 const char* const trigger = getenv("STALL_TRIGGER");
 const bool phantom_change = getenv("PHANTOM_CHANGE") != nullptr;
+const bool slow_after_moves = getenv("SLOW_AFTER_MOVES") != nullptr;
 const char* const hidden_call = getenv("HIDDEN_CALL");
 const char* const running_call = getenv("RUNNING_CALL");
 
@@ -42,7 +44,8 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   }
   const ssize_t got = syscall(SYS_read, descriptor, buffer, length);
   const int event = message && got > 0 ? static_cast<uffd_msg*>(buffer)->event : 0;
-  if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP) {
+  if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP ||
+      (event == UFFD_EVENT_REMAP && slow_after_moves)) {
     usleep(kBriefStall);
   }
   return got;
