@@ -102,8 +102,7 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
     return std::nullopt;
   }
   const LifeLock::State lock = record.enrolment.life_lock.state_in(runtime_ / kLifeLockFile);
-  const bool is_old = record.process.is_from_earlier_boot();
-  if (lock == LifeLock::State::kReleased && !is_old) {
+  if (lock == LifeLock::State::kReleased && !record.process.is_from_earlier_boot()) {
     return Death::kKnown;
   }
   const LifeLock::State disk_lock = disk_lock_state(record);
@@ -114,7 +113,7 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
   if (disk_lock == LifeLock::State::kReleased) {
     return Death::kAttested;
   }
-  return is_old ? std::optional(Death::kPresumed) : std::nullopt;
+  return record.process.is_from_this_boot() ? std::nullopt : std::optional(Death::kPresumed);
 }
 
 LifeLock::State BorrowerRecords::disk_lock_state(const BorrowerRecord& record) const {

@@ -46,6 +46,8 @@ class Stream {
   virtual StreamProgress send_in_place(std::span<const iovec> parts) { return send(parts); }
   // Whether the peer has all that was sent, so that nothing in place is still referred to.
   virtual bool is_drained() const { return true; }
+  // How much of what was sent the peer's host has yet to acknowledge, if that is known.
+  virtual size_t undelivered_bytes() const { return 0; }
   virtual StreamProgress receive(std::span<const iovec> parts) = 0;
 
   virtual Address peer() const = 0;

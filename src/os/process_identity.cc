@@ -51,6 +51,10 @@ ProcessIdentity ProcessIdentity::of(pid_t pid) {
   return {view.boot, view.namespaces, pid, start_time_of(pid)};
 }
 
+bool ProcessIdentity::is_from_this_boot() const {
+  return !boot.empty() && boot == own_point_of_view().boot;
+}
+
 bool ProcessIdentity::is_from_earlier_boot() const {
   const std::string& this_boot = own_point_of_view().boot;
   return !boot.empty() && !this_boot.empty() && boot != this_boot;
@@ -64,8 +68,7 @@ bool ProcessIdentity::is_from_another_kernel() const {
 }
 
 bool ProcessIdentity::is_in_sight() const {
-  const ProcessIdentity& view = own_point_of_view();
-  return !boot.empty() && boot == view.boot && namespaces == view.namespaces && pid > 0;
+  return is_from_this_boot() && namespaces == own_point_of_view().namespaces && pid > 0;
 }
 
 bool ProcessIdentity::resume_if_stopped() const {

@@ -16,6 +16,8 @@ struct ProcessIdentity {
 
   static ProcessIdentity of(pid_t pid);
 
+  // Without a boot id, neither is true.
+  bool is_from_this_boot() const;
   bool is_from_earlier_boot() const;
   // The same, by the kernel's own word rather than a boot id that a container is shown.
   bool is_from_another_kernel() const;

@@ -216,6 +216,11 @@ bool TcpStream::is_drained() const {
   return ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
 }
 
+size_t TcpStream::undelivered_bytes() const {
+  int unacknowledged = 0;
+  return ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged) == 0 ? unacknowledged : 0;
+}
+
 StreamProgress TcpStream::receive(std::span<const iovec> parts) {
   if (state_ != StreamState::kOpen) {
     return {0, state_};

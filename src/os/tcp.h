@@ -28,6 +28,7 @@ class TcpStream final : public Stream {
   StreamProgress send(std::span<const iovec> parts) override;
   StreamProgress send_in_place(std::span<const iovec> parts) override;
   bool is_drained() const override;
+  size_t undelivered_bytes() const override;
   StreamProgress receive(std::span<const iovec> parts) override;
   Address peer() const override { return peer_; }
 

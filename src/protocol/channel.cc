@@ -99,6 +99,7 @@ void Channel::transmit(std::span<const iovec> payload, Handover handover) {
   parts_.insert(parts_.end(), payload.begin(), payload.end());
   const StreamProgress sent =
       handover == Handover::kInPlace ? stream_->send_in_place(parts_) : stream_->send(parts_);
+  bytes_sent_ += sent.bytes;
   // After a failure nothing is kept. Receiving finds the end, after whatever the peer last said.
   const size_t taken = sent.state == StreamState::kOpen ? sent.bytes : SIZE_MAX;
   const size_t from_outbox = std::min(taken, unsent_bytes());
@@ -112,6 +113,15 @@ void Channel::transmit(std::span<const iovec> payload, Handover handover) {
     outbox_.shrink_to_fit();
   }
   update_wants();
+}
+
+// A paused peer's host acknowledges bytes too, but soon has either all of them or no more room.
+bool Channel::is_inching_along() {
+  const size_t undelivered = stream_->undelivered_bytes();
+  const Traffic now{bytes_received_, minus_or_zero(bytes_sent_, undelivered), undelivered != 0};
+  const Traffic before = std::exchange(last_traffic_, now);
+  return (part_ == Part::kPayload && now.received > before.received) ||
+         (before.is_backed_up && now.is_backed_up && now.delivered > before.delivered);
 }
 
 void Channel::pump() {
@@ -159,6 +169,7 @@ bool Channel::receive() {
   parts_.push_back(to_iovec(inbox_.bytes()));
   const StreamProgress got = stream_->receive(parts_);
   state_ = got.state;
+  bytes_received_ += got.bytes;
   part_done_ += std::min(got.bytes, direct);
   unread_ = inbox_.bytes().first(minus_or_zero(got.bytes, direct));
   return unread_.size() == inbox_.size() && state_ == StreamState::kOpen;

@@ -71,6 +71,8 @@ class Channel {
   void flush();
   size_t unsent_bytes() const { return outbox_.size() - outbox_sent_; }
   bool is_drained() const { return stream_->is_drained(); }
+  // Whether a payload is part of the way in or out, and has come further since the last call.
+  bool is_inching_along();
 
   // Moves what can be moved, both ways. The stream's readiness calls this.
   void pump();
@@ -109,6 +111,15 @@ class Channel {
   uint64_t payloads_sent_ = 0;
   uint64_t payloads_received_ = 0;
   std::vector<std::byte> tagged_body_;  // Scratch for send().
+
+  struct Traffic {
+    uint64_t received = 0;
+    uint64_t delivered = 0;
+    bool is_backed_up = false;
+  };
+  uint64_t bytes_received_ = 0;
+  uint64_t bytes_sent_ = 0;
+  Traffic last_traffic_;
 
   std::vector<std::byte> outbox_;
   size_t outbox_sent_ = 0;

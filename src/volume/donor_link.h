@@ -97,6 +97,7 @@ class DonorLink final : private Call::Caller {
   void send_release(SlabId slab);
   void note_change();
   void note_heard();
+  void note_slow_progress();
   void note_answer();
   void note_hang_up();
   void note_failed_transfers();

@@ -93,7 +93,22 @@ void DonorLink::disconnect() {
   }
 }
 
+// On a slow link one frame can take longer than all the patience. To hang up would start it again.
+void DonorLink::note_slow_progress() {
+  if (!is_up() || requests_.empty() || !call_->channel().is_inching_along()) {
+    return;
+  }
+  call_silence_ = {};
+  if (!is_flapping()) {
+    if (reach() == Reach::kSilent) {
+      note_change();
+    }
+    silence_ = {};
+  }
+}
+
 void DonorLink::tick() {
+  note_slow_progress();
   if (!std::exchange(excused_, false) && (!is_up() || !requests_.empty())) {
     const Reach before = reach();
     silence_ += kTick;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "volume/disk_member.h"
 
@@ -47,6 +48,9 @@ const char* describe(Grade grade) {
       return "too few donors have room for the code, so pages are stored as copies";
     case Grade::kFewRacks:
       return "the cluster has too few racks: one rack's loss would lose pages";
+    case Grade::kMixedSizes:
+      return "too few donors with slabs of one size have room, so the larger ones are partly "
+             "wasted";
     case Grade::kCrowded:
       return "too few racks have room, so a page's places are on distinct hosts but share racks";
     case Grade::kWhole:
@@ -151,7 +155,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     history_.in_need = true;
     scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
     plan = planner.makeshift();
-    if (plan->needs_disk() && plan->grade >= floor && !reserve_disk()) {
+    if (plan->needs_disk() && plan->grade >= floor && !reserve_disk(*plan)) {
       plan.reset();
     }
   }
@@ -183,13 +187,19 @@ bool Placer::may_settle() const {
          survey_->count_awaited(kCrowdPatience) < kCrowd;
 }
 
-bool Placer::reserve_disk() {
+bool Placer::reserve_disk(const Plan& plan) {
   if (context_.stalled_disk_slabs > 0) {
     disk_problem_ = "it does not answer";
     return false;
   }
+  // Each size has files of its own, so there must not be many.
+  const uint64_t own = context_.options.slab_size;
+  const uint64_t size = std::min(own, std::bit_ceil(plan.usable_size(own)));
+  if (std::exchange(disk_size_, size) != size) {
+    disk_.reset();
+  }
   if (!disk_ && context_.now() >= disk_retry_at_) {
-    if (auto disk = context_.env.disk.allocate(context_.options.slab_size)) {
+    if (auto disk = context_.env.disk.allocate(size)) {
       disk_ = *std::move(disk);
     } else {
       disk_problem_ = disk.error().message;

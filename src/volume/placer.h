@@ -36,7 +36,7 @@ class Placer {
   void advance(Grade floor, bool only_quick);
   bool may_decide(Instant now);
   bool may_settle() const;
-  bool reserve_disk();
+  bool reserve_disk(const Plan& plan);
   void carry_out(Plan plan);
   void remember(std::vector<Offer*>& donors);
   void fail(Grade floor);
@@ -66,6 +66,7 @@ class Placer {
   bool replacing_ = false;
   Instant decide_at_{};
   std::unique_ptr<DiskSlab> disk_;
+  uint64_t disk_size_ = 0;
 };
 
 }  // namespace spillway

@@ -25,6 +25,9 @@ constexpr double kStrainPenalty = 0.5;
 // One that has really held up this volume comes after all the others.
 constexpr double kSlowDiskPenalty = 1.5;
 constexpr double kOddSizePenalty = 1.25;
+// A donor that is fuller lends no slab that a smaller one would waste, so that such stripes leave
+// room for those that are to replace them.
+constexpr double kMaxWastefulFullness = 0.5;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 6;
 
@@ -74,6 +77,11 @@ size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
                             [](const Offer* other) { return other->link->site().rack; });
 }
 
+bool are_of_one_size(const std::vector<Offer*>& offers) {
+  return std::ranges::adjacent_find(offers, std::not_equal_to(), &Offer::usable_size) ==
+         offers.end();
+}
+
 Grade grade_by_racks(const std::vector<Offer*>& donors, Protection shape) {
   size_t most = 0;
   for (const Offer* offer : donors) {
@@ -89,6 +97,13 @@ Grade grade_by_racks(const std::vector<Offer*>& donors, Protection shape) {
 
 bool Plan::has_slow_disk() const {
   return std::ranges::any_of(donors, [](const Offer* one) { return one->link->has_slow_disk(); });
+}
+
+uint64_t Plan::usable_size(uint64_t own) const {
+  for (const Offer* offer : donors) {
+    own = std::min(own, offer->usable_size);
+  }
+  return own;
 }
 
 size_t Plan::sample_worth_asking() const {
@@ -111,26 +126,35 @@ Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Pr
 }
 
 std::optional<Plan> Planner::ideal() const {
-  return all_remote(shape_, fair_share(shape_));
+  std::vector<Offer*> donors = pick_of_one_size(shape_.width(), fair_share(shape_));
+  if (donors.size() < shape_.width()) {
+    return std::nullopt;
+  }
+  return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
 Plan Planner::makeshift() const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
-    if (auto plan = all_remote(shape, std::max<size_t>(fair_share(shape), shape.spare))) {
-      return *std::move(plan);
+    const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
+    std::vector<Offer*> donors = pick_of_any_size(shape.width(), per_rack);
+    if (donors.size() == shape.width()) {
+      const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
+      const Grade most = are_of_one_size(donors) ? Grade::kWhole : Grade::kMixedSizes;
+      return Plan{shape, std::min(grade, most), std::move(donors)};
     }
   }
-  std::vector<Offer*> donors = pick(copies.spare, 1);
+  std::vector<Offer*> donors = pick_of_any_size(copies.spare, 1);
   const Protection shape{1, static_cast<unsigned>(donors.size())};
   const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
   return Plan{shape, grade, std::move(donors)};
 }
 
 // Up to `count` of the best, on distinct hosts.
-std::vector<Offer*> Planner::pick(size_t count, size_t per_rack) const {
+std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count,
+                                  size_t per_rack) const {
   std::vector<Offer*> picked;
-  for (Offer* offer : offers_) {
+  for (Offer* offer : among) {
     const auto same_host = [offer](const Offer* other) {
       return other->link->site().host == offer->link->site().host;
     };
@@ -142,13 +166,31 @@ std::vector<Offer*> Planner::pick(size_t count, size_t per_rack) const {
   return picked;
 }
 
-std::optional<Plan> Planner::all_remote(Protection shape, size_t per_rack) const {
-  std::vector<Offer*> donors = pick(shape.width(), per_rack);
-  if (donors.size() < shape.width()) {
-    return std::nullopt;
+std::vector<Offer*> Planner::pick_of_one_size(size_t count, size_t per_rack) const {
+  std::vector<Offer*> most;
+  for (std::vector<Offer*> rest = offers_; !rest.empty() && most.size() < count;) {
+    const auto others = std::ranges::stable_partition(
+        rest,
+        [size = rest.front()->usable_size](const Offer* one) { return one->usable_size == size; });
+    std::vector<Offer*> picked = pick({rest.begin(), others.begin()}, count, per_rack);
+    most = picked.size() > most.size() ? std::move(picked) : std::move(most);
+    rest.erase(rest.begin(), others.begin());
   }
-  const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
-  return Plan{shape, grade, std::move(donors)};
+  return most;
+}
+
+std::vector<Offer*> Planner::pick_of_any_size(size_t count, size_t per_rack) const {
+  std::vector<Offer*> alike = pick_of_one_size(count, per_rack);
+  if (alike.size() == count || are_of_one_size(offers_)) {
+    return alike;
+  }
+  const uint64_t smallest = std::ranges::min(offers_, {}, &Offer::usable_size)->usable_size;
+  std::vector<Offer*> affordable = offers_;
+  std::erase_if(affordable, [smallest](const Offer* offer) {
+    return offer->usable_size != smallest && fullness_of(*offer) > kMaxWastefulFullness;
+  });
+  std::vector<Offer*> mixed = pick(affordable, count, per_rack);
+  return mixed.size() > alike.size() ? mixed : alike;
 }
 
 }  // namespace spillway

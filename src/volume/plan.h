@@ -15,6 +15,8 @@ struct Plan {
 
   bool needs_disk() const { return donors.size() < shape.width(); }
   bool has_slow_disk() const;
+  // Of its donors' smallest slab, or `own` if that is less.
+  uint64_t usable_size(uint64_t own) const;
   // How many candidates to have asked before accepting this plan.
   size_t sample_worth_asking() const;
 };
@@ -33,8 +35,9 @@ class Planner {
   Plan makeshift() const;
 
  private:
-  std::vector<Offer*> pick(size_t count, size_t per_rack) const;
-  std::optional<Plan> all_remote(Protection shape, size_t per_rack) const;
+  std::vector<Offer*> pick(const std::vector<Offer*>& among, size_t count, size_t per_rack) const;
+  std::vector<Offer*> pick_of_one_size(size_t count, size_t per_rack) const;
+  std::vector<Offer*> pick_of_any_size(size_t count, size_t per_rack) const;
   size_t fair_share(Protection shape) const { return (shape.width() + racks_ - 1) / racks_; }
 
   std::vector<Offer*> offers_;  // Best first.

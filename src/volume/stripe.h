@@ -16,8 +16,9 @@ enum class Grade : uint8_t {
   // Each number between these: on local disk and on so many donors, which is fewer than it should.
   kPartlyLocal = Protection::kMaxWidth - 1,  // Local disk holds one of the copies.
   kUncoded,                                  // Copies, for want of enough donors for the code.
-  kFewRacks,  // As asked, but in so few racks that the loss of one would take it.
-  kCrowded,   // As asked. Some members share a rack, but no more than it can lose.
+  kFewRacks,    // As asked, but in so few racks that the loss of one would take it.
+  kMixedSizes,  // As asked, but a smaller slab wastes most of the others.
+  kCrowded,     // As asked. Some members share a rack, but no more than it can lose.
   kWhole,
 };
 constexpr Grade kAnyGrade = Grade::kLocal;

@@ -170,6 +170,7 @@ bool Survey::is_fit(Offer& offer) {
   }
   const uint64_t size = offer.load.slab_size;
   offer.has_odd_size = size != options.slab_size;
+  offer.usable_size = std::min(size, options.slab_size);
   const bool will_do = is_usable_size(size, context_);
   if (offer.has_odd_size && !std::exchange(history_.slab_size_warned, true)) {
     spdlog::warn("{}: donor {} lends slabs of {}, and this volume began with {}, so {}",

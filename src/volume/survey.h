@@ -25,6 +25,7 @@ struct Offer {
   Stage stage = Stage::kConnecting;
   Load load{};                // From kOpen on.
   bool has_odd_size = false;  // Its slabs are not of the size that the volume began with.
+  uint64_t usable_size = 0;   // Of a slab of its, which is never more than that.
   unsigned times_outdated = 0;
   Instant leasing_since{};
   std::unique_ptr<Member> member;

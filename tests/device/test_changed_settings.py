@@ -1,5 +1,7 @@
 """A running volume goes by the settings of agents that have been restarted under it."""
 
+import os
+
 import nbd
 import pytest
 
@@ -68,3 +70,32 @@ def test_a_renamed_host_lends_nothing_to_its_own_borrower(start_cluster, start_d
     wait_until(lambda: "the agent is back" in device.log.read_text(), "it has its new terms")
     device.fill()
     assert cluster[0].lent_bytes() == 0
+
+
+def test_a_donor_with_small_slabs_wastes_no_room_for_good(start_cluster, start_device):
+    cluster = start_cluster(hosts=4, slab="8M", lend="64M", disk_limit=0)
+    cluster[3].configure(slab="1M")
+    cluster[3].restart()
+    cluster[2].lend(0)
+    device = start_device(cluster[0], 16 * MIB)
+    client = device.connect()
+    data = os.urandom(16 * MIB)
+    write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), 0)
+    wait_until(lambda: client.poll(100) is not None and device.status()["stored_bytes"] >= 4 * MIB,
+               "some of it is stored")
+    for _ in range(10):  # For it to take all the room that it will.
+        client.poll(100)
+    cluster[2].lend("64M")
+    wait_until(lambda: client.poll(100) is not None and client.aio_command_completed(write),
+               "the write ends")
+    wait_until(lambda: device.status()["leased_bytes"] <= 48 * MIB, "little is wasted")
+    assert_same(device.read(), data)
+
+
+def test_a_copy_on_local_disk_is_no_larger_than_its_donors(start_cluster, start_device):
+    cluster = start_cluster(hosts=2, slab="8M", disk_limit="16M")
+    cluster[1].configure(slab="1M")
+    cluster[1].restart()
+    client = start_device(cluster[0], 8 * MIB).connect()
+    write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(os.urandom(8 * MIB))), 0)
+    wait_until(lambda: client.poll(100) and client.aio_command_completed(write), "the write ends")

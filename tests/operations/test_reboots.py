@@ -95,6 +95,18 @@ def test_only_the_dead_lose_their_slabs_whatever_the_boot_id(cleanup, cluster, s
 
 
 @needs_root
+def test_without_a_boot_id_a_death_on_a_renumbered_disk_holds_up_no_drain(cluster, start_device):
+    cluster[0].restart(shown_boot_id(cluster[0], ""))
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], disk_lock_device=1)
+    device.kill()
+    cluster[0].restart(shown_boot_id(cluster[0], ""))
+    assert cluster[0].status()["borrowers"] == []
+    cluster[1].command("drain", "--timeout", "20")
+
+
+@needs_root
 def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
                                                                tmp_path):
     def run(*command):
