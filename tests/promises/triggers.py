@@ -242,6 +242,37 @@ def garbled_replies(rig):
     rig.settle()
 
 
+def slow_link(rig):
+    """The network carries 400 kbit/s. Both copies of one read would take it 11 s."""
+    shell("ip", "link", "set", "lo", "mtu", 1500)
+    rig.cluster([0, 1, 2], slab=M)
+    client, data = Connection(Device(rig, M)), rig.random.randbytes(M // 4)
+    client.pipeline([(WRITE, 0, len(data), data)])
+    rig.log("fault", kind="slow link")
+    shell(*"tc qdisc add dev lo root tbf rate 400kbit burst 4k latency 100ms".split())
+    client.socket.settimeout(60)
+    replies = None
+    with contextlib.suppress(TimeoutError):
+        replies = client.pipeline([(READ, 0, len(data), b"")])
+    rig.saw("F1", "a read ends on a slow link", replies == [(0, data)], "==", True)
+    shell("tc", "qdisc", "del", "dev", "lo", "root")
+    rig.settle()
+
+
+def one_small_slab(rig):
+    """One donor lends smaller slabs, and is needed for a while. Then there is room for it all."""
+    settings = {"slab": 32 * M, "lend": 256 * M, "disk_limit": 0}
+    _, (_, away, _) = rig.cluster([0, 1, 2, 3], special={3: {"slab": M}}, **settings)
+    away.lend(0)
+    rig.log("fault", kind="no room")
+    disk = Device(rig, 64 * M).begin("fill")
+    sleep(3)
+    rig.settle()
+    ended = until(lambda: disk.client.poll() is not None, 30)
+    rig.saw("B4", "64 MiB are written to three donors of 256", ended, "==", True)
+    together(lambda h: h.lend(4096 * M), rig.hosts)
+
+
 def flapping(rig):
     """A holder's connections are reset twice a second. The others must take its place."""
     rig.cluster([0, 1, 2, 3])
@@ -414,6 +445,8 @@ ALL = [
     long_silence,
     garbled,
     garbled_replies,
+    slow_link,
+    one_small_slab,
     flapping,
     stalls,
     busy_disks,
