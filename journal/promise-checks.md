@@ -178,3 +178,62 @@ No page was wrong, or lost within the model. The longest reclaim took 1.10 s, an
 
 At a load of about 17, once each. `contract` alone, with seed 42201: **14 held, G11 among them, and none was broken.** The case of bug 30: held.
 Nothing else above was run on this commit.
+
+## 233727e, on a quiet machine
+
+| run | result |
+|---|---|
+| Seed 42301, all 50 scenarios | **54 held, 5 were broken and 13 were not exercised.** B3, L1 and L2 (58); B5 (57, 113); B7 (43, 50, 59, 62). |
+| The review's cases | **99 of 105 held.** One each of 43, 49 and 59 was broken. Three of 20's could not tell, since nothing is unsaved any more. |
+
+## With scenarios for every promise
+
+By someone who wrote none of the code, on four cores that others' builds and a second load shared, at loads of 40 to 180.
+
+### 233727e, seed 52817
+
+The 50 scenarios, in two processes. The judge caught its 18 planted errors. **Six promises were broken.** No page was lost, and no read wrong.
+
+| broken | by |
+|---|---|
+| B3, L1, L2; B5; B7 | The same as on the quiet machine (58; 57; 43, 50, 59, 62, 78) |
+| B3 | A reclaim in `storm` took 2.31 s, of which 0.12 s in the agent (20) |
+| F5 | In `storm`, 237 of 500 volumes were degraded after 31 s, and none after 32. In `full` and `double_losses`, programs did not report for 11 to 15 s |
+
+Those three were then run again with that seed, at loads of 102 to 162. `full` and `double_losses` held. `storm` broke B3 (2.51 s, of which 0.09 s in the agent) and F5 (34 s) again.
+
+### 233727e, seed 52818
+
+The first 20 new scenarios, and `contract`. B8, F19, F20, M7 to M10, G15 to G17, X3 and X4 held. They hold only parts of M7, M10, G16 and X4: the list says which.
+
+| broken | by |
+|---|---|
+| F2, F5, and as the judge counts B1 and B6 | **New:** a page was committed to a donor that had died before the status said 0 degraded, and the next loss took it (149) |
+| F5 | **New:** released slabs came back with a restarted donor, whose drain then never ended (150) |
+| F4 | **New:** with 4+2, a read that waited for dead donors stopped all other decoding and repair (160) |
+
+### 5690d78, seed 52819
+
+All 70 scenarios of then, in two processes, and `storm` afterwards. The judge caught its 18 planted errors. **Of 72 promises 63 held, 9 were broken, and none was left out.**
+No page was lost, and no read wrong. The scenarios of 149 and 150 held.
+
+| broken | by |
+|---|---|
+| B3, L1, L2; B5; B7 | As before (58; 57; 43, 50, 59, 62) |
+| B3, F5 | `storm`: a reclaim took 3.33 s, of which 0.13 s in the agent (20), and 205 volumes were degraded after 30 s. The cores were 95% busy throughout |
+| F5 | In `disturb`, `losses` and `double_losses`, programs did not report for 10 to 14 s |
+| F4 | Bug 160, which d13c93d then fixed: its first case held there |
+| G11 | **Not explained.** The core had 24,188 such pages, 8 *more* than the control. The check counts a page twice if the helper has it too, which may be why |
+| X4 | **New, and really B7:** the program that scans its own mappings died of `SIGSEGV` (191). It did so in 8 of 63 paged runs, and in none of 21 unpaged. That check now blames B7 for it, and held in its one run since, on d13c93d |
+
+Two scenarios were added afterwards, and run once with that seed. `slow_link` broke F1: at 400 kbit/s a read never ends (174). `one_small_slab` broke B4 and F5 (175).
+
+**The misses on time look like load.** `storm` missed in all three runs on four cores and held on the quiet machine; in the run that was looked at, the count of repaired pages rose at every status. But its volumes called
+healthy donors silent thousands of times, and repaired twice as many pages as they had, so overload feeds itself. A program reports once for its whole last check, and most of the long gaps were that,
+with 4,600 to 9,700 pages checked in each. No fault in those programs waited over 7.2 s. One gap of 11 s in `MAP_FIXED` had no page checked, and is not explained.
+
+### A second load and checker
+
+Pipelined and unaligned requests against an exact model, on random clusters with 2 and 3 copies and five codes. Donors were paused, cut off, reclaimed and drained, ran out of disk and descriptors, and came back
+with empty, old, foreign, truncated and partly written disks. Over 110 trials of one or two minutes, with more than 1,500 losses, ran on 233727e, 5690d78 and d13c93d, some under AddressSanitizer.
+None read a wrong byte, crashed, or lost a page within the model. Two hung (175). Two kept the slabs on a disk that had been copied from another donor, and five did not start for a mistake in their settings.
