@@ -29,18 +29,21 @@ and for huge pages `test_a_limit_can_be_rewritten_during_a_loan`.
 **Cause.** The kernel needs cache for all the reads at once. With no pager the same job made no progress in 10 s under limits of 300 and 330 MiB,
 which left it 37 and 67 MiB of cache. A paged container was left only its reserve, whatever its limit.
 
-**Tried, and taken out again.** Dirty and busy cache is not the measure: while the job was stuck there was at most 6 MiB of it. Refaults are, at
-over 1 GiB/s. So while a paged container read the same file pages again for over a second, the pager kept an eighth more of the limit free
-each 250 ms. The job then ended with 96 MiB in flight under 128, and with 192 under 280. But with 128 under 208 it ended in one run of four,
-after 108 s, and we did not find out why. It would also evict most of any job that scans a large file again and again. And no share of a limit
-can hold more in flight than the limit, as the first job has.
+**Tried, and taken out again.** While a paged container read the same file pages again, the pager kept more of the limit free. But no share of a limit
+can hold more in flight than the limit, and it would evict most of any job that scans a large file again and again.
 
-**Still open.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py` is expected to fail.
+**Fix.** The reads go round in a circle, and each finds its pages dropped by the others. It is enough that some pages outlast one round. So while the container reads the
+same pages again, `StuckReads` maps the files of processes that have a ring, and locks the pages that have just come, up to half the reserve. They stay charged to the container.
+
+**Cost.** The pager opens those files, which inotify shows, and holds them for up to 2 s at a time. The job is slow: 8 s, against 2 without a polling thread. A file that is open only
+in a ring's own table is not found.
+
+**Test.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py`. While it was expected to fail it gave up after 8 s; it now has the 60 s of the case that showed the bug.
 
 ## A young child's large call
 
 The pager cuts such a call short with a poisoned page, and `MADV_POPULATE_READ` then failed with `EHWPOISON`. It is now made again:
-`test_a_young_child_can_populate_more_than_the_limit`. A call that cannot be repeated or completed still fails with `EFAULT`. Giving each child
-its helper at birth would end that, and was not tried.
+`test_a_young_child_can_populate_more_than_the_limit`. A call that cannot be repeated or completed still fails with `EFAULT`. `test_a_young_child_can_copy_more_than_the_limit_in_one_call` shows that,
+and is expected to fail. Giving each child its helper at birth would end it. But the kernel decides whether to trace a child before the fork's event is sent, so every parent would have to be traced all the time.
 
 **Runs.** The case of the stopped pager held in 10 runs of 10, on three crowded cores.

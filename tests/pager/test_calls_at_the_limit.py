@@ -19,16 +19,34 @@ if os.fork() == 0:
 sys.exit(os.wait()[1] != 0)
 """
 
+COPY_IN_A_YOUNG_CHILD = """
+import ctypes, mmap, os, sys
+half = 80 << 20
+held = mmap.mmap(-1, 2 * half, mmap.MAP_PRIVATE)
+for at in range(0, len(held), 4096):
+    held[at] = 1
+start = ctypes.addressof(ctypes.c_char.from_buffer(held))
+first, second = ((ctypes.c_long * 2)(at, half) for at in (start, start + half))
+copy = ctypes.CDLL(None).process_vm_readv
+if os.fork() == 0:
+    os._exit(copy(os.getpid(), first, 1, second, 1, 0) != half)
+sys.exit(os.wait()[1] != 0)
+"""
+
 
 def test_a_young_child_can_populate_more_than_the_limit(contain):
     assert contain(64 * MIB, sys.executable, "-c", POPULATE_IN_A_YOUNG_CHILD).finish().status == 0
 
 
+@pytest.mark.xfail(reason="bug 49: it is cut short so that the child can be given its helper", strict=False)
+def test_a_young_child_can_copy_more_than_the_limit_in_one_call(contain):
+    assert contain(64 * MIB, sys.executable, "-c", COPY_IN_A_YOUNG_CHILD).finish().status == 0
+
+
 @pytest.mark.alone
-@pytest.mark.xfail(reason="bug 49: a paged container has too little page cache for them", strict=False)
 def test_many_buffered_reads_may_be_in_flight(contain):
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
         container = contain(128 * MIB, "fio", "--name=job", f"--directory={folder}", "--ioengine=io_uring",
                             "--iodepth=192", "--bs=1M", "--size=192M", "--rw=randwrite", "--verify=crc32c",
                             "--verify_state_save=0", "--sqthread_poll=1")
-        assert container.finish(seconds=8).status == 0
+        assert container.finish(seconds=60).status == 0

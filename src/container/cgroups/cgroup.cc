@@ -161,7 +161,9 @@ MemoryBreakdown Cgroup::breakdown() const {
           .shared = field("\ntotal_shmem ", "\nshmem "),
           .page_cache = field("\ntotal_inactive_file ", "\ninactive_file ") +
                         field("\ntotal_active_file ", "\nactive_file "),
-          .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped ")};
+          .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped "),
+          .refaulted =
+              kPageSize * field("\ntotal_workingset_refault_file ", "\nworkingset_refault_file ")};
 }
 
 std::optional<uint64_t> Cgroup::limit() const {

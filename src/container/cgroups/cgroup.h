@@ -17,6 +17,7 @@ struct MemoryBreakdown {
   uint64_t shared = 0;        // tmpfs, memfd and shared anonymous memory.
   uint64_t page_cache = 0;    // The kernel can drop this by itself.
   uint64_t mapped_cache = 0;  // The part of it that programs have mapped, such as their code.
+  uint64_t refaulted = 0;     // All the page cache that has ever been dropped and read again.
 };
 
 // A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:

@@ -110,6 +110,7 @@ void LimitMonitor::work() {
     if (engaged) {
       scanner_.request(scan_needed_for(reading));
       overhead_.review(now);
+      stuck_reads_.review(reading, now);
     }
     if (cgroup_.version() == 2) {
       keep_memory_high(reading, now);

@@ -8,6 +8,7 @@
 #include "pager/limit/kernel_caches.h"
 #include "pager/limit/overhead.h"
 #include "pager/limit/pod_room.h"
+#include "pager/limit/stuck_reads.h"
 #include "pager/limit/throttle.h"
 #include "pager/limit/usage_poller.h"
 #include "pager/pages/backing_store.h"
@@ -56,6 +57,7 @@ class LimitMonitor {
   Throttle throttle_;
   Overhead overhead_;
   KernelCaches kernel_caches_;
+  StuckReads stuck_reads_{cgroup_};
   PodRoom pod_room_{cgroup_};
   std::set<ino_t> nested_cgroups_;
   Instant nested_checked_at_{};

@@ -1,0 +1,184 @@
+#include "pager/limit/stuck_reads.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <list>
+
+#include "base/size.h"
+#include "base/text.h"
+#include "container/memory/memory_view.h"
+#include "container/procfs.h"
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kRefaultsCountedFor = 250ms;
+constexpr Duration kTimeForPagesToArrive = 10ms;
+constexpr Duration kLongestLock = 2s;
+constexpr Duration kLongestHelp = 5s;
+constexpr Duration kRestWithoutRings = 5s;
+// So much of the files is looked at in one round.
+constexpr uint64_t kWindowBytes = 64 * kMiB;
+constexpr size_t kWindowsAtOnce = 16;
+
+// Only these read without a thread to wait for the pages. Touching a file of another might block.
+std::set<uint64_t> mounts_that_read_asynchronously(pid_t thread) {
+  std::set<uint64_t> mounts;
+  const std::string text = read_file(proc_path(thread, "mountinfo")).value_or("");
+  for (const std::string_view line : split(text, '\n')) {
+    for (const char* type : {" - ext4 ", " - xfs ", " - btrfs "}) {
+      if (line.find(type) != line.npos) {
+        mounts.insert(to_number(line));
+      }
+    }
+  }
+  return mounts;
+}
+
+// With O_PATH, if it is read through the page cache. Opening a file that has a lease would break
+// that.
+Fd handle_if_buffered(const Path& link, const std::set<uint64_t>& mounts) {
+  const auto field = [](const std::string& info, std::string_view name, int base) {
+    const size_t at = info.find(name);
+    return at == info.npos ? 0 : to_number(std::string_view(info).substr(at + name.size()), base);
+  };
+  const std::string theirs =
+      read_file(link.parent_path().parent_path() / "fdinfo" / link.filename()).value_or("");
+  if ((field(theirs, "flags:\t", 8) & (O_DIRECT | O_WRONLY | O_PATH)) != 0 ||
+      theirs.find("LEASE") != theirs.npos) {
+    return {};
+  }
+  Fd handle = open_or_nothing(link, O_PATH);
+  const std::string ours =
+      read_file(fmt::format("/proc/self/fdinfo/{}", handle.get())).value_or("");
+  struct stat status {};
+  const bool is_wanted = mounts.contains(field(ours, "mnt_id:\t", 10)) &&
+                         ::fstat(handle.get(), &status) == 0 && S_ISREG(status.st_mode);
+  return is_wanted ? std::move(handle) : Fd();
+}
+
+// A part of a file, mapped into the pager and never touched.
+class Window {
+ public:
+  Window(const Fd& handle, uint64_t offset, uint64_t bytes) : bytes_(bytes) {
+    const Fd file = open_or_nothing(path_to(handle), O_RDONLY | O_NONBLOCK | O_NOATIME);
+    start_ = ::mmap(nullptr, bytes, PROT_READ, MAP_SHARED, file.get(), static_cast<off_t>(offset));
+    if (start_ != MAP_FAILED) {
+      ::madvise(start_, bytes, MADV_RANDOM);
+      before_ = resident();
+    }
+  }
+  Window(const Window&) = delete;
+  ~Window() {
+    if (start_ != MAP_FAILED) {
+      ::munmap(start_, bytes_);
+    }
+  }
+
+  // Locks pages that have come since it was made, until it is destroyed. Returns their bytes.
+  uint64_t lock_newcomers(uint64_t most) const {
+    const std::vector<unsigned char> now = before_.empty() ? before_ : resident();
+    uint64_t locked = 0;
+    for (size_t page = 0, end = 0; page < now.size(); page = end + 1) {
+      for (end = page; end < now.size() && now[end] > before_[end] && locked < most; ++end) {
+        locked += kPageSize;
+      }
+      if (end > page) {
+        ::mlock(static_cast<std::byte*>(start_) + page * kPageSize, (end - page) * kPageSize);
+      }
+    }
+    return locked;
+  }
+
+ private:
+  std::vector<unsigned char> resident() const {
+    std::vector<unsigned char> pages(round_up(bytes_, kPageSize) / kPageSize);
+    ::mincore(start_, bytes_, pages.data());
+    return pages;
+  }
+
+  void* start_;
+  uint64_t bytes_;
+  std::vector<unsigned char> before_;
+};
+
+// The next few, going round all the files that processes with a ring have open. `next` is the
+// number of the first, and is moved on.
+std::list<Window> open_windows(const Cgroup& cgroup, uint64_t& next) {
+  std::list<Window> windows;
+  std::set<std::pair<dev_t, ino_t>> seen;
+  uint64_t number = 0;
+  for (const pid_t process : cgroup.processes()) {
+    const pid_t thread = live_thread_of(process).value_or(process);
+    if (!has_descriptor(thread, kRingName)) {
+      continue;
+    }
+    const std::set<uint64_t> mounts = mounts_that_read_asynchronously(thread);
+    for (const Path& link : list_folder(proc_path(thread, "fd")).value_or({})) {
+      const Fd handle = handle_if_buffered(link, mounts);
+      struct stat status {};
+      if (::fstat(handle.get(), &status) < 0 ||
+          !seen.emplace(status.st_dev, status.st_ino).second) {
+        continue;
+      }
+      const auto size = static_cast<uint64_t>(status.st_size);
+      for (uint64_t offset = minus_or_zero(next, number) * kWindowBytes;
+           offset < size && windows.size() < kWindowsAtOnce; offset += kWindowBytes) {
+        windows.emplace_back(handle, offset, std::min(kWindowBytes, size - offset));
+      }
+      number += round_up(size, kWindowBytes) / kWindowBytes;
+    }
+  }
+  next = next + windows.size() < number ? next + windows.size() : 0;
+  return windows;
+}
+
+}  // namespace
+
+void StuckReads::review(const MemoryBudget::Reading& reading, Instant now) {
+  if (now - looked_at_ < kRefaultsCountedFor) {
+    return;
+  }
+  const uint64_t total = reading.breakdown.refaulted;
+  const uint64_t lately = minus_or_zero(total, std::exchange(refaulted_, total));
+  const bool is_first = std::exchange(looked_at_, now) == Instant();
+  const auto most_locked = static_cast<uint64_t>(reading.usual_watermarks.reserve) / 2;
+  if (!is_first && lately > most_locked / 8 && now > rest_until_.load() &&
+      (!helping_.valid() || helping_.wait_for(0s) == std::future_status::ready)) {
+    helping_ = start_task("stuck-reads", [this, most_locked, limit = reading.limit] {
+      help(most_locked, static_cast<uint64_t>(limit));
+    });
+  }
+}
+
+// Each read comes round again when all the others have, which is unlikely to be more than twice the
+// limit.
+void StuckReads::help(uint64_t most_locked, uint64_t limit) {
+  for (const Instant end = monotonic_now() + kLongestHelp; !closed_ && monotonic_now() < end;) {
+    const std::list<Window> windows = open_windows(cgroup_, next_window_);
+    const uint64_t before = cgroup_.breakdown().refaulted;
+    std::this_thread::sleep_for(kTimeForPagesToArrive);
+    uint64_t locked = 0;
+    for (const Window& window : windows) {
+      locked += window.lock_newcomers(most_locked - locked);
+    }
+    if (locked == 0) {
+      rest_until_ = windows.empty() ? monotonic_now() + kRestWithoutRings : Instant();
+      return;
+    }
+    uint64_t refaulted = before;
+    for (const Instant until = monotonic_now() + kLongestLock;
+         !closed_ && refaulted - before < 2 * limit && monotonic_now() < until;) {
+      std::this_thread::sleep_for(kRefaultsCountedFor / 5);
+      refaulted = cgroup_.breakdown().refaulted;
+    }
+    if (refaulted - before < most_locked) {
+      return;
+    }
+  }
+}
+
+}  // namespace spillway::pager
