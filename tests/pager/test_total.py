@@ -196,3 +196,16 @@ def test_a_cgroup_nested_deeper_than_a_path_can_name_is_paged_and_held_to_the_to
     outcome = container.finish(seconds=30)
     assert (outcome.output.split(), outcome.status) == (["ok", "ok"], KILLED)
     assert not cgroup.path.exists()
+
+
+SPARSE = """
+import mmap
+held = mmap.mmap(-1, 840 << 20)
+for at in range(0, len(held), 4 * 4096):
+    held[at] = 1
+assert held[::4 * 4096].count(1) == len(held) // (4 * 4096)
+"""
+
+
+def test_zeros_that_the_pager_puts_into_sparse_shared_memory_do_not_count(contain):
+    assert contain(200 * MIB, sys.executable, "-c", SPARSE, options=("--total", "256M")).finish().status == 0

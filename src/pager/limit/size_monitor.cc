@@ -143,7 +143,7 @@ uint64_t SizeMonitor::without_surplus(uint64_t in_use) {
   }
   if (const Instant now = monotonic_now();
       now > surplus_stale_at_ || minus_or_zero(in_use, surplus_) > size_.total()) {
-    surplus_ = surplus_resident_bytes(path_.spaces);
+    surplus_ = surplus_resident_bytes(path_.spaces, path_.shared);
     surplus_stale_at_ = now + kIntervalPerCountCost * (monotonic_now() - now);
     in_use = std::min(in_use, bytes_in_use());
   }

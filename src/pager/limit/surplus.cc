@@ -44,6 +44,20 @@ class SurplusSample {
     });
   }
 
+  // A hole reads as zeros too, but takes no memory.
+  void look_at_shared_pages(uintptr_t base, const PageSet& resident, const Fd& file) {
+    unshared_pages_ += resident.size();
+    chosen(base, resident).for_each([&](size_t page) {
+      const auto offset = static_cast<off_t>(base - SharedObject::kOrigin + page * kPageSize);
+      ++seen_;
+      surplus_ += read_at(file, data_.data(), kPageSize, offset) == kPageSize &&
+                          is_all_zeros(data_.data()) &&
+                          ::lseek(file.get(), offset, SEEK_DATA) == offset
+                      ? 1
+                      : 0;
+    });
+  }
+
   // With three standard deviations to spare.
   uint64_t bytes() const {
     const auto surplus = static_cast<double>(surplus_);
@@ -75,9 +89,32 @@ class SurplusSample {
   uint64_t surplus_ = 0;
 };
 
+uint64_t surplus_in(const SharedObjects& shared, const Slots& slots) {
+  std::map<SharedObjects::Pointer, std::map<uintptr_t, PageSet>> resident;
+  uint64_t resident_pages = 0;
+  for (const SharedObjects::Pointer& object : shared.all()) {
+    object->for_each(object->positions(), [&](uintptr_t base, const Region& region) {
+      if (!region.resident().empty()) {
+        resident_pages += region.resident().size();
+        resident[object][base] = region.resident();
+      }
+    });
+  }
+  SurplusSample sample(slots, resident_pages);
+  for (const auto& [object, regions] : resident) {
+    const SharedObject::Detector detector = object->detector();
+    if (const Result<Fd> file = detector ? detector->open() : failure("no process maps it")) {
+      for (const auto& [base, pages] : regions) {
+        sample.look_at_shared_pages(base, pages, *file);
+      }
+    }
+  }
+  return sample.bytes();
+}
+
 }  // namespace
 
-uint64_t surplus_resident_bytes(const SpaceRegistry& registry) {
+uint64_t surplus_resident_bytes(const SpaceRegistry& registry, const SharedObjects& shared) {
   const std::vector<SpaceRegistry::Pointer> spaces = registry.all();
   std::vector<std::vector<uintptr_t>> inhabited(spaces.size());
   std::set<uintptr_t> inhabited_in_any;
@@ -106,7 +143,7 @@ uint64_t surplus_resident_bytes(const SpaceRegistry& registry) {
       }
     }
   }
-  return sample.bytes();
+  return sample.bytes() + surplus_in(shared, registry.slots());
 }
 
 }  // namespace spillway::pager
