@@ -50,6 +50,13 @@ sigset_t signals_to_pass_on() {
   return signals;
 }
 
+// For a signal from the kernel. An alarm was inherited, and a terminal's hangup goes to the leader
+// of the session alone. Whatever else the terminal sends, the command has had already.
+bool is_meant_for_the_command(int signal) {
+  return signal == SIGALRM ||
+         ((signal == SIGHUP || signal == SIGCONT) && ::getsid(0) == ::getpid());
+}
+
 // For the child. It sets the filter while it has the privilege, or else attach() tries again, and
 // writes the number of any listener to its parent. That descriptor stays open until the exec.
 Fd ban_calls(call_ban::Rings rings, Fd to_parent) {
@@ -124,12 +131,17 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
              listener_of(process, from_child));
 }
 
-// Zero if there is none to pass on. What the terminal sends, the command has had already.
+// Zero if there is none to pass on.
 int Job::next_signal() const {
   signalfd_siginfo info{};
-  if (::read(signals_.get(), &info, sizeof info) < 0 || info.ssi_code == SI_KERNEL ||
+  if (::read(signals_.get(), &info, sizeof info) < 0 ||
       info.ssi_pid == static_cast<uint32_t>(::getpid())) {
     return 0;
+  }
+  if (info.ssi_code == SI_KERNEL) {
+    return is_meant_for_the_command(static_cast<int>(info.ssi_signo))
+               ? static_cast<int>(info.ssi_signo)
+               : 0;
   }
   const bool is_sent_by_kill = info.ssi_code == SI_USER || info.ssi_code == SI_TKILL;
   return info.ssi_signo == SIGCONT && !is_sent_by_kill ? kResumedForALoan

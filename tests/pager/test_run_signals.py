@@ -1,0 +1,39 @@
+"""Signals that `run` gets in its command's place."""
+
+import os
+import signal
+import sys
+
+import pytest
+
+from harness import MIB, wait_until
+
+LIMIT = 64 * MIB
+EXEC = "; os.execv(sys.argv[1], sys.argv[1:])"
+
+
+def test_an_inherited_alarm_ends_the_command(contain):
+    wrapper = sys.executable, "-c", "import os, signal, sys; signal.alarm(2)" + EXEC
+    container = contain(LIMIT, "sleep", "60", wrapper=wrapper)
+    assert container.pager.wait(20) in (128 + signal.SIGALRM, -signal.SIGALRM)
+
+
+def test_a_terminals_hangup_ends_the_command(contain):
+    master, terminal = os.openpty()
+    wrapper = sys.executable, "-c", f"import os, sys; os.open('{os.ttyname(terminal)}', os.O_RDWR)" + EXEC
+    container = contain(LIMIT, "sh", "-c", "echo; exec sleep 60", wrapper=wrapper)
+    container.pager.stdout.readline()
+    os.close(terminal)
+    os.close(master)
+    assert container.pager.wait(20) in (128 + signal.SIGHUP, -signal.SIGHUP)
+
+
+@pytest.mark.xfail(reason="bug 179: run cannot tell a signal to its group from one to itself", strict=False)
+def test_a_signal_to_the_group_arrives_once(contain):
+    count = ("from signal import *; pthread_sigmask(SIG_BLOCK, [SIGRTMIN]); print(flush=True); sigwait([SIGRTMIN]); "
+             "exit(sigtimedwait([SIGRTMIN], 1) is not None)")
+    container = contain(LIMIT, sys.executable, "-c", count)
+    container.pager.stdout.readline()
+    os.killpg(container.pager.pid, signal.SIGRTMIN)
+    wait_until(lambda: not container.running, "it has counted")
+    assert container.finish().status == 0
