@@ -160,8 +160,34 @@ void turn_huge_pages_off(const Cgroup& cgroup, pid_t process) {
   }
 }
 
+// An earlier agent may have given a container that has yet to start a pager without its
+// annotations. One that is ready for this very process has them, and stays.
+void dismiss_earlier_pager(const AttachOptions& options) {
+  const Result<Cgroup> cgroup = Cgroup::open(options.cgroup);
+  const Instant deadline = monotonic_now() + 3s;
+  for (bool asked = false;
+       cgroup && Cgroup::is_claimed(options.cgroup) && monotonic_now() < deadline;
+       std::this_thread::sleep_for(5ms)) {
+    const std::optional<pid_t> served = cgroup->ready_for();
+    if (served == static_cast<pid_t>(options.first_process)) {
+      return;
+    }
+    if (served && !std::exchange(asked, true)) {
+      const Path records = PagerRecord::folder_beside(options.borrower.agent_socket);
+      const std::optional<pid_t> earlier = PagerRecord::pager_of(records, *cgroup);
+      if (!earlier) {
+        return;
+      }
+      ::kill(*earlier, SIGTERM);
+    }
+  }
+}
+
 Result<int> attach(AttachOptions& options) {
   TRY(Pager::check_host());
+  if (options.first_process != 0) {
+    dismiss_earlier_pager(options);
+  }
   // Or the settings that a killed pager has left would be taken for the cgroup's own.
   PagerRecord::clean_up_abandoned(PagerRecord::folder_beside(options.borrower.agent_socket),
                                   options.cgroup);

@@ -36,7 +36,7 @@ Status ask_patiently(const Path& socket, const AttachRequest& request, const Cgr
       return answer.error();
     }
     std::this_thread::sleep_for(kRetryInterval);
-    if (cgroup.is_ready_for(request.process)) {
+    if (cgroup.ready_for() == request.process) {
       return {};
     }
   }

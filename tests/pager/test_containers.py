@@ -1,5 +1,6 @@
 """Containers under runc get pagers: through the OCI hook, or because the agent finds them."""
 
+import json
 import os
 import signal
 import socket
@@ -270,3 +271,13 @@ def test_the_next_job_in_a_cgroup_gets_its_pager_at_once(discovery, host, parent
         wait_until(lambda: not pagers(host), "the pager has left")
         time.sleep(0.05)
     assert min(waits[1:]) < 0.3
+
+
+def test_the_hook_replaces_a_pager_that_an_earlier_agent_has_started(discovery, host, parent, cleanup):
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT, parent))
+    first = cleanup.enter_context(subprocess.Popen(cgroup.wrap(["cat"]), stdin=subprocess.PIPE))
+    wait_until(lambda: pagers(host), "it has a pager")
+    host.restart()
+    state = {"id": "late", "pid": first.pid, "annotations": {**ENABLED, "spillway.memory": "64Mi"}}
+    subprocess.run([SPILLWAY, "hook", "--agent", host.socket], input=json.dumps(state), text=True)
+    wait_until(lambda: int(cgroup.limit_file.read_text()) == 64 * MIB, "its annotations apply", 10)

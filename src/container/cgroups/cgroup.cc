@@ -281,12 +281,15 @@ void Cgroup::mark_ready_for(const Fd& claim, pid_t process) {
   ::fcntl(claim.get(), F_OFD_SETLK, &mark);
 }
 
-bool Cgroup::is_ready_for(pid_t process) const {
+std::optional<pid_t> Cgroup::ready_for() const {
   const Result<Fd> file = open_claim(here_);
   struct flock mark {
-    .l_type = F_WRLCK, .l_start = process, .l_len = 1
+    .l_type = F_WRLCK
   };
-  return file && ::fcntl(file->get(), F_OFD_GETLK, &mark) == 0 && mark.l_type != F_UNLCK;
+  if (!file || ::fcntl(file->get(), F_OFD_GETLK, &mark) < 0 || mark.l_type == F_UNLCK) {
+    return std::nullopt;
+  }
+  return static_cast<pid_t>(mark.l_start);
 }
 
 Result<Fd> Cgroup::open_entrance() const {

@@ -90,7 +90,8 @@ class Cgroup {
   Result<Fd> claim() const;
   // Says that the holder of the claim is ready for this first process of the container to start.
   static void mark_ready_for(const Fd& claim, pid_t process);
-  bool is_ready_for(pid_t process) const;
+  // That process, or zero for none in particular. Nothing if no holder is ready.
+  std::optional<pid_t> ready_for() const;
 
   // Writing "0" to this moves the writer in.
   Result<Fd> open_entrance() const;

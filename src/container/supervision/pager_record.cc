@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/size.h"
+#include "base/text.h"
 #include "container/cgroups/freezer.h"
 #include "container/helper/fd_keep_alive.h"
 #include "container/procfs.h"
@@ -92,6 +93,21 @@ void PagerRecord::clean_up_abandoned(const Path& folder, const Path& only_cgroup
       record.remove();
     }
   }
+}
+
+std::optional<pid_t> PagerRecord::pager_of(const Path& folder, const Cgroup& cgroup) {
+  const std::string prefix = fmt::format("{}-", cgroup.id());
+  for (const Path& path : files_in_private_directory(folder)) {
+    const std::string name = path.filename();
+    const auto pager = static_cast<pid_t>(to_number(name.substr(name.find('-') + 1)));
+    if (name == prefix + unique_name_of(pager)) {
+      const Fd file = open_or_nothing(path, O_RDONLY | O_NOFOLLOW);
+      if (::flock(file.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
+        return pager;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 void PagerRecord::note_members(std::span<const pid_t> processes) const {

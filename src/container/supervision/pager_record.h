@@ -52,6 +52,9 @@ class PagerRecord {
   // cgroup. A container that has yet to die is left for the next call.
   static void clean_up_abandoned(const Path& folder, const Path& only_cgroup = {});
 
+  // The pager that has a record of this cgroup there, if it lives and is in our PID namespace.
+  static std::optional<pid_t> pager_of(const Path& folder, const Cgroup& cgroup);
+
   Contents* operator->() const { return contents_.get(); }
 
   // One thread at a time.
