@@ -1,13 +1,16 @@
-# Bug 128: `mremap` of locked shared memory over cold pages hangs for good
+# Bug 128: `mremap` of locked shared memory over cold pages hung for good
 
-Status: open. Found by: an independent tester, attacking the fix of bug 96.
+Status: fixed. Found by: an independent tester, attacking the fix of bug 96.
 
-**How it shows.** A locked mapping of anonymous shared memory is moved and widened, or duplicated, over pages of that memory which are
-cold. The call never returns, and shows as a stall. No byte is wrong. b583d3d does the same.
+**How it showed.** A locked mapping of anonymous shared memory was moved and widened, or duplicated, over pages of that memory which were
+cold. The call never returned.
 
-**Cause,** by reading: as in [bug 96](bug-96-realloc-of-locked-memory-hangs.md), the kernel fills the new part before it queues its event, and refuses
-every copy until then. That fix supplies only zeros, and these faults need real pages.
+**Cause.** As in [bug 96](bug-96-realloc-of-locked-memory-hangs.md), the kernel fills the new part before it queues its event, and refuses
+every copy until then. That fix supplied only zeros, and only to private memory.
 
-**Not tried.** All of an object could stay resident while part of it is locked, or the pager could write the page into the file.
+**Fix.** `EarlyFaults` fetches the page, and copies it in through a userfaultfd that the event does not hinder. A shared object's map goes by position, so it need not wait for
+the event. If room runs short, the filling ends as in [bug 101](bug-101-locked-realloc-still-stalls.md).
 
-**Test.** The scene `locked_window_on_shared_memory_is_widened_over_cold_pages` in `tests/pager/test_open_bugs.py`, expected to fail.
+**Cost.** Such a call gets its pages one round trip at a time, and the process's other faults wait meanwhile.
+
+**Tests.** The two hazards `locked_window_on_shared_memory_is_*` hung on 233727e, and now passed six times each.

@@ -5,8 +5,8 @@ Status: fixed. Found by: reading the kernel's `mremap` for bug 1. See also [bug 
 **Cause.** When `mremap` moves a locked mapping and extends it, it fills the new part first, and queues its event afterwards. The kernel refuses every copy from the
 move until that event has been read. So the thread waited for a page, and the pager for the event.
 
-**Fix.** If the layout does not come to rest, and a thread waits for a page inside `mremap`, the pager maps the zero page at each fault through the fork
-barrier, which the event does not hinder. The kernel refuses that where a cold page has its [marker](bug-01-calloc-returns-old-bytes.md).
+**Fix.** If the layout does not come to rest, and a thread waits for a page inside `mremap`, the pager maps the zero page at each fault through
+[another userfaultfd](bug-189-locked-growth-beside-a-fork.md), which the event does not hinder. The kernel refuses that where a cold page has its [marker](bug-01-calloc-returns-old-bytes.md).
 
 **Cost.** Such a call waits about 10 ms, and then gets its pages one at a time. They come out of the reserve, since nothing can be evicted meanwhile.
 

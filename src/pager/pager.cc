@@ -54,7 +54,8 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
       budget_(cgroup, limit),
       backing_(loop, store),
       shared_(backing_.slots()),
-      spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_, cgroup)),
+      spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_, cgroup),
+              std::bind_front(&EarlyFaults::serve, &early_faults_)),
       core_ban_(cgroup, spaces_),
       stall_monitor_(spaces_, tracer_, budget_, backing_, last_faults_, std::move(on_stalls)) {
   keep_heap_small();

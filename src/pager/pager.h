@@ -5,6 +5,7 @@
 #include "container/supervision/watchdog.h"
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
+#include "pager/faults/early_faults.h"
 #include "pager/faults/fault_server.h"
 #include "pager/limit/descriptor_budget.h"
 #include "pager/limit/size_monitor.h"
@@ -68,6 +69,7 @@ class Pager {
   BackingStore backing_;
   Tracer tracer_;
   SharedObjects shared_;
+  EarlyFaults early_faults_{page_in_path()};
   SpaceRegistry spaces_;
   CoreBan core_ban_;
   ExitPages exit_pages_;

@@ -62,10 +62,9 @@ def test_so_is_a_discard_under_a_debugger():
     assert run_in_vm("DEBUGGED=1 " + SPLIT_DISCARD.format(hazard)) == 0
 
 
-@pytest.mark.xfail(reason="bug 101: nothing can be evicted until the call has ended", strict=False)
 def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():
-    assert run_in_vm("GROWTH_MIB=32 timeout -s KILL 20 spillway run --memory 64M -- "
-                     "hazards move_and_extend_a_locked_mapping 64") == 0
+    assert run_in_vm("spillway run --memory 64M -- "
+                     "hazards locked_mapping_grows_by_more_than_the_reserve_as_it_moves 64") == 0
 
 
 @slow

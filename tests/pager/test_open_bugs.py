@@ -19,8 +19,6 @@ OPEN = {
     "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
-    "locked_window_on_shared_memory_is_widened_over_cold_pages":
-        "bug 128: the call faults before it has told the pager of the move",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
 }
 
@@ -51,3 +49,10 @@ def test_the_first_threads_on_stacks_in_the_heap_can_be_joined(contain, tmp_path
                         "first_threads_on_stacks_in_the_heap_live_within_one_move", LIMIT_MIB,
                         wrapper=stalled)
     assert container.finish().status == 0
+
+
+@pytest.mark.xfail(reason="bug 189: a child has no userfaultfd that a fork leaves alone", strict=False)
+def test_locked_memory_can_grow_beside_a_fork_in_a_forked_child(contain):
+    container = contain(LIMIT_MIB * MIB, "env", "IN_A_CHILD=1", PROGRAMS / "hazards",
+                        "locked_mappings_grow_and_move_while_another_thread_forks", LIMIT_MIB)
+    assert container.finish(10).status == 0

@@ -74,6 +74,9 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   if (has_inherited_handles(faults, spaces)) {
     return Error{EBUSY, "it has inherited a userfaultfd, but bears no known name"};
   }
+  TRY_ASSIGN(Fd third, helper.new_userfaultfd());
+  TRY_ASSIGN(Userfaultfd bystander,
+             Userfaultfd::enable(std::move(third), Userfaultfd::Events::kForksOnly));
   TRY_ASSIGN(const MemoryView view, MemoryView::open(helper.id()));
   if (has_registered_mapping(faults, view)) {
     return obstacles::own_userfaultfd();
@@ -92,7 +95,8 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   TRY(fork_barrier.register_range(Range::of_pages(name_page + kPageSize, 1)));
   keep_alive->add(faults.fd());
   keep_alive->add(fork_barrier.fd());
-  return UffdHandles{std::move(faults), std::move(fork_barrier), name_page, std::move(keep_alive)};
+  return UffdHandles{std::move(faults), std::move(fork_barrier), name_page, std::move(keep_alive),
+                     std::move(bystander)};
 }
 
 // A forked child can run before its space is listed, or before there is memory for its name. It

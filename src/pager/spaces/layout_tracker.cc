@@ -39,9 +39,19 @@ void back_off(int tries) {
   }
 }
 
-bool waits_for_a_page_in_mremap(pid_t thread) {
-  const auto call = sleeping_call(thread);
-  return call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault";
+// By the ids that their faults give.
+std::map<pid_t, pid_t> threads_that_wait_for_a_page_in_mremap(ProcessHandle& process) {
+  std::map<pid_t, pid_t> found;
+  const auto any = process.any_thread();
+  for (const pid_t member : any ? process.processes_sharing(*any) : std::vector<pid_t>()) {
+    for (const pid_t thread : threads_of(member)) {
+      const auto call = sleeping_call(thread);
+      if (call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault") {
+        found[inner_id_of(thread).value_or(thread)] = thread;
+      }
+    }
+  }
+  return found;
 }
 
 // The kernel may choose a place that a move has left which is not reported yet. And this call has
@@ -59,27 +69,25 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
                                        const Changes& changes) {
   std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
   SpinningThreads spinning(process_.pid());
-  bool filling = false;
+  std::map<pid_t, pid_t> filling;
+  bool has_filled = false;
   const FaultTaker take_fault = [&](const Fault& fault) {
     spinning.note_fault(fault.thread);
     faulted.insert(fault.page);
-    if (filling) {
-      fill_with_zeros(fault.page, changes);
+    if (const auto filler = filling.find(fault.thread); filler != filling.end()) {
+      has_filled = serve_early(filler->second, fault.page, changes);
     }
   };
   for (int tries = 1; process_.layout_is_changing(); ++tries) {
     if (process_.uffd().has_message()) {
       read_some(take_fault);
-      tries = filling ? 0 : tries;
+      tries = std::exchange(has_filled, false) ? 0 : tries;
     } else {
       back_off(tries);
     }
     if (tries > 0 && tries % kTriesBeforeFilling == 0) {
-      const auto any = process_.any_thread();
-      filling = any && std::ranges::any_of(process_.processes_sharing(*any), [](pid_t member) {
-                  return std::ranges::any_of(threads_of(member), waits_for_a_page_in_mremap);
-                });
-      if (filling) {
+      filling = threads_that_wait_for_a_page_in_mremap(process_);
+      if (!filling.empty()) {
         process_.uffd().wake({kLowestMapping, kUserAddresses.end});  // Its fault has been read.
       }
     }
@@ -89,16 +97,19 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
   }
 }
 
-// Unless it has a marker. The fork barrier is not hindered by the event that is on its way.
-void LayoutTracker::fill_with_zeros(uintptr_t page, const Changes& changes) {
+// A private page that is out has a marker, where the kernel puts nothing, or else is among these.
+bool LayoutTracker::serve_early(pid_t thread, uintptr_t page, const Changes& changes) {
   const Range one = Range::of_pages(page, 1);
   const auto injected = process_.injected();
-  if ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() &&
+  const bool is_empty =
+      (changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() &&
       !(injected && injected->helper->own_range().contains(page)) &&
-      process_.is_surely_registered(one) && process_.handles().fork_barrier.map_zero_page(one)) {
+      process_.handles().unhindered().state_of(one) == Userfaultfd::State::kRegistered;
+  const bool filled = serve_early_(process_, thread, page, is_empty);
+  if (filled && is_empty) {
     map_.note_mapped(one);
-    process_.uffd().wake(one);
   }
+  return filled;
 }
 
 void LayoutTracker::follow(std::optional<Message> first) {

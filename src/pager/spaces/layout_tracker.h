@@ -12,6 +12,10 @@
 namespace spillway::pager {
 
 using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
+// Serves a fault of a thread whose event will not come until then: see early_faults.h. It is told
+// whether the page is private and holds nothing, and returns whether it has filled it.
+using EarlyFaultServer =
+    std::function<bool(ProcessHandle&, pid_t thread, uintptr_t page, bool is_empty)>;
 
 // Keeps one page map true through fork, mremap, munmap and madvise. It reads events until none is
 // on its way, and then has the page table say what they did: see page_table.h. Unless it says
@@ -19,12 +23,14 @@ using FaultTaker = std::function<void(const Userfaultfd::Fault&)>;
 class LayoutTracker {
  public:
   LayoutTracker(ProcessHandle& process, PageMap& map, PendingEvictions& evictions,
-                const FaultQueue& fault_queue, Trace& trace, ForkHandler::ChildSink sink)
+                const FaultQueue& fault_queue, Trace& trace, ForkHandler::ChildSink sink,
+                const EarlyFaultServer& serve_early)
       : process_(process),
         map_(map),
         evictions_(evictions),
         fault_queue_(fault_queue),
         trace_(trace),
+        serve_early_(serve_early),
         forks_(process, std::move(sink)) {}
 
   // Has `read_some` read messages until no event is on its way. The faults that it hands to its
@@ -60,7 +66,7 @@ class LayoutTracker {
 
   bool has_unmarked_pages() const { return map_.has_unmarked() || !evictions_.empty(); }
   bool has_forks(const Round& round) const;
-  void fill_with_zeros(uintptr_t page, const Changes& changes);
+  bool serve_early(pid_t thread, uintptr_t page, const Changes& changes);
   void hold(Round& round);
   void read_one(Round& round, const FaultTaker& take_fault);
   void gather(Message event, bool precedes_forks, Round& round);
@@ -76,6 +82,7 @@ class LayoutTracker {
   PendingEvictions& evictions_;
   const FaultQueue& fault_queue_;
   Trace& trace_;
+  const EarlyFaultServer& serve_early_;
   ForkHandler forks_;
 
   Discards discards_;

@@ -12,10 +12,10 @@ class PagedSpace {
  public:
   PagedSpace(const Cgroup& cgroup, Tracer& tracer, Trace& trace,
              const ProcessHandle::MessageReader& reader, UffdHandles handles, PageMap map,
-             ForkHandler::ChildSink on_child)
+             ForkHandler::ChildSink on_child, const EarlyFaultServer& serve_early)
       : process_(cgroup, tracer, reader, std::move(handles)),
         map_(std::move(map)),
-        layout_(process_, map_, evictions_, fault_queue_, trace, std::move(on_child)),
+        layout_(process_, map_, evictions_, fault_queue_, trace, std::move(on_child), serve_early),
         reader_(process_, lock_, fault_queue_, layout_) {}
 
   ProcessHandle& process() { return process_; }

@@ -29,12 +29,13 @@ void listen_to(const Fd& epoll, const Fd& source, uint32_t events) {
 }  // namespace
 
 SpaceRegistry::SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
-                             ProcessHandle::MessageReader reader)
+                             ProcessHandle::MessageReader reader, EarlyFaultServer serve_early)
     : cgroup_(cgroup),
       tracer_(tracer),
       slots_(slots),
       trace_(trace),
       reader_(std::move(reader)),
+      serve_early_(std::move(serve_early)),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       closed_(::eventfd(0, EFD_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE)) {
@@ -52,9 +53,9 @@ Result<std::shared_ptr<FdKeepAlive>> SpaceRegistry::keep_alive() {
 
 SpaceRegistry::Pointer SpaceRegistry::make(UffdHandles handles, PageMap map) {
   await_spare_descriptors(kSpareDescriptors);
-  return std::make_shared<PagedSpace>(cgroup_, tracer_, trace_, reader_, std::move(handles),
-                                      std::move(map),
-                                      std::bind_front(&SpaceRegistry::add_child, this));
+  return std::make_shared<PagedSpace>(
+      cgroup_, tracer_, trace_, reader_, std::move(handles), std::move(map),
+      std::bind_front(&SpaceRegistry::add_child, this), serve_early_);
 }
 
 SpaceRegistry::Pointer SpaceRegistry::add_new(UffdHandles handles) {

@@ -20,7 +20,7 @@ class SpaceRegistry {
   static constexpr int64_t kSpareDescriptors = 32;
 
   SpaceRegistry(const Cgroup& cgroup, Tracer& tracer, Slots& slots, Trace& trace,
-                ProcessHandle::MessageReader reader);
+                ProcessHandle::MessageReader reader, EarlyFaultServer serve_early);
 
   // One for the whole container, made when it is first asked for.
   Result<std::shared_ptr<FdKeepAlive>> keep_alive();
@@ -73,6 +73,7 @@ class SpaceRegistry {
   Slots& slots_;
   Trace& trace_;
   const ProcessHandle::MessageReader reader_;
+  const EarlyFaultServer serve_early_;
   Fd epoll_;
   Fd closed_;
   Fd wakeup_;  // Counts the entries of wakeup_targets_.

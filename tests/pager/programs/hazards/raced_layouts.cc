@@ -233,8 +233,7 @@ void move_and_extend_locked_pages(
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   const Pages ballast = spilled();
   SYS(mlock(pages.at(0), pages.bytes()));
-  const char* const growth = getenv("GROWTH_MIB");
-  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
+  const size_t count = 2 * kPages;
   void* const place = Pages::map(count).at(0);
   alarm(30);
   have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kMoveTo, place)); });

@@ -36,18 +36,6 @@ HAZARD(futex_calls_write_to_a_cold_page) {
               FUTEX_OP(FUTEX_OP_ADD, 1, FUTEX_OP_CMP_EQ, 0)));
 }
 
-HAZARD(locked_window_on_shared_memory_is_widened_over_cold_pages) {
-  const Pages pages = spilled_shared();
-  void* const window = SYS(mremap(pages.at(0), 0, kPage, MREMAP_MAYMOVE));
-  SYS(mlock(window, kPage));
-  press_on_memory();
-  void* const to = Pages::map(kPagesPerMiB).at(0);
-  alarm(5);
-  SYS(mremap(window, kPage, kPagesPerMiB * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, to));
-  alarm(0);
-  pages.check_all();
-}
-
 // The test pauses the pager once this has printed a line, and then writes one.
 HAZARD(cgroup_namespace_is_made_while_the_pager_is_paused) {
   const Pipe paused;

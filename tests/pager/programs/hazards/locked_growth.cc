@@ -1,0 +1,90 @@
+// mremap() fills the new part of a locked mapping before it tells a pager of the move.
+
+#include <unistd.h>
+
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+constexpr int kToThere = MREMAP_MAYMOVE | MREMAP_FIXED;
+
+void* move_and_extend(void* from, size_t old_pages, size_t new_pages, void* to = nullptr) {
+  to = to != nullptr ? to : Pages::map(new_pages).at(0);
+  alarm(20);
+  SYS(mremap(from, old_pages * kPage, new_pages * kPage, kToThere, to));
+  alarm(0);
+  return to;
+}
+
+// With no old pages, the call duplicates the mapping.
+void widen_locked_window(size_t old_pages, size_t count) {
+  // The windows lie just below the whole, since pages that one could grow over stay resident.
+  const Pages area = Pages::map(count + 1 + oversize_pages());
+  Pages pages(SYS(mmap(area.at(count + 1), oversize_pages() * kPage, kReadWrite,
+                       kAnonymousShared | MAP_FIXED, -1, 0)),
+              oversize_pages());
+  spill(pages);
+  void* const window = SYS(mremap(pages.at(0), 0, kPage, kToThere, area.at(count)));
+  SYS(mlock(window, kPage));
+  press_on_memory();
+  expect_were_out(absent_pages(pages.at(0), count), 1);
+  Pages view = pages;
+  view.now_at(move_and_extend(window, old_pages, count, area.at(0)), count);
+  view.check_all();
+  pages.check_all();
+}
+
+HAZARD(locked_window_on_shared_memory_is_widened_over_cold_pages) {
+  widen_locked_window(1, 3 * kPagesPerMiB);
+}
+
+HAZARD(locked_window_on_shared_memory_is_duplicated_over_more_than_the_reserve) {
+  widen_locked_window(0, limit_pages() / 3);
+}
+
+HAZARD(locked_mapping_grows_by_more_than_the_reserve_as_it_moves) {
+  const Pages pressure = spilled();
+  Pages pages = Pages::map(kPagesPerMiB);
+  pages.write_all();
+  SYS(mlock(pages.at(0), pages.bytes()));
+  pressure.check_all();
+  pages.now_at(move_and_extend(pages.at(0), pages.count(), limit_pages() / 2), limit_pages() / 2);
+  pages.check_all();
+  pages.write_all();
+  pressure.check_all();
+  EXPECT(pages.pages_out() == 0, "locked pages were taken away");
+  pages.check_all();
+}
+
+void grow_beside_forks(const Pages& pressure) {
+  constexpr size_t kGrown = 64;
+  const std::jthread forker([](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      join_child(in_child([] {}));
+    }
+  });
+  for (size_t round = 0; round < 20; ++round) {
+    // It is part of a mapping that the pager has registered.
+    Pages pages(pressure.at(2 * round), 1);
+    pages.write_all();
+    SYS(mlock(pages.at(0), kPage));
+    pages.now_at(move_and_extend(pages.at(0), 1, kGrown), kGrown);
+    pages.check_all();
+    SYS(munmap(pages.at(0), pages.bytes()));
+  }
+}
+
+HAZARD(locked_mappings_grow_and_move_while_another_thread_forks) {
+  const Pages pressure = spilled();
+  if (getenv("IN_A_CHILD") != nullptr) {
+    join_child(in_child([&] { grow_beside_forks(pressure); }));
+  } else {
+    grow_beside_forks(pressure);
+  }
+}
+
+}  // namespace
+}  // namespace programs
