@@ -227,6 +227,7 @@ No page was lost, and no read wrong. The scenarios of 149 and 150 held.
 | X4 | **New, and really B7:** the program that scans its own mappings died of `SIGSEGV` (191). It did so in 8 of 63 paged runs, and in none of 21 unpaged. That check now blames B7 for it, and held in its one run since, on d13c93d |
 
 Two scenarios were added afterwards, and run once with that seed. `slow_link` broke F1: at 400 kbit/s a read never ends (174). `one_small_slab` broke B4 and F5 (175).
+A third, `misrouted`, ran once on d13c93d and broke B1, F1 and F5: when calls to two holders reached each other for 4 s, **every page was lost** (192).
 
 **The misses on time look like load.** `storm` missed in all three runs on four cores and held on the quiet machine; in the run that was looked at, the count of repaired pages rose at every status. But its volumes called
 healthy donors silent thousands of times, and repaired twice as many pages as they had, so overload feeds itself. A program reports once for its whole last check, and most of the long gaps were that,

@@ -259,6 +259,22 @@ def slow_link(rig):
     rig.settle()
 
 
+def misrouted(rig):
+    """For 4 s, calls to each of two holders reach the other. Neither fails."""
+    _, (first, second) = rig.cluster([0, 1, 2])
+    Device(rig, 4 * M).do("fill")
+    rules = "".join(
+        f"ip daddr {a.ip} dnat to {b.ip}\n" for a, b in [(first, second), (second, first)]
+    )
+    table = "table ip wrong { chain output { type nat hook output priority -100\n%s}\n}\n"
+    shell("nft", "-f", "-", input=table % rules)
+    hold(2.5, first.cut("resetting"), second.cut("resetting"))
+    sleep(4)
+    shell("nft", "delete table ip wrong")
+    hold(2.5, first.cut("resetting"), second.cut("resetting"))
+    rig.settle()
+
+
 def one_small_slab(rig):
     """One donor lends smaller slabs, and is needed for a while. Then there is room for it all."""
     settings = {"slab": 32 * M, "lend": 256 * M, "disk_limit": 0}
@@ -446,6 +462,7 @@ ALL = [
     garbled,
     garbled_replies,
     slow_link,
+    misrouted,
     one_small_slab,
     flapping,
     stalls,
