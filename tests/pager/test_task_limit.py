@@ -2,6 +2,7 @@
 
 import re
 import select
+import sys
 
 import pytest
 
@@ -33,3 +34,22 @@ def test_the_pager_says_what_it_waits_for_and_goes_on_afterwards(growing):
 @pytest.mark.xfail(reason="bug 125: paging needs new threads", strict=False)
 def test_a_job_that_needs_no_new_task_is_paged(growing):
     assert select.select([growing[0].pager.stdout], [], [], 3)[0]
+
+
+FORKS = """
+import os, resource, time
+resource.setrlimit(resource.RLIMIT_NPROC, (12, 12))
+os.setuid(2_000_000 + os.getpid())
+held = b'x' * (96 << 20)
+reader, writer = os.pipe()
+for _ in range(9):
+    if os.fork() == 0:
+        os.close(writer)
+        os._exit(len(os.read(reader, 1)))
+    time.sleep(0.2)
+"""
+
+
+@pytest.mark.xfail(reason="bug 180: each helper counts as one of the job's tasks", strict=False)
+def test_a_job_can_have_as_many_processes_as_its_limit_allows(contain):
+    assert contain(64 * MIB, sys.executable, "-c", FORKS).finish(seconds=30).status == 0
