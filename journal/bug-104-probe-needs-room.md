@@ -8,4 +8,4 @@ Status: fixed. Found by: an independent tester.
 
 **Cost.** None.
 
-**Tests.** `TrustsAFullDiskAgainOnceItIsMended`.
+**Tests.** `TrustsAFullDiskAgainOnceItIsMended`. At first it passed without the fix, since a slab that was released made room. It now leaves none, and was seen to fail without it.

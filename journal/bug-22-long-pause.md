@@ -12,3 +12,4 @@ not count against their address's quotas. A donor with no disk (`park_limit = 0`
 disks until the room is needed, and hold up drains until [an operator removes them](../docs/maintenance.md#slabs-of-a-host-that-is-gone).
 
 **Tests.** `LongPause` in `unit/write_through_test.cc`.
+Both were seen to fail with the hour put back.

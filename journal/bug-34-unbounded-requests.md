@@ -14,3 +14,4 @@ which had the same fault, does the same for untrusted callers. The roll of donor
 **Cost.** A scrape that comes during another's collection waits for that to end.
 
 **Tests.** `tests/unit/status_request_test.cc`, and `Roll.StaysSmallWhateverIsNamed`.
+All three were seen to fail with their bounds taken out.

@@ -18,4 +18,4 @@ simulator five times slower, so it has a stand-in for the multiplication; unit t
 **Tests.** `test_a_token_that_it_has_seen_for_another_donor_is_of_no_use`, and
 `Mismatch.AnOlderDonorIsNamedThoughItsChallengeIsShorter`.
 
-**Runs.** The tests pass. The first was not tried on the old code, whose handshake it cannot speak.
+**Runs.** The tests pass. The first cannot speak the old handshake, but fails if the proof of the token is not checked.

@@ -9,5 +9,5 @@ before it is acknowledged. The files are also marked not to be copied on write; 
 
 **Cost.** None beyond that of writing through.
 
-**Tests.** The scenario `full_copy_on_write_disks` of `make promises`, which held in one run. In CI, the failing disk of
-`unit/write_through_test.cc` stands in for it.
+**Tests.** The scenario `full_copy_on_write_disks` of `make promises`, which held in one run. In CI,
+`test_a_reclaim_loses_nothing_on_full_copy_on_write_disks` fills two real btrfs disks; it failed twice of two on b583d3d.

@@ -11,3 +11,4 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 5](
 the host reboots or its files are removed.
 
 **Tests.** `test_an_agent_that_cannot_see_its_borrowers_process_knows_whether_it_lives`.
+It was seen to fail with the locks ignored.

@@ -9,4 +9,5 @@ be the same too. A clone that shares all of those with a running host is still t
 
 **Cost.** A host that reboots with another address or card does not free its dead containers' slabs.
 
-**Tests.** `test_a_copy_of_this_hosts_disk_frees_nothing_at_another_address`. The tester's clone, in namespaces, lost nothing.
+**Tests.** `test_a_clone_at_another_address_reports_no_death`, which was seen to fail with the address ignored; the older
+`test_a_copy_of_this_hosts_disk_frees_nothing_at_another_address` no longer does, since the borrower's lock protects it too. The tester's clone, in namespaces, lost nothing.

@@ -12,4 +12,4 @@ keep new slabs from that donor for a while.
 
 **Tests.** `BadLink.ThatIsMendedIsWholeAgainWithNoRoomForARepair`.
 
-**Runs.** The tester's two cases held, once each. The test was not run on the commit that had the bug.
+**Runs.** The tester's two cases held, once each. The test was seen to fail with the slabs marked as damaged again.

@@ -265,3 +265,31 @@ def test_a_hung_disk_keeps_nobody_from_hearing_of_new_peers(cluster, freezable_d
     wait_until(lambda: host.status()["peers"] == len(addresses), "it has heard", seconds=15)
     host.configure(dns_interval_seconds=2)
     host.command("reload", timeout=15)
+
+
+@needs_root
+def test_a_reclaim_loses_nothing_on_full_copy_on_write_disks(cleanup, cluster, start_device):
+    for host in cluster[1:]:
+        image, mount = host.directory / "image", host.directory / "mount"
+        mount.mkdir()
+        subprocess.run(["truncate", "--size=160M", image], check=True)
+        subprocess.run(["mkfs.btrfs", "-q", image], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(["mount", "-o", "loop", image, mount], check=True)
+        cleanup.callback(subprocess.run, ["umount", "-l", mount])
+        host.configure(disk_directory=str(mount), disk_board=None)
+        host.restart()
+    device = start_device(cluster[0], SIZE)
+    for _ in range(3):
+        device.fill()
+    for host in cluster[1:]:  # From now on, a block that is written again needs new room.
+        mount = host.directory / "mount"
+        subprocess.run(["btrfs", "-q", "subvolume", "snapshot", mount, mount / "old"], check=True)
+        subprocess.run(["dd", "if=/dev/zero", f"of={mount}/junk", "bs=64k", "oflag=direct"],
+                       stderr=subprocess.DEVNULL)
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    for host in cluster[1:]:
+        host.reclaim()
+    device.process.send_signal(signal.SIGCONT)
+    assert_same(device.read(), data)

@@ -187,6 +187,18 @@ def test_a_copy_of_this_hosts_disk_frees_nothing_at_another_address(cluster, sta
     assert_same(device.read(), data)
 
 
+def test_a_clone_at_another_address_reports_no_death(cleanup, cluster, start_device):
+    """It shares no lock with the original's borrower, which does not call it either."""
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    reboot_records(cluster[0], "copied", own_address="192.0.2.1:0")
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    cluster[0].restart()
+    time.sleep(1)
+    assert "; telling its" not in cluster[0].log.read_text()
+
+
 @needs_root
 def test_an_agent_that_cannot_see_its_borrowers_process_knows_whether_it_lives(
         cleanup, cluster, start_device):

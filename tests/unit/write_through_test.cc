@@ -75,7 +75,7 @@ TEST_P(WriteThrough, SendsBorrowersAwayUntilTheDiskIsMended) {
 }
 
 TEST_P(WriteThrough, TrustsAFullDiskAgainOnceItIsMended) {
-  disk(0).limit = disk(0).used();
+  disk(0).limit = 0;  // So that no slab which is released makes room.
   volume_.machine().disk().limit = 0;
   volume_.discard(CheckedVolume::range(0, kTestSlabPages / 2));
   set_trouble(0, true);
