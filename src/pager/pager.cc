@@ -125,16 +125,6 @@ void Pager::remove_helper(pid_t process) {
     if (!injected || !injected->helper->alive() || injected->helper->is_held_up()) {
       continue;
     }
-    // No helper can come back while another process shares the memory. A child of vfork soon goes.
-    const auto is_shared = [&] {
-      return space->process().processes_sharing(injected->helper->id()).size() > 1;
-    };
-    for (int tries = 0; tries < 100 && is_shared(); ++tries) {
-      std::this_thread::sleep_for(1ms);
-    }
-    if (is_shared()) {
-      continue;
-    }
     // Its staging area goes with it, so no page may be on its way out.
     if (const auto paused = evictor_->pause(kPageOutPatience)) {
       injected->helper->dismiss();

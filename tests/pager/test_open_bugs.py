@@ -13,7 +13,6 @@ OPEN = {
     "futex_calls_write_to_a_cold_page": "bug 43: the kernel does not wait for a pager there",
     "first_sharer_exits_at_once": "bug 127: it has gone before it can be asked for its word",
     "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
-    "process_confines_its_threads_beside_a_sharer": "bug 131: the helper cannot step aside",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
     "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",

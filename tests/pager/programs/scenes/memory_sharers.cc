@@ -38,7 +38,7 @@ HAZARD(sharer_reads_along_with_a_long_call_of_a_new_child) {
 }
 
 // Sets a filter that allows all, for all threads, and then needs more memory.
-long confine_beside_a_sharer() {
+HAZARD(process_confines_its_threads_beside_a_sharer) {
   const Pages pages = spilled();
   std::vector<char> stack(64 << 10);
   const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
@@ -47,21 +47,12 @@ long confine_beside_a_sharer() {
   sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
   const sock_fprog filter{1, &allow};
   SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
-  const long result =
-      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter);
+  EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0,
+         "the call was refused");
   spilled();
   pages.check_all();
   SYS(kill(sharer, SIGKILL));
   SYS(waitpid(sharer, nullptr, 0));
-  return result;
-}
-
-HAZARD(paging_goes_on_after_an_attempt_to_confine_beside_a_sharer) {
-  confine_beside_a_sharer();
-}
-
-HAZARD(process_confines_its_threads_beside_a_sharer) {
-  EXPECT(confine_beside_a_sharer() == 0, "the call was refused");
 }
 
 }  // namespace
