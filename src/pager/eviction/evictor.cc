@@ -1,5 +1,7 @@
 #include "pager/eviction/evictor.h"
 
+#include <sys/ptrace.h>
+
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/eviction/held_mutexes.h"
@@ -10,6 +12,24 @@ namespace {
 
 // With nothing evicted for this long, it is not going to happen by trying harder.
 constexpr Duration kStarvedAfter = 200ms;
+
+// A leak checker stops every thread from a process that shares their memory, and then reads all of
+// that, for which nothing could make room. So it is made to let the helper go, which it takes for
+// that thread's end. A debugger has memory of its own, and is left alone.
+bool free_from_sharer(const ProcessHandle& process, const Helper& helper) {
+  const auto tracer = static_cast<pid_t>(status_number(helper.id(), "TracerPid"));
+  if (tracer == 0 || !share_memory(helper.id(), tracer)) {
+    return false;
+  }
+  const auto detach = [&](Tracee& thread) -> Status {
+    TRY(thread.call({SYS_ptrace, {PTRACE_DETACH, static_cast<uint64_t>(helper.inner_id())}}));
+    return {};
+  };
+  const auto stop = process.stop_sharer(static_cast<pid_t>(status_number(tracer, "Tgid")));
+  return static_cast<bool>(stop.with_thread(tracer, kStarvedAfter, [&](pid_t thread) {
+    return Tracee::borrow(thread, Tracee::Filter::kSuspended, detach);
+  }));
+}
 
 }  // namespace
 
@@ -125,7 +145,8 @@ void Evictor::report_starvation(bool starved) {
     const auto injected = space->process().injected();
     const bool stuck = injected && injected->helper->is_held_up();
     space->barred_from_reserve =
-        stuck && thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't';
+        stuck && thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't' &&
+        !free_from_sharer(space->process(), *injected->helper);
     held_up |= stuck;
     debugged |= space->barred_from_reserve;
   }

@@ -60,3 +60,6 @@ foreach(source ${attacks})
   target_compile_options(${program} PRIVATE -Wno-unused-parameter)
   target_link_libraries(${program} PRIVATE Threads::Threads -static)
 endforeach()
+
+add_executable(leak_checked leak_checked.cc)
+target_link_options(leak_checked PRIVATE -fsanitize=leak)
