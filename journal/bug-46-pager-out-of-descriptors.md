@@ -18,14 +18,14 @@ descriptors, but had kept the low soft limit.
   those of processes that have ended.
 - After ten seconds at its limit, the pager logs the remedy and exits, and the watchdog kills the container.
 
-**What remains.** Each process needs two descriptors for as long as it lives, since the kernel delivers faults through them.
-So a pager with a hard limit of 1,024 still cannot serve more than about 300 processes; the container is then killed with
+**What remains.** Each process needs two descriptors for as long as it lives, since the kernel delivers faults through them. So the pager raises its own hard limit
+to 524,288, and not its command's. One without `CAP_SYS_RESOURCE` cannot, and with a hard limit of 1,024 it still cannot serve more than about 300 processes; the container is then killed with
 a message, where it used to hang. Going further would take a second process with a table of its own, which was not tried.
 
 **Cost.** Under a low limit, children go without a helper for longer, and their pages stay in meanwhile.
 
 **Tests.** The last four of `tests/pager/test_ending.py`, of which one shows what remains and is expected to fail. On the old code
-the watchdog left the cgroup, and the pager that ran out hung.
+the watchdog left the cgroup, and the pager that ran out hung. `descriptor_limit_is_lifted` runs under qemu, where root has that capability.
 
 ## The agent
 

@@ -20,6 +20,17 @@ inline void raise_descriptor_limit(rlim_t but_for = 0) {
   }
 }
 
+// The same, but it first raises a low hard limit, if this process may. For a pager, whose container
+// dies if it runs out.
+inline void lift_descriptor_limit(rlim_t but_for = 0) {
+  constexpr rlim_t kPlenty = 1 << 19;
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_max < kPlenty) {
+    limit.rlim_max = kPlenty;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  raise_descriptor_limit(but_for);
+}
+
 // Whether only the last few descriptors are left. Those are for a process's own work, and must not
 // go to connections that others can keep open. The kernel always gives out the lowest that is free.
 inline bool is_short_of_descriptors() {

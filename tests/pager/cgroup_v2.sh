@@ -128,6 +128,14 @@ attach_and_let_go() {
 
 # A login session or a service: the caller's cgroup holds other processes, so cgroup v2 lets no
 # child of it have a memory limit as it stands.
+# The command's parent is its pager.
+descriptor_limit_is_lifted() {
+  local limits
+  # shellcheck disable=SC2016
+  limits=$(ulimit -n 512 && spillway run --memory 64M -- sh -c 'grep -h "open files" /proc/$$/limits /proc/$PPID/limits')
+  [ "$(echo "$limits" | awk '{ printf "%s ", $5 }')" = "512 524288 " ] || fail "the limits are $limits"
+}
+
 run_from_a_busy_cgroup() {
   mkdir $cgroups/session
   echo $$ >$cgroups/session/cgroup.procs

@@ -38,7 +38,7 @@ def machine_can_page():
 
 def test_run_attach_and_kill():
     checks = ("killed_pager; attach_and_let_go; forks_while_being_listed; run_from_a_busy_cgroup; "
-              "total_is_shown_and_enforced; loan_comes_and_goes; core_patterns")
+              "total_is_shown_and_enforced; loan_comes_and_goes; core_patterns; descriptor_limit_is_lifted")
     assert run_in_vm(CHECKS + checks) == 0
 
 

@@ -109,7 +109,8 @@ def test_letting_go_misses_no_child(attach, start, cleanup, tmp_path, attempt):
 
 
 def with_descriptors(soft, hard=None):
-    return "prlimit", f"--nofile={soft}:{hard or soft}"
+    """A limit that the pager cannot raise."""
+    return "setpriv", "--bounding-set=-sys_resource", "prlimit", f"--nofile={soft}:{hard or soft}"
 
 
 def test_forks_go_on_when_descriptors_are_too_few_for_helpers(attach, start, cleanup):

@@ -53,7 +53,7 @@ void Watchdog::guard(pid_t pager) const {
   sigfillset(&all);
   ::sigprocmask(SIG_SETMASK, &all, nullptr);
   ::setsid();
-  raise_descriptor_limit();  // The pager keeps a little below it.
+  lift_descriptor_limit();  // The pager keeps a little below it.
   const DescriptorPatience patience([] {});
   ::prctl(PR_SET_NAME, "pager-watchdog");
   const sched_param lowest_real_time{.sched_priority = 1};

@@ -17,7 +17,7 @@ DescriptorBudget::DescriptorBudget(SpaceRegistry& spaces)
           spaces.drop_gone();
         }
       })) {
-  raise_descriptor_limit(kDescriptorsForWatchdog);
+  lift_descriptor_limit(kDescriptorsForWatchdog);
   patience_.emplace([this] {
     call_ = Call::kRelieve;
     call_.notify_one();
