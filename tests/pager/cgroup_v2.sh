@@ -108,6 +108,8 @@ attach_and_let_go() {
   local pager=$!
   eventually "the agent lists the pager" is_borrower $pager
   expect_paging_within $((32 << 20))
+  echo 12M >$cgroups/running/memory.high # As systemd does for MemoryHigh= when it reloads.
+  eventually "memory.high is the pager's again" grep -qvx $((12 << 20)) $cgroups/running/memory.high
   tell unregister
   tell ring
   local puppet

@@ -195,8 +195,8 @@ bool Cgroup::can_hold_huge_pages_under(uint64_t limit) const {
   return version_ == 1 || limit >= 256 * kMiB;
 }
 
-bool Cgroup::is_throttled() const {
-  return to_number(read_file(here_ / throttle_file()).value_or("")) != 0;
+bool Cgroup::is_throttled_from(uint64_t bytes) const {
+  return to_number(read_file(here_ / throttle_file()).value_or("")) == round_down(bytes, kPageSize);
 }
 
 bool Cgroup::has_oom_waiters() const {

@@ -57,8 +57,8 @@ class Cgroup {
   // Each thread takes a whole huge page before version 2 can slow it down. A small limit leaves too
   // small a reserve for that, and the kernel would kill.
   bool can_hold_huge_pages_under(uint64_t limit) const;
-  // Version 2 only.
-  bool is_throttled() const;
+  // Whether what throttle() was given still stands. Version 2 only.
+  bool is_throttled_from(uint64_t bytes) const;
   // Whether a thread sleeps because the kernel found no memory for it. Version 1 only.
   bool has_oom_waiters() const;
   // On version 1, a cgroup that is made inside this one inherits that, and would wait for ever at a

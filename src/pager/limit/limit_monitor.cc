@@ -234,15 +234,15 @@ void LimitMonitor::set_gate(int64_t limit) {
 }
 
 void LimitMonitor::keep_memory_high(const MemoryBudget::Reading& reading, Instant now) {
-  bool lifted = false;
+  bool replaced = false;
   if (now - memory_high_checked_at_ > kMemoryHighCheckInterval) {
     memory_high_checked_at_ = now;
-    lifted = !cgroup_.is_throttled();
+    replaced = !cgroup_.is_throttled_from(memory_high_);
   }
   // While processes are being stopped, memory.high would only keep system calls from ending.
   const bool throttled = !scanner_.starved() && !throttle_.applied();
   const int64_t from = reading.limit - (throttled ? reading.watermarks.alarm : 0);
-  if (std::exchange(memory_high_, from) != from || lifted) {
+  if (std::exchange(memory_high_, from) != from || replaced) {
     (void)cgroup_.throttle(from);
   }
 }
