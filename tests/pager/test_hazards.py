@@ -225,6 +225,14 @@ def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=crowded))
 
 
+def test_a_new_childs_large_read_does_not_thrash_on_a_single_core(contain):
+    cores = sorted(os.sched_getaffinity(0))
+    crowded = ("taskset", "--cpu-list", cores[len(cores) // 2])
+    hazard = "child_makes_one_large_read_at_once"
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=crowded)
+    assert container.finish(60).status == 0
+
+
 @pytest.fixture
 def pointer_walker():
     ctypes.CDLL(None, use_errno=True).syscall(PERF_EVENT_OPEN, None, 0, -1, -1, 0)

@@ -260,6 +260,9 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
     had_room_at_ = now;
   }
   int64_t wanted = free > reading.watermarks.exhausted ? 0 : limit_raised_by_;
+  if (call_thrashes(reading) && free > reading.watermarks.exhausted) {
+    wanted = kLargestLimitRaise - kLimitRaiseStep;
+  }
   // A call that is still running would use up the extra memory; without it, it will soon fail.
   const Duration patience = scanner_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
   if (now - had_room_at_ > patience && !scanner_.starved()) {
@@ -270,6 +273,17 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
     spdlog::debug("the limit is now raised by {}", format_size(wanted));
     limit_raised_by_ = wanted;
   }
+}
+
+// The pager cannot attach to a process until its call has ended. If that is a long read, and the
+// cache is smaller than the kernel's read-ahead, each read-ahead drops its own first pages, and the
+// call gains a page at a time.
+bool LimitMonitor::call_thrashes(const MemoryBudget::Reading& reading) {
+  const uint64_t refaulted = reading.breakdown.refaulted;
+  if (!scanner_.waits_for_a_call()) {
+    refaulted_before_call_ = refaulted;
+  }
+  return std::cmp_greater(minus_or_zero(refaulted, refaulted_before_call_), kLargestLimitRaise);
 }
 
 void LimitMonitor::give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now) {

@@ -43,6 +43,7 @@ class LimitMonitor {
   void change_limit(int64_t limit);
   void keep_memory_high(const MemoryBudget::Reading& reading, Instant now);
   void break_deadlock(const MemoryBudget::Reading& reading, Instant now);
+  bool call_thrashes(const MemoryBudget::Reading& reading);
   void give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now);
 
   const Cgroup& cgroup_;
@@ -67,6 +68,7 @@ class LimitMonitor {
   Instant memory_high_checked_at_{};
   int64_t limit_raised_by_ = 0;
   bool gate_is_set_ = false;
+  uint64_t refaulted_before_call_ = 0;
   bool cache_is_stuck_ = false;
   Instant had_room_at_ = monotonic_now();
   Instant pageable_at_ = monotonic_now();
