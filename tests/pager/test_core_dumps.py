@@ -109,7 +109,12 @@ def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contai
 
 
 def crash_during_a_pause(container, puppet, folder, paused):
-    process.stop(*paused)
+    def is_paused_without_tracing():
+        os.kill(container.pager.pid, signal.SIGCONT)
+        process.stop(*paused)
+        return "TracerPid:\t0" in Path(f"/proc/{puppet.pid}/status").read_text()
+
+    wait_until(is_paused_without_tracing, "the pager is paused, and has not stopped the puppet")
     os.kill(puppet.pid, signal.SIGABRT)
     wait_until(lambda: any(folder.glob("core*")), "the kernel has begun the core")
     wait_until(lambda: process.state(puppet.pid) in (None, "t"), "the kernel has ended the core")
