@@ -19,5 +19,4 @@ read each fix and tried to break it on real processes. Nearly all of that was on
 
 - Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s at the hard limit, in some 30 runs.
 - A job with 1,000 sleeping threads and a robust mutex took 49 s, against 18.5 s before; one run each.
-- By reading: the helper's addresses overlap
-  AddressSanitizer's heap; KVM's and AF_XDP's memory are untested.
+- By reading: KVM's and AF_XDP's memory are untested.

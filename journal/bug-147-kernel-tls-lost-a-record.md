@@ -11,7 +11,8 @@ them, so it evicted the pages unchecked, and the record went into pages that wer
 **Fix.** Where the kernel has TLS, every private page gets the [reference check](../docs/limits.md#hosts-with-nfs-ceph-or-fuse). The counts of TLS sockets would be a narrower sign, but they are by
 network namespace, and a socket can come from another. Shared pages that may have been written were always checked.
 
-**The other users of plain references,** from memory of Linux 6.12 and not from a search of it. `MSG_ZEROCOPY` and a TLS send only read, and the program must leave the bytes alone meanwhile. AF_ALG, AIO and
+**The other users of plain references,** going by the symbols that the modules of Debian's 6.12 cloud kernel import, and from memory for the rest. Ceph, NFS, ublk and vhost-scsi were known. KVM, Nitro Enclaves and VMCI
+take some too, and were not looked into. `MSG_ZEROCOPY`, RDS and a TLS send only read, and the program must leave the bytes alone meanwhile. AF_ALG, AIO and
 `process_vm_writev` pin. `sendfile` and `splice` take a file's pages, and shared memory stays while its file is open. `/proc/PID/mem` is waited for after each move.
 
 **Cost.** Eviction is slower on every host that has the module loaded, as some network drivers do, even if nobody uses it. The check had been measured at 1.7 times as long for a job that does nothing but evict, and was not again.

@@ -8,12 +8,15 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 
 **Fix.** The pager copies the filters when it attaches, and runs each of the helper's calls through them first. A list with a
 call that they forbid is made under ptrace, with the filters suspended and each call checked as it enters the kernel. The
-helper no longer tries to change a user that it may not change (bug 18).
+helper no longer tries to change a user that it may not change (bug 18). Under `run`, and the hook where it has a listener, the helper gets its descriptor through that, and so does not
+call `seccomp`. An unprivileged service that forbids only privileged calls then survives even where its filter cannot be read.
 
 **Cost.** Such lists are slower; not measured. Other processes pay only for the check.
 
-**What is left.** The kernel neither shows nor suspends a filter for a pager that is under one itself, and there the process
-still dies. A filter that forbids `read` or `write`, or under `run` or the hook `ioctl`, leaves the process resident.
+**What is left.** The kernel neither shows nor suspends a filter for a pager that is under one itself. There a process still dies if its filter kills for a call
+that the helper cannot do without, such as `prctl`, `recvmsg` or `mprotect`. Leaving every such process resident would get all those killed at their limits whose filters are harmless, as Docker's is.
+Trying the calls in a forked copy first needs memory just when there is none; it was not built. A filter that forbids `read` or `write`, or under `run` or the hook `ioctl`, leaves the process resident.
 
 **Tests.** The hazards `seccomp_kills_on_privileged_calls` and `seccomp_kills_on_nearly_all_that_the_helper_calls`; both fail on b583d3d.
-`test_a_hardened_service_outlives_a_pager_that_is_under_a_filter` shows what is left, and is expected to fail.
+`test_a_hardened_service_outlives_a_pager_that_is_under_a_filter` runs them under a filtered pager. The first fails on 233727e and now passes; the second is expected to fail.
+See also [bug 163](bug-163-filter-on-madvise.md).

@@ -10,7 +10,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, process, wait_until
 from harness.cgroup import V2, Cgroup
-from harness.puppet import PUPPET, Puppet, preloading
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
 
 LIMIT = 256 * MIB
 
@@ -54,6 +54,40 @@ def test_no_call_fails_while_the_watchdog_is_paused_too(contain):
     container = contain(LIMIT, PUPPET)
     puppet = Puppet(container.pager)
     load_during_a_pause(container, puppet, "load-by-parts 300", [process.watchdog_of(container.pager.pid)])
+
+
+def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(contain, cleanup):
+    container = contain(32 * MIB, PROGRAMS / "scenes", "cgroup_namespace_is_made_while_the_pager_is_paused", 32)
+    cloner = int(container.pager.stdout.readline())
+    cgroup = Cgroup.of(cloner)
+
+    def moved_threads():
+        return {int(file.parent.name) for file in Path(f"/proc/{cloner}/task").glob("*/cgroup")
+                if "spillway-frozen" in file.read_text()}
+
+    def freeze_has_begun():
+        return (cgroup.path / "cgroup.freeze").read_text() == "1\n" if V2 else moved_threads()
+
+    def clone_waits():
+        return "userfaultfd" in Path(f"/proc/{cloner}/wchan").read_text()
+
+    process.stop(container.pager.pid)
+    cleanup.callback(container.pager.send_signal, signal.SIGCONT)
+    print(file=container.pager.stdin, flush=True)
+    wait_until(lambda: clone_waits() or freeze_has_begun(), "it waits for the pager")
+    waited_first = clone_waits() and not freeze_has_begun()
+    with subprocess.Popen(cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.DEVNULL) as grower:
+        try:
+            print("grow 32", file=grower.stdin, flush=True)
+            wait_until(freeze_has_begun, "the watchdog freezes it")
+            # Or else the clone races the thaw, which it mostly loses.
+            wait_until(lambda: not waited_first or cloner not in moved_threads(), "it is left out", 10)
+        finally:
+            container.pager.send_signal(signal.SIGCONT)
+            grower.kill()
+    print(file=container.pager.stdin, flush=True)
+    assert container.finish(30).status == 0
 
 
 def kill_both(pager):

@@ -41,8 +41,10 @@ def test_the_password_gives_no_userfaultfd_to_use_and_no_free_ring(contain, page
     play(contain, "program_imitates_its_pager", wrapper=(*WITHOUT_THE_TESTS_DOOR, *pager))
 
 
-@pytest.mark.xfail(reason="bug 38: a pager that is under a filter cannot suspend the program's", strict=False)
-def test_a_hardened_service_outlives_a_pager_that_is_under_a_filter(contain):
-    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", "seccomp_kills_on_privileged_calls",
+@pytest.mark.parametrize("hazard", ["seccomp_kills_on_privileged_calls", pytest.param(
+    "seccomp_kills_on_nearly_all_that_the_helper_calls", marks=pytest.mark.xfail(
+        reason="bug 38: a pager that is under a filter cannot suspend the program's", strict=False))])
+def test_a_hardened_service_outlives_a_pager_that_is_under_a_filter(contain, hazard):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard,
                         LIMIT_MIB, wrapper=("env", *UNDER_A_FILTER))
     assert container.finish(20).status == 0

@@ -1,8 +1,5 @@
 """The known issues of what a program's calls can notice. See programs/scenes/open_bugs.cc."""
 
-import signal
-import time
-
 import pytest
 
 from harness import MIB
@@ -18,6 +15,7 @@ OPEN = {
     "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
+    "request_waits_in_a_ring_among_many_threads": "bug 151: a stop interrupts the ring's worker",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
 }
 
@@ -27,18 +25,6 @@ OPEN = {
     for scene, reason in OPEN.items()])
 def test_a_call_ends_as_without_a_pager(contain, scene):
     assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0
-
-
-@pytest.mark.xfail(reason="bug 129: the watchdog's freezer cgroup becomes its root", strict=False)
-def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(contain):
-    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes",
-                        "cgroup_namespace_is_made_while_the_pager_is_paused", LIMIT_MIB)
-    container.pager.stdout.readline()
-    container.pager.send_signal(signal.SIGSTOP)
-    print(file=container.pager.stdin, flush=True)
-    time.sleep(1.5)
-    container.pager.send_signal(signal.SIGCONT)
-    assert container.finish(30).status == 0
 
 
 @pytest.mark.xfail(reason="bug 97: nothing tells of a container's first such thread", strict=False)

@@ -60,6 +60,15 @@ def test_any_call_may_be_made(contain, call):
     assert contain(64 * MIB, sys.executable, "-c", PREAMBLE + CALLS[call]).finish().status == 0
 
 
+@pytest.mark.xfail(reason="bug 152: the pager may not raise that limit for its helper", strict=False)
+def test_a_process_may_use_up_a_hard_limit_on_its_address_space(contain):
+    program = "import resource; held = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE); " \
+              "resource.setrlimit(resource.RLIMIT_AS, (SIZE, SIZE)); fill(held)"
+    container = contain(64 * MIB, sys.executable, "-c", PREAMBLE + program,
+                        wrapper=("setpriv", "--bounding-set=-sys_resource"))
+    assert container.finish(seconds=4).status == 0
+
+
 @known("the pager cannot enter such a process")
 @pytest.mark.parametrize("way", ["ring", "new-pids", "no-threads"])
 def test_any_process_is_paged(cleanup, cluster, way):

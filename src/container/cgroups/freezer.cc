@@ -1,7 +1,9 @@
 #include "container/cgroups/freezer.h"
 
+#include <sched.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
@@ -47,6 +49,23 @@ std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
   return processes;
 }
 
+// A new cgroup namespace has its maker's cgroups for its root, for good. A fork that waits for the
+// paused pager has yet to make it, and stands still anyway. The flags of clone3() may be cold.
+bool may_be_about_to_make_a_namespace(pid_t thread) {
+  const auto call = wait_channel(thread).starts_with("userfaultfd_event_wait")
+                        ? sleeping_call(thread)
+                        : std::nullopt;
+  return call && (call->number == SYS_clone3 ||
+                  (call->number == SYS_clone && (call->arguments[0] & CLONE_NEWCGROUP) != 0));
+}
+
+void move_back_from(const Path& freezer) {
+  const std::string members = read_file(freezer / "cgroup.procs").value_or("");
+  for (const std::string_view process : split(members, '\n')) {
+    (void)write_file(freezer.parent_path() / "cgroup.procs", process);
+  }
+}
+
 }  // namespace
 
 Status Freezer::freeze() {
@@ -82,6 +101,13 @@ Status Freezer::move_and_freeze() {
       }
       made_.insert(freezer);
       (void)write_file(freezer / "cgroup.procs", std::to_string(process));
+      for (const pid_t thread : threads_of(process)) {
+        // Version 2's freezer takes a process whole or not at all.
+        if (may_be_about_to_make_a_namespace(thread) &&
+            !write_file(*usual / "tasks", std::to_string(thread))) {
+          (void)write_file(*usual / "cgroup.procs", std::to_string(process));
+        }
+      }
       TRY(set_frozen_at(freezer, true));
     }
     const std::vector<pid_t> listed = cgroup_.processes();
@@ -96,20 +122,18 @@ void Freezer::thaw() {
   }
   const std::string name = freezer_name_for(cgroup_);
   for (const pid_t process : cgroup_.processes()) {
-    if (const Result<Path> found = cgroup_of(process, "freezer");
-        found && found->filename() == name) {
-      made_.insert(*found);
+    // The first thread may have been left out.
+    if (const Result<Path> found = cgroup_of(process, "freezer")) {
+      made_.insert(found->filename() == name ? *found : *found / name);
     }
   }
   for (const Path& freezer : std::exchange(made_, {})) {
+    move_back_from(freezer);  // That thaws them, so that none runs in this cgroup.
     (void)set_frozen_at(freezer, false);
     for (const Instant deadline = monotonic_now() + 1s;
          ::rmdir(freezer.c_str()) < 0 && errno == EBUSY && monotonic_now() < deadline;
          std::this_thread::sleep_for(100us)) {
-      const std::string members = read_file(freezer / "cgroup.procs").value_or("");
-      for (const std::string_view process : split(members, '\n')) {
-        (void)write_file(freezer.parent_path() / "cgroup.procs", process);
-      }
+      move_back_from(freezer);
     }
   }
 }

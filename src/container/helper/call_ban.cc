@@ -20,6 +20,7 @@
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
+#include "container/tracing/seccomp_filters.h"
 #include "container/tracing/tracee.h"
 
 namespace spillway::call_ban {
@@ -131,13 +132,22 @@ void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
   }
   refer(SYS_setns, 1, CLONE_NEWUSER);
   refer(SYS_setns, 1, CLONE_NEWTIME);
+  // The helper's own call would wait for the very attach that makes it.
+  add_rule(code, kNative, SYS_seccomp, {kIsPassword}, SECCOMP_RET_ALLOW);
   refer(SYS_seccomp, 1, SECCOMP_FILTER_FLAG_TSYNC);
 }
 
+// The call is really made only if the filters cannot be read: one of the program's own might kill
+// for it, or give its own answer.
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
+  constexpr SystemCall kProbe{SYS_madvise, {kSignatureAddress, 0, kInstallGuard}};
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
+  if (const SeccompFilters filters = SeccompFilters::of(stopped_thread); !filters.empty()) {
+    return !filters.any_gives(refusal(signature(Rings::kDenied)), kProbe) &&
+           !filters.any_gives(refusal(signature(rings)), kProbe);
+  }
   TRY_ASSIGN(Tracee thread, Tracee::take(stopped_thread, instruction, Tracee::Filter::kKept));
-  const auto tried = thread.call({SYS_madvise, {kSignatureAddress, 0, kInstallGuard}});
+  const auto tried = thread.call(kProbe);
   TRY(thread.give_back());
   const int error = tried ? 0 : tried.error().code;
   return error != signature(Rings::kDenied) && error != signature(rings);

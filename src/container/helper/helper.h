@@ -24,6 +24,7 @@ namespace spillway {
 class Helper {
  public:
   static constexpr size_t kStagingLanes = 6;
+  static constexpr uint64_t kOwnRangeBytes = (2 + kStagingLanes) * kHugePageSize;
   static constexpr std::array<char, 16> kThreadName{"spillway-helper"};
 
   struct Move {

@@ -27,7 +27,6 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kOwnRangeBytes = (2 + Helper::kStagingLanes) * kHugePageSize;
 constexpr uint64_t kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr uint64_t kNoFile = ~uint64_t{0};
 // Without CLONE_FS: a program that shares that cannot enter a mount namespace.
@@ -38,11 +37,12 @@ constexpr uint64_t kUnusedId = 4'294'967'293;
 // A tracer must match both its real and its effective user, so none can if the two differ.
 constexpr uint64_t kUnusedRealId = kUnusedId - 1;
 
-// Far from where the kernel puts mappings, so never in a hole that the program means to reuse.
+// Far from where the kernel puts mappings, so never in a hole that the program means to reuse. This
+// is just below any executable, where sanitizers too allow a program's mappings.
 uintptr_t random_remote_address() {
   uint32_t random = 0;
   (void)!::getrandom(&random, sizeof random, 0);
-  return 0x6000'0000'0000 + uint64_t{random % (1U << 22)} * kHugePageSize;
+  return 0x5500'0000'0000 + uint64_t{random % (1U << 17)} * kHugePageSize;
 }
 
 Error explain_refused_thread(pid_t thread, Error error) {
@@ -124,10 +124,11 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   TRY(check_helper_can_listen(helper->inherited_filters_));
   TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   const Status cloned = [&]() -> Status {
+    // As a stack, it does not count against the program's RLIMIT_DATA when it is writable.
     TRY_ASSIGN(const uintptr_t start,
                borrowed.call({SYS_mmap,
                               {random_remote_address(), kOwnRangeBytes, PROT_READ | PROT_EXEC,
-                               kAnonymous, kNoFile}}));
+                               kAnonymous | MAP_GROWSDOWN, kNoFile}}));
     helper->own_range_ = {start, start + kOwnRangeBytes};
     TRY(borrowed.write_code(start, helper_code::bytes()));
     const uintptr_t list = start + helper_code::kListOffset;
@@ -308,8 +309,9 @@ Status Helper::impose_call_ban(call_ban::Rings rings) {
                            reinterpret_cast<sock_filter*>(code)};
   constexpr uint64_t kOnAllThreads =
       SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
-  const auto imposed =
-      run_one(list, {SYS_seccomp, {SECCOMP_SET_MODE_FILTER, kOnAllThreads, list.attach(program)}});
+  const auto imposed = run_one(
+      list, {SYS_seccomp,
+             {SECCOMP_SET_MODE_FILTER, kOnAllThreads, list.attach(program), call_ban::kPassword}});
   if (!imposed && imposed.error().code == ESRCH && alive()) {
     return obstacles::differing_filters();
   }
@@ -320,8 +322,15 @@ Status Helper::impose_call_ban(call_ban::Rings rings) {
 
 // An io_uring cannot be sent over a socket, and the program's seccomp filter may forbid making one.
 // But the answer to a call that the helper's own filter refers to us can carry any descriptor.
-// If the process has a listener already, that may be the container's, which does as well.
+// The container's listener does as well, and needs no call that a hardened program would forbid.
 Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor, CallListener* shared) {
+  if (shared != nullptr) {
+    Result<uint64_t> planted =
+        shared->hand_over(descriptor, id(), [this] { return run_one(call_ban::kCallToListener); });
+    if (planted || planted.error().code != EBADF) {
+      return planted;
+    }
+  }
   const std::array<sock_filter, 6> filter = {
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 0, 3),
@@ -336,14 +345,7 @@ Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor, CallListener* sh
       list, {SYS_seccomp,
              {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, list.attach(program)}});
   if (!theirs && theirs.error().code == EBUSY) {
-    const auto call = [this] { return run_one(call_ban::kCallToListener); };
-    const Error not_ours{EBADF};
-    Result<uint64_t> planted =
-        shared != nullptr ? shared->hand_over(descriptor, id(), call) : not_ours;
-    if (!planted && planted.error().code == EBADF) {
-      return failure("its seccomp filter already has a listener, and there can be only one");
-    }
-    return planted;
+    return failure("its seccomp filter already has a listener, and there can be only one");
   }
   TRY(theirs);
   TRY_ASSIGN(Fd listener, borrow_genuine(thread_, *theirs, "seccomp notify"));

@@ -19,9 +19,10 @@ inline long call_result(const Registers& registers) {
   return static_cast<long>(registers.rax);
 }
 
+constexpr uint64_t kCodeSegment64 = 0x33;
+
 // Whether the thread is on its way out of a system call of x86-64.
 inline bool in_system_call(const Registers& registers) {
-  constexpr uint64_t kCodeSegment64 = 0x33;
   return registers.cs == kCodeSegment64 && call_number(registers) >= 0;
 }
 

@@ -73,6 +73,12 @@ uint32_t verdict_of(const std::vector<sock_filter>& program, const seccomp_data&
   return SECCOMP_RET_KILL_PROCESS;
 }
 
+seccomp_data as_filters_see(const SystemCall& call, uintptr_t next_instruction) {
+  seccomp_data data{static_cast<int>(call.number), AUDIT_ARCH_X86_64, next_instruction};
+  std::ranges::copy(call.arguments, data.args);
+  return data;
+}
+
 }  // namespace
 
 SeccompFilters SeccompFilters::of(pid_t stopped_thread) {
@@ -87,9 +93,14 @@ SeccompFilters SeccompFilters::of(pid_t stopped_thread) {
   }
 }
 
+bool SeccompFilters::any_gives(uint32_t verdict, const SystemCall& call) const {
+  return std::ranges::any_of(filters_, [&](const std::vector<sock_filter>& program) {
+    return verdict_of(program, as_filters_see(call, 0)) == verdict;
+  });
+}
+
 bool SeccompFilters::forbid(const SystemCall& call, uintptr_t next_instruction) const {
-  seccomp_data data{static_cast<int>(call.number), AUDIT_ARCH_X86_64, next_instruction};
-  std::ranges::copy(call.arguments, data.args);
+  const seccomp_data data = as_filters_see(call, next_instruction);
   return std::ranges::any_of(filters_, [&](const std::vector<sock_filter>& program) {
     const uint32_t action = verdict_of(program, data) & SECCOMP_RET_ACTION_FULL;
     return action != SECCOMP_RET_ALLOW && action != SECCOMP_RET_LOG &&

@@ -18,6 +18,9 @@ class SeccompFilters {
   // One that the thread has been given since.
   void add(const std::vector<sock_filter>& filter) { filters_.push_back(filter); }
 
+  bool empty() const { return filters_.empty(); }
+  // Whether one of them gives this verdict on the call, whatever the others say.
+  bool any_gives(uint32_t verdict, const SystemCall& call) const;
   // Whether the call would fail, raise a signal or kill, instead of running or being referred to a
   // listener. `next_instruction` is the address after its `syscall`.
   bool forbid(const SystemCall& call, uintptr_t next_instruction = 0) const;

@@ -26,6 +26,16 @@ bool may_change_layout(long call) {
   return std::ranges::find(kCalls, call) != kCalls.end();
 }
 
+// An io_uring's worker that is interrupted in a request fails that with EINTR, for good.
+bool is_worker_asleep_in_a_request(pid_t id) {
+  const auto stat = thread_record_of(id) ? std::nullopt : thread_stat(id);
+  if (!stat || !stat->is_io_worker() || stat->state != 'S') {
+    return false;
+  }
+  const std::string channel = wait_channel(id);
+  return !channel.starts_with("io_wq_worker") && !channel.starts_with("io_sq_thread");
+}
+
 void stop_and_detach(pid_t thread) {
   trace(PTRACE_INTERRUPT, thread);
   trace(PTRACE_DETACH, thread, 0, static_cast<long>(await_stop(thread).signal));
@@ -64,10 +74,15 @@ Status TracedThreads::interrupt_all(pid_t spared) {
     // These come last, when no other thread can begin to replace their files.
     std::vector<pid_t> writers;
     const std::vector<pid_t> all = threads_of(process_);
+    const bool looks = all.size() <= kMostThreadsToLookAt;
     for (const pid_t id : all) {
-      if (id != spared && !has(id)) {
-        all.size() <= kMostThreadsToLookAt&& may_wait_for_room(id) ? writers.push_back(id)
-                                                                   : take(id, false);
+      if (id == spared || has(id) || (looks && is_worker_asleep_in_a_request(id))) {
+        continue;
+      }
+      if (looks && may_wait_for_room(id)) {
+        writers.push_back(id);
+      } else {
+        take(id, false);
       }
     }
     for (const pid_t id : writers) {

@@ -23,7 +23,8 @@ class TracedThreads {
   explicit TracedThreads(pid_t process) : process_(process) {}
 
   // Once this returns, no thread but `spared` will begin another system call. Those in the middle
-  // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger.
+  // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger. An
+  // io_uring's worker that sleeps in a request is left alone.
   Status interrupt_all(pid_t spared);
   // The same for one thread.
   Status interrupt(pid_t id);

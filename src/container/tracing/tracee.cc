@@ -2,6 +2,7 @@
 
 #include <linux/audit.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <csignal>
@@ -15,27 +16,49 @@ namespace {
 
 constexpr long kTraceeOptions = kStopOptions | PTRACE_O_EXITKILL | PTRACE_O_TRACECLONE;
 constexpr long kMaxErrno = 4095;
+// Debian 12's headers predate these.
+constexpr int kSetDispatch = 0x4210;
+constexpr int kGetDispatch = 0x4211;
+constexpr uint64_t kDispatchInsideRange = 2;
 
-}  // namespace
+uintptr_t rseq_area_of(pid_t stopped_thread) {
+  __ptrace_rseq_configuration area{};
+  trace(PTRACE_GET_RSEQ_CONFIGURATION, stopped_thread, sizeof area, &area);
+  return area.rseq_abi_pointer;
+}
 
-Result<uintptr_t> find_syscall_instruction(pid_t thread) {
-  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
+// Searches the mappings that `is_wanted` picks, for a bounded number of pages.
+Result<uintptr_t> find_syscall_in(pid_t thread, const MemoryView& view, const auto& is_wanted) {
   constexpr std::string_view kSyscall = "\x0f\x05";
+  int pages_left = 1024;
   std::string page(kPageSize, '\0');
   for (auto mapping = view.mapping_from(0); mapping;
        mapping = view.mapping_from(mapping->range.end)) {
-    // Every process has the vDSO, which is small and cannot be paged out.
-    if (!mapping->vdso) {
-      continue;
-    }
-    for (uintptr_t at = mapping->range.start; at < mapping->range.end; at += kPageSize) {
+    for (uintptr_t at = mapping->range.start;
+         is_wanted(*mapping) && at < mapping->range.end && pages_left-- > 0; at += kPageSize) {
       TRY(read_memory(thread, at, std::as_writable_bytes(std::span(page))));
       if (const size_t offset = page.find(kSyscall); offset != std::string::npos) {
         return at + offset;
       }
     }
   }
-  return failure("it is not an x86-64 process with a vDSO");
+  return failure("it is not an x86-64 process with a vDSO, or with a system call in its code");
+}
+
+}  // namespace
+
+// The vDSO is small and cannot be paged out. But Valgrind, for one, unmaps it.
+Result<uintptr_t> find_syscall_instruction(pid_t thread) {
+  TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
+  Result<uintptr_t> found = find_syscall_in(thread, view, std::mem_fn(&Mapping::vdso));
+  if (Registers now{}; found || found.error().code != 0 ||
+                       !trace(PTRACE_GETREGS, thread, 0, &now) || now.cs != kCodeSegment64) {
+    return found;
+  }
+  return find_syscall_in(thread, view, [](const Mapping& mapping) {
+    return !mapping.anonymous && mapping.shared_inode == 0 &&
+           mapping.protection == (PROT_READ | PROT_EXEC);
+  });
 }
 
 Result<Tracee> Tracee::take(pid_t thread, uintptr_t instruction, Filter filter) {
@@ -47,7 +70,8 @@ Result<Tracee> Tracee::take(pid_t thread, uintptr_t instruction, Filter filter) 
   if (!trace(PTRACE_GETREGS, thread, 0, &tracee.registers_) ||
       !trace(PTRACE_GETSIGMASK, thread, sizeof all_signals, &tracee.blocked_signals_) ||
       !(tracee.unfiltered_ || trace(PTRACE_SETOPTIONS, thread, 0, kTraceeOptions)) ||
-      !trace(PTRACE_SETSIGMASK, thread, sizeof all_signals, &all_signals)) {
+      !trace(PTRACE_SETSIGMASK, thread, sizeof all_signals, &all_signals) ||
+      !tracee.suspend_dispatch()) {
     return errno_failure("take over thread {}", thread);
   }
   tracee.leave_restartable_sequence();
@@ -62,11 +86,16 @@ Status Tracee::borrow(pid_t thread, Filter filter, const std::function<Status(Tr
   return done;
 }
 
+Status Tracee::check_needs_no_page(pid_t thread) {
+  const uintptr_t area = rseq_area_of(thread);
+  std::array<std::byte, 1> first{};
+  return area == 0 ? Status() : peek_memory(thread, area, first);
+}
+
 // A thread stopped inside an rseq critical section must resume at its abort handler. The kernel
 // would see to that, but forgets the section once the thread has run elsewhere.
 void Tracee::leave_restartable_sequence() {
-  __ptrace_rseq_configuration area{};
-  ::syscall(SYS_ptrace, PTRACE_GET_RSEQ_CONFIGURATION, thread_, sizeof area, &area);
+  const uintptr_t area = rseq_area_of(thread_);
   std::array<uint64_t, 2> header{};  // The CPU, and the address of the section.
   struct {
     uint64_t version_and_flags;
@@ -74,13 +103,27 @@ void Tracee::leave_restartable_sequence() {
     uint64_t length;
     uint64_t abort;
   } section{};
-  if (area.rseq_abi_pointer != 0 &&
-      read_memory(thread_, area.rseq_abi_pointer, std::as_writable_bytes(std::span(header))) &&
+  if (area != 0 && read_memory(thread_, area, std::as_writable_bytes(std::span(header))) &&
       header[1] != 0 &&
       read_memory(thread_, header[1], std::as_writable_bytes(std::span(&section, 1))) &&
       registers_.rip - section.start < section.length) {
     registers_.rip = section.abort;
   }
+}
+
+bool Tracee::suspend_dispatch() {
+  const Dispatch off;
+  trace(kGetDispatch, thread_, sizeof dispatch_, &dispatch_);
+  return dispatch_.mode == off.mode || trace(kSetDispatch, thread_, sizeof off, &off);
+}
+
+// A range inside which calls are dispatched (Linux 6.17) reads as one that wraps round, outside
+// which they are. The kernel does not take it back in that form.
+bool Tracee::resume_dispatch() const {
+  const Dispatch inside{kDispatchInsideRange, dispatch_.selector,
+                        dispatch_.offset + dispatch_.length, -dispatch_.length};
+  return dispatch_.mode == 0 || trace(kSetDispatch, thread_, sizeof dispatch_, &dispatch_) ||
+         trace(kSetDispatch, thread_, sizeof inside, &inside);
 }
 
 Status Tracee::run_to_next_call_stop() {
@@ -165,7 +208,7 @@ Status Tracee::give_back() {
   if (!trace(PTRACE_INTERRUPT, thread_) || !trace(PTRACE_CONT, thread_) ||
       await_stop(thread_).kind == Stop::kGone || !trace(PTRACE_SETREGS, thread_, 0, &registers_) ||
       !trace(PTRACE_SETSIGMASK, thread_, sizeof blocked_signals_, &blocked_signals_) ||
-      !trace(PTRACE_SETOPTIONS, thread_, 0, kStopOptions)) {
+      !resume_dispatch() || !trace(PTRACE_SETOPTIONS, thread_, 0, kStopOptions)) {
     return Error{ESRCH, fmt::format("thread {} died", thread_)};
   }
   return {};

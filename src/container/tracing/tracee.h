@@ -32,6 +32,9 @@ class Tracee {
   // Takes the thread, runs `job`, and gives the thread back whether or not that has failed.
   static Status borrow(pid_t thread, Filter filter, const std::function<Status(Tracee&)>& job);
 
+  // Fails if the stopped thread's rseq area is cold. take() and every call() would wait for it.
+  static Status check_needs_no_page(pid_t thread);
+
   pid_t id() const { return thread_; }
   // Whether the filter really is suspended.
   bool unfiltered() const { return unfiltered_; }
@@ -52,11 +55,21 @@ class Tracee {
   Status launch(uintptr_t start);
 
  private:
+  // Syscall user dispatch, as ptrace describes it. It would hand our calls to the program.
+  struct Dispatch {
+    uint64_t mode = 0;
+    uint64_t selector = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
   Tracee(pid_t thread, uintptr_t instruction) : thread_(thread), instruction_(instruction) {}
 
   Status run_to_next_call_stop();
   Status check_entry(const SystemCall& call) const;
   void leave_restartable_sequence();
+  bool suspend_dispatch();
+  bool resume_dispatch() const;
 
   pid_t thread_;
   uintptr_t instruction_;
@@ -64,6 +77,7 @@ class Tracee {
   pid_t cloned_thread_ = 0;
   Registers registers_{};
   uint64_t blocked_signals_ = 0;
+  Dispatch dispatch_;
 };
 
 }  // namespace spillway

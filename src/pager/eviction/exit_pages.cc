@@ -143,6 +143,7 @@ void ExitPages::ask_for_exit_words(const ProcessHandle& process, const InjectedC
       uintptr_t word = 0;
       const Duration patience = std::max<Duration>(began + within - monotonic_now(), 100us);
       const Status asked = stop.with_thread(id, patience, [&](pid_t stopped) -> Status {
+        TRY(Tracee::check_needs_no_page(stopped));           // Its room would have to come from us.
         if (share_memory(injected.helper->id(), stopped)) {  // It may have called exec.
           word = injected.helper->exit_word_of(stopped).value_or(0);
         }

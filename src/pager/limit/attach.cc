@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "container/dumps/core_warning.h"
+#include "container/helper/address_limit_lift.h"
 #include "container/helper/obstacles.h"
 #include "container/procfs.h"
 #include "os/threads.h"
@@ -230,6 +231,8 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     }
     return has_handles ? Status() : obstacles::check_page_tables_unread(thread);
   }));
+  const AddressLimitLift lift(process);
+  TRY(lift.room());
   const auto needs_ban = call_ban::examine(stop, rings);
   if (needs_ban && *needs_ban) {
     splices.note_unheard_process();

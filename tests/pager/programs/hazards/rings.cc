@@ -1,14 +1,19 @@
 // Programs that use io_uring.
 
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
 #include <array>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <thread>
 #include <utility>
 
 #include "hazard.h"
+#include "hazards/stops.h"
 #include "kit/ring.h"
 
 namespace programs {
@@ -29,6 +34,16 @@ void try_guard(const Ring& ring, Pages& pages) {
   }
 }
 
+bool some_thread_sleeps_in(std::string_view function) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string channel;
+    if (std::ifstream(task.path() / "wchan") >> channel && channel.starts_with(function)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 HAZARD(guard_through_a_ring) {
   const Ring early;
   Pages pages = spilled();
@@ -41,6 +56,28 @@ HAZARD(guard_through_a_ring) {
   };
   join_child(in_child(try_every_kind));
   try_every_kind();
+}
+
+HAZARD(a_request_waits_in_a_rings_worker_despite_stops) {
+  const Pages pages = spilled();
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const std::jthread sender([&] {
+    while (!some_thread_sleeps_in("unix_stream")) {
+      usleep(10'000);
+    }
+    const std::jthread mover = provoke_stops(pages);
+    usleep(150'000);
+    SYS(write(sockets[1], "hello", 5));
+  });
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = pipe.writing_end()};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = sockets[0];
+  request.len = 5;
+  alarm(60);
+  const int result = Ring().perform(request);
+  EXPECT(result == 5, "the request gave {}", result);
 }
 
 HAZARD(rings_are_made_amid_signals_and_paging) {

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "hazards/hazard.h"
+#include "kit/ring.h"
 
 namespace programs {
 namespace {
@@ -34,31 +35,6 @@ HAZARD(futex_calls_write_to_a_cold_page) {
   uint32_t own = 0;
   SYS(syscall(SYS_futex, &own, FUTEX_WAKE_OP_PRIVATE, 1, 1, word,
               FUTEX_OP(FUTEX_OP_ADD, 1, FUTEX_OP_CMP_EQ, 0)));
-}
-
-// The test pauses the pager once this has printed a line, and then writes one.
-HAZARD(cgroup_namespace_is_made_while_the_pager_is_paused) {
-  const Pipe paused;
-  const pid_t grower = in_child([&] {
-    paused.await();
-    usleep(300'000);
-    Pages::map(limit_pages()).write_all();
-  });
-  spilled();
-  SYS(write(STDOUT_FILENO, "\n", 1));
-  char line = 0;
-  SYS(read(STDIN_FILENO, &line, 1));
-  paused.post();
-  const auto child = SYS(syscall(SYS_clone, CLONE_NEWCGROUP | SIGCHLD, 0, 0, 0, 0));
-  if (child == 0) {
-    sleep(1);
-    std::array<char, kPage> cgroups{};
-    SYS(read(SYS(open("/proc/self/cgroup", O_RDONLY)), cgroups.data(), cgroups.size() - 1));
-    EXPECT(std::strstr(cgroups.data(), "..") == nullptr, "it is outside its namespace's root");
-    _exit(0);
-  }
-  join_child(static_cast<pid_t>(child));
-  join_child(grower);
 }
 
 HAZARD(thread_of_glibc_names_another_exit_word) {
@@ -211,6 +187,26 @@ HAZARD(ignored_signals_come_while_the_first_thread_writes) {
   });
   EXPECT(SYS(write(pipe.writing_end(), bytes.data(), bytes.size())) == std::ssize(bytes),
          "the write was short");
+}
+
+HAZARD(request_waits_in_a_ring_among_many_threads) {
+  for (int threads = 0; threads < 130; ++threads) {
+    std::thread(pause).detach();
+  }
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const std::jthread sender([&] {
+    usleep(100'000);
+    spilled();
+    SYS(write(sockets[1], "a", 1));
+  });
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = pipe.writing_end()};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = sockets[0];
+  request.len = 1;
+  const int result = Ring().perform(request);
+  EXPECT(result == 1, "the request gave {}", result);
 }
 
 HAZARD(proc_mem_reads_a_cold_page) {

@@ -1,0 +1,16 @@
+# Bug 151: an io_uring request failed with `EINTR` though no signal was sent
+
+Status: partly fixed. Found by: an independent tester.
+
+**How it showed.** An `IORING_OP_SPLICE` from an idle socket waited while the program filled its memory, and completed with `EINTR`.
+
+**Cause.** A stop interrupted the ring's worker threads like any other. The kernel does not start a worker's request again.
+
+**Fix.** A stop leaves out a worker that is asleep in a request. Workers that are idle or running are stopped as before, since on a trusted ring one can discard memory.
+
+**What is left.** A worker that is running when the stop comes, as when it is about to block or is between two parts of a long splice, is still interrupted. So is every worker of a process with over 128 threads, whose
+threads there is [no time to look at](bug-77-rest-of-a-write-went-to-another-file.md), and any that the watchdog freezes.
+
+**Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's. A worker that is left out can wake during the stop, and go on to other requests.
+
+**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` is expected to fail.

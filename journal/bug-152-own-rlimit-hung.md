@@ -1,0 +1,16 @@
+# Bug 152: a program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung
+
+Status: partly fixed. Found by: an independent tester.
+
+**How it showed.** A program allocated until `malloc` failed, and then used what it had. It stood still at the container's limit, with no line that named the cause.
+
+**Cause.** The helper's mappings counted against both limits. It could not be injected, or could not make its staging area writable, and the `ENOMEM` was taken for a passing one.
+
+**Fix.** They are mapped as a stack, which `RLIMIT_DATA` does not count. `RLIMIT_AS` is raised while the stopped process gets its helper, if need be, and is then put back.
+
+**What is left.** Raising a hard limit needs `CAP_SYS_RESOURCE`. Without that the process is not paged, the log says why, and the container is killed if it fills its limit. And the helper takes 16 MiB of the program's `RLIMIT_AS`.
+
+**Cost.** `VmStk` includes the helper's 16 MiB.
+
+**Tests.** The hazards `the_limit_on_data_is_used_up` and `the_limit_on_address_space_is_used_up` fail on 233727e, and pass. The second has a soft limit; raising a hard one was not run.
+`test_a_process_may_use_up_a_hard_limit_on_its_address_space` is expected to fail. Of the tester's cases, the two with `RLIMIT_DATA` held, and the one with a hard `RLIMIT_AS` was killed with that message.

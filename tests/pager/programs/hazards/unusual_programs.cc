@@ -1,0 +1,164 @@
+// Sandboxes, emulators, sanitized programs and those under limits of their own.
+
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/rseq.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+HAZARD(seccomp_allows_only_usual_advice) {
+  constexpr uint32_t kFirstUnusualAdvice = 32;
+  for (const uint32_t verdict : {SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ERRNO | EINVAL}) {
+    join_child(in_child([&] {
+      std::array<sock_filter, 6> code = {
+          {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_madvise, 0, 3),
+           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+           BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kFirstUnusualAdvice, 0, 1),
+           BPF_STMT(BPF_RET | BPF_K, verdict), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+      install_filter(code);
+      spilled().check_all();
+    }));
+  }
+}
+
+volatile char dispatch_selector = 0;
+volatile int dispatched_calls = 0;
+
+HAZARD(system_calls_are_dispatched_to_the_program) {
+  Pages pages = Pages::map(oversize_pages());
+  pages.write(0);
+  signal(SIGSYS, [](int) {
+    dispatch_selector = SYSCALL_DISPATCH_FILTER_ALLOW;
+    dispatched_calls = dispatched_calls + 1;
+  });
+  alarm(60);
+  SYS(prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, 0, 0, &dispatch_selector));
+  const Tag tag = fresh_tag();
+  dispatch_selector = SYSCALL_DISPATCH_FILTER_BLOCK;
+  for (size_t page = 0; page < pages.count(); ++page) {
+    write_page(pages.at(page), tag);
+    pages.now_holds(page, tag);
+  }
+  syscall(SYS_getppid);
+  EXPECT(dispatched_calls == 1, "{} calls were dispatched", int{dispatched_calls});
+  expect_overflow_out(pages.pages_out());
+  pages.check_all();
+}
+
+// ThreadSanitizer and MemorySanitizer end a program that has a stray mapping as it starts.
+HAZARD(the_helper_lies_where_sanitizers_allow) {
+  spilled();
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const uint64_t start = std::stoull(line, nullptr, 16);
+    const bool is_nameless_code = line.ends_with("r-xp 00000000 00:00 0 ");
+    EXPECT(!is_nameless_code || (start >= 0x5500'0000'0000 && start < 0x5680'0000'0000),
+           "this is in their way: {}", line);
+  }
+}
+
+// Valgrind does so.
+HAZARD(the_vdso_is_unmapped) {
+  join_child(in_child([] {
+    std::ifstream maps("/proc/self/maps");
+    std::string line;
+    while (std::getline(maps, line) && !line.ends_with("[vdso]")) {
+    }
+    char* end = nullptr;
+    const uintptr_t start = std::strtoull(line.c_str(), &end, 16);
+    const size_t bytes = std::strtoull(end + 1, nullptr, 16) - start;
+    Pages pages = Pages::map(oversize_pages());
+    if (munmap(reinterpret_cast<void*>(start), bytes) == 0) {  // Some kernels have it sealed.
+      pages.write_all();
+      pages.check_all();
+    }
+  }));
+  spilled();
+}
+
+// A thread without a record of the C library's is asked for its exit word, and its rseq area can be
+// cold. Here that cannot come back until pages have left, as when there is no room.
+HAZARD(a_bare_threads_rseq_area_waits_for_eviction) {
+  constexpr uint32_t kRseqBytes = 32;
+  const Pages first = spilled();
+  SYS(munmap(first.at(0), first.bytes()));
+  char* const area =
+      static_cast<char*>(SYS(mmap(nullptr, kPage, kReadWrite, kPrivate | MAP_POPULATE, -1, 0)));
+  const int gate = own_userfaultfd(0);
+  register_page(gate, reinterpret_cast<uintptr_t>(area));
+  const Pipe ready;
+  const Pipe done;
+  const std::jthread sleeper([&] {
+    SYS(syscall(SYS_set_robust_list, nullptr, sizeof(robust_list_head)));
+    syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, kRseqBytes,
+            RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+    SYS(syscall(SYS_rseq, area, kRseqBytes, 0, RSEQ_SIG));
+    ready.post();
+    done.await();
+  });
+  ready.await();
+  usleep(100'000);
+  SYS(madvise(area, kPage, MADV_DONTNEED));
+  alarm(60);
+  Pages pages = Pages::map(oversize_pages());
+  for (size_t page = 0; page < pages.count(); ++page) {
+    pages.write(page);
+    if (page % 32 == 0) {
+      usleep(3000);  // So that the throttle does not wake the thread first.
+    }
+  }
+  SYS(close(gate));
+  done.post();
+  pages.check_all();
+}
+
+// Takes all that the limit allows, and only then uses it.
+void use_up(int resource) {
+  constexpr size_t kPart = 64 * kPage;
+  std::vector<Pages> parts(oversize_pages() * kPage / kPart, Pages(nullptr, kPart / kPage));
+  for (Pages& part : parts) {
+    part.now_at(Pages::map(part.count()).at(0), part.count());
+  }
+  rlimit limit{};
+  SYS(getrlimit(resource, &limit));
+  const rlimit before = limit;
+  limit.rlim_cur = oversize_pages() * kPage;
+  alarm(60);
+  SYS(setrlimit(resource, &limit));
+  for (Pages& part : parts) {
+    part.write_all();
+  }
+  rlimit after{};
+  SYS(getrlimit(resource, &after));
+  SYS(setrlimit(resource, &before));
+  EXPECT(after.rlim_cur == limit.rlim_cur, "the limit has become {}", after.rlim_cur);
+  for (const Pages& part : parts) {
+    part.check_all();
+  }
+}
+
+HAZARD(the_limit_on_data_is_used_up) {
+  use_up(RLIMIT_DATA);
+}
+
+HAZARD(the_limit_on_address_space_is_used_up) {
+  use_up(RLIMIT_AS);
+}
+
+}  // namespace
+}  // namespace programs
