@@ -55,6 +55,11 @@ def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():
     assert run_in_vm(" && ".join(map(SPLIT_DISCARD.format, hazards))) == 0
 
 
+def test_so_is_the_next_though_its_thread_is_not_found_in_time():
+    madvise, hazard = 28, "discard_while_another_thread_splits_the_mapping"
+    assert run_in_vm(f"LATER_HIDDEN_CALL={madvise} " + SPLIT_DISCARD.format(hazard)) == 0
+
+
 @pytest.mark.xfail(reason="bug 64: a thread that a debugger has cannot be made to call again",
                    strict=False)
 def test_so_is_a_discard_under_a_debugger():

@@ -18,6 +18,7 @@ constexpr int kMostWaitsForCalls = 20'000;
 
 void DiscardCheck::hold_callers(const EventCallers::Found& found) {
   for (const auto& [process, thread, call] : found.callers) {
+    advised_ |= is_needed() && call.number == SYS_madvise ? call.range() : Range();
     const auto advice = static_cast<int>(call.arguments[2]);
     const bool discards =
         call.number == SYS_madvise && (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED);
@@ -27,6 +28,10 @@ void DiscardCheck::hold_callers(const EventCallers::Found& found) {
       callers_.emplace(thread, Caller{process_.stop_thread(process, thread), call.range()});
     }
   }
+}
+
+bool DiscardCheck::has_missed(const Removed& event) const {
+  return is_needed() && !(RangeSet(event.range) - advised_).empty();
 }
 
 void DiscardCheck::await_calls() const {
@@ -43,7 +48,8 @@ void DiscardCheck::await_calls() const {
 }
 
 // No page can have come into registered memory since, as no fault has been served.
-void DiscardCheck::repeat_short_ones(const Changes& changes) const {
+bool DiscardCheck::repeat_short_ones(const Changes& changes) const {
+  bool any = false;
   const auto view = callers_.empty() ? nullptr : process_.lasting_view();
   for (const Changes::Erasure& erasure : changes.erasures()) {
     bool left = false;
@@ -56,9 +62,11 @@ void DiscardCheck::repeat_short_ones(const Changes& changes) const {
     for (const auto& [thread, caller] : callers_) {
       if (left && caller.range.covers(erasure.range)) {
         caller.stop.repeat_advice(thread);
+        any = true;
       }
     }
   }
+  return any;
 }
 
 }  // namespace spillway::pager

@@ -18,10 +18,13 @@ class DiscardCheck {
   explicit DiscardCheck(ProcessHandle& process) : process_(process) {}
 
   void hold_callers(const EventCallers::Found& found);
+  // Whether this event's call was not among those.
+  bool has_missed(const Removed& event) const;
   bool has_callers() const { return !callers_.empty(); }
   // Waits until the discards are done, unless another event comes first.
   void await_calls() const;
-  void repeat_short_ones(const Changes& changes) const;
+  // Returns whether there were any.
+  bool repeat_short_ones(const Changes& changes) const;
 
  private:
   struct Caller {
@@ -31,6 +34,7 @@ class DiscardCheck {
 
   ProcessHandle& process_;
   std::map<pid_t, Caller> callers_;
+  RangeSet advised_;  // By all the calls that have been seen, whatever their advice.
 };
 
 }  // namespace spillway::pager

@@ -59,12 +59,21 @@ void Hold::note_loose_calls() {
   note_calls_in(loose_);
 }
 
+EventCallers::Found Hold::calls() {
+  note_calls_in(std::array{process_.pid()});
+  EventCallers::Found found;
+  for (const auto& [thread, caller] : last_calls_) {
+    found.callers.push_back(caller);
+  }
+  return found;
+}
+
 // After an mmap() that succeeds, the range holds a new mapping, and no neighbour can grow there.
 bool Hold::shows_failure(Range range) {
   note_calls_in(std::array{process_.pid()});
   return std::ranges::count(mapped_over_, range) > 0 ||
          std::ranges::any_of(last_calls_, [&](const auto& entry) {
-           const auto& [thread, call] = entry;
+           const auto& [process, thread, call] = entry.second;
            const long result =
                stop_ && unmaps(call, range) ? stop_->result_of_call(thread).value_or(0) : 0;
            // Other errors can meet mremap() when it has made room already.
@@ -76,7 +85,7 @@ void Hold::note_calls_in(std::span<const pid_t> processes) {
   for (const pid_t process : processes) {
     for (const pid_t thread : threads_of(process)) {
       const auto call = await_sleep(thread);
-      last_calls_[thread] = call.value_or(SleepingCall{});
+      last_calls_[thread] = {process, thread, call.value_or(SleepingCall{})};
       if (call && call->maps_over()) {
         mapped_over_.push_back(call->range());
       }

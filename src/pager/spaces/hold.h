@@ -3,8 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "container/procfs.h"
-#include "pager/spaces/process_handle.h"
+#include "pager/spaces/event_callers.h"
 
 namespace spillway::pager {
 
@@ -20,6 +19,8 @@ class Hold {
   void after_move();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
+  // The calls in which the threads are, or at whose ends they have stopped.
+  EventCallers::Found calls();
   // For a range whose unmapping has been reported, and that is registered all the same. Whether a
   // thread's call shows that it has failed.
   bool shows_failure(Range range);
@@ -30,9 +31,9 @@ class Hold {
   void note_calls_in(std::span<const pid_t> processes);
 
   ProcessHandle& process_;
-  std::optional<Tracer::PtraceStop> stop_;    // Unless the process has gone.
-  std::vector<pid_t> loose_;                  // Processes.
-  std::map<pid_t, SleepingCall> last_calls_;  // By thread.
+  std::optional<Tracer::PtraceStop> stop_;            // Unless the process has gone.
+  std::vector<pid_t> loose_;                          // Processes.
+  std::map<pid_t, EventCallers::Caller> last_calls_;  // By thread.
   std::vector<Range> mapped_over_;
 };
 

@@ -24,6 +24,7 @@ constexpr int kMostLooks = 3;
 constexpr int kTriesBeforeFilling = 400;
 constexpr uintptr_t kLowestMapping = 64 * kKiB;
 
+constexpr Duration kWaryAfterShortDiscard = 60s;
 constexpr Duration kLingerStep = 200us;
 constexpr Duration kTimeToServe = 400us;
 constexpr Duration kRunOfHolds = 3ms;
@@ -127,7 +128,9 @@ void LayoutTracker::follow(std::optional<Message> first) {
       round.discard_check.await_calls();
     } while (round.discard_check.has_callers() && process_.layout_is_changing());
   }
-  round.discard_check.repeat_short_ones(round.changes);
+  if (round.discard_check.repeat_short_ones(round.changes)) {
+    wary_until_ = monotonic_now() + kWaryAfterShortDiscard;
+  }
   mark_the_rest(map_, process_.uffd());
   if (round.hold) {
     // A thread that starts another change the moment it is let go would leave no time for faults.
@@ -165,6 +168,10 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
     return;
   }
   round.discard_check.hold_callers(found);
+  // Reading an event wakes the threads of all, and one of those shows no call until it has run.
+  if (monotonic_now() < wary_until_) {
+    hold(round);
+  }
   for (const EventCallers::Caller& caller : found.callers) {
     if (caller.call.maps_over() && may_register(round)) {
       register_replacement(caller.call.range());
@@ -189,6 +196,13 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
 
 void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   round.callers.after_event();
+  // Unless the process was held, this races the thread. But the longer that takes to get a
+  // processor, and so the likelier a split, the surer it is to be caught.
+  if (const auto* removal = std::get_if<Removed>(&event);
+      removal != nullptr && round.discard_check.has_missed(*removal)) {
+    round.discard_check.hold_callers(
+        (round.hold ? *round.hold : round.hold.emplace(process_)).calls());
+  }
   if (const auto* unmapping = std::get_if<Unmapped>(&event);
       unmapping != nullptr && may_register(round)) {
     register_replacement(unmapping->range);

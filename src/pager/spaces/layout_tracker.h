@@ -87,6 +87,7 @@ class LayoutTracker {
 
   Discards discards_;
   bool audit_is_due_ = false;
+  Instant wary_until_{};  // The program splits mappings while it discards them.
   Instant last_hold_{};
   int holds_in_a_row_ = 0;  // Since the layout was last seen at rest.
 };

@@ -7,6 +7,7 @@
 // while a fork is failing or the last event's thread has yet to run. A thread in the call numbered
 // $HIDDEN_CALL seems to be in munmap(), somewhere else, so that its event is a surprise. One in
 // $RUNNING_CALL seems to be running, and then the pager also stalls on finding a thread in mmap().
+// One in $LATER_HIDDEN_CALL is hidden only while a long stall is due, from the fifth on.
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -14,6 +15,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
@@ -28,6 +30,8 @@ const char* const trigger = getenv("STALL_TRIGGER");
 const bool phantom_change = getenv("PHANTOM_CHANGE") != nullptr;
 const bool slow_after_moves = getenv("SLOW_AFTER_MOVES") != nullptr;
 const char* const hidden_call = getenv("HIDDEN_CALL");
+const char* const later_hidden_call = getenv("LATER_HIDDEN_CALL");
+std::atomic<int> long_stalls = 0;
 const char* const running_call = getenv("RUNNING_CALL");
 
 bool tells_of_call(std::string_view text, const char* number) {
@@ -40,6 +44,7 @@ bool tells_of_call(std::string_view text, const char* number) {
 extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   const bool message = length == sizeof(uffd_msg);
   if (message && trigger != nullptr && unlink(trigger) == 0) {
+    ++long_stalls;
     usleep(kLongStall);
   }
   const ssize_t got = syscall(SYS_read, descriptor, buffer, length);
@@ -55,7 +60,9 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t length, off_t offs
   const ssize_t got = syscall(SYS_pread64, descriptor, buffer, length, offset);
   auto* text = static_cast<char*>(buffer);
   const std::string_view answer(text, got > 0 ? got : 0);
-  if (tells_of_call(answer, hidden_call)) {
+  if (tells_of_call(answer, hidden_call) ||
+      (long_stalls >= 4 && tells_of_call(answer, later_hidden_call) &&
+       access(trigger, F_OK) == 0)) {
     return snprintf(text, length, "11 0x1000 0x1000");
   }
   if (tells_of_call(answer, running_call)) {

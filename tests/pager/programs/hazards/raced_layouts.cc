@@ -291,9 +291,13 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
     std::this_thread::sleep_for(200ms);
     SYS(madvise(pages.at(kPages / 2), pages.bytes() / 2, MADV_DONTDUMP));
   };
-  do_both(discard, split);
-  pages.now_zeros();
-  pages.check_all();
+  for (int rounds = getenv("LATER_HIDDEN_CALL") != nullptr ? 5 : 1; rounds > 0; --rounds) {
+    do_both(discard, split);
+    pages.now_zeros();
+    pages.check_all();
+    SYS(madvise(pages.at(0), pages.bytes(), MADV_DODUMP));
+    pages.write_all();
+  }
 }
 
 void beside_a_sharer(const Call& own, const Call& sharers) {
