@@ -25,6 +25,11 @@ def test_kernel_tls_loses_no_record():
                      modules="tls") == 0
 
 
+def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():
+    assert run_in_vm("echo always >/sys/kernel/mm/transparent_hugepage/shmem_enabled && spillway run "
+                     "--memory 32M -- hazards cold_shared_pages_outlive_the_child_that_wrote_them 32") == 0
+
+
 def test_sockets_keep_their_class():
     assert run_in_vm(IN_A_CLASS + "scenes sockets_keep_their_class_though_their_calls_are_stopped 32 && "
                      "rmdir /tmp/classes/own", modules="socket_diagnostics") == 0

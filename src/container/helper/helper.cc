@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -281,9 +282,14 @@ void Helper::dismiss() {
   (void)run(list);
 }
 
-void Helper::end_process(int exit_code) {
+// Seccomp can kill one thread, and takes the process with it only if that is the last.
+void Helper::end_process(int wait_status) {
+  if (WIFSIGNALED(wait_status) && WTERMSIG(wait_status) != SIGSYS) {
+    return kill_process();
+  }
   List list(*this);
-  list.add({SYS_exit, {static_cast<uint64_t>(exit_code)}});
+  list.add({WIFSIGNALED(wait_status) ? kFatalCall : SYS_exit,
+            {static_cast<uint64_t>(WEXITSTATUS(wait_status))}});
   (void)run(list, {}, Patience::kBrief);
 }
 

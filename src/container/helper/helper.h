@@ -27,6 +27,9 @@ class Helper {
   static constexpr uint64_t kOwnRangeBytes = (2 + kStagingLanes) * kHugePageSize;
   static constexpr std::array<char, 16> kThreadName{"spillway-helper"};
 
+  // Its filter answers this with SIGSYS for the whole process.
+  static constexpr long kFatalCall = SYS_pause;
+
   struct Move {
     Range from;
     uintptr_t to;
@@ -105,7 +108,8 @@ class Helper {
   // Ends the thread and closes its userfaultfd. No page may be in the staging area.
   void dismiss();
   // For when it is the last thread. The staging area stays, for any process that shares the memory.
-  void end_process(int exit_code);
+  // `wait_status` is that of the first thread.
+  void end_process(int wait_status);
   // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().
   Status remove_remains(pid_t stopped_thread) const;
 

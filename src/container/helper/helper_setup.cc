@@ -97,7 +97,7 @@ auto seccomp_filter(pid_t own_id) {
   const size_t argument = offsetof(seccomp_data, args);
   // clang-format off
   return std::array{
-      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 32),
+      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 34),
       load(offsetof(seccomp_data, nr)),
       unless(SYS_read, 1), allow,
       unless(SYS_write, 1), allow,
@@ -109,6 +109,7 @@ auto seccomp_filter(pid_t own_id) {
       unless(SYS_gettid, 1), allow,
       unless(SYS_exit, 1), allow,
       unless(SYS_exit_group, 1), allow,
+      unless(Helper::kFatalCall, 1), give(SECCOMP_RET_KILL_PROCESS),
       unless(SYS_ioctl, 4), load(argument + sizeof(uint64_t)), unless(kMoveIoctl, 1), allow, deny,
       unless(SYS_tkill, 4), load(argument), unless(own_id, 1), allow, deny,
       deny};

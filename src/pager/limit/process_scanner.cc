@@ -1,7 +1,6 @@
 #include "pager/limit/process_scanner.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/wait.h>
 
 #include "os/threads.h"
 #include "pager/limit/attach.h"
@@ -30,7 +29,7 @@ constexpr int64_t kLimitOverMostExempt = 16;
 void dismiss_if_alone(pid_t process, const TaskStat& earlier, Helper& helper) {
   const auto first = earlier.threads == 2 ? thread_stat(process) : std::nullopt;
   if (first && first->exited() && thread_stat(process).value_or(TaskStat{}).threads == 2) {
-    helper.end_process(WEXITSTATUS(first->wait_status));
+    helper.end_process(first->wait_status);
   }
 }
 

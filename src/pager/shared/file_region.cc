@@ -39,14 +39,16 @@ const Result<Fd>& flags_of_frames() {
 Status try_every_step() {
   TRY(flags_of_frames());
   const Fd file(::memfd_create("spillway-probe", MFD_CLOEXEC));
-  if (!file || ::write(file.get(), "x", 1) != 1 || ::ftruncate(file.get(), kRegionBytes) < 0) {
+  // A whole region, since the host may give the file a huge page.
+  const std::string contents(kRegionBytes, 'x');
+  if (!file || ::write(file.get(), contents.data(), kRegionBytes) != kRegionBytes) {
     return errno_failure("make a file in memory");
   }
   TRY_ASSIGN(FileRegion region, FileRegion::map(file, 0));
-  constexpr int kMostTries = 3;  // The kernel may be using the page just now.
+  constexpr int kMostTries = 3;  // The kernel may be using the pages just now.
   PageSet pages;
   for (int tries = 0; pages.empty() && tries < kMostTries; ++tries) {
-    pages = region.find_free_to_go(PageSet::only(0), PageSet::only(0));
+    pages = region.find_free_to_go(~PageSet(), ~PageSet());
   }
   if (pages.empty()) {
     return failure(

@@ -1,0 +1,48 @@
+// Processes whose last thread is killed alone, while the pager's own lives on.
+
+#include <linux/seccomp.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+void make_a_forbidden_call() {
+  filter_calls({SYS_getppid}, SECCOMP_RET_KILL_THREAD);
+  syscall(SYS_getppid);
+}
+
+void expect_sigsys_to_end(void (*body)()) {
+  const rlimit none{};
+  SYS(setrlimit(RLIMIT_CORE, &none));
+  const pid_t child = in_child([body] {
+    spilled();
+    body();
+  });
+  int status = 0;
+  SYS(waitpid(child, &status, 0));
+  EXPECT(WIFSIGNALED(status) && WTERMSIG(status) == SIGSYS, "its status is {:#x}", status);
+}
+
+HAZARD(only_thread_is_killed_by_its_filter) {
+  expect_sigsys_to_end(make_a_forbidden_call);
+}
+
+HAZARD(last_thread_is_killed_by_its_filter_after_the_first_has_left) {
+  expect_sigsys_to_end([] {
+    std::thread([] {
+      usleep(300'000);
+      make_a_forbidden_call();
+    }).detach();
+    syscall(SYS_exit, 0);
+  });
+}
+
+}  // namespace
+}  // namespace programs
