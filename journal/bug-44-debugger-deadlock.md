@@ -22,6 +22,14 @@ reading, a page that the program remaps during that wait can come back as a copy
 helper inside a reference check still holds up all eviction until it lets go. The same remedy was considered and not tried there: it covers only the
 moves back, and the kernel may write to a waiting page, so a child that is forked meanwhile would get an old copy.
 
+A second look found no remedy that is better than the bug, and built none:
+
+| | |
+|---|---|
+| Give up the check at any step, and put all of the batch back later | Faults on up to 512 pages, hot ones too, would wait. A thread that faults inside a call cannot stop, so the debugger would wait for it, with the helper stopped. |
+| Trace the helper during each check, so that no debugger can | Checks take most of the time of eviction, so `gdb -p` would mostly be refused, from outside too. A debugger that is attached already would not be kept out. |
+| Check without the helper | The kernel takes `MADV_FREE` and `UFFDIO_MOVE` only from inside the process. |
+
 Both cases of the test below once hung in a full run, each with an evicting thread waiting for the helper. By all signs another test's FUSE
 mount had turned reference checks on, so the test now hides such mounts from its pager.
 

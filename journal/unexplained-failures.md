@@ -24,6 +24,16 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 | 17 | ThreadSanitizer failed 17 tests of shared memory | No. Surely GCC's atomic shared pointers, which its reports named and which are gone. | Not by hand. CI now runs seven hazards under it, one of them on shared memory. |
 | 18 | A pager stalled for good, in 1 of 18 runs on Linux 6.12 with swap, KSM, small huge pages and forced compaction | **Not known.** `ksmd` and `khugepaged` were blocked too, which points to a lock in the kernel. The hangs of bugs 37, 95 and 96 would not obviously block them. | An independent tester's random calls held in such a guest, on the mended code. |
 
+## Two hazards that timed out on crowded cores
+
+`child_makes_one_large_read_at_once` was [bug 199](bug-199-child-read-thrashes.md).
+
+`others_discard_while_many_threads_fault_with_a_signal_pending` did not fail in some 70 runs on four crowded cores, but took from 1 to 29 s. Its 200 sleepers spin in their faults whenever the
+pager stops the process, and [are confined to one processor](../docs/limits.md#small-things) so that events can be read. Any other thread that is on that processor then waits for 200
+time slices, and on a crowded machine the kernel does not move it. We saw one of the pager's threads runnable there at each look for 20 s. A discarding thread that is
+caught so keeps the layout changing, and so the others spinning. That would explain a timeout; no failure's output was kept. Giving the confined threads `SCHED_IDLE` halved the time in six runs,
+but in six more one took 136 s, so we did not keep that.
+
 ## A wrong answer from the baseline
 
 On a virtual machine whose host was crowded, the [baseline](speed.md) (038b54a) gave `WRONG OUTPUT` for

@@ -31,6 +31,7 @@ void LastSurveys::note_eviction(const SpaceRegistry::Pointer& space) {
 }
 
 void LastSurveys::work() {
+  run_promptly(0);  // A survey holds a lock that the evicting threads need.
   std::unique_lock lock(mutex_);
   while (!closed_) {
     const auto next = std::ranges::min_element(due_, {}, [](auto& each) { return each.second; });
