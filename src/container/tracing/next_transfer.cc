@@ -1,6 +1,7 @@
 #include "container/tracing/next_transfer.h"
 
 #include <linux/aio_abi.h>
+#include <linux/io_uring.h>
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -165,6 +166,35 @@ SystemCall same_again(const Registers& call) {
   return {call_number(call), {call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9}};
 }
 
+// It has taken nothing from the socket, unless that keeps an offset for peeking.
+std::optional<NextTransfer> peek_again(pid_t thread, const Registers& call,
+                                       const BufferCall& peek) {
+  auto socket = (peek.flags & (MSG_WAITALL | MSG_DONTWAIT)) == MSG_WAITALL && !peek.has_control &&
+                        !rest_of_buffers(thread, peek, call_result(call)).empty()
+                    ? OpenFile::of(thread, call.rdi)
+                    : std::nullopt;
+  if (!socket || !socket->is_stream_socket() || !socket->is_blocking() ||
+      socket->socket_option(SO_PEEK_OFF) >= 0) {
+    return std::nullopt;
+  }
+  return NextTransfer{.call = same_again(call),
+                      .file = std::move(socket),
+                      .effect = NextTransfer::Effect::kReplacesResult};
+}
+
+// Once it has submitted all, it returns that count, however its wait has ended. The rest waits for
+// one completion only: a timeout request ends a wait for more, but only one that has begun by then.
+std::optional<NextTransfer> wait_for_completions(const Registers& call) {
+  if (call_result(call) != static_cast<uint32_t>(call.rsi) ||
+      static_cast<uint32_t>(call.rdx) == 0 || (call.r10 & IORING_ENTER_GETEVENTS) == 0) {
+    return std::nullopt;
+  }
+  NextTransfer next{.call = same_again(call), .effect = NextTransfer::Effect::kKeepsResult};
+  next.call.arguments[1] = 0;
+  next.call.arguments[2] = 1;
+  return next;
+}
+
 // Takes `done` items of that size off the front of an array. False if none is left.
 bool skip_items(uint64_t& address, uint64_t& count, uint64_t done, size_t size) {
   address += done * size;
@@ -291,6 +321,10 @@ std::optional<NextTransfer> next_transfer(pid_t thread, const Registers& call) {
   // EFAULT is how a read ends that met the memory limit before the pager had a way in.
   const auto buffers =
       result > 0 || result == -EFAULT ? as_buffer_call(thread, call) : std::nullopt;
+  if (buffers && result > 0 && buffers->direction == Direction::kRead &&
+      (buffers->flags & MSG_PEEK) != 0) {
+    return peek_again(thread, call, *buffers);
+  }
   if (buffers && (result > 0 || buffers->direction == Direction::kRead)) {
     return rest_of_buffer_call(thread, call.rdi, *buffers, std::max(result, 0L));
   }
@@ -308,6 +342,8 @@ std::optional<NextTransfer> next_transfer(pid_t thread, const Registers& call) {
       return rest_of_sendmmsg(thread, call, result);
     case SYS_recvmmsg:
       return rest_of_recvmmsg(thread, call, result);
+    case SYS_io_uring_enter:
+      return wait_for_completions(call);
     case SYS_getrandom:
       return skip_items(arguments[0], arguments[1], result, 1) ? std::optional(NextTransfer{next})
                                                                : std::nullopt;

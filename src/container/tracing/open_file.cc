@@ -11,6 +11,7 @@
 #include <termios.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/clock.h"
@@ -21,8 +22,13 @@
 namespace spillway {
 namespace {
 
-constexpr unsigned kMemoryDevices = 1;  // The major number of /dev/zero and /dev/urandom.
-constexpr unsigned kFirstRandomDevice = 8;
+constexpr unsigned kMemoryDevices = 1;  // A major number, which /dev/kmsg has too.
+enum MemoryDevice : uint8_t { kZero = 5, kFull = 7, kRandom = 8, kUrandom = 9 };
+
+bool is_one_of(const struct stat& file, std::initializer_list<unsigned> devices) {
+  return S_ISCHR(file.st_mode) && major(file.st_rdev) == kMemoryDevices &&
+         std::ranges::count(devices, minor(file.st_rdev)) > 0;
+}
 
 // The C library's tcp_info ends before the counts.
 struct TcpCounts {
@@ -144,13 +150,12 @@ bool OpenFile::is_blocking() const {
 
 bool OpenFile::fills_every_read() const {
   return (is_regular() && status_.st_size > 0) ||
-         (S_ISCHR(status_.st_mode) && major(status_.st_rdev) == kMemoryDevices);
+         is_one_of(status_, {kZero, kFull, kRandom, kUrandom});
 }
 
 bool OpenFile::takes_every_write() const {
   if (S_ISCHR(status_.st_mode)) {
-    return major(status_.st_rdev) == kMemoryDevices ? minor(status_.st_rdev) >= kFirstRandomDevice
-                                                    : ask(::isatty) == 1;
+    return is_one_of(status_, {kRandom, kUrandom}) || ask(::isatty) == 1;
   }
   return is_regular() || S_ISBLK(status_.st_mode) || is_pipe() || is_stream_socket();
 }

@@ -15,6 +15,7 @@
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
 #include "container/tracing/seccomp_filters.h"
+#include "container/tracing/stream_records.h"
 #include "container/tracing/timed_wait.h"
 #include "os/threads.h"
 
@@ -58,13 +59,20 @@ std::shared_future<bool> add_in_memory(pid_t thread, uintptr_t address, uint32_t
 
 // On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
 // error of the next call. This takes that out.
-bool was_cut_short(const Registers& call, const NextTransfer& next) {
-  if (call_number(call) != SYS_recvmmsg) {
-    return true;
-  }
-  const int error = next.file->socket_option(SO_ERROR);
-  const bool has_own_timeout = call.r8 != 0;  // Nothing tells how much of that has passed.
-  return (error == 0 || means_interrupted(-error)) && !has_own_timeout;
+bool has_only_been_interrupted(const OpenFile& socket) {
+  const int error = socket.socket_option(SO_ERROR);
+  return error == 0 || means_interrupted(-error);
+}
+
+// The socket of a recvmmsg() that has several records, and was to fill each.
+std::optional<OpenFile> stream_of_records(pid_t thread, const Registers& call) {
+  constexpr uint64_t kWays =
+      MSG_WAITALL | MSG_DONTWAIT | MSG_WAITFORONE | MSG_PEEK | MSG_TRUNC | MSG_OOB | MSG_ERRQUEUE;
+  const auto socket = call_number(call) == SYS_recvmmsg && call_result(call) > 1 &&
+                              (call.r10 & kWays) == MSG_WAITALL
+                          ? OpenFile::of(thread, call.rdi)
+                          : std::nullopt;
+  return socket && socket->is_stream_socket() && socket->is_blocking() ? socket : std::nullopt;
 }
 
 std::optional<uintptr_t> awaited_mutex(const Registers& call) {
@@ -83,14 +91,31 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
     remainder.step_ = Step::kConnect;
   } else if (awaited_mutex(stopped) && call_result(stopped) == kRestartAlways) {
     remainder.step_ = Step::kTouchMutex;
-  } else if (const auto next = next_transfer(thread, stopped);
-             next && was_cut_short(stopped, *next)) {
-    remainder.file_ = next->file ? std::optional(next->file->identity()) : std::nullopt;
-  } else {
+  } else if (!remainder.begin_transfer()) {
     return std::nullopt;
   }
   remainder.start_timeout();
   return remainder;
+}
+
+// False if there is nothing to do.
+bool Remainder::begin_transfer() {
+  const auto next = next_transfer(thread_, outcome_);
+  const auto stream = stream_of_records(thread_, outcome_);
+  if (const std::optional<OpenFile>& file = next ? next->file : stream) {
+    file_ = file->identity();
+  }
+  if (call_number(outcome_) == SYS_recvmmsg) {
+    const bool has_own_timeout = outcome_.r8 != 0;  // Nothing tells how much of that has passed.
+    over_ = (next && !has_only_been_interrupted(*next->file)) || has_own_timeout;
+  }
+  if (stream) {
+    std::packaged_task<long()> mend(
+        std::bind_front(close_gaps_between_records, thread_, outcome_.rsi, call_result(outcome_)));
+    records_without_gaps_ = mend.get_future();
+    start_thread("mend-records", std::move(mend)).detach();
+  }
+  return stream || (next && !over_);
 }
 
 uint64_t Remainder::descriptor() const {
@@ -113,10 +138,16 @@ bool Remainder::belongs_to(const Registers& stopped) const {
 }
 
 bool Remainder::is_writing() const {
-  return count_written_.valid() && count_written_.wait_for(0s) != std::future_status::ready;
+  const auto is_pending = [](const auto& job) {
+    return job.valid() && job.wait_for(0s) != std::future_status::ready;
+  };
+  return is_pending(count_written_) || is_pending(records_without_gaps_);
 }
 
 std::optional<Registers> Remainder::begin_step() {
+  if (records_without_gaps_.valid()) {
+    outcome_.rax = std::exchange(records_without_gaps_, {}).get();
+  }
   // As in Linux, a message whose length cannot be stored does not count as sent.
   if (count_written_.valid() && (is_writing() || !std::exchange(count_written_, {}).get())) {
     outcome_.rax = call_result(outcome_) > 1 ? call_result(outcome_) - 1 : -EFAULT;
@@ -157,8 +188,12 @@ std::optional<SystemCall> Remainder::choose_step() {
   }
   step_ = Step::kTransfer;
   count_address_ = next->count_address;
+  effect_ = next->effect;
+  const auto allowed = [filters = SeccompFilters::of(thread_), this](const SystemCall& call) {
+    return !filters.forbid(call, outcome_.rip);
+  };
   if (!next->file) {
-    return next->call;
+    return allowed(next->call) ? std::optional(next->call) : std::nullopt;
   }
   const OpenFile& file = *next->file;
   const int number = call_number(outcome_);
@@ -169,9 +204,6 @@ std::optional<SystemCall> Remainder::choose_step() {
   // moved nothing would take it. So a step begins only when it can move something.
   takes_socket_error_ = file.is_socket() && number != SYS_sendmmsg &&
                         (number == SYS_recvmmsg || !file.is_unix_socket());
-  const auto allowed = [filters = SeccompFilters::of(thread_), this](const SystemCall& call) {
-    return !filters.forbid(call, outcome_.rip);
-  };
   // TCP wakes a reader only when its whole low-water mark is queued, and the first part is no
   // longer. So the rest never sleeps in the socket, but looks again and again.
   keeps_looking_ = takes_socket_error_ && next->call.number == SYS_recvfrom &&
@@ -249,6 +281,10 @@ void Remainder::end_step(long result, bool stopped_again) {
   } else if (step_ == Step::kConnect) {
     outcome_.rax = result == -EALREADY ? -EINPROGRESS : result;
     over_ = true;
+  } else if (effect_ != NextTransfer::Effect::kAddsToCount) {
+    const bool replaces = effect_ == NextTransfer::Effect::kReplacesResult && result > 0;
+    outcome_.rax = replaces ? result : outcome_.rax;
+    over_ = !replaces || !stopped_again;
   } else if (result > 0) {
     add_to_count(result);
   } else {

@@ -23,8 +23,8 @@ class Remainder {
   // False if the thread has since been given something else to do.
   bool belongs_to(const Registers& stopped) const;
 
-  // Whether a step's count is still on its way to the program's memory. Until it is there, the
-  // thread must stay stopped.
+  // Whether a step's count, or a mended record, is still on its way to the program's memory. Until
+  // it is there, the thread must stay stopped.
   bool is_writing() const;
 
   // The registers with which to make the next step. Nothing if the call is over.
@@ -43,6 +43,7 @@ class Remainder {
 
   Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 
+  bool begin_transfer();
   uint64_t descriptor() const;
   void start_timeout();
   std::optional<SystemCall> choose_step();
@@ -53,12 +54,14 @@ class Remainder {
   Registers outcome_;
   bool over_ = false;
   std::optional<OpenFile::Identity> file_;  // What descriptor() named when the call was stopped.
+  std::shared_future<long> records_without_gaps_;  // See stream_records.h.
   std::optional<Instant> deadline_;
   long result_at_deadline_ = 0;
 
   // Of the step under way.
   Step step_ = Step::kTransfer;
   uintptr_t count_address_ = 0;
+  NextTransfer::Effect effect_ = NextTransfer::Effect::kAddsToCount;
   bool timeout_is_per_wait_ = false;
   bool takes_socket_error_ = false;
   bool has_waited_ = false;

@@ -38,6 +38,19 @@ int Ring::perform(const io_uring_sqe& request) const {
   while (counter(layout_.cq_off.head) == counter(layout_.cq_off.tail)) {
     syscall(SYS_io_uring_enter, fd_, 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
   }
+  return take_answer();
+}
+
+int Ring::perform_in_one_call(const io_uring_sqe& request) const {
+  *request_ = request;
+  ++counter(layout_.sq_off.tail);
+  EXPECT(SYS(syscall(SYS_io_uring_enter, fd_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0)) == 1 &&
+             counter(layout_.cq_off.head) != counter(layout_.cq_off.tail),
+         "the call has returned before its completion");
+  return take_answer();
+}
+
+int Ring::take_answer() const {
   const auto* answers = reinterpret_cast<const io_uring_cqe*>(queues_ + layout_.cq_off.cqes);
   return answers[counter(layout_.cq_off.head)++ % layout_.cq_entries].res;
 }

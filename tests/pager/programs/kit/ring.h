@@ -23,9 +23,11 @@ class Ring {
 
   // These wait for the result, which is negative for an error.
   int perform(const io_uring_sqe& request) const;
+  int perform_in_one_call(const io_uring_sqe& request) const;
   int advise(const Pages& pages, int advice) const;
 
  private:
+  int take_answer() const;
   std::atomic_ref<uint32_t> counter(uint32_t offset) const;
 
   io_uring_params layout_{};
