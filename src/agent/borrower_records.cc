@@ -86,7 +86,7 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
       Result<BorrowerRecord> record = read_record(path);
       if (!record) {
         spdlog::warn("ignoring {}: {}", path.string(), record.error().message);
-      } else if (!is_foreign(*record)) {
+      } else {
         records.emplace(path.filename(), *std::move(record));
       }
     }

@@ -24,7 +24,7 @@ class BorrowerRecords {
                                                        const Path& disk_directory,
                                                        std::string host);
 
-  // What earlier agents have left, but for those that are foreign.
+  // What earlier agents have left.
   std::map<Key, BorrowerRecord> load() const;
 
   // This disk may be a copy of a living host's. So a record from another boot counts only if the

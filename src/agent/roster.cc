@@ -14,7 +14,8 @@ namespace {
 // its agent calls again four times a second.
 constexpr Duration kSurveyPatience = 1s;
 constexpr Duration kAbsenceCheckInterval = 50ms;
-constexpr Duration kRecordRetryInterval = 1s;
+constexpr Duration kRecordReviewInterval = 1s;
+constexpr Duration kLongestWaitForNetwork = 1h;
 // Borrowers come and degrade in crowds; one round of shares serves a whole crowd.
 constexpr Duration kReshareDelay = 50ms;
 
@@ -38,22 +39,28 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
       reshare_(clock_.new_timer([this] { share_repair(); })),
       survey_end_(clock_.new_timer([this] { finish_survey(); })),
       absence_check_(clock_.new_timer([this] { check_absent(); })),
-      record_retry_(clock_.new_timer([this] { retry_records(); })) {
-  for (const auto& [key, record] : records.load()) {
+      record_review_(clock_.new_timer([this] { review_records(); })) {
+  unclaimed_ = records.load();
+  review_records();
+}
+
+void Roster::review_records() {
+  std::erase_if(unclaimed_, [this](const auto& entry) {
+    const auto& [key, record] = entry;
+    if (records_.is_foreign(record)) {
+      return clock_.now() > started_ + kLongestWaitForNetwork;
+    }
     const auto member = members_.insert(
         members_.end(),
         {.key = key, .record = record, .id = LocalLoans::Id{admitted_++}, .inherited = true});
-    if (record.loan_bytes != 0 && !records.death_of(record)) {
+    if (record.loan_bytes != 0 && !records_.death_of(record)) {
       note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
     }
-  }
-  absence_check_->set_soon();
-  retry_records();
-}
-
-void Roster::retry_records() {
+    absence_check_->set_soon();
+    return true;
+  });
   records_.retry_failures();
-  record_retry_->set(clock_.now() + kRecordRetryInterval);
+  record_review_->set(clock_.now() + kRecordReviewInterval);
 }
 
 void Roster::set_terms(Terms terms) {
@@ -211,6 +218,7 @@ void Roster::check_absent() {
       continue;
     }
     if (records_.is_foreign(member->record)) {
+      unclaimed_.emplace(member->key, member->record);
       remove(member);
     } else if (const std::optional<Death> death = records_.death_of(member->record)) {
       reap(member, *death);

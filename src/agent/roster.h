@@ -67,7 +67,7 @@ class Roster {
   void dismiss(Members::iterator member, const Error& why);
   void send_new_terms(Member& member);
   void check_absent();
-  void retry_records();
+  void review_records();
   void reap(Members::iterator dead, Death death);
   void remove(Members::iterator member);
   void share_repair();
@@ -84,6 +84,9 @@ class Roster {
   std::string encoded_terms_;
   uint64_t terms_version_ = 0;
   Members members_;
+  // Records that are foreign so far. While the network comes up, this host's address may change.
+  std::map<BorrowerRecords::Key, BorrowerRecord> unclaimed_;
+  const Instant started_ = clock_.now();
   uint64_t admitted_ = 0;
   VolumeStats totals_;
   std::unique_ptr<Timer> reshare_;
@@ -93,7 +96,7 @@ class Roster {
   size_t unanswered_ = 0;
   std::unique_ptr<Timer> survey_end_;
   std::unique_ptr<Timer> absence_check_;
-  std::unique_ptr<Timer> record_retry_;
+  std::unique_ptr<Timer> record_review_;
 };
 
 }  // namespace spillway

@@ -61,8 +61,9 @@ bool Session::is_busy() const {
 Status Session::on_greeting(Bytes greeting) {
   if (std::ranges::equal(greeting, bytes_of(request_for_approved_suite()))) {
     suite_ = Suite::kApproved;
-    challenge_ = new_challenge(host_.key(suite_), ledger_.env().random);
-    channel_.greet(bytes_of(challenge_));
+    const Challenge second = new_challenge(host_.key(suite_), ledger_.env().random);
+    challenge_ = bind_challenges(challenge_, second);
+    channel_.greet(bytes_of(second));
     channel_.extend_greeting(2 * sizeof(Hello));
     return {};
   }

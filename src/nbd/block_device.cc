@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/bits.h"
 #include "base/size.h"
 
 namespace spillway::nbd {
@@ -25,6 +26,18 @@ BlockDevice::Piece::Piece(BlockDevice& owner, Job& parent, uint64_t start, uint6
 
 std::byte* BlockDevice::Piece::job_data() const {
   return job.request.data + (offset - job.request.offset);
+}
+
+void BlockDevice::Piece::open_holes() const {
+  size_t page = length / kPageSize;
+  for (size_t fetched = page - std::popcount(holes); page > fetched;) {
+    std::byte* const place = job_data() + --page * kPageSize;
+    if ((holes & bit(page)) != 0) {
+      std::memset(place, 0, kPageSize);
+    } else {
+      std::memcpy(place, job_data() + --fetched * kPageSize, kPageSize);
+    }
+  }
 }
 
 bool BlockDevice::conflict(const Request& a, const Request& b) {
@@ -137,16 +150,17 @@ uint64_t BlockDevice::start_whole_pages(Job& job, uint64_t offset, uint64_t left
     store_.discard(page_at(offset));
     return kPageSize;
   }
-  uint64_t held = 0;
-  while (held < limit && holds(offset + held)) {
-    held += kPageSize;
+  PageMask holes = 0;
+  for (size_t i = 0; i < limit / kPageSize; ++i) {
+    holes |= holds(offset + i * kPageSize) ? 0 : bit(i);
   }
-  if (held == 0) {
-    std::memset(job.request.data + (offset - job.request.offset), 0, kPageSize);
-    return kPageSize;
+  if (holes == low_bits(limit / kPageSize)) {
+    std::memset(job.request.data + (offset - job.request.offset), 0, limit);
+  } else {
+    to_fetch_.push_back(&add_piece(job, offset, limit));
+    to_fetch_.back()->holes = holes;
   }
-  to_fetch_.push_back(&add_piece(job, offset, held));
-  return held;
+  return limit;
 }
 
 BlockDevice::Piece& BlockDevice::add_piece(Job& job, uint64_t offset, uint64_t length) {
@@ -169,10 +183,12 @@ void BlockDevice::store(Piece& piece) {
 
 bool BlockDevice::try_submit(Piece& piece) {
   std::array<PageNumber, kMaxBatchPages> numbers;
-  const std::span pages(numbers.data(), round_up(piece.length, kPageSize) / kPageSize);
-  for (size_t i = 0; i < pages.size(); ++i) {
-    pages[i] = page_at(piece.offset + i * kPageSize);
+  size_t count = 0;
+  for (const unsigned i :
+       SetBits(low_bits(round_up(piece.length, kPageSize) / kPageSize) & ~piece.holes)) {
+    numbers[count++] = page_at(piece.offset + i * kPageSize);
   }
+  const std::span pages(numbers.data(), count);
   return piece.storing ? store_.page_out(pages, piece.pages_data(), piece)
                        : store_.page_in(pages, piece.pages_data(), Urgency::kDemand, piece);
 }
@@ -186,6 +202,7 @@ void BlockDevice::on_completion(Piece& piece, PageMask lost) {
     job.ok = false;
     release(job);
   } else if (piece.storing || piece.whole_page.empty()) {
+    piece.open_holes();
     release(job);
   } else if (job.request.operation == Operation::kRead) {
     std::memcpy(piece.job_data(), &piece.whole_page[piece.offset % kPageSize], piece.length);

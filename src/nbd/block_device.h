@@ -52,6 +52,8 @@ class BlockDevice {
     Piece(BlockDevice& owner, Job& parent, uint64_t start, uint64_t bytes);
     void complete(PageMask lost) override { device.on_completion(*this, lost); }
     std::byte* job_data() const;
+    // Moves the pages that were fetched apart, and fills the holes between them with zeros.
+    void open_holes() const;
     std::byte* pages_data() { return whole_page.empty() ? job_data() : whole_page.data(); }
 
     BlockDevice& device;
@@ -60,6 +62,7 @@ class BlockDevice {
     uint64_t length;
     std::vector<std::byte> whole_page;  // Only for a part of a page.
     Instant created = monotonic_now();
+    PageMask holes = 0;  // Of a read: the pages that hold nothing, and so are not asked for.
     bool storing = false;
   };
 

@@ -32,8 +32,11 @@ Status Call::on_greeting(Bytes greeting) {
     send_hello(answer_version_4(*old, secret_, claim_, random_));
     return {};
   }
-  const Challenge challenge = decode<Challenge>(greeting.last(sizeof(Challenge))).value();
-  if (suite_ == Suite::kStandard && needs_approved_suite(challenge)) {
+  Challenge challenge = decode<Challenge>(greeting.first(sizeof(Challenge))).value();
+  if (suite_ == Suite::kApproved) {
+    challenge =
+        bind_challenges(challenge, decode<Challenge>(greeting.last(sizeof(Challenge))).value());
+  } else if (needs_approved_suite(challenge)) {
     suite_ = Suite::kApproved;
     channel_.greet(bytes_of(request_for_approved_suite()));
     channel_.extend_greeting(2 * sizeof(Challenge));

@@ -51,6 +51,12 @@ bool needs_approved_suite(const Challenge& first) {
   return is_in_fips_mode() || first.donor_key == Digest{};
 }
 
+Challenge bind_challenges(const Challenge& first, Challenge second) {
+  const Digest both = derive(bytes_of(first), "second challenge", {second.nonce});
+  second.nonce = decode<Nonce>(Bytes(both).first(sizeof(Nonce))).value();
+  return second;
+}
+
 Status check_preamble(const Preamble& preamble) {
   if (preamble.magic != kMagic) {
     return failure("it is not a Spillway donor");

@@ -82,6 +82,8 @@ Challenge new_challenge(const KeyPair& donor, Random& random);
 // sends a second Challenge, and the handshake starts again in the approved suite.
 Hello request_for_approved_suite();
 bool needs_approved_suite(const Challenge& first);
+// What both then take for the challenge, so that nobody can bring this about by altering the first.
+Challenge bind_challenges(const Challenge& first, Challenge second);
 
 struct Answer {
   Hello hello;

@@ -171,12 +171,17 @@ void DonorLink::note_heard() {
   suspicion_ = Reach::kGood;
 }
 
-// The donor's list is the truth: a restarted donor's is empty, and it may have slabs whose
-// release, or whose grant, was lost with an earlier connection.
+// The list of the donor that lent the slabs is the truth: a restarted donor's is empty, and it may
+// have slabs whose release, or whose grant, was lost with an earlier connection.
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   if (call_->suite() != suite_ && !members_.empty()) {
     return failure(
         "it has entered or left FIPS mode, and cannot find its slabs until that is undone");
+  }
+  const auto is_ours = [this](const SlabReport& report) { return members_.contains(report.slab); };
+  if (!members_.empty() && donor.host != site_.host && std::ranges::none_of(slabs, is_ours)) {
+    return failure("{} answers in its place, and cannot say what has become of its slabs",
+                   donor.host);
   }
   suite_ = call_->suite();
   site_ = std::move(donor);

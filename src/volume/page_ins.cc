@@ -13,7 +13,7 @@ namespace {
 // Batches that are stranded do not count, or they could keep every other page from being read.
 constexpr size_t kMaxRunningReads = 64;
 // More than the clients of a device can have asked for between them.
-constexpr size_t kMaxCallerReads = 32768;
+constexpr size_t kMaxCallerReads = 65536;
 constexpr Duration kCheckStrandedAfter = 250ms;
 // Far above a round trip and a few time slices, so that busy processors seldom set it off.
 constexpr Duration kHedgeAfter = 10ms;

@@ -113,8 +113,8 @@ void Placer::start(Grade floor, bool replacing) {
   const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace() : 0;
   const uint64_t borrowed = minus_or_zero(links_.leased_bytes(), to_replace);
   const uint64_t limit = to_replace != 0 ? highest_limit_ : options.borrow_limit;
-  max_slabs_ =
-      layout_.is_short_of_stripes() ? 0 : minus_or_zero(limit, borrowed) / options.slab_size;
+  max_bytes_ = layout_.is_short_of_stripes() ? 0 : minus_or_zero(limit, borrowed);
+  max_slabs_ = max_bytes_ / options.slab_size;
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
   const size_t probes =
       thorough ? kThoroughProbes : kBriefProbesPerMember * options.protection.width();
@@ -127,7 +127,7 @@ void Placer::advance(Grade floor, bool only_quick) {
   survey_->update();
   const Instant now = context_.now();
   const Planner planner(survey_->usable(), history_, context_.options.protection,
-                        survey_->rack_count(), max_slabs_);
+                        survey_->rack_count(), max_bytes_, replacing_);
   std::optional<Plan> plan = planner.ideal();
   if (only_quick && (!plan || plan->has_slow_disk())) {
     survey_->widen();

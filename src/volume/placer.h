@@ -61,6 +61,7 @@ class Placer {
 
   // Of the search at hand.
   std::optional<Survey> survey_;
+  uint64_t max_bytes_ = 0;
   size_t max_slabs_ = 0;
   uint64_t highest_limit_ = 0;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;

@@ -25,9 +25,9 @@ constexpr double kStrainPenalty = 0.5;
 // One that has really held up this volume comes after all the others.
 constexpr double kSlowDiskPenalty = 1.5;
 constexpr double kOddSizePenalty = 1.25;
-// A donor that is fuller lends no slab that a smaller one would waste, so that such stripes leave
-// room for those that are to replace them.
-constexpr double kMaxWastefulFullness = 0.5;
+// Page-outs that would waste nearly all of a slab leave this much of its donor free, and others in
+// proportion, for the stripes that are to replace theirs.
+constexpr double kLargestReserve = 0.5;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 6;
 
@@ -119,8 +119,12 @@ size_t Plan::sample_worth_asking() const {
 }
 
 Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
-                 size_t racks, size_t max_slabs)
-    : offers_(std::move(offers)), shape_(shape), racks_(racks), max_slabs_(max_slabs) {
+                 size_t racks, uint64_t max_bytes, bool replacing)
+    : offers_(std::move(offers)),
+      shape_(shape),
+      racks_(racks),
+      max_bytes_(max_bytes),
+      replacing_(replacing) {
   std::ranges::stable_sort(offers_, std::less(),
                            [&](const Offer* offer) { return cost_of(*offer, history, shape); });
 }
@@ -154,13 +158,15 @@ Plan Planner::makeshift() const {
 std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count,
                                   size_t per_rack) const {
   std::vector<Offer*> picked;
+  uint64_t bytes_left = max_bytes_;
   for (Offer* offer : among) {
     const auto same_host = [offer](const Offer* other) {
       return other->link->site().host == offer->link->site().host;
     };
-    if (picked.size() < std::min(count, max_slabs_) && count_in_rack(picked, *offer) < per_rack &&
-        std::ranges::none_of(picked, same_host)) {
+    if (picked.size() < count && offer->load.slab_size <= bytes_left &&
+        count_in_rack(picked, *offer) < per_rack && std::ranges::none_of(picked, same_host)) {
       picked.push_back(offer);
+      bytes_left -= offer->load.slab_size;
     }
   }
   return picked;
@@ -186,8 +192,10 @@ std::vector<Offer*> Planner::pick_of_any_size(size_t count, size_t per_rack) con
   }
   const uint64_t smallest = std::ranges::min(offers_, {}, &Offer::usable_size)->usable_size;
   std::vector<Offer*> affordable = offers_;
-  std::erase_if(affordable, [smallest](const Offer* offer) {
-    return offer->usable_size != smallest && fullness_of(*offer) > kMaxWastefulFullness;
+  std::erase_if(affordable, [&](const Offer* offer) {
+    const double waste =
+        1 - static_cast<double>(smallest) / static_cast<double>(offer->usable_size);
+    return !replacing_ && waste > 0 && fullness_of(*offer) > 1 - kLargestReserve * waste;
   });
   std::vector<Offer*> mixed = pick(affordable, count, per_rack);
   return mixed.size() > alike.size() ? mixed : alike;

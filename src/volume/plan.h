@@ -24,9 +24,9 @@ struct Plan {
 // The policy of placement: which of the donors that have room make the best stripe.
 class Planner {
  public:
-  // `racks` is how many the cluster has, and `max_slabs` what the volume may still borrow.
+  // `racks` is how many the cluster has, and `max_bytes` what the volume may still borrow.
   Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
-          size_t racks, size_t max_slabs);
+          size_t racks, uint64_t max_bytes, bool replacing);
 
   // The protection that was asked for, spread as evenly as the cluster's racks allow.
   std::optional<Plan> ideal() const;
@@ -43,7 +43,8 @@ class Planner {
   std::vector<Offer*> offers_;  // Best first.
   Protection shape_;
   size_t racks_;
-  size_t max_slabs_;
+  uint64_t max_bytes_;
+  bool replacing_;  // The stripe is for a repair or a drain.
 };
 
 }  // namespace spillway

@@ -99,3 +99,25 @@ def test_a_copy_on_local_disk_is_no_larger_than_its_donors(start_cluster, start_
     client = start_device(cluster[0], 8 * MIB).connect()
     write = client.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(os.urandom(8 * MIB))), 0)
     wait_until(lambda: client.poll(100) and client.aio_command_completed(write), "the write ends")
+
+
+def test_a_repair_takes_the_room_that_mixed_sizes_leave_free(start_cluster, start_device):
+    cluster = start_cluster(hosts=5, racks=2, slab="8M", lend="64M", disk_limit=0)
+    for host in cluster[1], cluster[3]:  # One of the racks.
+        host.configure(slab="1M")
+        host.restart()
+    device = start_device(cluster[0], 6 * MIB)
+    data = device.fill()
+    cluster[2].kill()
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "protection is whole")
+    assert_same(device.read(), data)
+
+
+def test_larger_slabs_count_in_full_towards_the_borrow_limit(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="1M", borrow_limit="8M")
+    device = start_device(cluster[0], 2 * MIB)
+    for host in cluster[1:]:
+        host.configure(slab="32M")
+        host.restart()
+    device.fill()
+    assert cluster.lent_bytes() <= 8 * MIB

@@ -50,9 +50,11 @@ class ApprovedCaller(wire.Line):
 
     def __init__(self, host, secret, token=None):
         super().__init__(socket.create_connection(wire.address_of(host.status()["listen"]), 30))
-        self.take(60)
+        first = self.take(60)
         self.socket.sendall(bytes(16) + wire.CLAIM.pack(b"", 0, 0, b"approved suite") + bytes(32))
         challenge, nonce = self.take(60), os.urandom(16)
+        bound = wire.derive(first, "second challenge", challenge[12:28])[:16]
+        challenge = challenge[:12] + bound + challenge[28:]
         key = ec.generate_private_key(ec.SECP256R1())
         donor = ec.EllipticCurvePublicKey.from_encoded_point(key.curve, b"\2" + challenge[28:])
         self.token = token or key.public_key().public_numbers().x.to_bytes(32, "big")

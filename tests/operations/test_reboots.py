@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import MIB, wait_until
+from harness import MIB, network, wait_until
 from harness.checks import assert_same, needs_root
 from harness.device import Device
 
@@ -172,3 +172,36 @@ def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device)
     time.sleep(BEYOND_DELETION)
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cluster, start_device):
+    cleanup.enter_context(network.private_network())
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    donor = json.loads(await_record(cluster[0]).read_text())["donors"][0].split(":")[0]
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    route = f"table local local {donor}/32 dev lo src 127.0.0.99"
+    network.ip("address add 127.0.0.99/32 dev lo")
+    network.ip(f"route add {route}")
+    cluster[0].restart()
+    assert cluster[0].status()["borrowers"] == [] and "; telling its" not in cluster[0].log.read_text()
+    network.ip(f"route del {route}")
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@pytest.mark.xfail(reason="bug 198: a release that was confirmed is not sent again", strict=False)
+def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    record = await_record(cluster[0])
+    [slabs] = (cluster[1].directory / "disk").glob("slabs-*")
+    shutil.copytree(slabs, tmp_path / "backup")
+    device.kill()
+    wait_until(lambda: not record.exists(), "the release is confirmed")
+    cluster[1].wipe()
+    shutil.copytree(tmp_path / "backup", slabs)
+    cluster[1].restart(keep_slabs=True)
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)

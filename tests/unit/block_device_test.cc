@@ -128,6 +128,20 @@ class BlockDeviceTest : public testing::Test {
   std::deque<Call> calls_;
 };
 
+TEST_F(BlockDeviceTest, ASparseReadTakesNoMoreOfTheStoresQueueThanADenseOne) {
+  Bytes expected(kMaxBatchPages * kPageSize);
+  for (size_t page = 1; page < kMaxBatchPages; page += 2) {
+    const Bytes data(kPageSize, static_cast<std::byte>(page));
+    std::ranges::copy(data, &expected[page * kPageSize]);
+    submit(Operation::kWrite, page * kPageSize, data);
+    ASSERT_TRUE(store_.complete_one());
+  }
+  const Call& read = submit(Operation::kRead, 0, Bytes(expected.size(), std::byte{0xff}));
+  ASSERT_TRUE(store_.complete_one());
+  EXPECT_EQ(read.ok, true);
+  EXPECT_TRUE(read.data == expected);
+}
+
 TEST_F(BlockDeviceTest, OverlappingRequestsActAsIfDoneInOrder) {
   std::mt19937 random(2);
   Bytes model(kSize);

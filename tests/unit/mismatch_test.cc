@@ -81,6 +81,51 @@ TEST(Mismatch, AVolumeLeavesADonorThatHasOnlyAWithdrawnSecret) {
   EXPECT_TRUE(volume.read_all());
 }
 
+TEST(Mismatch, AStrangerWhoAsksForTheApprovedSuiteCostsNoPage) {
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster);
+  std::map<const sim::Machine*, bool> has_been_asked;
+  cluster.world().wiretap = [&](const sim::Machine& from, const sim::Machine& to,
+                                MutableBytes bytes) {
+    if (std::ranges::equal(bytes, bytes_of(request_for_approved_suite()))) {
+      has_been_asked[&to] = true;
+    } else if (&to == &volume.machine() && bytes.size() == sizeof(Challenge) &&
+               !std::exchange(has_been_asked[&from], false)) {
+      std::ranges::fill(bytes.last(sizeof(Digest)), std::byte{});
+    }
+  };
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8)));
+  cluster.world().wiretap = nullptr;
+  volume.machine().reset_connections();
+  EXPECT_TRUE(volume.read_all(30s));
+}
+
+TEST(Mismatch, OtherDonorsThatAnswerInTheHoldersPlacesCostNoPage) {
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8)));
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.stop(i);
+  }
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    sim::Machine& machine = cluster.machine(i);
+    const auto kept = std::exchange(machine.disk().left, {});
+    {
+      const auto other =
+          Donor::start(machine.environment(), {.site = {"another", "rack"},
+                                               .listen = machine.address(TestCluster::kPort),
+                                               .secrets = {TestCluster::kSecret}});
+      ASSERT_TRUE(other);
+      cluster.world().run_for(4s);
+    }
+    machine.disk().left = kept;
+  }
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.start(i);
+  }
+  EXPECT_TRUE(volume.read_all(30s));
+}
+
 TEST(Mismatch, TheHandshakeNamesBothVersions) {
   sim::SeededRandom random(1);
   Challenge challenge = new_challenge(KeyPair({}), random);
