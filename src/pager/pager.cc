@@ -53,7 +53,7 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
       cpu_cap_(cpus),
       budget_(cgroup, limit),
       backing_(loop, store),
-      shared_(backing_.slots(), !size_.has_total()),
+      shared_(backing_.slots()),
       spaces_(cgroup, tracer_, backing_.slots(), trace_, SharedMessageReader(shared_, cgroup),
               std::bind_front(&EarlyFaults::serve, &early_faults_)),
       core_ban_(cgroup, spaces_),

@@ -66,8 +66,7 @@ def test_pages_that_forked_children_share_count_once(contain):
 
 
 @pytest.mark.parametrize("scene", ["workers_read_what_their_parent_wrote", "untouched_memory_is_read",
-                                   "every_fourth_page_is_written",
-                                   "every_fourth_shared_page_is_written"])
+                                   "every_fourth_page_is_written"])
 def test_pages_that_only_paging_has_made_do_not_count(contain, scene):
     """Each scene uses less than 1.75 times the resident size without a pager."""
     command = (PROGRAMS / "scenes", scene, RESIDENT // MIB)

@@ -15,8 +15,7 @@ class Planner final : public PageView {
           std::shared_ptr<const SharedMapping> shared)
       : space_(space), fault_(fault), slots_(slots), shared_(std::move(shared)) {}
 
-  std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Conditions>& conditions,
-                                bool fill_ahead) && {
+  std::optional<FaultPlan> plan(const std::optional<FetchPolicy::Conditions>& conditions) && {
     std::unique_lock lock(region_);
     plan_.paged_out = region_.out().has(index_);
     const bool on_its_way = region_.arriving().has(index_);
@@ -37,7 +36,7 @@ class Planner final : public PageView {
 
     const FetchPolicy::Fault seen{page_ + fault_.offset, plan_.paged_out, on_its_way, now_};
     ThreadPolicies& policies = shared_ ? shared_->object->policies : space_->policies;
-    const Fetch fetch = conditions && !outdated && (plan_.paged_out || fill_ahead)
+    const Fetch fetch = conditions && !outdated
                             ? policies.choose(fault_.thread, seen, *conditions, *this)
                             : Fetch();
     std::span parts(fetch.parts);
@@ -175,8 +174,7 @@ std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space
     space->process().uffd().wake(Range::of_pages(fault.page, 1));
     return std::nullopt;
   }
-  const bool fill_ahead = *shared == nullptr || objects.fills_ahead;
-  return Planner(space, fault, slots, *std::move(shared)).plan(conditions, fill_ahead);
+  return Planner(space, fault, slots, *std::move(shared)).plan(conditions);
 }
 
 }  // namespace spillway::pager

@@ -12,7 +12,7 @@ class SharedObjects {
  public:
   using Pointer = std::shared_ptr<SharedObject>;
 
-  SharedObjects(Slots& slots, bool fill_ahead) : fills_ahead(fill_ahead), slots_(slots) {}
+  explicit SharedObjects(Slots& slots) : slots_(slots) {}
 
   // Nothing else need be asked while this holds, and it costs one load.
   bool empty() const { return count_ == 0; }
@@ -30,8 +30,6 @@ class SharedObjects {
   std::optional<SharedMapping> resolve(const Mapping& mapping) const;
   std::vector<SharedMapping> mappings_in(const MemoryView& view) const;
 
-  // Whether a first touch may fill in its neighbours too. Such zeros would count towards a total.
-  const bool fills_ahead;
   // Exclusive from before a message is read until it has been applied, since an event's thread goes
   // on meanwhile: to carry out a removal, or to use a new mapping. Shared while a page is copied
   // into an object or punched out of one.

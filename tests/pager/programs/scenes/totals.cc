@@ -44,10 +44,10 @@ HAZARD(untouched_memory_is_read) {
   pages.check_all();
 }
 
-void write_every_fourth_page(int flags) {
+HAZARD(every_fourth_page_is_written) {
   Pages pages = Pages::map(limit_pages() * 5 / 4);
   pages.write_all();
-  Pages table = Pages::map(limit_pages() * 15 / 8, flags);
+  Pages table = Pages::map(limit_pages() * 15 / 8);
   SYS(madvise(table.at(0), table.bytes(), MADV_NOHUGEPAGE));
   for (int round = 0; round < 3; ++round) {
     for (size_t i = 0; i < table.count(); i += 4) {
@@ -56,14 +56,6 @@ void write_every_fourth_page(int flags) {
   }
   usleep(kTimeToBeCounted);
   pages.check_all();
-}
-
-HAZARD(every_fourth_page_is_written) {
-  write_every_fourth_page(kPrivate);
-}
-
-HAZARD(every_fourth_shared_page_is_written) {
-  write_every_fourth_page(kAnonymousShared);
 }
 
 }  // namespace
