@@ -290,6 +290,7 @@ void LayoutTracker::apply(const Outcome& outcome) {
   if (outcome.moves().size() > 1) {
     find_resident_pages(outcome);
   }
+  find_new_pages(changes);
   trace(changes);
 }
 
@@ -298,6 +299,21 @@ void LayoutTracker::find_resident_pages(const Outcome& outcome) {
   const auto view = process_.lasting_view();
   for (const Changes::Move& move : view ? outcome.moves() : std::vector<Changes::Move>()) {
     view->scan(move.destination(), [&](Range run, Residence) { map_.note_mapped(run); });
+  }
+}
+
+// What has taken the place of a mapping may be registered and filled already, and the map has just
+// forgotten its pages with the old ones.
+void LayoutTracker::find_new_pages(const Changes& changes) {
+  const auto view = process_.view_unless_newborn();
+  for (const Changes::Erasure& erasure : changes.erasures()) {
+    if (view && erasure.kind != Changes::Erasure::kDiscard) {
+      view->scan(erasure.range, [&](Range run, Residence) {
+        if (process_.is_surely_registered(Range::of_pages(run.start, 1))) {
+          map_.note_mapped(run);
+        }
+      });
+    }
   }
 }
 

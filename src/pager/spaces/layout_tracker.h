@@ -73,6 +73,7 @@ class LayoutTracker {
   bool try_to_apply(Round& round);
   void apply(const Outcome& outcome);
   void find_resident_pages(const Outcome& outcome);
+  void find_new_pages(const Changes& changes);
   bool may_register(const Round& round) const;
   void register_replacement(Range unmapped);
   void trace(const Changes& changes);

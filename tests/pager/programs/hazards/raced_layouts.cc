@@ -260,6 +260,24 @@ HAZARD(sharer_moves_and_extends_a_locked_mapping) {
   });
 }
 
+// The pages that the call fills must be able to leave once they are unlocked.
+HAZARD(locked_pages_are_moved_over_others_and_extended) {
+  constexpr size_t kPages = 2 * kPagesPerMiB;
+  const Pages all = spilled();
+  alarm(100);
+  const size_t places = all.count() / kPages;
+  for (size_t round = 0; round < 3 * places; ++round) {
+    const size_t first = round % places * kPages;
+    Pages block = Pages::map(1);
+    block.write(0);
+    SYS(mlock(block.at(0), kPage));
+    block.now_at(SYS(mremap(block.at(0), kPage, kPages * kPage, kMoveTo, all.at(first))), kPages);
+    SYS(munlock(block.at(0), block.bytes()));
+    block.check_all();
+    block.write_all();
+  }
+}
+
 using Call = std::function<void()>;
 
 // Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
