@@ -14,7 +14,7 @@ import pytest
 from harness import MIB
 from harness.cgroup import V2, Cgroup
 from harness.oci import USER, OciContainer
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, PUPPET, Puppet
 
 AS_SOMEBODY = ["setpriv", "--reuid=54321", "--regid=54321", "--clear-groups"]
 OPEN_EACH_THREADS_MEMORY = 'for each in /proc/$0/task/*; do true 2>&- <$each/mem && echo $each; done'
@@ -129,3 +129,14 @@ print([os.path.exists(f"/self/task/{task}/root{sys.argv[1]}") for task in os.lis
 def test_nor_if_the_program_had_set_its_privileges_aside(contain, tmp_path):
     service = contain(48 * MIB, sys.executable, "-c", CONFINES_ITSELF_LATE, tmp_path)
     assert service.finish(20).output == "[False, False]\n"
+
+
+def test_nor_of_a_later_pivot_root_by_a_program_that_may_not_chroot(contain):
+    container = contain(48 * MIB, "setpriv", "--bounding-set=-sys_chroot", PUPPET)
+    puppet = Puppet(container.pager)
+    puppet.do("grow 96")
+    tasks = Path(f"/proc/{puppet.pid}/task")
+    [helper] = [task for task in tasks.iterdir() if (task / "comm").read_text() == "spillway-helper\n"]
+    assert [os.listdir(helper / way) for way in ("root", "root/..", "cwd", "cwd/..")] == [[]] * 4
+    assert (tasks / str(puppet.pid) / "ns/mnt").readlink() == Path("/proc/self/ns/mnt").readlink()
+    puppet.do("check")

@@ -212,7 +212,7 @@ Status Helper::begin_staging(size_t lane) {
 Status Helper::end_staging(size_t lane) {
   const Range all = staging(lane);
   List list(*this);
-  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_NONE}});
+  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_READ}});
   // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
   // One is a single page, which needs no full TLB flush.
   list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED_LOCKED}});

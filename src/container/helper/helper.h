@@ -76,7 +76,8 @@ class Helper {
   // These succeed if the helper was there to try; look at the memory to see what happened.
   Status move(std::span<const Move> moves, Patience patience = Patience::kEndless);
   Status advise(std::span<const Range> ranges, int advice, Patience patience = Patience::kEndless);
-  // A lane can be reached only from the one call to the other, or mlockall() would fill it. The
+  // A lane can be written only from the one call to the other, or mlockall() would fill it with
+  // real pages. It stays readable, for a program that reads all that its maps have listed. The
   // first unlocks it: the kernel would move locked pages into a locked mapping. The second empties
   // it, and must not be called while it is registered.
   Status begin_staging(size_t lane);
@@ -123,6 +124,7 @@ class Helper {
   Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);
   Status take_up_capabilities();
+  Status pivot_into_empty_root();
   Status leave_file_system();
   Status drop_identity();
   // `meanwhile` is called once the list is sure to be the next thing that the helper does.

@@ -64,13 +64,10 @@ Status check_helper_can_listen(const SeccompFilters& filters) {
 }
 
 // Mounted nowhere, so that it has no parent.
-const Fd& empty_file_system() {
-  static const Fd folder = [] {
-    const Fd context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
-    ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
-    return Fd(::fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
-  }();
-  return folder;
+Fd new_empty_file_system() {
+  const Fd context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  return Fd(::fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
 }
 
 // The number came through memory that the program can write. A file that only played the part, as
@@ -404,13 +401,45 @@ Status Helper::take_up_capabilities() {
   return run(list);
 }
 
-// A program that later confines itself with chroot could get back out by way of the helper's root.
-// One that may not change the helper's may not change its own either.
+// In a mount namespace of its own. No call may follow one that has failed, since it would act on
+// the program's.
+Status Helper::pivot_into_empty_root() {
+  const auto call_with = [&](const char* text, const auto& make_call) {
+    List list(*this);
+    return run_one(
+        list, make_call(list.attach_bytes(std::as_bytes(std::span(text, std::strlen(text) + 1)))));
+  };
+  TRY(run_one({SYS_unshare, {CLONE_NEWNS}}));
+  TRY(call_with("/", [](uintptr_t root) {
+    return SystemCall{SYS_mount, {0, root, 0, MS_REC | MS_SLAVE}};
+  }));
+  const Fd folder = new_empty_file_system();
+  TRY_ASSIGN(const uint64_t lent, folder ? send_descriptor(folder) : failure("it cannot be made"));
+  const auto entered = run_one({SYS_fchdir, {lent}});
+  const auto mounted = call_with("/", [&](uintptr_t root) {
+    const uintptr_t empty = root + 1;
+    return SystemCall{
+        SYS_move_mount,
+        {lent, empty, static_cast<uint64_t>(AT_FDCWD), root, MOVE_MOUNT_F_EMPTY_PATH}};
+  });
+  TRY(run_one({SYS_close, {lent}}));
+  TRY(entered);
+  TRY(mounted);
+  TRY(call_with(".", [](uintptr_t here) { return SystemCall{SYS_pivot_root, {here, here}}; }));
+  TRY(call_with(".", [](uintptr_t here) { return SystemCall{SYS_umount2, {here, MNT_DETACH}}; }));
+  return {};
+}
+
+// A program that later confines itself with chroot or pivot_root could get back out by way of the
+// helper's root. One that may not change the helper's may not change its own either.
 Status Helper::leave_file_system() {
   if (!has_capability(id(), CAP_SYS_CHROOT)) {
+    if (has_capability(id(), CAP_SYS_ADMIN)) {
+      (void)pivot_into_empty_root();
+    }
     return {};
   }
-  const Fd& folder = empty_file_system();
+  static const Fd folder = new_empty_file_system();
   if (!folder) {
     return {};  // The pager may not mount.
   }

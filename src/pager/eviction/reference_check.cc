@@ -59,9 +59,9 @@ void ReferenceCheck::take_unclaimed() {
     staged_ &= left;
   };
   Helper& helper = *injected_.helper;
-  // Out of reach, or mlockall() would fill the place of a dropped page, which then seemed claimed.
+  // Read-only, or mlockall() would fill the place of a dropped page, which then seemed claimed.
   bool answered = give_up_and_copy() &&
-                  in_time(helper.protect_and_advise(staging_, PROT_NONE, MADV_PAGEOUT, patience_));
+                  in_time(helper.protect_and_advise(staging_, PROT_READ, MADV_PAGEOUT, patience_));
   take_dropped();
   if (answered && !staged_.empty()) {
     answered = in_time(

@@ -32,11 +32,15 @@ HAZARD(own_mappings_are_read_during_evictions) {
       for (std::string line; std::getline(maps, line);) {
         const uintptr_t start = std::stoul(line, nullptr, 16);
         const uintptr_t end = std::stoul(line.substr(line.find('-') + 1), nullptr, 16);
+        const bool is_anonymous_data = line.ends_with(" rw-p 00000000 00:00 0 ");
         for (uintptr_t at = start; at < end && end - start <= kLargest; at += 8 * kPage) {
           char byte = 0;
           const iovec local{&byte, 1};
           const iovec remote{reinterpret_cast<void*>(at), 1};
           process_vm_readv(getpid(), &local, 1, &remote, 1, 0);
+          if (is_anonymous_data) {  // Nothing of the program's takes such a mapping away.
+            (void)*reinterpret_cast<volatile char*>(at);
+          }
         }
       }
     }
