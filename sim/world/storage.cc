@@ -28,7 +28,10 @@ class SimulatedDisk::Slab final : public DiskSlab {
 
   void read(std::span<const Extent> extents, Read done) override {
     enqueue(extents, alive_, [this, done = std::move(done)](Extents list) {
-      if (disk_.reads_fail) {
+      const auto is_bad = [this](const Extent& extent) {
+        return disk_.bad_offset >= extent.offset && disk_.bad_offset < extent.end();
+      };
+      if (disk_.reads_fail || std::ranges::any_of(list, is_bad)) {
         done(error_from_errno(EIO, "read from disk"));
         return;
       }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
@@ -38,6 +39,7 @@ class SimulatedDisk final : public Disk {
   uint64_t rate = 1 * kGiB;  // Bytes a second.
   bool writes_fail = false;
   bool reads_fail = false;
+  std::optional<uint32_t> bad_offset;  // In each slab. A read that covers it fails.
   DiskBoard* shared_board = nullptr;
 
  private:

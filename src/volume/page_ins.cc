@@ -220,7 +220,7 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
   if (can_read(page, location, usable)) {
     for (const unsigned member : SetBits(choose(page, location, usable, is_stranded))) {
       page.asked |= bit(member);
-      add_request(stripe, member, index, location.cell.row);
+      add_request(stripe, member, index, location.cell.row, page.is_asked_alone);
     }
   } else if (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed))) {
     note_failure(page, batch.client);
@@ -288,16 +288,20 @@ MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberM
   return fresh;
 }
 
-void PageIns::add_request(Stripe& stripe, unsigned member_index, unsigned page_index,
-                          uint32_t row) {
+void PageIns::add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row,
+                          bool alone) {
   Member* const member = &stripe.member(member_index);
   const auto in_use = std::span(requests_).first(request_count_);
-  const size_t found = std::ranges::find(in_use, member, &Request::member) - in_use.begin();
+  const auto can_join = [&](const Request& one) {
+    return one.member == member && !one.is_full && !alone;
+  };
+  const size_t found = std::ranges::find_if(in_use, can_join) - in_use.begin();
   if (found == request_count_) {
     requests_.resize(std::max(requests_.size(), ++request_count_));
     requests_[found].member = member;
     requests_[found].member_index = member_index;
     requests_[found].pages = requests_[found].sharers = 0;
+    requests_[found].is_full = alone;
     requests_[found].extents.clear();
   }
   Request& request = requests_[found];
@@ -334,8 +338,12 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
       take_copy(batch, i, asked.member_index, &payload[end - page_size]);
       continue;
     }
-    page.failed |= bit(asked.member_index);
-    page.erred |= bit(asked.member_index);
+    if (outcome == Outcome::kDiskError && !std::has_single_bit(asked.pages)) {
+      page.is_asked_alone = true;  // The bad sector may be another page's.
+    } else {
+      page.failed |= bit(asked.member_index);
+      page.erred |= bit(asked.member_index);
+    }
     const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
     blame(context_, stripe.member(asked.member_index), page.number);
   }

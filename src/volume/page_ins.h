@@ -39,7 +39,8 @@ class PageIns {
     MemberMask erred = 0;  // Of those, with an error. That may pass, as a wrong copy will not.
     MemberMask gathered = 0;
     bool widened = false;
-    Buffer row;  // What has been gathered, for decoding.
+    bool is_asked_alone = false;  // Since a disk failed to read it among others.
+    Buffer row;                   // What has been gathered, for decoding.
   };
 
   struct Batch {
@@ -66,6 +67,7 @@ class PageIns {
     PageMask pages;
     PageMask sharers;  // Need the same cell as the page before, since one of them is being decoded.
     uint32_t last_row;
+    bool is_full;
     std::vector<Extent> extents;
   };
 
@@ -86,7 +88,8 @@ class PageIns {
   static bool can_read(const Page& page, const Layout::Location& location, MemberMask from);
   MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable,
                     bool is_stranded);
-  void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row);
+  void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row,
+                   bool alone);
 
   void on_answer(const Asked& asked, Outcome outcome, Bytes payload);
   void take_copy(Batch& batch, unsigned index, unsigned member_index, const std::byte* copy);

@@ -175,12 +175,12 @@ std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count
 std::vector<Offer*> Planner::pick_of_one_size(size_t count, size_t per_rack) const {
   std::vector<Offer*> most;
   for (std::vector<Offer*> rest = offers_; !rest.empty() && most.size() < count;) {
-    const auto others = std::ranges::stable_partition(
-        rest,
+    const auto others = std::stable_partition(
+        rest.begin(), rest.end(),
         [size = rest.front()->usable_size](const Offer* one) { return one->usable_size == size; });
-    std::vector<Offer*> picked = pick({rest.begin(), others.begin()}, count, per_rack);
+    std::vector<Offer*> picked = pick({rest.begin(), others}, count, per_rack);
     most = picked.size() > most.size() ? std::move(picked) : std::move(most);
-    rest.erase(rest.begin(), others.begin());
+    rest.erase(rest.begin(), others);
   }
   return most;
 }

@@ -17,6 +17,9 @@ constexpr size_t kRowsPerSample = 16;
 constexpr Duration kLongestPass = 24h;
 constexpr Duration kLongestSampleGap = 500ms;
 constexpr Duration kShortestSampleGap = 2ms;
+// However many volumes share a slow link or disk, they leave most of it to other work.
+constexpr int kRestMultiple = 50;  // Of the time that the last sample took.
+constexpr Duration kShortestPass = 10min;
 // A slab on local disk that is freed meanwhile never answers.
 constexpr Duration kSamplePatience = 30s;
 
@@ -24,10 +27,12 @@ constexpr Duration kSamplePatience = 30s;
 
 void Scrubber::step() {
   const Instant now = context_.now();
-  if (sample_ && sample_->awaited != 0 && now < sample_->given_up_at) {
+  if (sample_ && sample_->awaited != 0 && now < sample_->asked_at + kSamplePatience) {
     return;
   }
   if (const std::shared_ptr<Sample> sample = std::exchange(sample_, nullptr)) {
+    const Duration took = std::min(now - sample->asked_at, kSamplePatience);
+    next_sample_at_ = std::max(next_sample_at_, now + kRestMultiple * took);
     Buffer scratch(context_.options.protection.width() * context_.options.page_size);
     for (const Page& page : sample->pages) {
       check_page(*sample, page, scratch.bytes());
@@ -37,12 +42,14 @@ void Scrubber::step() {
     next_sample_at_ = Instant::max();
     return;
   }
-  next_sample_at_ = std::min(next_sample_at_, now + kFirstSampleAfter);
+  if (next_sample_at_ == Instant::max()) {
+    next_sample_at_ = now + kFirstSampleAfter;
+  }
   if (now >= next_sample_at_) {
     const auto samples = static_cast<int64_t>(layout_.pages().size() / kRowsPerSample + 1);
     next_sample_at_ =
         now + std::clamp(kLongestPass / samples, kShortestSampleGap, kLongestSampleGap);
-    if (Stripe* const stripe = find_stripe()) {
+    if (Stripe* const stripe = find_stripe(now)) {
       ask(*stripe);
     }
   }
@@ -50,7 +57,7 @@ void Scrubber::step() {
 }
 
 // The one at the cursor if it has pages left, or else the next, going round.
-Stripe* Scrubber::find_stripe() {
+Stripe* Scrubber::find_stripe(Instant now) {
   Stripe* first = nullptr;
   Stripe* next = nullptr;
   layout_.for_each_stripe([&](Stripe& stripe) {
@@ -64,6 +71,12 @@ Stripe* Scrubber::find_stripe() {
       next = &stripe;
     }
   });
+  if (next == nullptr && now < next_pass_at_) {
+    return nullptr;
+  }
+  if (next == nullptr || next_pass_at_ == Instant{}) {
+    next_pass_at_ = now + kShortestPass;
+  }
   Stripe* const found = next != nullptr ? next : first;
   if (found != nullptr && (next == nullptr || next->index() != stripe_index_)) {
     stripe_index_ = found->index();
@@ -90,7 +103,7 @@ void Scrubber::ask(Stripe& stripe) {
     sample.pages.push_back({*page, entry.seal.write_number, sample.rows - 1});
   }
   sample.copies = Buffer(stripe.shape().width() * total_size(extents));
-  sample.given_up_at = context_.now() + kSamplePatience;
+  sample.asked_at = context_.now();
   sample.awaited = stripe.members_where(std::mem_fn(&Member::can_ask));
   for (const unsigned i : SetBits(sample.awaited)) {
     const auto done = [this, i, weak = std::weak_ptr(sample_)](Outcome outcome, Bytes data) {

@@ -32,10 +32,10 @@ class Scrubber {
     MemberMask awaited = 0;
     MemberMask arrived = 0;
     MemberMask erred = 0;
-    Instant given_up_at;
+    Instant asked_at;
   };
 
-  Stripe* find_stripe();
+  Stripe* find_stripe(Instant now);
   void ask(Stripe& stripe);
   std::byte* copy_in(Sample& sample, unsigned member, size_t nth_row) const;
   void check_page(Sample& sample, const Page& page, MutableBytes scratch);
@@ -49,6 +49,7 @@ class Scrubber {
   uint32_t stripe_index_ = 0;
   uint32_t cursor_ = 0;
   Instant next_sample_at_ = Instant::max();  // While the volume is empty.
+  Instant next_pass_at_{};
   std::shared_ptr<Sample> sample_;
 };
 

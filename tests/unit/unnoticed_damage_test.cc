@@ -43,6 +43,27 @@ TEST_P(Scrubbing, BlamesNobodyForPagesThatAreRewrittenMeanwhile) {
   EXPECT_EQ(volume_.stats().pages_damaged, 0);
 }
 
+TEST(Scrubber, ReadsASmallVolumeOnceInTenMinutes) {
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kTestSlabPages)));
+  cluster.world().run_for(25min);
+  EXPECT_EQ(cluster.donor(0).stats().read_bytes, 3 * kTestSlabSize);
+}
+
+TEST(BadSectors, UnderDifferentPagesCostNone) {
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
+  volume.machine().pause();
+  cluster.world().run_for(20s);  // Both park its slabs.
+  cluster.machine(0).disk().bad_offset = 3 * kTestPageSize;
+  cluster.machine(1).disk().bad_offset = 9 * kTestPageSize;
+  volume.machine().resume();
+  EXPECT_TRUE(volume.read_all());
+  EXPECT_TRUE(volume.becomes_whole());
+}
+
 TEST(WriteUnderWay, CountsAsDegradedIfADonorThatHasAcknowledgedItIsSilent) {
   TestCluster cluster({.donors = 2, .racks = 2});
   CheckedVolume volume(cluster);
