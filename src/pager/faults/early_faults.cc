@@ -1,6 +1,7 @@
 #include "pager/faults/early_faults.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -19,7 +20,9 @@ bool end_filling_at(ProcessHandle& process, pid_t thread, Range page, const std:
   const Userfaultfd& uffd = process.handles().unhindered();
   const Tracer::PtraceStop stop = process.stop_threads();
   const auto sharers = process.stop_sharers();
-  if (uffd.poison(page.start).pages == 0) {
+  // A call that has not moved its mapping has no event to wait for, and may have ended.
+  const bool is_in_call = sleeping_call(thread).value_or(SleepingCall()).number == SYS_mremap;
+  if (!is_in_call || uffd.poison(page.start).pages == 0) {
     return false;
   }
   process.uffd().wake(page);

@@ -40,14 +40,18 @@ void back_off(int tries) {
   }
 }
 
+bool waits_for_a_page_in_mremap(pid_t thread) {
+  const auto call = sleeping_call(thread);
+  return call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault";
+}
+
 // By the ids that their faults give.
 std::map<pid_t, pid_t> threads_that_wait_for_a_page_in_mremap(ProcessHandle& process) {
   std::map<pid_t, pid_t> found;
   const auto any = process.any_thread();
   for (const pid_t member : any ? process.processes_sharing(*any) : std::vector<pid_t>()) {
     for (const pid_t thread : threads_of(member)) {
-      const auto call = sleeping_call(thread);
-      if (call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault") {
+      if (waits_for_a_page_in_mremap(thread)) {
         found[inner_id_of(thread).value_or(thread)] = thread;
       }
     }
@@ -99,11 +103,13 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
 }
 
 // A private page that is out has a marker, where the kernel puts nothing, or else is among these.
+// But mremap() faults only on pages that it has added, whatever the map still has in their place.
 bool LayoutTracker::serve_early(pid_t thread, uintptr_t page, const Changes& changes) {
   const Range one = Range::of_pages(page, 1);
   const auto injected = process_.injected();
   const bool is_empty =
-      (changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() &&
+      ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() ||
+       waits_for_a_page_in_mremap(thread)) &&
       !(injected && injected->helper->own_range().contains(page)) &&
       process_.handles().unhindered().state_of(one) == Userfaultfd::State::kRegistered;
   const bool filled = serve_early_(process_, thread, page, is_empty);

@@ -59,6 +59,37 @@ HAZARD(locked_mapping_grows_by_more_than_the_reserve_as_it_moves) {
   pages.check_all();
 }
 
+// The pages that it replaces have left, but may not have their markers yet.
+HAZARD(locked_mapping_grows_over_pages_as_they_leave) {
+  constexpr size_t kBlockPages = 2 * kPagesPerMiB;
+  Pages pressure = spilled();
+  const std::jthread presser([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      pressure.write_all();
+    }
+  });
+  std::vector<Pages> blocks;
+  while (blocks.size() < 8) {
+    blocks.emplace_back(Pages::map(kBlockPages)).write_all();
+  }
+  std::optional<Pages> locked;
+  const time_t until = time(nullptr) + 4;
+  for (size_t next = 0; time(nullptr) < until; ++next) {
+    if (!locked) {
+      locked.emplace(Pages::map(1)).write_all();
+      SYS(mlock(locked->at(0), kPage));
+    }
+    if (Pages& block = blocks[next % blocks.size()]; block.is_out(kBlockPages / 2)) {
+      locked->now_at(move_and_extend(locked->at(0), 1, kBlockPages, block.at(0)), kBlockPages);
+      locked->check_all();
+      SYS(munmap(locked->at(0), locked->bytes()));
+      locked.reset();
+      block = Pages::map(kBlockPages);
+      block.write_all();
+    }
+  }
+}
+
 void grow_beside_forks(const Pages& pressure) {
   constexpr size_t kGrown = 64;
   const std::jthread forker([](const std::stop_token& token) {
