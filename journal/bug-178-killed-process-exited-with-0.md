@@ -11,4 +11,4 @@ allowed a core, none was written: the helper has no root to write it in.
 **What is left.** The kernel keeps the status of the first thread only. If that has left earlier, and the last is killed so or makes a bare `exit`, the process ends with the first one's
 status. A tracer would see the other's, but the pager cannot trace all threads for good without shutting out debuggers.
 
-**Tests.** `test_a_process_that_its_filter_kills_reports_that`. Its first case fails without the fix, and its second is expected to fail.
+**Tests.** `test_a_process_that_its_filter_kills_reports_that`. Its first case fails without the fix, and its last is expected to fail.

@@ -42,7 +42,8 @@ bool Helper::List::has_call_forbidden_by(const SeccompFilters& filters) const {
   const uintptr_t next_instruction = address_ - helper_code::kListOffset +
                                      helper_code::syscall_offset() + kSyscallInstructionBytes;
   return std::ranges::any_of(entries_, [&](const helper_code::ListEntry& entry) {
-    return filters.forbid({entry.number_then_result, std::to_array(entry.arguments)},
+    return entry.number_then_result != kFatalCall &&
+           filters.forbid({entry.number_then_result, std::to_array(entry.arguments)},
                           next_instruction);
   });
 }

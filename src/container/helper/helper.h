@@ -27,8 +27,8 @@ class Helper {
   static constexpr uint64_t kOwnRangeBytes = (2 + kStagingLanes) * kHugePageSize;
   static constexpr std::array<char, 16> kThreadName{"spillway-helper"};
 
-  // Its filter answers this with SIGSYS for the whole process.
-  static constexpr long kFatalCall = SYS_pause;
+  // Its filter answers this with SIGSYS for the whole process, which outranks any other's verdict.
+  static constexpr long kFatalCall = SYS_getppid;
 
   struct Move {
     Range from;

@@ -55,6 +55,12 @@ void Hold::after_move() {
   note_loose_calls();
 }
 
+void Hold::stop_sharers() {
+  if (stop_ && !is_complete()) {
+    sharer_stops_ = process_.stop_sharers().value_or(std::vector<Tracer::PtraceStop>());
+  }
+}
+
 void Hold::note_loose_calls() {
   note_calls_in(loose_);
 }
@@ -96,6 +102,9 @@ void Hold::note_calls_in(std::span<const pid_t> processes) {
 void Hold::linger(Duration duration) const {
   if (stop_) {
     stop_->linger(duration);
+  }
+  for (const Tracer::PtraceStop& stop : sharer_stops_) {
+    stop.linger(duration);
   }
 }
 

@@ -17,6 +17,9 @@ class Hold {
   // After the event of a move. No call that acts on its result can then be reported ahead of one
   // that came before it.
   void after_move();
+  // For when events keep coming. Their threads still count as loose. This is not done at once,
+  // since it waits for a child of vfork to finish its exec.
+  void stop_sharers();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
   // The calls in which the threads are, or at whose ends they have stopped.
@@ -35,6 +38,7 @@ class Hold {
   std::vector<pid_t> loose_;                          // Processes.
   std::map<pid_t, EventCallers::Caller> last_calls_;  // By thread.
   std::vector<Range> mapped_over_;
+  std::vector<Tracer::PtraceStop> sharer_stops_;
 };
 
 }  // namespace spillway::pager

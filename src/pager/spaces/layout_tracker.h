@@ -61,6 +61,7 @@ class LayoutTracker {
     std::deque<ForkHandler::Child> children;
     std::optional<Hold> hold;
     size_t events = 0;
+    size_t events_despite_hold = 0;
     bool has_faults = false;
   };
 

@@ -357,6 +357,30 @@ HAZARD(split_the_mapping_while_a_sharer_discards) {
       [](const Call& discard, const Call& split) { beside_a_sharer(split, discard); });
 }
 
+HAZARD(faults_are_served_while_sharers_never_stop_discarding) {
+  constexpr size_t kSharers = 4;
+  static std::atomic<bool> done = false;
+  const Pages stacks = Pages::map(kSharers * 16);
+  const Pages pages = spilled();
+  const auto churn = [](void* page) {
+    while (!done) {
+      madvise(page, kPage, MADV_DONTNEED);
+    }
+    return 0;
+  };
+  std::vector<pid_t> sharers(kSharers);
+  for (size_t i = 0; i < kSharers; ++i) {
+    sharers[i] = SYS(clone(churn, stacks.at(16 * (i + 1)), CLONE_VM | SIGCHLD, pages.at(i)));
+  }
+  for (size_t page = kSharers; page < pages.count() / 8; ++page) {
+    pages.check(page);
+  }
+  done = true;
+  for (const pid_t sharer : sharers) {
+    join_child(sharer);
+  }
+}
+
 // As a pooling allocator finds the pages that it has to clear.
 HAZARD(pagemap_shows_cold_pages) {
   const Pages pages = spilled();

@@ -34,6 +34,13 @@ HAZARD(only_thread_is_killed_by_its_filter) {
   expect_sigsys_to_end(make_a_forbidden_call);
 }
 
+// The pager's thread inherits this one.
+HAZARD(only_thread_is_killed_by_a_filter_that_it_had_before_it_was_paged) {
+  filter_calls({SYS_getppid, SYS_pause}, SECCOMP_RET_KILL_THREAD);
+  alarm(60);
+  expect_sigsys_to_end([] { syscall(SYS_getppid); });
+}
+
 HAZARD(last_thread_is_killed_by_its_filter_after_the_first_has_left) {
   expect_sigsys_to_end([] {
     std::thread([] {
