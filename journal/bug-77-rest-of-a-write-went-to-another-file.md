@@ -18,7 +18,7 @@ when the call ends.
 **What is left.** Each of those is evidence against a file, and none is proof for it. The rest still goes to a pipe, Unix socket or terminal, or a file or
 connection that has come far enough, if:
 
-- that is full too; the thread was reading, or was copying rather than asleep; the process has over 128 threads; or the kernel shows no `wchan`;
+- that is full too; the thread was reading, or was copying or waiting for a page, as was seen under qemu; the process has over 128 threads; or the kernel shows no `wchan`;
 - the descriptor changes between the last comparison and the kernel's own look, a wake-up later.
 
 A call that had moved nothing starts again by its number, as after `SIGSTOP`.

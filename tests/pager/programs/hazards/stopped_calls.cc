@@ -18,6 +18,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <fstream>
 #include <vector>
 
 #include "hazards/hazard.h"
@@ -176,6 +177,18 @@ Ends pipe_pair() {
   return {ends[1], ends[0]};
 }
 
+// One that is still copying, or waiting for a page, is what is left of bug 77.
+void await_lasting_wait_for_room(pid_t writer) {
+  constexpr std::array kWaits = {"pipe_write", "sock_alloc_send", "wait_woken", "sk_stream",
+                                 "poll"};
+  for (int looks = 0; looks < 30; usleep(10'000)) {
+    std::string channel;
+    std::ifstream(fmt::format("/proc/self/task/{}/wchan", writer)) >> channel;
+    const auto is_it = [&](const char* name) { return channel.find(name) != channel.npos; };
+    looks = std::ranges::any_of(kWaits, is_it) ? looks + 1 : 0;
+  }
+}
+
 // Unlike a file or a new connection, these do not show that the first part never went through them.
 HAZARD(a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops) {
   const std::vector<char> bytes = counting_bytes(16 * kLong);
@@ -186,10 +199,15 @@ HAZARD(a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops) {
       const Ends first = first_kind();
       const Pages cold = spilled();
       size_t written = 0;
-      std::jthread writer([&] { written = SYS(write(first[0], bytes.data(), bytes.size())); });
+      std::atomic<pid_t> id = 0;
+      alarm(120);
+      std::jthread writer([&] {
+        id = gettid();
+        written = SYS(write(first[0], bytes.data(), bytes.size()));
+      });
       pollfd begun{first[1], POLLIN};
       SYS(poll(&begun, 1, -1));
-      let_stops_come();
+      await_lasting_wait_for_room(id);
       SYS(dup2(other[0], first[0]));
       const std::jthread mover = provoke_stops(cold);
       const size_t arrived = read_late(first[1]).size();
