@@ -10,4 +10,4 @@ Status: fixed. Found by: an independent tester.
 
 **Cost.** A disk that fails every read is asked once more for each page that has no other copy.
 
-**Test.** `BadSectors.UnderDifferentPagesCostNone`.
+**Test.** `BadSectors.UnderDifferentPagesCostNone`. It failed without the fix. The tester's case held, once.

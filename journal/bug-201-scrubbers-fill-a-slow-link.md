@@ -8,4 +8,4 @@ Status: fixed. Found by: an independent tester.
 
 **Cost.** Damage is found later: in a small volume after up to ten minutes, and in one of over about 100 GiB, or behind a slow link, after more than a day.
 
-**Test.** `Scrubber.ReadsASmallVolumeOnceInTenMinutes`.
+**Test.** `Scrubber.ReadsASmallVolumeOnceInTenMinutes`. It failed without the fix. The tester's case held, once.

@@ -45,3 +45,11 @@ def test_rerouted_writes_do_not_choke_a_saturated_uplink():
     figures = simulate("--hosts=40", "--racks=20", "--containers=160", "--spill=1G", events="herd")
     least_seconds = 2 * figures["herd"]["stored_gb"] / (40 * 25 / 8 / 4)
     assert figures["herd"]["seconds"] < 4 * least_seconds
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="bug 207: it rewrites nearly half of all stripes", strict=False)
+def test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim():
+    figures = simulate("--hosts=100", "--racks=10", "--containers=125", "--protection=4+2",
+                       events="herd reclaim-tenth")
+    assert figures["reclaim-tenth"]["seconds_until_whole"] < 30

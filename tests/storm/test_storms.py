@@ -1,5 +1,8 @@
 """The promises hold through each storm, at a size that suits a small machine."""
 
+import os
+import subprocess
+
 import pytest
 
 from bench.storms.herd import herd
@@ -24,6 +27,22 @@ def test_reclaim_from_500_borrowers_a_tenth_of_them_paused(other_holder):
     assert figures["resident_before_mib"] >= 250
     assert figures["resident_after_mib"] <= 32
     assert figures["seconds"] < (1 if other_holder == "stays" else 2)
+    assert figures["seconds_until_whole"] < 30
+
+
+@pytest.mark.long
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(reason="bug 207: a repair gets only its share of the processors", strict=False)
+def test_a_repair_keeps_its_time_on_starved_processors(cleanup):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:3])
+    cleanup.callback(os.sched_setaffinity, 0, cores)
+    for _ in range(30):
+        loop = cleanup.enter_context(subprocess.Popen(
+            ["bash", "-c", "while ((SECONDS < 900)); do :; done"], start_new_session=True))
+        cleanup.callback(loop.kill)
+    figures = reclaim(500, 384 * KIB, slab=512 * KIB, other_holder="crashes")
+    assert_intact(figures)
     assert figures["seconds_until_whole"] < 30
 
 
