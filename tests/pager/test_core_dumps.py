@@ -2,6 +2,7 @@
 
 import array
 import os
+import re
 import resource
 import signal
 import struct
@@ -67,6 +68,14 @@ def test_cold_pages_are_in_the_core_before_the_parent_hears(doom, tmp_path, grow
     assert "core dump of" not in outcome.log
     assert sum(array.array("Q", memory_in(tmp_path / "copy", address, length))) % 2**64 == total
     assert not gdb_warns_of(tmp_path / "copy")
+
+
+def test_pages_on_their_way_out_are_not_dumped_where_they_wait(contain):
+    """They could be from memory that the program keeps out of its cores."""
+    puppet = Puppet(contain(64 * MIB, PUPPET).pager)
+    puppet.do("grow 96")
+    lanes = re.findall(r"^VmFlags:.* [rs]r .*$", Path(f"/proc/{puppet.pid}/smaps").read_text(), re.MULTILINE)
+    assert lanes and all(" dd " in flags for flags in lanes)
 
 
 @pytest.mark.parametrize("grow", ["grow", "share"], ids=["private", "shared"])

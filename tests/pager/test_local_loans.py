@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -378,6 +379,58 @@ def test_a_job_that_its_shell_has_stopped_gives_its_loan_back_and_stays_stopped(
     wait_until(lambda: process.state(container.pager.pid) == "T", "the pager has stopped again")
     os.killpg(container.pager.pid, signal.SIGCONT)
     puppet.do("check")
+
+
+@pytest.mark.alone
+def test_a_stopped_programs_loan_is_back_in_time(host, borrow):
+    container, puppet = borrow(256)
+    process.stop(puppet.pid)
+    assert seconds_to_reclaim(host) < DEADLINE and limit_of(puppet) == LIMIT
+    os.kill(puppet.pid, signal.SIGCONT)
+    puppet.do("check")
+
+
+def test_a_watchdogs_death_beside_a_stopped_program_does_not_stop_the_pager(borrow):
+    container, puppet = borrow(128)
+    process.stop(puppet.pid)
+    os.kill(process.watchdog_of(container.pager.pid), signal.SIGKILL)
+    time.sleep(4)
+    assert process.state(container.pager.pid) != "T"
+    os.kill(puppet.pid, signal.SIGCONT)
+    puppet.do("check")
+
+
+@pytest.mark.parametrize("command", ["{}", "sh -c '{} </dev/tty &'"], ids=["command", "orphan"])
+@pytest.mark.parametrize("pause", [0, 4])
+def test_fg_resumes_a_job_whose_loan_was_called(host, cleanup, command, pause):
+    master, terminal = os.openpty()
+    cleanup.callback(os.close, master)
+    shell = subprocess.Popen(["setsid", "--ctty", "bash", "--norc", "-i"], stdin=terminal, stdout=terminal,
+                             stderr=terminal, env={**os.environ, "SPILLWAY_AGENT": str(host.socket)})
+    os.close(terminal)
+    cleanup.callback(shell.wait)
+    cleanup.callback(shell.kill)
+
+    def type_until(line, answer):
+        os.write(master, line)
+        seen = b""
+        while answer not in seen:
+            assert select.select([master], [], [], 30)[0], seen
+            seen += os.read(master, 4096)
+
+    type_until(b"echo $((6 * 7))\n", b"42")
+    type_until(f"{SPILLWAY} run --memory {LIMIT} -- {command.format(PUPPET)}\n".encode(), b"\n")
+    wait_until(lambda: os.tcgetpgrp(master) != shell.pid, "the job has the terminal")
+    pager = os.tcgetpgrp(master)
+    for ending in signal.SIGCONT, signal.SIGTERM:
+        cleanup.callback(os.killpg, pager, ending)
+    type_until(b"grow 256\n", b"ok\r\n")
+    type_until(b"\x1a", b"Stopped")
+    host.reclaim()
+    time.sleep(pause)
+    os.write(master, b"fg\n")
+    wait_until(lambda: os.tcgetpgrp(master) == pager, "it has the terminal")
+    type_until(b"check\n", b"ok\r\n")
 
 
 @pytest.mark.alone

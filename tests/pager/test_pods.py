@@ -126,3 +126,14 @@ def test_files_that_an_earlier_container_left_in_memory_do_not_get_the_pod_kille
     puppet.do("grow 300", "check")
     (volume / "left").unlink()
     wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) > 3 * LIMIT, "it has that room back")
+
+
+def test_nor_a_container_for_which_the_pod_has_room(start, parent, cleanup):
+    parent.limit_file.write_text(str(8 * LIMIT))
+    volume = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    with Cgroup.create(parent=parent) as earlier:
+        subprocess.run(earlier.wrap(["fallocate", f"--length={200 * MIB}", volume / "left"]), check=True)
+    cleanup.enter_context(Cgroup.create(parent=parent)).limit_file.write_text(str(4 * LIMIT))
+    puppet = start(ENABLED, limit=4 * LIMIT).puppet()
+    wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) < 180 * MIB, "it has made room for them")
+    puppet.do("memfd 180", "grow 64", "check")

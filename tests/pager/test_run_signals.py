@@ -10,6 +10,7 @@ from harness import MIB, wait_until
 
 LIMIT = 64 * MIB
 EXEC = "; os.execv(sys.argv[1], sys.argv[1:])"
+UNTIL_THE_COMMAND_HAS_GONE = "while [ -e /proc/$$ ]; do sleep 0.05; done"
 
 
 def test_an_inherited_alarm_ends_the_command(contain):
@@ -26,6 +27,23 @@ def test_a_terminals_hangup_ends_the_command(contain):
     os.close(terminal)
     os.close(master)
     assert container.pager.wait(20) in (128 + signal.SIGHUP, -signal.SIGHUP)
+
+
+def test_a_terminals_hangup_spares_a_daemon(contain):
+    master, terminal = os.openpty()
+    wrapper = sys.executable, "-c", f"import os, sys; os.open('{os.ttyname(terminal)}', os.O_RDWR)" + EXEC
+    daemon = f"{UNTIL_THE_COMMAND_HAS_GONE}; echo; sleep 2; echo alive"
+    container = contain(LIMIT, "sh", "-c", f'setsid sh -c "{daemon}" &', wrapper=wrapper)
+    container.pager.stdout.readline()
+    os.close(terminal)
+    os.close(master)
+    assert container.pager.stdout.readline() == "alive\n"
+
+
+def test_an_inherited_alarm_spares_what_the_command_has_left(contain):
+    wrapper = sys.executable, "-c", "import os, signal, sys; signal.alarm(4)" + EXEC
+    container = contain(LIMIT, "sh", "-c", "(sleep 5; echo alive) &", wrapper=wrapper)
+    assert container.pager.stdout.readline() == "alive\n"
 
 
 @pytest.mark.xfail(reason="bug 179: run cannot tell a signal to its group from one to itself", strict=False)

@@ -126,10 +126,12 @@ bool Helper::catch_up() {
 
 Status Helper::await_done(Patience patience) {
   const Instant start = monotonic_now();
-  while (!has_answered(0) && monotonic_now() - start < kYieldFor) {
+  const bool was_stopped = std::exchange(was_stopped_, false);
+  while (!was_stopped && !has_answered(0) && monotonic_now() - start < kYieldFor) {
     ::sched_yield();
   }
-  while (!has_answered(kStopCheckMilliseconds)) {
+  for (int wait = was_stopped ? 0 : kStopCheckMilliseconds; !has_answered(wait);
+       wait = kStopCheckMilliseconds) {
     const char state = thread_stat(id()).value_or(TaskStat{}).state;
     const auto late = [&] {
       return patience == Patience::kBrief && monotonic_now() - start > kBriefPatience;
@@ -140,6 +142,7 @@ Status Helper::await_done(Patience patience) {
     }
     // The memory of a stopped process may be just what the others need to go on.
     if (state == 'T') {
+      was_stopped_ = true;
       run_despite_stop(thread_, [&] { return has_answered(1) || late(); });
     }
   }

@@ -150,6 +150,7 @@ class Helper {
   mutable std::mutex answer_mutex_;  // Each process in this memory has a tracer of its own.
   std::recursive_mutex mutex_;
   int cpu_ = -1;
+  bool was_stopped_ = false;           // By job control, at the last list; so it probably still is.
   std::atomic<bool> overdue_ = false;  // Whether the answer to the last list has not been read.
 };
 

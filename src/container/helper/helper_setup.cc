@@ -217,6 +217,7 @@ Status Helper::start(Tracee& thread) {
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_DONTFORK}});
   first.add({SYS_madvise, {own_range_.start, own_range_.bytes(), MADV_NOHUGEPAGE}});
   first.add({SYS_munlock, {own_range_.start, own_range_.bytes()}});
+  first.add({SYS_madvise, {spare_range().start, spare_range().bytes(), MADV_DONTDUMP}});
   // After mlockall(MCL_FUTURE), it has been filled.
   first.add({SYS_madvise, {spare_range().start, spare_range().bytes(), MADV_DONTNEED}});
   for (size_t lane = 0; lane < kStagingLanes; ++lane) {

@@ -21,9 +21,6 @@ namespace {
 
 constexpr Duration kForksFinishWithin = 5s;
 constexpr int kForkCheckMilliseconds = 20;
-// Not a signal: the agent or the watchdog has resumed this process, so that a local loan can leave.
-constexpr int kResumedForALoan = -1;
-constexpr Duration kStayResumedFor = 3s;
 
 // A fork that spans a SIGSTOP to the process group and the SIGCONT after it makes a child that gets
 // only the first. A fork waits for us, and we stop with the group, so here that is no rare thing.
@@ -131,57 +128,53 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
              listener_of(process, from_child));
 }
 
-// Zero if there is none to pass on.
-int Job::next_signal() const {
+Job::Signal Job::next_signal(LoanInterlude& interlude) const {
   signalfd_siginfo info{};
   if (::read(signals_.get(), &info, sizeof info) < 0 ||
       info.ssi_pid == static_cast<uint32_t>(::getpid())) {
-    return 0;
+    return {};
   }
-  if (info.ssi_code == SI_KERNEL) {
-    return is_meant_for_the_command(static_cast<int>(info.ssi_signo))
-               ? static_cast<int>(info.ssi_signo)
-               : 0;
+  const Signal signal{static_cast<int>(info.ssi_signo), info.ssi_code == SI_KERNEL};
+  if (signal.from_the_kernel) {
+    return is_meant_for_the_command(signal.number) ? signal : Signal{};
   }
-  const bool is_sent_by_kill = info.ssi_code == SI_USER || info.ssi_code == SI_TKILL;
-  return info.ssi_signo == SIGCONT && !is_sent_by_kill ? kResumedForALoan
-                                                       : static_cast<int>(info.ssi_signo);
+  if (signal.number != SIGCONT) {
+    return signal;
+  }
+  if (info.ssi_code == SI_USER || info.ssi_code == SI_TKILL) {
+    interlude.cancel();
+    return signal;
+  }
+  if (info.ssi_code == SI_QUEUE) {  // From resume(). Any other tells of the watchdog's death.
+    interlude.begin();
+  }
+  return {};
 }
 
 Job::Outcome Job::wait(const Remains& remains) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
-  std::optional<Instant> resumed_until;
+  LoanInterlude interlude(cgroup_);
   for (Instant wary_until{}; waits[0].revents == 0;) {
     const bool wary = monotonic_now() < wary_until;
-    ::poll(waits.data(), waits.size(), wary || resumed_until ? kForkCheckMilliseconds : -1);
-    const int signal = next_signal();
-    if (signal == kResumedForALoan) {
-      resumed_until = monotonic_now() + kStayResumedFor;
-      continue;
-    }
-    // If the whole job was stopped, its shell must see that again, or `fg` would not resume it.
-    if (signal == SIGCONT || (resumed_until && monotonic_now() > *resumed_until)) {
-      resumed_until.reset();
-      if (signal != SIGCONT && thread_stat(process_).value_or(TaskStat{}).state == 'T') {
-        ::raise(SIGSTOP);
-      }
-    }
+    ::poll(waits.data(), waits.size(), wary || interlude.is_on() ? kForkCheckMilliseconds : -1);
+    const int signal = next_signal(interlude).number;
+    interlude.review();
     (void)send_signal(handle_, signal);
     if (signal == SIGCONT) {
       wary_until = monotonic_now() + kForksFinishWithin;
-    } else if (wary) {
+    } else if (wary && !interlude.is_on()) {
       resume_children_left_stopped(cgroup_);
     }
   }
   Outcome outcome;
   ::wait4(process_, &outcome.wait_status, 0, &outcome.usage);
-  wait_for_orphans(remains);
+  wait_for_orphans(remains, interlude);
   return outcome;
 }
 
 // They may have pages out, so leaving would mean killing them.
-void Job::wait_for_orphans(const Remains& remains) const {
+void Job::wait_for_orphans(const Remains& remains, LoanInterlude& interlude) const {
   const Instant start = monotonic_now();
   bool explained = false;
   while (!remains.have_ended()) {
@@ -192,9 +185,15 @@ void Job::wait_for_orphans(const Remains& remains) const {
     }
     pollfd signalled{signals_.get(), POLLIN};
     ::poll(&signalled, 1, explained ? 200 : 5);
-    if (const int signal = next_signal(); signal > 0) {
-      for (const pid_t process : remains.processes()) {
-        ::kill(process, signal);
+    const Signal signal = next_signal(interlude);
+    interlude.review();
+    // An alarm ends with the command, and a terminal reaches only the command's group.
+    if (signal.number == 0 || (signal.from_the_kernel && signal.number == SIGALRM)) {
+      continue;
+    }
+    for (const pid_t process : remains.processes()) {
+      if (!signal.from_the_kernel || ::getpgid(process) == ::getpgrp()) {
+        ::kill(process, signal.number);
       }
     }
   }

@@ -9,6 +9,7 @@
 
 #include "container/cgroups/cgroup.h"
 #include "container/helper/call_ban.h"
+#include "container/supervision/loan_interlude.h"
 
 namespace spillway {
 
@@ -40,6 +41,11 @@ class Job {
   Outcome wait(const Remains& remains) const;
 
  private:
+  struct Signal {
+    int number = 0;  // Zero if there is none to pass on.
+    bool from_the_kernel = false;
+  };
+
   Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd listener)
       : cgroup_(cgroup),
         process_(process),
@@ -48,8 +54,8 @@ class Job {
         go_(std::move(go)),
         listener_(std::move(listener)) {}
 
-  int next_signal() const;
-  void wait_for_orphans(const Remains& remains) const;
+  Signal next_signal(LoanInterlude& interlude) const;
+  void wait_for_orphans(const Remains& remains, LoanInterlude& interlude) const;
 
   const Cgroup& cgroup_;
   pid_t process_;

@@ -93,9 +93,6 @@ void LimitMonitor::work() {
       watchdog_.resume_if_stopped();  // Whoever opens the limit's file waits for it.
     }
     follow_limit(monotonic_now());
-    if (size_.is_in_pod()) {
-      size_.set_pod_room(pod_room_.review(size_.configured(), monotonic_now()));
-    }
     approach_allowed_size();
     ++rounds_;
     std::vector<Tracer::PtraceStop> thawed = take_over_from_watchdog();
@@ -103,6 +100,10 @@ void LimitMonitor::work() {
     const Instant now = monotonic_now();
     throttle_.consider(reading, now);
     thawed.clear();
+    if (size_.is_in_pod()) {
+      const auto unpageable = static_cast<uint64_t>(std::max<int64_t>(reading.unpageable(), 0));
+      size_.set_pod_room(pod_room_.review(size_.configured(), unpageable, now));
+    }
     if (!engaged && (throttle_.applied() || reading.free < reading.watermarks.attach)) {
       watchdog_.record()->engaged = true;
       engaged = true;

@@ -13,7 +13,7 @@ constexpr uint64_t kConfiguredOverLeastRoom = 8;
 }  // namespace
 
 // Each container gives up its proportion, unless the others' limits leave it more.
-uint64_t PodRoom::review(uint64_t configured, Instant now) {
+uint64_t PodRoom::review(uint64_t configured, uint64_t unpageable, Instant now) {
   if (now - looked_at_ > kPodLookInterval) {
     looked_at_ = now;
     look();
@@ -25,8 +25,8 @@ uint64_t PodRoom::review(uint64_t configured, Instant now) {
   const auto proportion =
       static_cast<uint64_t>(static_cast<double>(configured) * static_cast<double>(room) /
                             static_cast<double>(pod_limit_));
-  return std::clamp(std::max(proportion, minus_or_zero(room, others_limits_)),
-                    configured / kConfiguredOverLeastRoom, configured);
+  const uint64_t least = round_up(unpageable, kMiB) + configured / kConfiguredOverLeastRoom;
+  return std::min(std::max({proportion, minus_or_zero(room, others_limits_), least}), configured);
 }
 
 void PodRoom::look() {

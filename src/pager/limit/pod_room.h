@@ -12,8 +12,9 @@ class PodRoom {
  public:
   explicit PodRoom(const Cgroup& container) : container_(container) {}
 
-  // At most `configured`. It looks at the pod about once a second.
-  uint64_t review(uint64_t configured, Instant now);
+  // At most `configured`, and otherwise more than what is `unpageable`, for which the pod may well
+  // have room. It looks at the pod about once a second.
+  uint64_t review(uint64_t configured, uint64_t unpageable, Instant now);
 
  private:
   void look();
