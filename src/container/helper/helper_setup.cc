@@ -38,11 +38,11 @@ constexpr uint64_t kUnusedId = 4'294'967'293;
 constexpr uint64_t kUnusedRealId = kUnusedId - 1;
 
 // Far from where the kernel puts mappings, so never in a hole that the program means to reuse. This
-// is just below any executable, where sanitizers too allow a program's mappings.
+// is well above the executable and its heap, where sanitizers too allow a program's mappings.
 uintptr_t random_remote_address() {
   uint32_t random = 0;
   (void)!::getrandom(&random, sizeof random, 0);
-  return 0x5500'0000'0000 + uint64_t{random % (1U << 17)} * kHugePageSize;
+  return 0x5670'0000'0000 + uint64_t{random % 32'000} * kHugePageSize;
 }
 
 Error explain_refused_thread(pid_t thread, Error error) {
@@ -128,6 +128,10 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
                               {random_remote_address(), kOwnRangeBytes, PROT_READ | PROT_EXEC,
                                kAnonymous | MAP_GROWSDOWN, kNoFile}}));
     helper->own_range_ = {start, start + kOwnRangeBytes};
+    // But its lowest part must not grow when the program reads below it.
+    TRY(borrowed.call({SYS_mmap,
+                       {start, helper_code::kListOffset, PROT_READ | PROT_EXEC,
+                        kAnonymous | MAP_FIXED, kNoFile}}));
     TRY(borrowed.write_code(start, helper_code::bytes()));
     const uintptr_t list = start + helper_code::kListOffset;
     TRY(borrowed.call(

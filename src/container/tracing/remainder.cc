@@ -11,7 +11,7 @@
 #include <climits>
 
 #include "container/memory/memory_view.h"
-#include "container/thread_handle.h"
+#include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
 #include "container/tracing/seccomp_filters.h"
@@ -41,8 +41,9 @@ bool change_word(pid_t thread, uintptr_t address, const auto& change) {
 }
 
 // The count may have gone cold, and the tracer must not wait for it to come back.
-std::shared_future<bool> add_in_memory(pid_t thread, uintptr_t address, uint32_t addend) {
-  std::packaged_task<bool()> add([handle = ThreadHandle::open(thread), address, addend] {
+std::shared_future<bool> add_in_memory(std::optional<ThreadHandle> thread, uintptr_t address,
+                                       uint32_t addend) {
+  std::packaged_task<bool()> add([handle = std::move(thread), address, addend] {
     uint32_t count = 0;
     if (!handle || !handle->read(address, std::as_writable_bytes(std::span(&count, 1)))) {
       return false;
@@ -81,11 +82,11 @@ std::optional<uintptr_t> awaited_mutex(const Registers& call) {
 
 }  // namespace
 
-std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
-  if (!in_system_call(stopped) || is_about_to_restart(thread, stopped)) {
+std::optional<Remainder> Remainder::of(const Caller& caller, const Registers& stopped) {
+  if (!in_system_call(stopped) || is_about_to_restart(caller.thread, stopped)) {
     return std::nullopt;
   }
-  Remainder remainder(thread, stopped);
+  Remainder remainder(caller, stopped);
   // With a timeout, that is. Started again, it would end in EALREADY instead of EINPROGRESS.
   if (call_number(stopped) == SYS_connect && call_result(stopped) == -EINTR) {
     remainder.step_ = Step::kConnect;
@@ -98,9 +99,27 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
   return remainder;
 }
 
+bool Remainder::has_other_threads() const {
+  return std::ranges::any_of(threads_of(process_), [this](pid_t id) {
+    return id != thread_ && id != helper_ && !thread_stat(id).value_or(TaskStat{}).is_worker();
+  });
+}
+
+// For writes that the tracer does not wait for. They must not reach the next program, which may be
+// setuid. An exec by another thread ends every id but the first thread's, which it takes over.
+std::optional<ThreadHandle> Remainder::way_into_memory() const {
+  const pid_t id = thread_ == process_ && has_other_threads() ? helper_ : thread_;
+  Result<ThreadHandle> handle = ThreadHandle::open(id);
+  return handle && share_memory(id, thread_) ? std::optional(*std::move(handle)) : std::nullopt;
+}
+
 // False if there is nothing to do.
 bool Remainder::begin_transfer() {
   const auto next = next_transfer(thread_, outcome_);
+  // A new wait of a ring would never end if another thread had taken the completion before it.
+  if (next && next->effect == NextTransfer::Effect::kKeepsResult && has_other_threads()) {
+    return false;
+  }
   const auto stream = stream_of_records(thread_, outcome_);
   if (const std::optional<OpenFile>& file = next ? next->file : stream) {
     file_ = file->identity();
@@ -109,9 +128,9 @@ bool Remainder::begin_transfer() {
     const bool has_own_timeout = outcome_.r8 != 0;  // Nothing tells how much of that has passed.
     over_ = (next && !has_only_been_interrupted(*next->file)) || has_own_timeout;
   }
-  if (stream) {
-    std::packaged_task<long()> mend(
-        std::bind_front(close_gaps_between_records, thread_, outcome_.rsi, call_result(outcome_)));
+  if (auto memory = stream ? way_into_memory() : std::nullopt) {
+    std::packaged_task<long()> mend(std::bind_front(close_gaps_between_records, *std::move(memory),
+                                                    outcome_.rsi, call_result(outcome_)));
     records_without_gaps_ = mend.get_future();
     start_thread("mend-records", std::move(mend)).detach();
   }
@@ -184,6 +203,9 @@ std::optional<SystemCall> Remainder::choose_step() {
   }
   std::optional<NextTransfer> next = next_transfer(thread_, outcome_);
   if (!next || (next->file && next->file->identity() != file_)) {
+    return std::nullopt;
+  }
+  if (next->count_address != 0 && !way_into_memory()) {
     return std::nullopt;
   }
   step_ = Step::kTransfer;
@@ -302,7 +324,7 @@ void Remainder::add_to_count(long result) {
   if (count_address_ == 0) {
     outcome_.rax = std::max(call_result(outcome_), 0L) + result;
   } else {
-    count_written_ = add_in_memory(thread_, count_address_, result);
+    count_written_ = add_in_memory(way_into_memory(), count_address_, result);
   }
   if (timeout_is_per_wait_) {
     start_timeout();

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "container/thread_handle.h"
 #include "container/tracing/next_transfer.h"
 #include "container/tracing/registers.h"
 
@@ -16,7 +17,12 @@ namespace spillway {
 // would have returned. Every method needs the thread stopped.
 class Remainder {
  public:
-  static std::optional<Remainder> of(pid_t thread, const Registers& stopped);
+  struct Caller {
+    pid_t process;
+    pid_t thread;
+    pid_t helper;  // Zero if the process has none.
+  };
+  static std::optional<Remainder> of(const Caller& caller, const Registers& stopped);
 
   // The thread's registers for when it leaves the call now. It has these between steps.
   const Registers& outcome() const { return outcome_; }
@@ -41,8 +47,14 @@ class Remainder {
  private:
   enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex };
 
-  Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
+  Remainder(const Caller& caller, const Registers& stopped)
+      : process_(caller.process),
+        thread_(caller.thread),
+        helper_(caller.helper),
+        outcome_(stopped) {}
 
+  bool has_other_threads() const;
+  std::optional<ThreadHandle> way_into_memory() const;
   bool begin_transfer();
   uint64_t descriptor() const;
   void start_timeout();
@@ -50,7 +62,9 @@ class Remainder {
   std::optional<SystemCall> wait_for(int16_t event) const;
   void add_to_count(long result);
 
+  pid_t process_;
   pid_t thread_;
+  pid_t helper_;
   Registers outcome_;
   bool over_ = false;
   std::optional<OpenFile::Identity> file_;  // What descriptor() named when the call was stopped.

@@ -11,7 +11,6 @@
 
 #include "base/clock.h"
 #include "container/memory/memory_view.h"
-#include "container/thread_handle.h"
 
 namespace spillway {
 namespace {
@@ -100,17 +99,16 @@ uint64_t move_down(const ThreadHandle& thread, std::deque<Range> from, std::dequ
 
 }  // namespace
 
-long close_gaps_between_records(pid_t thread, uintptr_t headers, long count) {
-  const Result<ThreadHandle> handle = ThreadHandle::open(thread);
-  const auto records = handle ? read_records(*handle, headers, count) : std::nullopt;
+long close_gaps_between_records(const ThreadHandle& thread, uintptr_t headers, long count) {
+  const auto records = read_records(thread, headers, count);
   if (!records || !records->has_gap) {
     return count;
   }
-  uint64_t left = move_down(*handle, records->filled, records->buffers);
+  uint64_t left = move_down(thread, records->filled, records->buffers);
   size_t record = records->first;
-  for (auto size = records->sizes.begin(); left > 0 && handle->lives(); ++size, ++record) {
+  for (auto size = records->sizes.begin(); left > 0 && thread.lives(); ++size, ++record) {
     const auto length = static_cast<uint32_t>(std::min(left, *size));
-    (void)write_memory(thread, headers + record * sizeof(mmsghdr) + offsetof(mmsghdr, msg_len),
+    (void)write_memory(thread.id(), headers + record * sizeof(mmsghdr) + offsetof(mmsghdr, msg_len),
                        std::as_bytes(std::span(&length, 1)));
     left -= std::min(left, *size);
   }

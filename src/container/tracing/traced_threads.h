@@ -34,6 +34,7 @@ class TracedThreads {
   void collect();
   // Clears away threads that have died. The one call that any thread may make.
   void reap_killed() const;
+  void note_helper(pid_t id) { helper_ = id; }
   // Lets go of those that have stopped. Repeat, with collect(), until empty().
   void release();
   // Ends the transfers that release() is seeing through, so that it need not wait for them.
@@ -67,10 +68,11 @@ class TracedThreads {
 
   Status seize(pid_t id, bool file_was_replaced = false);
   bool advance(pid_t id, Thread& thread);
-  static void note_remainder(pid_t id, Thread& thread, const Registers& stopped);
+  void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;
 
   pid_t process_;
+  pid_t helper_ = 0;
   std::map<pid_t, Thread> threads_;
   std::atomic<pid_t> being_seized_ = 0;
   bool cut_short_ = false;

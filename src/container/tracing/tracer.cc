@@ -87,6 +87,7 @@ class Tracer::Session {
       }
       threads.collect();
       if (releasing) {
+        threads.note_helper(spared);
         threads.release();
       }
       lock.lock();

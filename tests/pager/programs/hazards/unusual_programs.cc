@@ -67,8 +67,13 @@ HAZARD(the_helper_lies_where_sanitizers_allow) {
   for (std::string line; std::getline(maps, line);) {
     const uint64_t start = std::stoull(line, nullptr, 16);
     const bool is_nameless_code = line.ends_with("r-xp 00000000 00:00 0 ");
-    EXPECT(!is_nameless_code || (start >= 0x5500'0000'0000 && start < 0x5680'0000'0000),
-           "this is in their way: {}", line);
+    EXPECT(!is_nameless_code || (start >= 0x5660'0000'0000 && start < 0x5680'0000'0000),
+           "this is in their way, or comes before the executable: {}", line);
+    if (is_nameless_code) {
+      const Pipe pipe;
+      EXPECT(write(pipe.writing_end(), reinterpret_cast<void*>(start - kPage), 1) < 0,
+             "it grows when it is read below");
+    }
   }
 }
 

@@ -41,13 +41,27 @@ int Ring::perform(const io_uring_sqe& request) const {
   return take_answer();
 }
 
-int Ring::perform_in_one_call(const io_uring_sqe& request) const {
+void Ring::submit_and_wait(const io_uring_sqe& request) const {
   *request_ = request;
   ++counter(layout_.sq_off.tail);
-  EXPECT(SYS(syscall(SYS_io_uring_enter, fd_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0)) == 1 &&
-             counter(layout_.cq_off.head) != counter(layout_.cq_off.tail),
-         "the call has returned before its completion");
+  EXPECT(SYS(syscall(SYS_io_uring_enter, fd_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0)) == 1,
+         "it was not submitted");
+}
+
+int Ring::perform_in_one_call(const io_uring_sqe& request) const {
+  submit_and_wait(request);
+  EXPECT(has_answer(), "the call has returned before its completion");
   return take_answer();
+}
+
+bool Ring::has_answer() const {
+  return counter(layout_.cq_off.head) != counter(layout_.cq_off.tail);
+}
+
+bool Ring::drop_answer() const {
+  const bool any = has_answer();
+  counter(layout_.cq_off.head) += any ? 1 : 0;
+  return any;
 }
 
 int Ring::take_answer() const {

@@ -26,7 +26,12 @@ class Ring {
   int perform_in_one_call(const io_uring_sqe& request) const;
   int advise(const Pages& pages, int advice) const;
 
+  // For when another thread takes the results. The second is false if there is none.
+  void submit_and_wait(const io_uring_sqe& request) const;
+  bool drop_answer() const;
+
  private:
+  bool has_answer() const;
   int take_answer() const;
   std::atomic_ref<uint32_t> counter(uint32_t offset) const;
 

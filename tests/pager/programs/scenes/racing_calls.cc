@@ -1,0 +1,114 @@
+// Other threads act on a call while the pager completes it.
+
+#include <linux/io_uring.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "hazards/hazard.h"
+#include "kit/ring.h"
+
+namespace programs {
+namespace {
+
+// Moving cold pages makes a pager stop every thread.
+void cause_a_stop(Pages& pages) {
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  pages.now_at(to, pages.count());
+}
+
+constexpr size_t kHalf = 1 << 20;
+
+// The same in both programs. Its second half is not zero.
+volatile char* map_two_halves() {
+  auto* const both =
+      static_cast<char*>(SYS(mmap(reinterpret_cast<void*>(0x3000'0000'0000), 2 * kHalf, kReadWrite,
+                                  kPrivate | MAP_FIXED, -1, 0)));
+  std::memset(both + kHalf, 1, kHalf);
+  return both;
+}
+
+HAZARD(successor_finds_its_memory_untouched) {
+  volatile char* const first_half = map_two_halves();
+  usleep(500'000);
+  EXPECT(*first_half == 0, "the pager has written to the next program");
+}
+
+// The records that are done are made to show a gap of 1 GiB, which takes a while to close.
+HAZARD(exec_comes_while_records_are_mended) {
+  Pages pages = spilled();
+  volatile char* const halves = map_two_halves();
+  std::array<int, 2> ends{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  SYS(write(ends[0], "ab", 2));
+  char byte = 0;
+  iovec one{&byte, 1};
+  std::vector<mmsghdr> records(3, {{.msg_iov = &one, .msg_iovlen = 1}});
+  const std::jthread other([&] {
+    usleep(300'000);
+    std::vector<iovec> to(1024, {const_cast<char*>(halves), kHalf});
+    std::vector<iovec> from(1024, {const_cast<char*>(halves) + kHalf, kHalf});
+    records[0] = {{.msg_iov = to.data(), .msg_iovlen = to.size()}, 0};
+    records[1] = {{.msg_iov = from.data(), .msg_iovlen = from.size()}, 1024 * kHalf};
+    for (int stops = 0; stops < 200 && *halves == 0; ++stops) {
+      cause_a_stop(pages);
+      usleep(5000);
+    }
+    exec_hazard("successor_finds_its_memory_untouched");
+  });
+  recvmmsg(ends[1], records.data(), records.size(), MSG_WAITALL, nullptr);
+}
+
+io_uring_sqe timeout_after(const __kernel_timespec& delay) {
+  io_uring_sqe request{.opcode = IORING_OP_TIMEOUT};
+  request.addr = reinterpret_cast<uintptr_t>(&delay);
+  request.len = 1;
+  return request;
+}
+
+std::jthread keep_causing_stops(Pages& pages) {
+  return std::jthread([&](const std::stop_token& stop) {
+    for (int pause = 0; !stop.stop_requested(); pause = (pause + 1700) % 8000) {
+      cause_a_stop(pages);
+      usleep(pause);
+    }
+  });
+}
+
+HAZARD(another_thread_takes_a_rings_completions) {
+  Pages pages = spilled();
+  const std::jthread mover = keep_causing_stops(pages);
+  const Ring ring;
+  std::atomic<int> taken = 0;
+  const std::jthread taker([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      taken += ring.drop_answer() ? 1 : 0;
+    }
+  });
+  const __kernel_timespec delay{.tv_nsec = 20'000'000};
+  alarm(60);
+  for (int round = 1; round <= 50; ++round) {
+    // A second completion would end a wait that has missed the first, so there is none until then.
+    ring.submit_and_wait(timeout_after(delay));
+    while (taken < round) {
+      usleep(100);
+    }
+  }
+}
+
+HAZARD(ring_is_waited_for_beside_another_thread) {
+  Pages pages = spilled();
+  const std::jthread mover = keep_causing_stops(pages);
+  const __kernel_timespec delay{.tv_nsec = 300'000'000};
+  Ring().perform_in_one_call(timeout_after(delay));
+}
+
+}  // namespace
+}  // namespace programs

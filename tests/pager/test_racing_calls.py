@@ -1,0 +1,16 @@
+"""Other threads act on a call while the pager completes it. See programs/scenes/racing_calls.cc."""
+
+import pytest
+
+from harness import MIB
+from harness.puppet import PROGRAMS
+
+LIMIT_MIB = 32
+
+
+@pytest.mark.parametrize("scene", [
+    "exec_comes_while_records_are_mended", "another_thread_takes_a_rings_completions",
+    pytest.param("ring_is_waited_for_beside_another_thread", marks=pytest.mark.xfail(
+        reason="bug 171: the wait is not taken up again among several threads", strict=False))])
+def test_no_harm_is_done(contain, scene):
+    assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0
