@@ -132,7 +132,12 @@ void Session::welcome() {
       body.insert(body.end(), bytes_of(report).begin(), bytes_of(report).end());
     }
   }
-  channel_.send({.kind = Kind::kWelcome}, body);
+  const std::optional<Address> own = channel_.own_address();
+  const uint64_t mark = own ? mark_of(*own) : 0;
+  channel_.send({.kind = Kind::kWelcome,
+                 .request = static_cast<uint32_t>(mark),
+                 .slab = static_cast<SlabId>(mark >> 32)},
+                body);
 }
 
 Status Session::on_payload(const Header& header, Bytes body) {

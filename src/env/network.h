@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "base/result.h"
@@ -46,6 +47,8 @@ class Stream {
   virtual StreamProgress send_in_place(std::span<const iovec> parts) { return send(parts); }
   // Whether the peer has all that was sent, so that nothing in place is still referred to.
   virtual bool is_drained() const { return true; }
+  // This end's, if that is known.
+  virtual std::optional<Address> own_address() const { return std::nullopt; }
   // How much of what was sent the peer's host has yet to acknowledge, if that is known.
   virtual size_t undelivered_bytes() const { return 0; }
   virtual StreamProgress receive(std::span<const iovec> parts) = 0;

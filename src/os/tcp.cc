@@ -216,6 +216,12 @@ bool TcpStream::is_drained() const {
   return ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged) == 0 && unacknowledged == 0;
 }
 
+std::optional<Address> TcpStream::own_address() const {
+  SocketAddress own;
+  return ::getsockname(socket_.get(), &own.any, &own.size) == 0 ? std::optional(own.to_address())
+                                                                : std::nullopt;
+}
+
 size_t TcpStream::undelivered_bytes() const {
   int unacknowledged = 0;
   return ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged) == 0 ? unacknowledged : 0;

@@ -29,6 +29,7 @@ class TcpStream final : public Stream {
   StreamProgress send_in_place(std::span<const iovec> parts) override;
   bool is_drained() const override;
   size_t undelivered_bytes() const override;
+  std::optional<Address> own_address() const override;
   StreamProgress receive(std::span<const iovec> parts) override;
   Address peer() const override { return peer_; }
 

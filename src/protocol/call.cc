@@ -68,6 +68,7 @@ std::span<const iovec> Call::payload_space() {
 
 Status Call::on_frame(const Header& header, Bytes body) {
   if (!welcome_ && header.kind == Kind::kWelcome) {
+    donors_mark_ = header.request | static_cast<uint64_t>(header.slab) << 32;
     return take_welcome(body);
   }
   if (welcome_ && header.kind == Kind::kReply && header.outcome < Outcome::kUnanswered) {

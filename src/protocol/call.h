@@ -38,6 +38,9 @@ class Call final : private Channel::Receiver {
   bool is_welcome() const { return welcome_; }
   // A donor knows the same token by another name in each.
   Suite suite() const { return suite_; }
+  // Whether the donor has said that it took the call at this address.
+  bool has_reached(const Address& address) const { return donors_mark_ == mark_of(address); }
+  bool donor_named_its_address() const { return donors_mark_ != 0; }
   // The donor greeted us and then hung up, which is how it treats a wrong secret.
   bool was_turned_away() const { return greeted_ && !welcome_; }
 
@@ -56,6 +59,7 @@ class Call final : private Channel::Receiver {
   Random& random_;
   Caller& caller_;
   Suite suite_ = Suite::kStandard;
+  uint64_t donors_mark_ = 0;
   bool greeted_ = false;
   bool welcome_ = false;
   iovec space_{};

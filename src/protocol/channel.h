@@ -78,6 +78,7 @@ class Channel {
   void pump();
 
   Address peer() const { return stream_->peer(); }
+  std::optional<Address> own_address() const { return stream_->own_address(); }
 
  private:
   enum class Part { kGreeting, kHeader, kBody, kPayload };

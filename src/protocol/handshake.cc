@@ -35,6 +35,14 @@ Token token_for(Bytes credential, const Address& donor) {
   return derive(credential, "token", {bytes_of(donor)});
 }
 
+uint64_t mark_of(const Address& address) {
+  uint64_t hash = 0xcbf29ce484222325;  // FNV-1a.
+  for (const std::byte byte : bytes_of(address)) {
+    hash = (hash ^ std::to_integer<uint64_t>(byte)) * 0x100000001b3;
+  }
+  return hash;
+}
+
 VolumeId volume_id_for(Bytes credential) {
   return decode<VolumeId>(Bytes(derive(credential, "id", {})).first(sizeof(VolumeId))).value();
 }

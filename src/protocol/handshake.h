@@ -26,6 +26,9 @@ using Nonce = std::array<std::byte, 16>;
 using Token = Digest;
 Token token_for(Bytes credential, const Address& donor);
 
+// What a welcome says, in its header, of the address at which the donor took the call.
+uint64_t mark_of(const Address& address);
+
 VolumeId volume_id_for(Bytes credential);
 
 enum class Role : uint32_t {

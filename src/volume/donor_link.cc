@@ -171,9 +171,7 @@ void DonorLink::note_heard() {
   suspicion_ = Reach::kGood;
 }
 
-// The list of the donor that lent the slabs is the truth: a restarted donor's is empty, and it may
-// have slabs whose release, or whose grant, was lost with an earlier connection.
-Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
+Status DonorLink::check_identity(const Site& donor, std::span<const SlabReport> slabs) const {
   if (call_->suite() != suite_ && !members_.empty()) {
     return failure(
         "it has entered or left FIPS mode, and cannot find its slabs until that is undone");
@@ -183,6 +181,23 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
     return failure("{} answers in its place, and cannot say what has become of its slabs",
                    donor.host);
   }
+  // Slabs that were leased there could not be found once the route has been put right. An address
+  // that is no candidate's is taken to be behind a NAT.
+  if (members_.empty() && call_->donor_named_its_address() && !call_->has_reached(address_)) {
+    for (const Candidate& other : *context_.options.candidates) {
+      if (call_->has_reached(other.address)) {
+        return failure("the call has reached {} instead; check the network",
+                       other.address.to_string());
+      }
+    }
+  }
+  return {};
+}
+
+// The list of the donor that lent the slabs is the truth: a restarted donor's is empty, and it may
+// have slabs whose release, or whose grant, was lost with an earlier connection.
+Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
+  TRY(check_identity(donor, slabs));
   suite_ = call_->suite();
   site_ = std::move(donor);
   context_.changed |= context_.racks.note(address_, site_);

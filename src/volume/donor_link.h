@@ -89,6 +89,7 @@ class DonorLink final : private Call::Caller {
   void on_slow_disk() override;
   void on_end(const Channel::Ending& ending) override;
 
+  Status check_identity(const Site& donor, std::span<const SlabReport> slabs) const;
   void connect();
   void disconnect();
   void tick();

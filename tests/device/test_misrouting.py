@@ -1,0 +1,51 @@
+"""Calls that reach another donor than the one that was dialled."""
+
+import contextlib
+import socket
+import threading
+
+import pytest
+
+from harness import MIB, wait_until, wire
+from harness.checks import assert_same
+
+
+def relay(cleanup, target, sizes):
+    """Returns an address whose calls go to `target`. Adds to `sizes` what it carries."""
+
+    def carry(source, sink):
+        with contextlib.suppress(OSError), source:
+            while data := source.recv(65536):
+                sizes.append(len(data))
+                sink.sendall(data)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection(wire.address_of(target))
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=carry, args=pair, daemon=True).start()
+
+    listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    cleanup.callback(listener.shutdown, socket.SHUT_RDWR)
+    threading.Thread(target=serve, daemon=True).start()
+    return "{}:{}".format(*listener.getsockname())
+
+
+@pytest.mark.parametrize("route", ["wrong", "nat"])
+def test_nothing_is_leased_through_a_route_to_another_peer(cleanup, start_cluster, start_device, route):
+    cluster = start_cluster(hosts=3, slab="1M")
+    donors = [host.status()["listen"] for host in cluster[1:]]
+    sizes = []
+    relays = [relay(cleanup, donor, sizes) for donor in donors]
+    peers = [f'{{ address = "{each}" }}' for each in relays + (donors if route == "wrong" else [])]
+    cluster[0].configure(peers=None)
+    cluster[0].config.write_text(cluster[0].config.read_text() + f"peers = [{', '.join(peers)}]\n")
+    cluster[0].restart()
+    device = start_device(cluster[0], 4 * MIB)
+    data = device.fill()
+    if route == "wrong":
+        wait_until(lambda: "instead; check the network" in device.log.read_text(), "it has noticed")
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
+    assert_same(device.read(), data)
+    assert (sum(sizes) < MIB) == (route == "wrong")
