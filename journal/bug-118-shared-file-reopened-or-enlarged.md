@@ -14,7 +14,7 @@ is fixed when it is taken on, so a fault beyond that was taken for one on nothin
 That alone hung the pager in one run of ten: an eviction took added pages from the object's last region, and could never arm them. It now chooses only the object's own. The second hazard was sharpened for this: it hung 3 runs of 3 before, and passed 20 of 20 after.
 
 **What remains.** In the first case the open fails with `EPERM`, and the log says so: pages come back only through a process's mapping, and there is none.
-Having the pager write them into the file was not tried. In the second, the added part stays resident.
+The pager could write them into the file, but they would then be charged to it, outside the container's limit, as often as the program liked. That is worse than the error, and was not built. In the second, the added part stays resident.
 
 **The cost.** None besides those.
 

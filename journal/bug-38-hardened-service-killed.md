@@ -15,7 +15,7 @@ call `seccomp`. An unprivileged service that forbids only privileged calls then 
 
 **What is left.** The kernel neither shows nor suspends a filter for a pager that is under one itself. There a process still dies if its filter kills for a call
 that the helper cannot do without, such as `prctl`, `recvmsg` or `mprotect`. Leaving every such process resident would get all those killed at their limits whose filters are harmless, as Docker's is.
-Trying the calls in a forked copy first needs memory just when there is none; it was not built. A filter that forbids `read` or `write`, or under `run` or the hook `ioctl`, leaves the process resident.
+Trying the calls in a forked copy first needs memory just when there is none; it was not built. A filter that forbids `read` or `write` leaves the process resident.
 
 **Tests.** The hazards `seccomp_kills_on_privileged_calls` and `seccomp_kills_on_nearly_all_that_the_helper_calls`; both fail on b583d3d.
 `test_a_hardened_service_outlives_a_pager_that_is_under_a_filter` runs them under a filtered pager. The first fails on 233727e and now passes; the second is expected to fail.

@@ -224,7 +224,8 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
   add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
            refusal(signature(rings)));
   if (rings == Rings::kRestricted || tenure == Tenure::kForLife) {
-    add_rule(code, kNative, SYS_ioctl, {kIsNoDescriptor, kIsPassword}, SECCOMP_RET_USER_NOTIF);
+    add_rule(code, kNative, kCallToListener.number, {kIsNoDescriptor, kIsPassword},
+             SECCOMP_RET_USER_NOTIF);
   }
   if (tenure == Tenure::kForLife) {
     for (const ReferredCall& call : kReferredCalls) {

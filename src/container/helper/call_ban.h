@@ -27,8 +27,10 @@ namespace spillway::call_ban {
 // As a fourth argument, which the kernel ignores, this lets the helper's moves through. It is no
 // secret, and opens nothing that the program could not have its helper do.
 constexpr uint32_t kPassword = 0x5911'3a7d;
-// A call that does nothing, but that a filter with a listener refers to it.
-constexpr SystemCall kCallToListener{SYS_ioctl, {~uint32_t{0}, 0, 0, kPassword}};
+// A call that does nothing, but that a filter with a listener refers to it. It is one that
+// the helper needs anyway: a call that the program's filter forbids would be made with none in
+// force.
+constexpr SystemCall kCallToListener{SYS_read, {~uint32_t{0}, 0, 0, kPassword}};
 
 enum class Rings : uint8_t {
   kDenied,

@@ -36,6 +36,11 @@ HAZARD(seccomp_allows_only_usual_advice) {
   }
 }
 
+HAZARD(seccomp_kills_on_ioctl) {
+  filter_calls({SYS_ioctl}, SECCOMP_RET_KILL_PROCESS);
+  spilled().check_all();
+}
+
 volatile char dispatch_selector = 0;
 volatile int dispatched_calls = 0;
 
