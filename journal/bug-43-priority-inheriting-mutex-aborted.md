@@ -11,7 +11,7 @@ such a fault. So they give `EFAULT` if the word is out. A mutex went cold while 
   fetches back one that has left already. A wait that its own stop has interrupted reads its word first, in a way that does wait.
 - That alone was not enough for a program with many mutexes, each awaited only briefly. So once one wait has been seen in the container, each move is made with the
   process stopped. A page then stays if a thread waits for a word in it, is in the handler of a signal that interrupted such a wait, or was running and has
-  its address in a register, as it must on its way to the call. Write protection of shared memory is treated alike.
+  in a register the address of what could be such a word, as it must on its way to the call. Write protection of shared memory is treated alike.
 
 **What is left.** A call on a word that its caller has not touched. The container's first waits, until one has been seen. A handler that is more than 16 KiB deep,
 and a thread that gets no processor to stop on for 50 ms, if no look has seen their wait.
@@ -26,4 +26,4 @@ every thread for life, which shuts out debuggers.
 ptrace stop for each batch, and reads of each thread's call and stack. Unmeasured.
 
 **Tests.** The hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs. The two `brief_waits_for_priority_inheriting_mutexes_*`
-aborted on 233727e, and now passed 25 times each on crowded cores. `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail, as does the review's case with bare calls.
+aborted on 233727e, and now passed 25 times each on crowded cores. `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail, and the review's case with bare calls still fails. Its case with a waiter held.

@@ -22,7 +22,17 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 | 15 | A machine vanished | **Not known.** Bugs 88 and 32 can each use up a host's memory, but its neighbours had plenty. | Not tried: it takes separate machines. |
 | 16 | [A stopped load process died](#a-load-process-that-died-in-a-two-minute-pause) | No. Very likely the harness's `SIGHUP`. | Its test passed 25 times. |
 | 17 | ThreadSanitizer failed 17 tests of shared memory | No. Surely GCC's atomic shared pointers, which its reports named and which are gone. | Not by hand. CI now runs seven hazards under it, one of them on shared memory. |
-| 18 | A pager stalled for good, in 1 of 18 runs on Linux 6.12 with swap, KSM, small huge pages and forced compaction | **Not known.** `ksmd` and `khugepaged` were blocked too, which points to a lock in the kernel. The hangs of bugs 37, 95 and 96 would not obviously block them. | An independent tester's random calls held in such a guest, on the mended code. |
+| 18 | A pager stalled for good, in 1 of 18 runs on Linux 6.12 with swap, KSM, small huge pages and forced compaction | **Not known.** `ksmd` and `khugepaged` were blocked too, which points to a lock in the kernel. The hangs of bugs 37, 95 and 96 would not obviously block them. | An independent tester's random calls held in such a guest, on the mended code. [A further hunt](#swap-ksm-and-small-huge-pages) met no such stall, but found another bug. |
+
+## Swap, KSM and small huge pages
+
+The guest was Linux 6.12.124 with four processors. It had a swap file that the container was made to use, KSM for all of the program's memory, huge pages of every size from 16 KiB, and
+compaction twice a second. We ran the model about 50 times with all of those, and 12 times with swap or the rest alone; also five hazards twice, and a dozen runs of a program that pages itself out, forks and
+protects at random. Most were on 233727e.
+
+No pager stalled for good. Two runs were ended after 150 s while the host starved the guest; their logs show each stall passing. So the failure is still not explained.
+The hang of [bug 189](bug-189-locked-growth-beside-a-fork.md) or 210 would look like it, but would not block the kernel's threads. Two runs read zeros, which led to [bug 230](bug-230-shrinking-move-spoils-its-neighbours.md).
+That needs none of those features.
 
 ## Two hazards that timed out on crowded cores
 

@@ -19,8 +19,9 @@ HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_
                      "cold_shared_pages_outlive_the_child_that_wrote_them",
                      "cold_shared_pages_follow_advice_by_a_ring"],
                     ["flood_by_read", "shrink_while_moving_next_to_cold_pages", "one_large_populate",
-                     "one_large_read"],
-                    ["threads_map_over_cold_pages", "fork_that_must_fail", "pagemap_shows_cold_pages"],
+                     "one_large_read", "move_shrinks_by_a_tail_that_is_not_mapped"],
+                    ["threads_map_over_cold_pages", "fork_that_must_fail", "pagemap_shows_cold_pages",
+                     "move_shrinks_by_a_tail_that_is_not_mapped_under_a_debugger"],
                     ["cold_shared_pages_follow_advice_by_pidfd", "a_pipe_sees_writes_after_vmsplice",
                      "seccomp_kills_on_privileged_calls", "exit_word_of_a_bare_thread_is_cleared"]]
 SPLIT_DISCARD = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_reading.so spillway run --memory 32M "

@@ -1,5 +1,6 @@
 #include "container/tracing/traced_threads.h"
 
+#include <linux/futex.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -7,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
@@ -34,6 +36,15 @@ bool is_worker_asleep_in_a_request(pid_t id) {
   }
   const std::string channel = wait_channel(id);
   return !channel.starts_with("io_wq_worker") && !channel.starts_with("io_sq_thread");
+}
+
+// Its word holds a thread's id or none, and comes first, or under musl second.
+bool may_be_mutex(pid_t thread, uintptr_t address) {
+  constexpr uint32_t kHighestId = 1 << 22;
+  std::array<uint32_t, 2> words{};
+  (void)peek_memory(thread, address, std::as_writable_bytes(std::span(words)));
+  return std::ranges::any_of(words,
+                             [](uint32_t word) { return (word & FUTEX_TID_MASK) <= kHighestId; });
 }
 
 void stop_and_detach(pid_t thread) {
@@ -270,8 +281,9 @@ std::vector<uintptr_t> TracedThreads::possible_futex_words() const {
       call = {call_number(at), {at.rdi, at.rsi, at.rdx, at.r10, at.r8}, at.rsp};
     } else {
       call.stack = at.rsp;
-      words.insert(words.end(), {at.rax, at.rbx, at.rcx, at.rdx, at.rsi, at.rdi, at.rbp, at.r8,
-                                 at.r9, at.r10, at.r11, at.r12, at.r13, at.r14, at.r15});
+      const std::array values{at.rax, at.rbx, at.rcx, at.rdx, at.rsi, at.rdi, at.rbp, at.r8,
+                              at.r9,  at.r10, at.r11, at.r12, at.r13, at.r14, at.r15};
+      std::ranges::copy_if(values, std::back_inserter(words), std::bind_front(may_be_mutex, id));
     }
     if (const auto awaited = mutex_awaited_by(call.number, call.arguments)) {
       words.push_back(*awaited);

@@ -22,18 +22,33 @@ void Changes::add(const Message& event, Reading reading) {
 bool Changes::ends_a_move(Range unmapped, const Reading& reading) {
   for (auto next = moves_.rbegin(); next != moves_.rend(); ++next) {
     Move& move = *next;
-    const auto is_tail = [&](const Erasure& other) {
-      return other.kind == Erasure::kUnmapping && other.reading.number > move.first.number &&
-             other.range == Range{unmapped.end, move.from.end};
-    };
     if (move.last.number == move.first.number && move.from.start == unmapped.start &&
-        (move.from.end == unmapped.end || std::ranges::any_of(erasures_, is_tail))) {
+        (move.from.end == unmapped.end ||
+         has_unmapping_after(move, {unmapped.end, move.from.end}))) {
       move.from = unmapped;
       move.last = reading;
       return true;
     }
   }
   return false;
+}
+
+std::optional<Range> Changes::unreported_tail(Range unmapped) const {
+  for (auto move = moves_.rbegin(); move != moves_.rend(); ++move) {
+    if (move->last.number == move->first.number && move->from.start == unmapped.start) {
+      const Range tail{unmapped.end, move->from.end};
+      return tail.start < tail.end && !has_unmapping_after(*move, tail) ? std::optional(tail)
+                                                                        : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Changes::has_unmapping_after(const Move& move, Range range) const {
+  return std::ranges::any_of(erasures_, [&](const Erasure& other) {
+    return other.kind == Erasure::kUnmapping && other.reading.number > move.first.number &&
+           other.range == range;
+  });
 }
 
 bool Changes::are_all_discards() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -46,6 +47,10 @@ class Changes {
   // Neither a fault nor a fork.
   void add(const Message& event, Reading reading);
 
+  // If this unmapping would end a move that shrinks, but the tail's has not been reported: that
+  // tail.
+  std::optional<Range> unreported_tail(Range unmapped) const;
+
   const std::vector<Move>& moves() const { return moves_; }
   const std::vector<Erasure>& erasures() const { return erasures_; }
 
@@ -60,6 +65,7 @@ class Changes {
   RangeSet original_part_of(const Erasure& erasure) const;
 
  private:
+  bool has_unmapping_after(const Move& move, Range range) const;
   bool ends_a_move(Range unmapped, const Reading& reading);
 
   std::vector<Move> moves_;

@@ -74,6 +74,17 @@ EventCallers::Found Hold::calls() {
   return found;
 }
 
+bool Hold::shows_call(const std::function<bool(const SleepingCall&)>& is_such) {
+  const auto seen = [&] {
+    return std::ranges::any_of(last_calls_,
+                               [&](const auto& entry) { return is_such(entry.second.call); });
+  };
+  if (!seen()) {
+    note_calls_in(std::array{process_.pid()});
+  }
+  return seen();
+}
+
 // After an mmap() that succeeds, the range holds a new mapping, and no neighbour can grow there.
 bool Hold::shows_failure(Range range) {
   note_calls_in(std::array{process_.pid()});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -24,6 +25,8 @@ class Hold {
   void note_loose_calls();
   // The calls in which the threads are, or at whose ends they have stopped.
   EventCallers::Found calls();
+  // Whether a thread is in such a call, or was when it was last seen before it got loose.
+  bool shows_call(const std::function<bool(const SleepingCall&)>& is_such);
   // For a range whose unmapping has been reported, and that is registered all the same. Whether a
   // thread's call shows that it has failed.
   bool shows_failure(Range range);

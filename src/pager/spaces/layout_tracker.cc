@@ -40,6 +40,20 @@ void back_off(int tries) {
   }
 }
 
+// Linux 6.12 reports a move that shrinks with its old length, and the unmapping of its tail only if
+// part of that was registered. The same events can come from MREMAP_DONTUNMAP and an munmap(), so
+// only the call can tell. Its thread has been held since the move, if cold pages are at stake.
+void add_unreported_tail(Range unmapped, Changes::Reading reading, Hold& hold, Changes& changes) {
+  const auto tail = changes.unreported_tail(unmapped);
+  const auto shrinks = [&](const SleepingCall& call) {
+    return call.number == SYS_mremap && call.range() == Range{unmapped.start, tail->end} &&
+           round_up(call.arguments[2], kPageSize) == unmapped.bytes();
+  };
+  if (tail && hold.shows_call(shrinks)) {
+    changes.add(Unmapped{*tail}, reading);
+  }
+}
+
 bool waits_for_a_page_in_mremap(pid_t thread) {
   const auto call = sleeping_call(thread);
   return call && call->number == SYS_mremap && wait_channel(thread) == "handle_userfault";
@@ -79,7 +93,12 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
   const FaultTaker take_fault = [&](const Fault& fault) {
     spinning.note_fault(fault.thread);
     faulted.insert(fault.page);
-    if (const auto filler = filling.find(fault.thread); filler != filling.end()) {
+    const auto filler = filling.find(fault.thread);
+    const auto call = filler != filling.end() ? sleeping_call(filler->second) : std::nullopt;
+    if (call &&
+        call->number != SYS_mremap) {  // It has ended, and another keeps the layout changing.
+      filling.erase(filler);
+    } else if (filler != filling.end()) {
       has_filled = serve_early(filler->second, fault.page, changes);
     }
   };
@@ -220,8 +239,12 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   if (auto* fork = std::get_if<Forked>(&event)) {
     forks_.receive(std::move(fork->child), round.children);
   } else {
-    round.changes.add(
-        event, {round.hold && round.hold->is_complete(), precedes_forks || !has_forks(round)});
+    const Changes::Reading reading{round.hold && round.hold->is_complete(),
+                                   precedes_forks || !has_forks(round)};
+    if (const auto* unmapping = std::get_if<Unmapped>(&event); unmapping != nullptr && round.hold) {
+      add_unreported_tail(unmapping->range, reading, *round.hold, round.changes);
+    }
+    round.changes.add(event, reading);
   }
   // Its thread has yet to report the unmapping of the source. A marker does not say whose it is, so
   // there must be no chain of moves that could be taken for another.

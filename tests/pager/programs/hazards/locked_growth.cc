@@ -1,5 +1,6 @@
 // mremap() fills the new part of a locked mapping before it tells a pager of the move.
 
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <thread>
@@ -87,6 +88,39 @@ HAZARD(locked_mapping_grows_over_pages_as_they_leave) {
       block = Pages::map(kBlockPages);
       block.write_all();
     }
+  }
+}
+
+// The first thread's call ends while the second's keeps the layout changing.
+HAZARD(calls_that_follow_the_growth_of_locked_memory_do_not_fail) {
+  constexpr size_t kRounds = 12;
+  const Pages pool = Pages::map(4 * kRounds);
+  Pages pressure = spilled();
+  const std::jthread presser([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      pressure.write_all();
+    }
+  });
+  const auto grow = [&](size_t number, size_t count) {
+    return SYS(mremap(pool.at(2 * number), kPage, count * kPage, MREMAP_MAYMOVE));
+  };
+  for (size_t number = 0; number < 2 * kRounds; ++number) {
+    SYS(mlock(pool.at(2 * number), kPage));
+  }
+  for (size_t round = 0; round < kRounds; ++round) {
+    Pages untouched = Pages::map(limit_pages() / 3);
+    untouched.write(0);
+    usleep(100'000);
+    const std::jthread other([&] {
+      usleep(6000 + round * 1500);
+      grow(kRounds + round, 2);
+    });
+    void* const grown = grow(round, 2 * kPagesPerMiB);
+    for (size_t page = untouched.count() - 1; page > 0; --page) {
+      SYS(uname(reinterpret_cast<utsname*>(untouched.at(page))));
+    }
+    SYS(munmap(untouched.at(0), untouched.bytes()));
+    SYS(munmap(grown, 2 * kPagesPerMiB * kPage));
   }
 }
 
