@@ -21,7 +21,7 @@ held against the map. So they are at every fork, before cold pages without a map
 | some | the same, shifted | The move is added to the events, as if it had been reported, so a child gets it right too. |
 | some | others | Those are lost, and raise `SIGBUS`. |
 | some | none | They were unmapped or discarded. |
-| none | some | They have outlived their slots, and are removed. So that this is rare, `MADV_FREE` now costs a page its marker. |
+| none | some | They have outlived their slots, and are removed. Those that `MADV_FREE` leaves are [known, and not counted](bug-223-freed-markers-passed-for-a-move.md). |
 
 **What is left.** A marker does not say whose it is, so a move onto other cold pages leaves nothing to see there, and their old bytes come back. Its source looks
 as if it had been unmapped. After `MREMAP_DONTUNMAP`, a survivor that discards or unmaps the old place first leaves only markers that seem to have outlived their slots.

@@ -210,6 +210,12 @@ def test_a_killed_process_may_take_its_event_along(contain, change, tmp_path):
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
 
 
+def test_freed_pages_are_not_taken_for_those_that_a_killed_process_has_unmapped(contain, tmp_path):
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    hazard = "sharer_is_killed_in_an_unmapping_after_pages_were_freed"
+    expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=stalled))
+
+
 def test_pages_that_two_killed_processes_have_moved_are_right_or_lost(contain, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     hazard = "sharer_is_killed_in_a_move_and_another_in_a_second"

@@ -119,6 +119,8 @@ class Userfaultfd {
   // missing page gets a marker, which allowing writes removes.
   bool write_protect(Range range) const;
   void allow_writes(Range range) const;
+  // False if the kernel refuses. It then wakes nobody.
+  bool try_to_allow_writes(Range range) const;
 
   // Threads that wait for a page in the range try again.
   void wake(Range range) const;
@@ -126,7 +128,6 @@ class Userfaultfd {
  private:
   Status register_range(Range range, uint64_t mode) const;
   int try_to_continue(Range range) const;
-  bool try_to_allow_writes(Range range) const;
 
   Fd fd_;
 };

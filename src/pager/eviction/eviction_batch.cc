@@ -360,9 +360,12 @@ void EvictionBatch::page_out() {
       const std::lock_guard lock(*region);
       const PageSet were_out = region->out();
       evicted_.tell(*region);
-      // Pages of zeros need no markers. One that stays is explained when it is met.
+      // Pages of zeros need no markers.
       (were_out - region->out()).for_each_run(base_, [&](Range run) {
-        space_.process().uffd().allow_writes(run);
+        if (!space_.process().uffd().try_to_allow_writes(run)) {
+          space_.map().note_outlived(run);
+          space_.process().uffd().wake(run);
+        }
       });
     }
   }

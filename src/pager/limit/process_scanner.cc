@@ -1,6 +1,7 @@
 #include "pager/limit/process_scanner.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
 #include "os/threads.h"
 #include "pager/limit/attach.h"
@@ -25,11 +26,17 @@ constexpr size_t kMostAttachesAtOnce = 16;
 constexpr int64_t kLimitOverMostExempt = 16;
 
 // A process whose own threads have all exited must not be kept alive by ours.
-// `earlier` only spares most processes the look: a thread may have been started since.
-void dismiss_if_alone(pid_t process, const TaskStat& earlier, Helper& helper) {
-  const auto first = earlier.threads == 2 ? thread_stat(process) : std::nullopt;
-  if (first && first->exited() && thread_stat(process).value_or(TaskStat{}).threads == 2) {
-    helper.end_process(first->wait_status);
+// The kernel gives a process its last thread's status, but keeps only the first one's for us.
+void dismiss_if_alone(pid_t process, Helper& helper, bool& first_was_outlived) {
+  const auto first = thread_stat(process);
+  if (!first || !first->exited()) {
+    first_was_outlived = false;
+  } else if (const uint32_t threads = thread_stat(process).value_or(TaskStat{}).threads;
+             threads == 2) {
+    helper.end_process(first_was_outlived && WIFSIGNALED(first->wait_status) ? 0
+                                                                             : first->wait_status);
+  } else {
+    first_was_outlived |= threads > 2;
   }
 }
 
@@ -243,7 +250,7 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   }
   if (attached) {
     slack_.note_resize(std::exchange(member.last_size, stat->virtual_bytes), stat->virtual_bytes);
-    dismiss_if_alone(process, *stat, *injected->helper);
+    dismiss_if_alone(process, *injected->helper, member.first_was_outlived);
   }
 }
 

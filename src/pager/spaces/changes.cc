@@ -57,6 +57,14 @@ bool Changes::are_all_discards() const {
          });
 }
 
+RangeSet Changes::discarded() const {
+  RangeSet all;
+  for (const Erasure& erasure : erasures_) {
+    all |= erasure.kind == Erasure::kDiscard ? erasure.range : Range();
+  }
+  return all;
+}
+
 RangeSet Changes::touched() const {
   RangeSet all;
   for (const Move& move : moves_) {

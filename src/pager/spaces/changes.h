@@ -55,6 +55,7 @@ class Changes {
   const std::vector<Erasure>& erasures() const { return erasures_; }
 
   bool are_all_discards() const;
+  RangeSet discarded() const;
   // All that any of them names.
   RangeSet touched() const;
   // Wherever these pages could be after any of the moves, in any order.

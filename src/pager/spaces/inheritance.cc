@@ -44,7 +44,8 @@ class Heir {
     kept |= in_mappings(marked - touched_, [&](Range span) { return has_page(span.start); });
     kept |= child_.with_markers(in_mappings(marked - touched_ - kept, [](Range) { return true; }));
     // A marker that a discard may have taken is no sign of a wiping.
-    const RangeSet witnesses = marked - (changes_.reach_of(discarded()) - kept) - left_out_;
+    const RangeSet witnesses =
+        marked - (changes_.reach_of(changes_.discarded()) - kept) - left_out_;
     kept |=
         in_mappings(unmarked - left_out_, [&](Range span) { return !is_wiped(span, witnesses); });
     map_.forget((marked | unmarked) - kept);
@@ -53,14 +54,6 @@ class Heir {
 
  private:
   bool has_page(uintptr_t page) { return !child_.occupied(one_page(page)).empty(); }
-
-  RangeSet discarded() const {
-    RangeSet all;
-    for (const Changes::Erasure& erasure : changes_.erasures()) {
-      all |= erasure.kind == Changes::Erasure::kDiscard ? erasure.range : Range();
-    }
-    return all;
-  }
 
   // For each move, a place in its source that was occupied until then.
   void find_witnesses() {

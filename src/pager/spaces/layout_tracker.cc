@@ -299,6 +299,13 @@ bool LayoutTracker::try_to_apply(Round& round) {
       table.is_changing()) {
     return false;
   }
+  // MADV_FREE leaves the markers, which an audit must not take for those of a move.
+  const Changes& changes = round.changes;
+  map_.outlived() = changes.reach_of(
+      map_.outlived() | (changes.reach_of(map_.pages_out(touched)) & changes.discarded()));
+  for (ForkHandler::Child& child : round.children) {
+    child.map->note_outlived(map_.outlived());
+  }
   if (!round.children.empty()) {
     // They are about to share the slots of those pages, and the parent may exit at once.
     evictions_.wait_until_all_read();
@@ -310,15 +317,10 @@ bool LayoutTracker::try_to_apply(Round& round) {
 
 void LayoutTracker::apply(const Outcome& outcome) {
   const Changes& changes = outcome.changes();
-  const RangeSet discarded =
-      changes.are_all_discards() ? map_.pages_out(changes.touched()) : RangeSet();
   for (const auto& [address, pages] : outcome.apply_to(map_)) {
     discards_.note(address, pages * kPageSize);
   }
-  // MADV_FREE leaves the markers, and each that is met later would set off an audit.
-  for (const Range run : discarded) {
-    process_.uffd().allow_writes(run);
-  }
+  remove_outlived_markers(process_, map_);
   if (outcome.moves().size() > 1) {
     find_resident_pages(outcome);
   }

@@ -57,7 +57,7 @@ std::optional<Mismatch> find_mismatch(const MemoryView& view, PageTable& table, 
   const RangeSet bare = out - map.unmarked() - markers - changes.touched();
   // A lost page has poison in its place.
   return Mismatch{(bare - table.with_markers(bare)) | overwritten_cold_pages(changes, map),
-                  private_part_of(markers - changes.reach_of(out), view)};
+                  private_part_of(markers - changes.reach_of(out | map.outlived()), view)};
 }
 
 std::optional<Remapped> move_that_explains(const Mismatch& mismatch) {
@@ -91,6 +91,25 @@ bool lacks_markers(ProcessHandle& process, Range marked_pages) {
   size_t found = 0;
   return view && view->find_occupied(marked_pages, [&](uintptr_t, bool) { ++found; }) &&
          found < marked_pages.pages();
+}
+
+void remove_outlived_markers(ProcessHandle& process, PageMap& map) {
+  RangeSet& outlived = map.outlived();
+  const auto view = outlived.empty() ? nullptr : process.view_unless_newborn();
+  if (!view || process.layout_is_changing()) {
+    return;
+  }
+  RangeSet markers;
+  bool done = true;
+  for (const Range run : outlived - map.pages_out(outlived)) {
+    done &= view->find_markers(run, [&](Range found) { markers.append(found); });
+  }
+  for (const Range run : private_part_of(markers, *view)) {
+    done = done && process.uffd().try_to_allow_writes(run);
+  }
+  if (done && !process.layout_is_changing()) {  // Or else they may have moved.
+    outlived = {};
+  }
 }
 
 bool lands_on_cold_pages(const Changes& changes, PageMap& map) {

@@ -13,6 +13,10 @@ namespace spillway::pager {
 bool has_markers(ProcessHandle& process, Range pages_of_zeros);
 bool lacks_markers(ProcessHandle& process, Range marked_pages);
 
+// Those that the map knows to stand for zeros, unless a change is under way. It needs the
+// LayoutLock exclusively, and the map must show all events that have been read.
+void remove_outlived_markers(ProcessHandle& process, PageMap& map);
+
 // Whether one of the moves has landed on cold pages that nothing is known to have taken away.
 bool lands_on_cold_pages(const Changes& changes, PageMap& map);
 

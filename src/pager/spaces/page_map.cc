@@ -44,6 +44,11 @@ bool PageMap::has_unmarked() const {
   return !with_unmarked_.empty();
 }
 
+void PageMap::note_outlived(const RangeSet& pages) {
+  const std::lock_guard lock(with_unmarked_mutex_);
+  outlived_ |= pages;
+}
+
 bool PageMap::has_pages_out(Range range) {
   bool found = false;
   for_each(range, [&](uintptr_t base, const Region& region) {

@@ -17,7 +17,8 @@ class PageMap {
   PageMap(PageMap&& other) noexcept
       : slots_(other.slots_),
         regions_(std::move(other.regions_)),
-        with_unmarked_(std::move(other.with_unmarked_)) {}
+        with_unmarked_(std::move(other.with_unmarked_)),
+        outlived_(std::move(other.outlived_)) {}
 
   // These need the LayoutLock shared, and a region stays valid for as long as that is held.
   Region* find(uintptr_t address);
@@ -28,8 +29,12 @@ class PageMap {
   void set_unmarked(uintptr_t base, Region& region, const PageSet& pages);
   // It may be true for longer than it need be, until the next call of unmarked().
   bool has_unmarked() const;
+  // Markers may have outlived their slots here, and stand for zeros.
+  void note_outlived(const RangeSet& pages);
 
   // The rest need it exclusively.
+
+  RangeSet& outlived() { return outlived_; }
 
   // Visits (base, region) in order. The visitor may not add or erase.
   void for_each(Range range, const auto& visit) {
@@ -63,6 +68,7 @@ class PageMap {
   std::map<uintptr_t, Region> regions_;
   mutable SpinMutex with_unmarked_mutex_;
   std::set<uintptr_t> with_unmarked_;  // So that no change of layout walks all regions.
+  RangeSet outlived_;                  // Under the same mutex.
 };
 
 }  // namespace spillway::pager

@@ -52,6 +52,27 @@ HAZARD(sharer_is_killed_in_a_discard) {
   }));
 }
 
+// MADV_FREE leaves markers. Its event is read together with another thread's.
+HAZARD(sharer_is_killed_in_an_unmapping_after_pages_were_freed) {
+  constexpr size_t kPages = kPagesPerMiB;
+  const Pages all = wholly_cold(Pages::map(3 * kPages).at(0), 3 * kPages);
+  std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
+  std::thread other([&] {
+    std::this_thread::sleep_for(100ms);
+    SYS(munmap(all.at(2 * kPages), kPage));
+  });
+  std::this_thread::sleep_for(50ms);
+  if (const char* trigger = getenv("STALL_TRIGGER")) {
+    close(creat(trigger, S_IRUSR));
+  }
+  SYS(madvise(all.at(0), kPages * kPage, MADV_FREE));
+  other.join();
+  be_killed_during([&] { munmap(all.at(kPages), kPages * kPage); });
+  for (size_t page = 0; page < kPages; ++page) {
+    EXPECT(!mismatch(all.at(page), all.tag(page), true), "freed page {} has another's bytes", page);
+  }
+}
+
 char* vacant_place(size_t index) {
   return reinterpret_cast<char*>(0x2300'0000'0000 + (index << 30));
 }

@@ -41,6 +41,14 @@ HAZARD(only_thread_is_killed_by_a_filter_that_it_had_before_it_was_paged) {
   expect_sigsys_to_end([] { syscall(SYS_getppid); });
 }
 
+HAZARD(first_thread_is_killed_by_its_filter_and_another_ends_well) {
+  join_child(in_child([] {
+    spilled();
+    std::thread([] { sleep(4); }).detach();
+    make_a_forbidden_call();
+  }));
+}
+
 HAZARD(last_thread_is_killed_by_its_filter_after_the_first_has_left) {
   expect_sigsys_to_end([] {
     std::thread([] {
