@@ -11,7 +11,7 @@ when the call ends.
 **Fix.** The call returns its true count, as after `SIGSTOP`, whenever one of these shows that the file is another:
 
 - Before a writer that waits for room is interrupted, and after all other threads have been, the pager looks at the file that its descriptor names. If that has room and
-  the thread sleeps on for 50 ms, it waits for another (`replaced_file.h`). This covers pipes and Unix sockets, which count nothing.
+  the thread sleeps on for 50 ms and [a hundred looks](bug-222-slow-reader-cut-a-write-short.md), it waits for another (`replaced_file.h`). This covers pipes and Unix sockets, which count nothing.
 - A regular file must stand as far in as the first part was long, a TCP connection must have carried that much, and a device must be one that cuts writes short.
 - From the stop on, the file must stay the same. It is noted before any thread is let go, and compared again when each further call has entered the kernel.
 

@@ -153,6 +153,13 @@ bool has_seccomp_filter(pid_t thread) {
          std::string::npos;
 }
 
+bool has_pending_signal(pid_t thread) {
+  const auto set = [&](std::string_view label) {
+    return last_status_number(thread, label, 16).value_or(0);
+  };
+  return ((set("SigPnd:") | set("ShdPnd:")) & ~set("SigBlk:")) != 0;
+}
+
 bool ignores_signal(pid_t thread, int signal) {
   const auto listed = [&](std::string_view label) {
     return (last_status_number(thread, label, 16).value_or(0) >> (signal - 1) & 1) != 0;

@@ -71,6 +71,8 @@ uid_t file_owner_of(pid_t thread);
 uint64_t capabilities_of(pid_t thread, std::string_view set);
 bool has_capability(pid_t thread, int capability);
 bool has_seccomp_filter(pid_t thread);
+// One that it does not block.
+bool has_pending_signal(pid_t thread);
 bool ignores_signal(pid_t thread, int signal);
 
 struct SleepingCall {

@@ -229,6 +229,7 @@ std::optional<SystemCall> Remainder::choose_step() {
   // TCP wakes a reader only when its whole low-water mark is queued, and the first part is no
   // longer. So the rest never sleeps in the socket, but looks again and again.
   keeps_looking_ = takes_socket_error_ && next->call.number == SYS_recvfrom &&
+                   effect_ == NextTransfer::Effect::kAddsToCount &&
                    file.socket_option(SO_RCVLOWAT) > 1;
   if (keeps_looking_) {
     next->call.arguments[3] |= MSG_DONTWAIT;
@@ -306,7 +307,8 @@ void Remainder::end_step(long result, bool stopped_again) {
   } else if (effect_ != NextTransfer::Effect::kAddsToCount) {
     const bool replaces = effect_ == NextTransfer::Effect::kReplacesResult && result > 0;
     outcome_.rax = replaces ? result : outcome_.rax;
-    over_ = !replaces || !stopped_again;
+    // A signal that the program ignores cuts a traced thread's call short too.
+    over_ = !replaces || !(stopped_again || has_pending_signal(thread_));
   } else if (result > 0) {
     add_to_count(result);
   } else {

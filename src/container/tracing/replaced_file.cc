@@ -16,6 +16,9 @@ namespace {
 // Whoever makes room wakes the writer a moment later, and may have to wait for a processor first.
 constexpr Duration kLongestWakeUp = 50ms;
 constexpr Duration kPauseBetweenLooks = 200us;
+// Time alone shows nothing: one look can wait that long for a pipe's lock.
+constexpr int kFewestLooks = 100;
+constexpr Duration kMostTime = 2s;
 // The thread has yet to be stopped, and may have left its call.
 constexpr Duration kLongestRun = 1ms;
 
@@ -77,16 +80,18 @@ bool waits_for_room_in_replaced_file(pid_t thread) {
   }
   const Wait wait = wait_of(thread);
   const Instant start = monotonic_now();
+  int looks = 0;
   // It may wake now and then, as the other file's reader takes some more.
   for (Instant last_asleep = start; wait != Wait::kOther && would_end(wait, *file);
        std::this_thread::sleep_for(kPauseBetweenLooks)) {
     const Instant now = monotonic_now();
     const auto same = wait_of(thread) == wait ? sleeping_call(thread) : std::nullopt;
-    if (same ? same->arguments != call->arguments : now - last_asleep > kLongestRun) {
+    if (now - start > kMostTime ||
+        (same ? same->arguments != call->arguments : now - last_asleep > kLongestRun)) {
       return false;
     }
     last_asleep = same ? now : last_asleep;
-    if (last_asleep - start > kLongestWakeUp) {
+    if (same && ++looks >= kFewestLooks && now - start > kLongestWakeUp) {
       return true;
     }
   }

@@ -18,6 +18,7 @@
 #include <array>
 #include <atomic>
 #include <chrono>
+#include <csignal>
 #include <fstream>
 #include <vector>
 
@@ -400,6 +401,70 @@ HAZARD(a_peek_waits_for_all_that_it_asks_despite_stops) {
     std::array<char, 3> got{};
     const ssize_t count = SYS(recv(ends[1], got.data(), got.size(), flags));
     EXPECT(count == 3 && got == (std::array{'a', 'b', 'c'}), "it gave {}", count);
+  }
+}
+
+HAZARD(a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark) {
+  for (const int least : {1, 2}) {
+    const Pages pages = spilled();
+    const Ends ends = tcp_pair();
+    SYS(setsockopt(ends[1], SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least));
+    SYS(write(ends[0], "abc", 3));
+    const std::jthread sender([&, peeker = pthread_self()] {
+      {
+        const std::jthread mover = provoke_stops(pages);
+        let_stops_come();
+      }
+      let_stops_come();
+      pthread_kill(peeker, SIGWINCH);
+      let_stops_come();
+      SYS(write(ends[0], "def", 3));
+    });
+    std::array<char, 6> got{};
+    const ssize_t count = SYS(recv(ends[1], got.data(), got.size(), MSG_PEEK | MSG_WAITALL));
+    EXPECT(count == 6, "it gave {}", count);
+  }
+}
+
+// The reader has made room, but wakes the writer only when it has its page. That comes while the
+// pager is waiting for the pipe's lock.
+HAZARD(a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop) {
+  const std::vector<char> bytes = counting_bytes(kLong);
+  std::vector<char> some(2 * kPage);
+  alarm(60);
+  for (int round = 0; round < 6; ++round) {
+    const Pages pages = spilled();
+    const Ends ends = pipe_pair();
+    std::jthread writer([&] {
+      EXPECT(SYS(write(ends[0], bytes.data(), kLong)) == kLong, "the write was short");
+      SYS(close(ends[0]));
+    });
+    usleep(50'000);
+    char* const slow = Pages::map(1).at(0);
+    const int gate = own_userfaultfd(0);
+    register_page(gate, reinterpret_cast<uintptr_t>(slow));
+    std::jthread reader([&] {
+      const std::array parts = {iovec{some.data(), some.size()}, iovec{slow, kPage}};
+      SYS(readv(ends[1], parts.data(), parts.size()));
+      usleep(20'000);
+      while (SYS(read(ends[1], some.data(), some.size())) > 0) {
+      }
+    });
+    pollfd waiting{gate, POLLIN};
+    SYS(poll(&waiting, 1, -1));
+    // Another process, since this one will be stopped.
+    const Pipe over;
+    const pid_t opener = in_child([&] {
+      SYS(close(ends[0]));
+      usleep(80'000);
+      SYS(close(gate));
+      over.await();  // Its SIGCHLD could cut the write short: see bug 59.
+    });
+    SYS(close(gate));
+    const std::jthread mover = provoke_stops(pages, 200);
+    writer.join();
+    over.post();
+    join_child(opener);
   }
 }
 
