@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent tester. It was left by the fix of [bug 1
 
 **Fix.** A volume calls each former donor that is still a peer: after 8 s, then after twice as long each time up to five minutes, for a week. The welcome has unknown slabs released.
 
-**Cost.** Those calls. A drain may wait up to five minutes for one. If a disk is rolled back to before a volume's death, nobody is left to call: those slabs are like [a lost host's](bug-57-missed-release-message.md).
+**Cost.** Those calls. A drain may wait up to five minutes for one. A disk that is rolled back to before a volume's death is [bug 198](bug-198-rolled-back-disk-keeps-the-dead.md).
 
 **Test.** `FormerDonor.*` in `tests/unit/unnoticed_damage_test.cc`. It fails on 233727e.

@@ -19,6 +19,8 @@ constexpr int kAgeDivisor = 4;
 constexpr Duration kSoonestRepeat = 250ms;
 constexpr Duration kLatestRepeat = 5min;
 constexpr size_t kMaxRepeats = 16 * kMaxBacklog;
+// Each reminder comes when the death is twice as old.
+constexpr Duration kFirstReminder = 10s;
 constexpr size_t kMaxCalls = 128;
 constexpr size_t kCallsWhenShort = 4;  // Of descriptors.
 
@@ -93,7 +95,10 @@ void Reaper::on_message_ended(Address donor) {
                        std::pair(donor, backlog.volumes.front()));
     backlog.volumes.pop_front();
   } else if (confirmed) {
+    remind_later(donor, *backlog.volumes.front());
     drop_first(backlog);
+  } else {
+    put_off_reminders(donor, backlog);
   }
   while (!confirmed && !backlog.volumes.empty() &&
          (backlog.volumes.size() > kMaxBacklog || age() > kLongestBacklog)) {
@@ -109,8 +114,30 @@ void Reaper::on_message_ended(Address donor) {
   timer_->set_soon();
 }
 
+// Not of a death that the volume may have refuted.
+void Reaper::remind_later(const Address& donor, DeadVolume volume) {
+  const Instant now = env_.clock.now();
+  const Duration age = now - volume.noticed_at;
+  if (volume.death == Death::kKnown && age < kLongestBacklog &&
+      to_repeat_.size() < kMaxRepeats / 2) {
+    volume.is_reminder = true;
+    to_repeat_.emplace(now + std::max(age, kFirstReminder),
+                       std::pair(donor, std::make_shared<DeadVolume>(std::move(volume))));
+  }
+}
+
+void Reaper::put_off_reminders(const Address& donor, Backlog& backlog) {
+  std::erase_if(backlog.volumes, [&](const auto& volume) {
+    if (volume->is_reminder) {
+      remind_later(donor, *volume);
+    }
+    return volume->is_reminder;
+  });
+}
+
 void Reaper::drop_first(Backlog& backlog) {
-  if (DeadVolume& volume = *backlog.volumes.front(); --volume.donors_left == 0) {
+  if (DeadVolume& volume = *backlog.volumes.front();
+      !volume.is_reminder && --volume.donors_left == 0) {
     records_.remove(volume.key);
   }
   backlog.volumes.pop_front();

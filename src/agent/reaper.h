@@ -12,6 +12,7 @@ namespace spillway {
 // Has the slabs of this host's dead borrowers deleted. It repeats each release message until the
 // donor has confirmed it: one that refuses connections may be behind a firewall, or come back with
 // the slabs on its disk. It does the same, ever more seldom, for a donor that asks it to.
+// After that it sends reminders, since a power cut or a backup can undo what a donor has confirmed.
 class Reaper {
  public:
   // `secrets` are read anew for each message.
@@ -27,6 +28,7 @@ class Reaper {
     Death death;
     Instant noticed_at;
     size_t donors_left;
+    bool is_reminder = false;  // It has no record, and is not tried again until its next turn.
   };
 
   // What one donor has yet to be told, one message at a time.
@@ -38,6 +40,8 @@ class Reaper {
   void enqueue(const Address& donor, std::shared_ptr<DeadVolume> volume);
   void send_some();
   void on_message_ended(Address donor);
+  void remind_later(const Address& donor, DeadVolume volume);
+  void put_off_reminders(const Address& donor, Backlog& backlog);
   void drop_first(Backlog& backlog);
 
   Environment env_;

@@ -192,8 +192,9 @@ def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cl
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
-@pytest.mark.xfail(reason="bug 198: a release that was confirmed is not sent again", strict=False)
-def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path):
+@pytest.mark.parametrize("agent", ["running", pytest.param("restarted", marks=pytest.mark.xfail(
+    reason="bug 198: reminders are kept only in memory", strict=False))])
+def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path, agent):
     device = start_device(cluster[0], SIZE)
     device.fill()
     record = await_record(cluster[0])
@@ -201,6 +202,8 @@ def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_de
     shutil.copytree(slabs, tmp_path / "backup")
     device.kill()
     wait_until(lambda: not record.exists(), "the release is confirmed")
+    if agent == "restarted":
+        cluster[0].restart()
     cluster[1].wipe()
     shutil.copytree(tmp_path / "backup", slabs)
     cluster[1].restart(keep_slabs=True)
