@@ -1,15 +1,34 @@
 #include "container/helper/address_limit_lift.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "container/helper/helper.h"
 #include "container/procfs.h"
 
 namespace spillway {
+namespace {
+
+// Without CAP_SYS_RESOURCE, prlimit() does not even read the limit of another user's process.
+rlimit address_limit_of(pid_t process) {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  if (::prlimit(process, RLIMIT_AS, nullptr, &limit) < 0) {
+    constexpr std::string_view kName = "Max address space";
+    const std::string all = read_file(proc_path(process, "limits")).value_or("");
+    if (const size_t line = all.find(kName); line != std::string::npos) {
+      if (uint64_t soft = 0; std::istringstream(all.substr(line + kName.size())) >> soft) {
+        limit.rlim_cur = soft;
+      }
+    }
+  }
+  return limit;
+}
+
+}  // namespace
 
 AddressLimitLift::AddressLimitLift(pid_t process) : process_(process) {
-  rlimit limit{};
-  if (::prlimit(process, RLIMIT_AS, nullptr, &limit) < 0 || limit.rlim_cur == RLIM_INFINITY) {
+  const rlimit limit = address_limit_of(process);
+  if (limit.rlim_cur == RLIM_INFINITY) {
     return;
   }
   constexpr uint64_t kOtherMappings = 16 * kPageSize;
@@ -19,10 +38,16 @@ AddressLimitLift::AddressLimitLift(pid_t process) : process_(process) {
   if (needed <= limit.rlim_cur) {
     return;
   }
-  const rlimit lifted{needed, std::max<uint64_t>(needed, limit.rlim_max)};
-  if (::prlimit(process, RLIMIT_AS, &lifted, nullptr) == 0) {
+  const auto lift_to = [&](uint64_t bytes) {
+    const rlimit lifted{bytes, std::max<uint64_t>(bytes, limit.rlim_max)};
+    return ::prlimit(process, RLIMIT_AS, &lifted, nullptr) == 0;
+  };
+  // A forked child has inherited the other mappings.
+  const uint64_t least = needed - kOtherMappings;
+  if (lift_to(needed) ||
+      (least <= limit.rlim_max && limit.rlim_max < needed && lift_to(limit.rlim_max))) {
     original_ = limit;
-  } else if (needed - kOtherMappings > limit.rlim_cur) {
+  } else if (least > limit.rlim_cur) {
     room_ = failure(
         "it has used up its address space, and paging needs {} of that; raise its RLIMIT_AS "
         "(ulimit -v), or give the pager CAP_SYS_RESOURCE",

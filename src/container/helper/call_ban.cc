@@ -141,6 +141,7 @@ void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
 // for it, or give its own answer.
 Result<bool> lacks_filter(pid_t stopped_thread, Rings rings) {
   constexpr SystemCall kProbe{SYS_madvise, {kSignatureAddress, 0, kInstallGuard}};
+  TRY(obstacles::check_not_strict(stopped_thread));
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   if (const SeccompFilters filters = SeccompFilters::of(stopped_thread); !filters.empty()) {
     return !filters.any_gives(refusal(signature(Rings::kDenied)), kProbe) &&

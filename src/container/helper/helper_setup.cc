@@ -191,6 +191,12 @@ Result<uintptr_t> Helper::exit_word_of(pid_t stopped_thread) const {
 }
 
 Status Helper::remove_remains(pid_t stopped_thread) const {
+  // After an exec, whatever lies there is the next program's.
+  std::vector<std::byte> code(helper_code::bytes().size());
+  if (!peek_memory(stopped_thread, own_range_.start, code) ||
+      !std::ranges::equal(code, helper_code::bytes())) {
+    return {};
+  }
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   (void)borrowed.call(

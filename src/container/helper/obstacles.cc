@@ -1,6 +1,9 @@
 #include "container/helper/obstacles.h"
 
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+
+#include <algorithm>
 
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
@@ -56,6 +59,16 @@ Status check_no_visible_ring(pid_t thread) {
   TRY_ASSIGN(const MemoryView view, MemoryView::open(thread));
   if (has_descriptor(thread, kRingName) || has_ring_mapping(view)) {
     return ring_in_the_way("has");
+  }
+  return {};
+}
+
+Status check_not_strict(pid_t thread) {
+  const auto is_strict = [](pid_t id) {
+    return status_number(id, "Seccomp") == SECCOMP_MODE_STRICT;
+  };
+  if (std::ranges::any_of(threads_of(thread), is_strict)) {
+    return failure("it is in SECCOMP_MODE_STRICT, which kills for the calls that paging needs");
   }
   return {};
 }

@@ -11,6 +11,7 @@ namespace spillway::obstacles {
 
 Status check_page_tables_unread(pid_t thread);
 Status check_pid_namespace(pid_t thread);
+Status check_not_strict(pid_t thread);
 // For a process that has not been given the filter of call_ban.h.
 Status check_memory_unshared(pid_t thread);
 Status check_no_userfaultfd(pid_t thread);

@@ -58,6 +58,10 @@ Result<std::vector<io_uring_restriction>> all_but_madvise() {
   return allowed;
 }
 
+bool is_interrupted_setup(const Registers& stopped) {
+  return call_number(stopped) == SYS_io_uring_setup && means_interrupted(call_result(stopped));
+}
+
 // One io_uring_setup of a thread that is stopped in it.
 class RingSetup {
  public:
@@ -67,14 +71,14 @@ class RingSetup {
   // False if a signal has taken the thread out of the call, whose arguments then mean nothing.
   Result<bool> read_arguments() {
     Registers stopped{};
-    TRY(stop_.with_thread(thread_, kCallerStopPatience, [&](pid_t) -> Status {
+    TRY(stop_.with_lasting_thread(thread_, kCallerStopPatience, [&](pid_t) -> Status {
       return trace(PTRACE_GETREGS, thread_, 0, &stopped)
                  ? Status()
                  : errno_failure("read the registers of thread {}", thread_);
     }));
     entries_ = stopped.rdi;
     parameters_ = stopped.rsi;
-    return call_number(stopped) == SYS_io_uring_setup && means_interrupted(call_result(stopped));
+    return is_interrupted_setup(stopped);
   }
 
   // Returns the ring's descriptor in the thread's table. An error's code is for the program.
@@ -92,10 +96,16 @@ class RingSetup {
     return ring;
   }
 
+  // Safe even if read_arguments() has failed: within one job, ptrace reaches no next program.
   Status finish(int64_t result) {
-    return with_tracee([&](Tracee& tracee) {
-      tracee.set_call_result(result);
-      return Status();
+    return stop_.with_thread(thread_, kCallerStopPatience, [&](pid_t) -> Status {
+      if (Registers now{}; !trace(PTRACE_GETREGS, thread_, 0, &now) || !is_interrupted_setup(now)) {
+        return failure("thread {} has left the call", thread_);
+      }
+      return Tracee::borrow(thread_, Tracee::Filter::kKept, [&](Tracee& tracee) {
+        tracee.set_call_result(result);
+        return Status();
+      });
     });
   }
 
@@ -173,7 +183,7 @@ void RingRestrictor::serve(CallListener& listener, const CallListener::Call& cal
     if (error < kFirstRestartCode) {
       (void)setup.finish(ring ? static_cast<int64_t>(*ring) : -error);
     }
-  } else if (!in_call && in_call.error().code != ETIMEDOUT) {
+  } else if (!in_call && in_call.error().code != ETIMEDOUT && !setup.finish(-ENOSYS)) {
     listener.refuse(call, ENOSYS);  // Another tracer has the thread.
   }
 }

@@ -28,6 +28,14 @@ bool may_change_layout(long call) {
   return std::ranges::find(kCalls, call) != kCalls.end();
 }
 
+// Through any ABI. A thread that clone() makes is not stopped, so it could call exec.
+bool may_lead_to_exec(long call) {
+  constexpr std::array kNative = {SYS_execve, SYS_execveat, SYS_clone, SYS_clone3};
+  constexpr std::array kOnX32OrI386 = {520, 545, 11, 358, 120};
+  const int number = static_cast<int>(call) & ~__X32_SYSCALL_BIT;
+  return std::ranges::count(kNative, number) + std::ranges::count(kOnX32OrI386, number) > 0;
+}
+
 // An io_uring's worker that is interrupted in a request fails that with EINTR, for good.
 bool is_worker_asleep_in_a_request(pid_t id) {
   const auto stat = thread_record_of(id) ? std::nullopt : thread_stat(id);
@@ -261,12 +269,20 @@ void TracedThreads::cut_remainders_short() {
 }
 
 bool TracedThreads::quiet() const {
-  return std::ranges::all_of(threads_, [](const auto& entry) {
+  return all_stopped_or_asleep_outside(may_change_layout);
+}
+
+bool TracedThreads::none_can_exec() const {
+  return all_stopped_or_asleep_outside(may_lead_to_exec);
+}
+
+bool TracedThreads::all_stopped_or_asleep_outside(bool (*is_awaited)(long call)) const {
+  return std::ranges::all_of(threads_, [&](const auto& entry) {
     if (entry.second.state == State::kStopped) {
       return true;
     }
     const auto call = sleeping_call(entry.first);
-    return call && !may_change_layout(call->number);
+    return call && !is_awaited(call->number);
   });
 }
 

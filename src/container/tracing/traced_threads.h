@@ -47,6 +47,8 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
+  // Whether no thread is running, or in the middle of an exec or of making a thread.
+  bool none_can_exec() const;
   // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was
   // stopped on its way to that call has the address in a register, so it gives all of those.
   std::vector<uintptr_t> possible_futex_words() const;
@@ -67,6 +69,7 @@ class TracedThreads {
   };
 
   Status seize(pid_t id, bool file_was_replaced = false);
+  bool all_stopped_or_asleep_outside(bool (*is_awaited)(long call)) const;
   bool advance(pid_t id, Thread& thread);
   void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;

@@ -296,6 +296,25 @@ Status Tracer::PtraceStop::with_thread(pid_t thread, Duration patience,
   });
 }
 
+Status Tracer::PtraceStop::with_lasting_thread(pid_t thread, Duration patience,
+                                               const std::function<Status(pid_t)>& job) const {
+  if (thread != session_->process) {
+    return with_thread(thread, patience, job);
+  }
+  TracedThreads& threads = session_->threads;
+  return session_->call_until(patience, [&]() -> std::optional<Status> {
+    if (!threads.none_can_exec()) {
+      return std::nullopt;
+    }
+    TRY(threads.interrupt_all(session_->spared));  // For those just cloned.
+    if (!threads.has(thread)) {
+      return Error{ESRCH, fmt::format("thread {} cannot be traced", thread)};
+    }
+    const bool ready = threads.is_stopped(thread) && threads.none_can_exec();
+    return ready ? std::optional(job(thread)) : std::nullopt;
+  });
+}
+
 Status Tracer::PtraceStop::with_each_thread(Duration patience,
                                             const std::function<Status(pid_t)>& job) const {
   TracedThreads& threads = session_->threads;

@@ -41,6 +41,12 @@ class Tracer {
     // The same for one particular thread. ESRCH if it has exited or cannot be traced.
     Status with_thread(pid_t thread, Duration patience,
                        const std::function<Status(pid_t)>& job) const;
+    // The same, for a caller that goes on using the id afterwards. An exec that is under way in
+    // another thread takes over the first thread's id, so this waits until there can be none. If
+    // `job` succeeds in a ptrace call, the id names that thread for as long as this stop lasts.
+    // Fails if another thread cannot be traced.
+    Status with_lasting_thread(pid_t thread, Duration patience,
+                               const std::function<Status(pid_t)>& job) const;
     // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // What the call has returned at whose end the thread stops. Nothing unless that is soon known.

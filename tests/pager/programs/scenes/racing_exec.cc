@@ -1,0 +1,68 @@
+// One thread calls exec while the pager sets up a ring for the first, whose id it takes over.
+
+#include <linux/io_uring.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <string>
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+// At the same address in both programs.
+io_uring_params* map_parameters() {
+  return static_cast<io_uring_params*>(SYS(mmap(reinterpret_cast<void*>(0x3000'0000'0000), kPage,
+                                                kReadWrite, kPrivate | MAP_FIXED, -1, 0)));
+}
+
+void make_ring(io_uring_params* parameters) {
+  *parameters = {};
+  SYS(close(static_cast<int>(SYS(syscall(SYS_io_uring_setup, 1, parameters)))));
+}
+
+HAZARD(successor_finds_no_ring_parameters) {
+  volatile io_uring_params* const parameters = map_parameters();
+  parameters->flags = IORING_SETUP_R_DISABLED;
+  usleep(5000);
+  EXPECT(parameters->flags == IORING_SETUP_R_DISABLED && parameters->sq_entries == 0,
+         "the pager has written to the next program");
+}
+
+HAZARD(exec_comes_while_a_ring_is_set_up) {
+  io_uring_params* const parameters = map_parameters();
+  // Copying a large environment keeps the exec under way when the stop comes.
+  for (int i = 0; i < 12; ++i) {
+    SYS(setenv(fmt::format("BALLAST{}", i).c_str(), std::string(100'000, 'x').c_str(), 1));
+  }
+  for (int round = 0; round < 150; ++round) {
+    join_child(in_child([&] {
+      const std::jthread other([&] {
+        usleep(3000 + 20 * round);
+        exec_hazard("successor_finds_no_ring_parameters");
+      });
+      while (true) {
+        make_ring(parameters);
+      }
+    }));
+  }
+}
+
+HAZARD(rings_are_made_while_threads_come_and_go) {
+  const auto churn = [](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::thread([] {}).join();
+    }
+  };
+  const std::jthread one(churn);
+  const std::jthread another(churn);
+  for (int round = 0; round < 500; ++round) {
+    io_uring_params parameters{};
+    make_ring(&parameters);
+  }
+}
+
+}  // namespace
+}  // namespace programs
