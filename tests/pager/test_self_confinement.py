@@ -7,7 +7,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, kernel_has_guards
 
 PREAMBLE = """
 import ctypes, mmap, os, resource, sys
@@ -64,7 +64,8 @@ def python(contain):
     return lambda program, **options: contain(64 * MIB, sys.executable, "-c", PREAMBLE + program, **options)
 
 
-@pytest.mark.parametrize("scene", ["exec_comes_while_a_ring_is_set_up", "rings_are_made_while_threads_come_and_go"])
+@pytest.mark.parametrize("scene", ["exec_comes_while_a_ring_is_set_up", "rings_are_made_while_threads_come_and_go",
+                                   *["no_ring_is_made_beside_a_thread_that_cannot_be_stopped"] * kernel_has_guards()])
 def test_a_ring_goes_to_the_program_that_asked(contain, scene):
     assert contain(128 * MIB, PROGRAMS / "scenes", scene, 128).finish().status == 0
 

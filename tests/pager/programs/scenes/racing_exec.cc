@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <latch>
 #include <string>
 #include <thread>
 
@@ -62,6 +63,20 @@ HAZARD(rings_are_made_while_threads_come_and_go) {
     io_uring_params parameters{};
     make_ring(&parameters);
   }
+}
+
+// The debugger could let that thread go, and call exec, at any moment.
+HAZARD(no_ring_is_made_beside_a_thread_that_cannot_be_stopped) {
+  std::latch traced(1);
+  std::thread([&] {
+    get_a_debugger();
+    traced.count_down();
+    pause();
+  }).detach();
+  traced.wait();
+  alarm(60);
+  io_uring_params parameters{};
+  EXPECT(syscall(SYS_io_uring_setup, 1, &parameters) < 0 && errno == ENOSYS, "it was not refused");
 }
 
 }  // namespace
