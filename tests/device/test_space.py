@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -139,9 +140,15 @@ def test_metadata_is_under_a_hundredth_of_the_data(start_cluster, start_device):
     assert process.resident_bytes(device.process.pid) - before <= (device.size - len(chunk)) / 100
 
 
+def is_still_mapping_slabs(host):
+    return any("(slab-memory) S" not in stat and "(slab-memory)" in stat
+               for stat in map(Path.read_text, Path(f"/proc/{host.pid}/task").glob("*/stat")))
+
+
 def test_idle_processes_use_under_a_hundredth_of_a_core(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
     device.fill()
+    wait_until(lambda: not any(map(is_still_mapping_slabs, cluster.hosts)), "the donors are idle", 5)
     pids = [device.process.pid, *(host.pid for host in cluster.hosts)]
     seconds = 5
     before = [process.cpu_seconds(pid) for pid in pids]
