@@ -61,4 +61,8 @@ The review's three programs each held four times, three of them on crowded cores
 three to five at a time on three cores, over six successive builds. Seed 856360051 had 31 of them, and 931383340 had 31. On Linux 6.12 with cgroup v2,
 13 hazards of layouts and forks and a shorter model each passed once.
 
+After the second attempt at bugs 64, 78 and 98, the same model passed 41 runs of 42, over four successive builds, two to four at a time on three crowded cores. Seed 856360051 had 13 of them, and
+931383340 had 15; in 14 the pager was made to act as on Linux 6.12, and 8 were of the last build. No run had a wrong or lost page. The other, seed 180541515, was still at work when its 120 s
+ended, at a load of over 100 and with page-outs waiting for the disk. It was not run again.
+
 On crowded cores, `others_discard_while_many_threads_fault_with_a_signal_pending` now takes two to three times as long. We did not find out why.
