@@ -1,6 +1,6 @@
 # Bug 143: two quick writes of the limit got a container killed far below its total
 
-Status: fixed. Found by: an independent tester, attacking the fix of bug 60.
+Status: partly fixed. Found by: an independent tester, attacking the fix of bug 60.
 
 **How it showed.** The owner of a container with `spillway.memory` wrote 160M and, up to 300 us later, 1G. The total stayed 160M, and the container was killed. With the same
 value written again and again, the pager once took the resident size for the total.
@@ -9,7 +9,9 @@ value written again and again, the pager once took the resident size for the tot
 
 **Fix.** The pager writes only once nobody else has for 50 ms, and looks at the file again just before.
 
-**Cost.** The limit stays at the total for 50 ms after each write. A cgroup has no compare-and-swap, so by reading a lone write that lands in the microseconds between that look and the
-pager's write is still lost, as is the order of one whose writer stalls for 50 ms before its event is sent. Neither has been seen.
+**Cost.** The limit stays at the total for 50 ms after each write. A cgroup has no compare-and-swap, so a lone write that lands in the microseconds between that look and the
+pager's write is still lost, as is the order of one whose writer stalls for 50 ms before its event is sent. The first has been seen only with the pager made to stall there.
+Holding every writer at its `open` would not close the window, since a writer may keep the file open.
 
 **Test.** `test_the_later_of_two_quick_writes_is_the_total` in `tests/pager/test_written_limit.py`; it fails on 233727e. The container also lived through 15 s of each of the tester's two loads.
+`test_so_is_a_write_that_lands_just_before_the_pagers_own` is an expected failure that shows what is left.

@@ -121,8 +121,18 @@ void Launcher::launch_if_new(const AttachRequest& request) {
   const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = loop_.now()](const auto& entry) { return entry.second <= now; });
   const Result<CgroupId> id = identify(cgroup);
-  if (!id || children_.contains(*id) || retry_at_.contains(*id)) {
+  if (!id || retry_at_.contains(*id)) {
     return;
+  }
+  if (const auto earlier = children_.find(*id); earlier != children_.end()) {
+    Child& child = earlier->second;
+    const bool is_starting = static_cast<bool>(child.output);
+    if (is_starting || child.successor || Cgroup::is_claimed(cgroup)) {
+      return;
+    }
+    const pid_t pid = child.pid;
+    leaving_.emplace(pid, std::move(child));
+    children_.erase(earlier);
   }
   const auto note_failure = [this, id = *id, cgroup](const Status& attached) {
     const auto child = children_.find(id);
@@ -158,7 +168,8 @@ Status Launcher::spawn(CgroupId id, Child& child) {
       spawn_independent(command_for(command_, child.order.request, total_multiple_), Fd(ends[1])));
   TRY_ASSIGN(child.process, open_pidfd(child.pid));
   TRY_ASSIGN(child.exit_watch,
-             loop_.watch(child.process.get(), EPOLLIN, [this, id](uint32_t) { reap(id); }));
+             loop_.watch(child.process.get(), EPOLLIN,
+                         [this, id, pid = child.pid](uint32_t) { reap(id, pid); }));
   TRY_ASSIGN(child.output_watch,
              loop_.watch(child.output.get(), EPOLLIN, [this, &child](uint32_t) { hear(child); }));
   return {};
@@ -178,12 +189,15 @@ void Launcher::hear(Child& child) {
   }
 }
 
-void Launcher::reap(CgroupId id) {
+void Launcher::reap(CgroupId id, pid_t pid) {
+  ::waitpid(pid, nullptr, 0);
+  if (leaving_.erase(pid) != 0) {
+    return;
+  }
   Child& child = children_.at(id);
   if (child.output) {
     hear(child);
   }
-  ::waitpid(child.pid, nullptr, 0);
   std::optional<Order> successor = std::move(child.successor);
   children_.erase(id);
   if (successor) {

@@ -48,13 +48,15 @@ class Launcher {
   void start(CgroupId id, Order order);
   Status spawn(CgroupId id, Child& child);
   void hear(Child& child);
-  void reap(CgroupId id);
+  void reap(CgroupId id, pid_t pid);
 
   EventLoop& loop_;
   const std::vector<std::string> command_;  // What is the same for every container.
   const uint32_t total_multiple_;
   const Cpus pager_cpus_;
   std::map<CgroupId, Child> children_;
+  // Pagers that have given up their cgroups to others, and have yet to exit.
+  std::map<pid_t, Child> leaving_;
   std::map<CgroupId, Instant> retry_at_;
 };
 

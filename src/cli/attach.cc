@@ -200,7 +200,7 @@ Result<int> attach(AttachOptions& options) {
   if (std::ranges::count(cgroup.processes(), ::getpid()) > 0) {
     return failure("the pager cannot run inside {}; start it outside", options.cgroup.string());
   }
-  TRY_ASSIGN(const Fd claim, cgroup.claim());
+  TRY_ASSIGN(Fd claim, cgroup.claim());
   TRY_ASSIGN(const auto loop, EventLoop::create());
   TRY_ASSIGN(const oci::Bundle bundle,
              options.bundle.empty() ? oci::Bundle() : oci::read_bundle(options.bundle));
@@ -216,7 +216,7 @@ Result<int> attach(AttachOptions& options) {
   }
   // With a resident size, a loan stays within the cgroup's own limit.
   const bool may_raise_limit = options.size.lender != nullptr && options.size.resident == 0;
-  TRY_ASSIGN(const auto watchdog,
+  TRY_ASSIGN(auto watchdog,
              Watchdog::start(cgroup, {Watchdog::Afterwards::kRestoreCgroup,
                                       options.borrower.agent_socket, may_raise_limit}));
   TRY(cgroup.throttle(*limit - *limit / 64));
@@ -236,6 +236,9 @@ Result<int> attach(AttachOptions& options) {
     serve(pager, cgroup, stop_signals);
   }
   cgroup.unthrottle();
+  // The cgroup's next job needs a pager at once, and a silent donor holds up the closing.
+  watchdog.reset();
+  claim.reset();
   borrower->close();
   return 0;
 }

@@ -81,6 +81,29 @@ paused_pager() {
   tell check
 }
 
+# owner_pauses_meanwhile [COMMAND...]: runs the command just before the owner's pause.
+owner_pauses_meanwhile() {
+  start_puppet spillway run --memory 600M -- puppet
+  tell grow 400
+  kill -STOP "$started"
+  echo grow 240 >&3
+  eventually "the container stops growing" is_frozen_or_killed
+  sleep 1
+  "$@"
+  echo 1 >"$container/cgroup.freeze"
+  sleep 1
+  kill -CONT "$started"
+  sleep 5
+  grep -qx 1 "$container/cgroup.freeze" || fail "the pause has been undone"
+  echo 0 >"$container/cgroup.freeze"
+  read -r answer <&4 || fail "the puppet died"
+  tell check
+}
+
+stop_the_watchdog() {
+  kill -STOP "$(pidof pager-watchdog)"
+}
+
 is_borrower() {
   spillway status --json | grep -Eq "\"pid\": ?$1\b"
 }

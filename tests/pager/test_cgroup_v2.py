@@ -79,6 +79,17 @@ def test_a_paused_pager_only_costs_time():
 
 
 @slow
+def test_a_resumed_pager_leaves_its_owners_pause_alone():
+    assert run_in_vm(CHECKS + "owner_pauses_meanwhile") == 0
+
+
+@slow
+@pytest.mark.xfail(reason="bug 217: only a running watchdog sees the owner's write", strict=False)
+def test_it_does_so_though_its_watchdog_is_stopped_too():
+    assert run_in_vm(CHECKS + "owner_pauses_meanwhile stop_the_watchdog") == 0
+
+
+@slow
 def test_a_large_read_outlasts_a_paused_pager():
     assert run_in_vm(CHECKS + "large_read_during_a_pause") == 0
 

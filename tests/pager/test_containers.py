@@ -13,6 +13,7 @@ import pytest
 from harness import MIB, SPILLWAY, process, wait_until
 from harness.cgroup import Cgroup
 from harness.oci import OciContainer
+from harness.puppet import PUPPET, Puppet
 
 LIMIT = 96 * MIB
 ENABLED = {"spillway.enable": "true"}
@@ -271,6 +272,44 @@ def test_the_next_job_in_a_cgroup_gets_its_pager_at_once(discovery, host, parent
         wait_until(lambda: not pagers(host), "the pager has left")
         time.sleep(0.05)
     assert min(waits[1:]) < 0.3
+
+
+@pytest.mark.alone
+def test_the_next_job_does_not_wait_for_the_last_ones_silent_donor(discovery, cluster, parent, cleanup):
+    """A pager that leaves gives that donor 0.2 s."""
+    host, donor = cluster[0], cluster[1]
+    cgroup = cleanup.enter_context(Cgroup.create(LIMIT, parent))
+    cleanup.callback(donor.resume)
+
+    def await_log(text, times):
+        wait_until(lambda: host.log.read_text().count(text) >= times, f"it says {text}", interval=0.005)
+
+    waits = []
+    for earlier in range(4):
+        with subprocess.Popen(cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE,
+                              stdout=subprocess.PIPE) as job:
+            began = time.monotonic()
+            await_log("attached to", earlier + 1)
+            waits.append(time.monotonic() - began)
+            donor.resume()
+            Puppet(job).do("grow 120", "check")
+            time.sleep(1)
+            donor.pause()
+        await_log("the container has ended", earlier + 1)
+    print(waits)
+    assert min(waits[1:]) < 0.15
+
+
+@pytest.mark.xfail(reason="bug 218: no freezer takes a system call that waits for a page", strict=False)
+def test_a_container_can_be_paused_while_a_call_waits_for_a_page(start, host, cleanup):
+    container = start("busybox dd if=/dev/zero of=/dev/null bs=150M".split(), hook=host, annotations=ENABLED)
+    pager = container.borrower(host)["pid"]
+    time.sleep(2)
+    cleanup.callback(container.control, "resume", container.name, check=False)
+    cleanup.callback(os.kill, pager, signal.SIGCONT)
+    process.stop(pager)
+    time.sleep(0.5)
+    container.control("pause", container.name)
 
 
 def test_the_hook_replaces_a_pager_that_an_earlier_agent_has_started(discovery, host, parent, cleanup):

@@ -121,3 +121,17 @@ def test_the_later_of_two_quick_writes_is_the_total(attach):
         file.write(b"512M")
     wait_until(lambda: limit_of(puppet) == LIMIT, "the limit is the resident size again")
     puppet.do("grow 300", "check")
+
+
+@pytest.mark.xfail(reason="bug 143: a cgroup's limit has no compare-and-swap", strict=False)
+def test_so_is_a_write_that_lands_just_before_the_pagers_own(attach, tmp_path):
+    trigger = tmp_path / "stall"
+    _, puppet = attach(4 * LIMIT, "--memory", "128M",
+                       wrapper=(*preloading("slow_limit_writes"), f"STALL_TRIGGER={trigger}"))
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the limit is the resident size")
+    trigger.touch()
+    puppet.cgroup.limit_file.write_text("160M")
+    wait_until(lambda: not trigger.exists(), "the pager is about to write")
+    puppet.cgroup.limit_file.write_text("512M")
+    wait_until(lambda: limit_of(puppet) == LIMIT, "the limit is the resident size again")
+    puppet.do("grow 300", "check")

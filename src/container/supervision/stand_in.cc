@@ -1,7 +1,9 @@
 #include "container/supervision/stand_in.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/fanotify.h>
 
 #include "base/size.h"
 #include "container/procfs.h"
@@ -22,6 +24,13 @@ constexpr Duration kSetAlarmAfter = 50ms;
 // As the pager's own alarm: a running pager keeps more than this free.
 uint64_t alarm_room(uint64_t limit) {
   return std::min(std::max(32 * kMiB, limit / 64), limit / 4) * 5 / 8;
+}
+
+// Becomes readable at the file's next write. Unlike inotify, it takes no O_TRUNC for one.
+Fd watch_writes_to(const Path& file) {
+  Fd events(::fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK, O_RDONLY | O_CLOEXEC));
+  ::fanotify_mark(events.get(), FAN_MARK_ADD, FAN_MODIFY, AT_FDCWD, file.c_str());
+  return events;
 }
 
 }  // namespace
@@ -51,9 +60,11 @@ void StandIn::serve(const Fd& pager_handle) {
       const std::chrono::milliseconds safe(room_above_alarm() / kFastestGrowthPerMillisecond);
       wait = std::clamp<Duration>(safe, kShortestWait, kWaitWhileFrozen);
     }
-    std::array waits = {pollfd{pager_handle.get(), POLLIN},
-                        pollfd{alarm_.get(), static_cast<short>(v2 ? POLLPRI : POLLIN)},
-                        pollfd{changes_ ? changes_->fd().get() : -1, POLLIN}};
+    std::array waits = {
+        pollfd{pager_handle.get(), POLLIN},
+        pollfd{alarm_.get(), static_cast<short>(v2 ? POLLPRI : POLLIN)},
+        pollfd{changes_ ? changes_->fd().get() : -1, POLLIN},
+        pollfd{record_->frozen == Frozen::kYes ? freeze_writes_.get() : -1, POLLIN}};
     const timespec timeout{.tv_nsec = wait.count()};
     ::ppoll(waits.data(), waits.size(), &timeout, nullptr);
     has_died = waits[0].revents != 0;
@@ -63,6 +74,9 @@ void StandIn::serve(const Fd& pager_handle) {
     }
     if (waits[2].revents != 0) {
       changes_->clear();
+    }
+    if (waits[3].revents != 0) {
+      record_->frozen = Frozen::kNo;  // Whoever has paused the container will resume it.
     }
   }
   thaw();
@@ -86,6 +100,7 @@ void StandIn::review(bool stopped, Instant now) {
   if (shield_ && record_->frozen == Frozen::kNo && (overdue || room_above_alarm() > 0)) {
     shield_.reset();
     record_->shielded = false;
+    freeze_writes_.reset();
   }
 }
 
@@ -114,6 +129,9 @@ void StandIn::freeze() {
     return thaw();
   }
   if (cgroup_.version() == 2) {
+    // Closing takes milliseconds, so the shield goes up first.
+    const Fd earlier =
+        std::exchange(freeze_writes_, watch_writes_to(cgroup_.path() / "cgroup.freeze"));
     record_->shielded = true;
     shield_ ? shield_->extend() : (void)shield_.emplace(cgroup_);
   }

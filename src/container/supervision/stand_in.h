@@ -33,6 +33,8 @@ class StandIn {
   const pid_t pager_;
   Freezer freezer_;
   std::optional<OomShield> shield_;
+  // Version 2 has one cgroup.freeze for us and for the container's owner. The last to write has it.
+  Fd freeze_writes_;
   bool cannot_freeze_ = false;
   Instant stopped_at_{};  // When the pager was last seen stopped.
 

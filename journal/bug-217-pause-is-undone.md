@@ -1,0 +1,18 @@
+# Bug 217: on cgroup v2, a paused container was set running by its pager
+
+Status: partly fixed. Found by: an independent tester, attacking the fix of bug 49.
+
+**How it showed.** The pager was stopped, and the watchdog froze the container near its limit. The owner then paused it. When the pager ran again, so did the container.
+
+**Cause.** Version 2 has one `cgroup.freeze`. The watchdog looked at it only before freezing, so the owner's later write of the same value left no trace.
+
+**Fix.** From its own write on, the watchdog watches the file by fanotify. After any other write the freeze is no longer ours, and nobody of ours thaws it.
+
+**What is left.** A write is missed if the watchdog is stopped too, if fanotify cannot be had, or within microseconds of our own freezing or thawing. An owner who reads the state first,
+finds it frozen and writes nothing cannot be seen at all. Freezing a cgroup of our own beneath the container's would end this; it means moving the processes out of the cgroup that
+their runtime knows, and was not tried.
+
+**Cost.** One fanotify group while the container is frozen. Calls that the watchdog's freeze cut short are not completed if the owner takes the freeze over, as after any pause.
+
+**Tests.** In `tests/pager/test_cgroup_v2.py`, `test_a_resumed_pager_leaves_its_owners_pause_alone` fails without the fix and passes with it.
+`test_it_does_so_though_its_watchdog_is_stopped_too` is an expected failure.

@@ -1,0 +1,13 @@
+# Bug 218: `runc pause` fails while a system call waits for a page
+
+Status: open. Found by: an independent tester.
+
+**How it showed.** `dd bs=100M` ran under 64 MiB on cgroup v1, and its pager was stopped. `runc pause` said "unable to freeze" in 4 runs of 5, and in 3 of 4 on 233727e. With a running pager it
+worked. On 6.12 with cgroup v2, the same scene was still not frozen after 11 s, in one run. Nothing is lost, and the container runs on. Silent donors should do the same; that was not tried.
+
+**Cause.** A fault inside a system call sleeps in `handle_userfault`, where the freezer cannot take it. runc gives up after about 0.4 s.
+
+**Why it is open.** That sleep ends only when the page arrives, the page is poisoned or the process is killed. The watchdog has no pages, and the other two would turn a failed pause into
+a failed call or a dead program. No fix was written.
+
+**Test.** `test_a_container_can_be_paused_while_a_call_waits_for_a_page` in `tests/pager/test_containers.py`, an expected failure.
