@@ -15,12 +15,16 @@
 #include "container/dumps/core_search.h"
 #include "container/dumps/core_warning.h"
 #include "container/procfs.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
 
 constexpr uint64_t kMostNoteBytes = 256 * kMiB;
 constexpr uint64_t kNoteBytesAtOnce = 64 * kKiB;
+// The container can forge cores, and its process cannot even be killed while they are read.
+constexpr uint64_t kMostHeaders = 1 << 21;
+constexpr Duration kMostProcessorTimeToSearch = 5s;
 
 // prlimit() is refused for another user's process without CAP_SYS_RESOURCE.
 uint64_t soft_limit(pid_t thread, std::string_view name) {
@@ -52,6 +56,20 @@ Result<T> read_at(const Fd& file, uint64_t offset) {
   return value;
 }
 
+bool could_be_a_layout(std::vector<Range> ranges) {
+  std::ranges::sort(ranges, {}, &Range::start);
+  uintptr_t end = 0;
+  uint64_t bytes = 0;
+  for (const Range range : ranges) {
+    if (range.start < end || range.end < range.start) {
+      return false;
+    }
+    end = range.end;
+    bytes += range.bytes();
+  }
+  return bytes <= kUserAddresses.bytes();
+}
+
 }  // namespace
 
 Result<std::string> CoreFile::pattern() {
@@ -68,7 +86,12 @@ Result<CoreFile> CoreFile::find(const HeldDump& dump, uintptr_t address,
   const CoreSearch search(dump.thread);
   const uid_t owner = file_owner_of(dump.thread);
   std::vector<std::byte> seen(mark.size());
-  for (const Path& path : search.candidates(names)) {
+  const std::vector<std::string> candidates = search.candidates(names);
+  const Duration give_up_at = thread_cpu_time() + kMostProcessorTimeToSearch;
+  for (const std::string& path : candidates) {
+    if (thread_cpu_time() > give_up_at) {
+      return failure("too many other files look like it");
+    }
     auto core = open(search.open(path, O_NOFOLLOW), owner);
     // A young child may have died before it got its mark.
     const bool has_mark =
@@ -117,10 +140,20 @@ Result<CoreFile> CoreFile::open(const Fd& handle, uid_t owner) {
     TRY_ASSIGN(const auto first_section, read_at<Elf64_Shdr>(core.file_, header.e_shoff));
     count = first_section.sh_info;
   }
+  if (count > kMostHeaders) {
+    return failure("not the kernel's work");
+  }
   const auto size = static_cast<uint64_t>(status.st_size);
+  std::vector<Range> layout;
   for (uint64_t i = 0; i < count; ++i) {
     TRY_ASSIGN(const auto part,
                read_at<Elf64_Phdr>(core.file_, header.e_phoff + i * sizeof(Elf64_Phdr)));
+    if (part.p_type != PT_NOTE && part.p_type != PT_LOAD) {
+      return failure("not the kernel's work");
+    }
+    if (part.p_type == PT_LOAD && part.p_filesz > 0) {
+      layout.push_back({part.p_vaddr, part.p_vaddr + part.p_filesz});
+    }
     if (part.p_type == PT_NOTE) {
       core.notes_end_ = std::min({part.p_offset + part.p_filesz, size, kMostNoteBytes});
       if (part.p_offset + part.p_filesz <= size) {
@@ -135,6 +168,9 @@ Result<CoreFile> CoreFile::open(const Fd& handle, uid_t owner) {
       core.cut_off_.push_back(
           {{part.p_vaddr + held, part.p_vaddr + part.p_filesz}, part.p_offset + held});
     }
+  }
+  if (!could_be_a_layout(std::move(layout))) {
+    return failure("not the kernel's work");
   }
   core.sort_segments();
   return core;

@@ -1,5 +1,6 @@
 #include "container/dumps/core_search.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <linux/openat2.h>
@@ -8,12 +9,16 @@
 
 #include <algorithm>
 #include <cstring>
+#include <memory>
+#include <set>
 
 #include "container/procfs.h"
 #include "os/descriptors.h"
 
 namespace spillway {
 namespace {
+
+constexpr size_t kMostCandidates = 1024;
 
 // What each % stands for need not be worked out, since the file is known by its contents.
 std::string as_wildcards(std::string_view pattern) {
@@ -57,30 +62,45 @@ CoreSearch::CoreSearch(pid_t thread)
       read_symlink(path_to(cwd_), gone).lexically_relative(read_symlink(path_to(root_), gone));
 }
 
-std::vector<Path> CoreSearch::candidates(std::string_view pattern) const {
-  std::vector<Path> paths = {"."};
-  for (const Path& part : Path(as_wildcards(pattern))) {
-    for (const Path& folder : std::exchange(paths, {})) {
-      if (part.native().find('*') == std::string::npos) {
-        paths.push_back(folder / part);
-        continue;
-      }
-      for (const Path& entry : list_folder(path_to(open(folder, O_DIRECTORY))).value_or({})) {
-        if (::fnmatch(part.c_str(), entry.filename().c_str(), 0) == 0) {
-          paths.push_back(folder / entry.filename());
-        }
-      }
+// The container chooses how large its folders are, so no listing is kept.
+void CoreSearch::for_each_match(const Path& path, std::span<const Path> parts,
+                                const std::function<void(const Path&)>& visit) const {
+  if (parts.empty()) {
+    return visit(path);
+  }
+  const Path& part = parts.front();
+  if (part.native().find('*') == std::string::npos) {
+    return for_each_match(path / part, parts.subspan(1), visit);
+  }
+  const Fd folder = open(path, O_DIRECTORY);
+  Fd readable = open_or_nothing(path_to(folder), O_RDONLY | O_DIRECTORY);
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(::fdopendir(readable.get()), ::closedir);
+  if (!listing) {
+    return;
+  }
+  readable.release();
+  while (const dirent* const entry = ::readdir(listing.get())) {
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != ".." && ::fnmatch(part.c_str(), entry->d_name, 0) == 0) {
+      for_each_match(path / name, parts.subspan(1), visit);
     }
   }
-  std::vector<std::pair<std::pair<time_t, long>, Path>> dated;
-  for (Path& path : paths) {
+}
+
+std::vector<std::string> CoreSearch::candidates(std::string_view pattern) const {
+  const Path wildcards = as_wildcards(pattern);
+  const std::vector<Path> parts(wildcards.begin(), wildcards.end());
+  std::set<std::tuple<time_t, long, std::string>, std::greater<>> newest;
+  for_each_match(".", parts, [&](const Path& path) {
     if (struct stat status{}; ::fstat(open(path, O_NOFOLLOW).get(), &status) == 0) {
-      dated.emplace_back(std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec), std::move(path));
+      newest.emplace(status.st_mtim.tv_sec, status.st_mtim.tv_nsec, path.native());
     }
-  }
-  std::ranges::sort(dated, std::greater());
-  paths.resize(dated.size());
-  std::ranges::transform(dated, paths.begin(), [](auto& entry) { return std::move(entry.second); });
+    if (newest.size() > kMostCandidates) {
+      newest.erase(std::prev(newest.end()));
+    }
+  });
+  std::vector<std::string> paths(newest.size());
+  std::ranges::transform(newest, paths.begin(), [](const auto& each) { return std::get<2>(each); });
   return paths;
 }
 
