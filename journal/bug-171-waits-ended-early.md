@@ -1,14 +1,12 @@
-# Bug 171: `io_uring_enter` returned before its completion, and a peek came back short
+# Bug 171: `io_uring_enter` returns before its completion, and a peek came back short
 
 Status: partly fixed. Found by: an independent tester.
 
 **Cause.** Both return a count, rather than `EINTR`, when a stop ends their wait, and the pager knew neither.
 
-**Fix.** An `io_uring_enter` that has submitted all is followed by one that only waits, for one completion, if the process has no other thread. A `recv(MSG_PEEK | MSG_WAITALL)` is made again, unless the socket keeps an offset for peeking.
+**Fix.** A `recv(MSG_PEEK | MSG_WAITALL)` is made again, unless the socket keeps an offset for peeking. Its thread stays traced until it ends; the cost is unmeasured.
 
-**What is left.** Among several threads the call still returns early: taking the wait up again there [was tried, and hung](bug-216-ring-wait-never-ended.md). And a wait for several completions can end with fewer. Waiting for all could hang: a timeout request
-ends such a wait only if it expires during it, and it may have expired during the stop.
+**What is left.** The ring's call still returns early. Following it with one that only waits was tried, and undone: it hung if [another thread](bug-216-ring-wait-never-ended.md) or
+[process](bug-232-ring-wait-hung-beside-a-process.md) had taken the completion. Nothing tells whether the first wait had already ended.
 
-**Cost.** The thread stays traced until that wait ends. Unmeasured.
-
-**Tests.** The hazards `a_ring_waits_for_what_it_has_submitted_despite_stops` and `a_peek_waits_for_all_that_it_asks_despite_stops` fail on 233727e, and pass. `ring_is_waited_for_beside_another_thread` in `test_racing_calls.py` is expected to fail, as the tester's case for the ring must be.
+**Tests.** The hazard `a_peek_waits_for_all_that_it_asks_despite_stops` fails on 233727e, and passes. `ring_is_waited_for_beside_another_thread` in `test_racing_calls.py` is expected to fail.

@@ -12,6 +12,9 @@ mkdir /tmp/classes/own && echo 42 >/tmp/classes/own/net_cls.classid
 spillway run --memory 32M -- unshare -n sh -c '
   ip link set lo up && echo $$ >/tmp/classes/own/cgroup.procs && exec "$@"' sh """
 
+# These make the kernel patch its own code, which qemu's other processors can miss: see vm_init.sh.
+ONE_PROCESSOR = "nr_cpus=1"
+
 pytestmark = pytest.mark.guest
 
 
@@ -22,7 +25,7 @@ def machine_can_page():
 
 def test_kernel_tls_loses_no_record():
     assert run_in_vm("spillway run --memory 32M -- scenes kernel_tls_decrypts_into_pages_that_have_gone_cold 32",
-                     modules="tls") == 0
+                     modules="tls", kernel_options=ONE_PROCESSOR) == 0
 
 
 def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():
@@ -32,7 +35,8 @@ def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():
 
 def test_sockets_keep_their_class():
     assert run_in_vm(IN_A_CLASS + "scenes sockets_keep_their_class_though_their_calls_are_stopped 32 && "
-                     "rmdir /tmp/classes/own", modules="socket_diagnostics") == 0
+                     "rmdir /tmp/classes/own", modules="socket_diagnostics",
+                     kernel_options=ONE_PROCESSOR) == 0
 
 
 def test_a_pipe_beyond_the_usual_size_misses_no_write():

@@ -66,7 +66,7 @@ struct Argument {
   uint32_t mask = ~0U;
 };
 constexpr Argument kIsPassword{3, kPassword};
-constexpr Argument kIsNoDescriptor{0, kCallToListener.arguments[0]};
+constexpr Argument kIsNoBytes{2, 0};
 constexpr Argument kIsUserfaultfdRequest{1, UFFDIO << _IOC_TYPESHIFT, 0xffc0};
 constexpr Argument kIsRemap{2, SHM_REMAP, SHM_REMAP};
 constexpr Argument kIpcIsShmat{0, 21, 0xffff};
@@ -225,7 +225,7 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
   add_rule(code, kNative, SYS_madvise, {{0, kSignatureAddress}, {2, kInstallGuard}},
            refusal(signature(rings)));
   if (rings == Rings::kRestricted || tenure == Tenure::kForLife) {
-    add_rule(code, kNative, kCallToListener.number, {kIsNoDescriptor, kIsPassword},
+    add_rule(code, kNative, kCallToListener.number, {kIsNoBytes, kIsPassword},
              SECCOMP_RET_USER_NOTIF);
   }
   if (tenure == Tenure::kForLife) {

@@ -30,7 +30,7 @@ constexpr uint32_t kPassword = 0x5911'3a7d;
 // A call that does nothing, but that a filter with a listener refers to it. It is one that
 // the helper needs anyway: a call that the program's filter forbids would be made with none in
 // force.
-constexpr SystemCall kCallToListener{SYS_read, {~uint32_t{0}, 0, 0, kPassword}};
+constexpr SystemCall kCallToListener{SYS_read, {0, 0, 0, kPassword}};
 
 enum class Rings : uint8_t {
   kDenied,

@@ -336,7 +336,7 @@ Result<uint64_t> Helper::plant_descriptor(const Fd& descriptor, CallListener* sh
   if (shared != nullptr) {
     Result<uint64_t> planted =
         shared->hand_over(descriptor, id(), [this] { return run_one(call_ban::kCallToListener); });
-    if (planted || planted.error().code != EBADF) {
+    if (!planted || *planted != 0) {  // Or else it was not referred, and has read nothing.
       return planted;
     }
   }

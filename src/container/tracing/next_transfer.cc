@@ -1,7 +1,6 @@
 #include "container/tracing/next_transfer.h"
 
 #include <linux/aio_abi.h>
-#include <linux/io_uring.h>
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -177,22 +176,7 @@ std::optional<NextTransfer> peek_again(pid_t thread, const Registers& call,
       socket->socket_option(SO_PEEK_OFF) >= 0) {
     return std::nullopt;
   }
-  return NextTransfer{.call = same_again(call),
-                      .file = std::move(socket),
-                      .effect = NextTransfer::Effect::kReplacesResult};
-}
-
-// Once it has submitted all, it returns that count, however its wait has ended. The rest waits for
-// one completion only: a timeout request ends a wait for more, but only one that has begun by then.
-std::optional<NextTransfer> wait_for_completions(const Registers& call) {
-  if (call_result(call) != static_cast<uint32_t>(call.rsi) ||
-      static_cast<uint32_t>(call.rdx) == 0 || (call.r10 & IORING_ENTER_GETEVENTS) == 0) {
-    return std::nullopt;
-  }
-  NextTransfer next{.call = same_again(call), .effect = NextTransfer::Effect::kKeepsResult};
-  next.call.arguments[1] = 0;
-  next.call.arguments[2] = 1;
-  return next;
+  return NextTransfer{.call = same_again(call), .file = std::move(socket), .replaces_result = true};
 }
 
 // Takes `done` items of that size off the front of an array. False if none is left.
@@ -342,8 +326,6 @@ std::optional<NextTransfer> next_transfer(pid_t thread, const Registers& call) {
       return rest_of_sendmmsg(thread, call, result);
     case SYS_recvmmsg:
       return rest_of_recvmmsg(thread, call, result);
-    case SYS_io_uring_enter:
-      return wait_for_completions(call);
     case SYS_getrandom:
       return skip_items(arguments[0], arguments[1], result, 1) ? std::optional(NextTransfer{next})
                                                                : std::nullopt;

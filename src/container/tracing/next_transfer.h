@@ -19,9 +19,8 @@ struct NextTransfer {
   // A count of 32 bits in the program's memory to which its result is added. If zero, that is added
   // to the original's result.
   uintptr_t count_address = 0;
-  // A call that is made again, rather than continued, either gives the result or only waits.
-  enum class Effect : uint8_t { kAddsToCount, kReplacesResult, kKeepsResult };
-  Effect effect = Effect::kAddsToCount;
+  // It is the same call again, whose result takes the place of the first.
+  bool replaces_result = false;
 };
 
 // `call` has returned, with its count so far. Gives nothing unless Linux would have gone on with

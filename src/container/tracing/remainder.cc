@@ -15,7 +15,6 @@
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
 #include "container/tracing/seccomp_filters.h"
-#include "container/tracing/stream_records.h"
 #include "container/tracing/timed_wait.h"
 #include "os/threads.h"
 
@@ -65,17 +64,6 @@ bool has_only_been_interrupted(const OpenFile& socket) {
   return error == 0 || means_interrupted(-error);
 }
 
-// The socket of a recvmmsg() that has several records, and was to fill each.
-std::optional<OpenFile> stream_of_records(pid_t thread, const Registers& call) {
-  constexpr uint64_t kWays =
-      MSG_WAITALL | MSG_DONTWAIT | MSG_WAITFORONE | MSG_PEEK | MSG_TRUNC | MSG_OOB | MSG_ERRQUEUE;
-  const auto socket = call_number(call) == SYS_recvmmsg && call_result(call) > 1 &&
-                              (call.r10 & kWays) == MSG_WAITALL
-                          ? OpenFile::of(thread, call.rdi)
-                          : std::nullopt;
-  return socket && socket->is_stream_socket() && socket->is_blocking() ? socket : std::nullopt;
-}
-
 std::optional<uintptr_t> awaited_mutex(const Registers& call) {
   return mutex_awaited_by(call_number(call), {call.rdi, call.rsi, call.rdx, call.r10, call.r8});
 }
@@ -116,25 +104,14 @@ std::optional<ThreadHandle> Remainder::way_into_memory() const {
 // False if there is nothing to do.
 bool Remainder::begin_transfer() {
   const auto next = next_transfer(thread_, outcome_);
-  // A new wait of a ring would never end if another thread had taken the completion before it.
-  if (next && next->effect == NextTransfer::Effect::kKeepsResult && has_other_threads()) {
-    return false;
+  if (next && next->file) {
+    file_ = next->file->identity();
   }
-  const auto stream = stream_of_records(thread_, outcome_);
-  if (const std::optional<OpenFile>& file = next ? next->file : stream) {
-    file_ = file->identity();
+  if (!next || call_number(outcome_) != SYS_recvmmsg) {
+    return next.has_value();
   }
-  if (call_number(outcome_) == SYS_recvmmsg) {
-    const bool has_own_timeout = outcome_.r8 != 0;  // Nothing tells how much of that has passed.
-    over_ = (next && !has_only_been_interrupted(*next->file)) || has_own_timeout;
-  }
-  if (auto memory = stream ? way_into_memory() : std::nullopt) {
-    std::packaged_task<long()> mend(std::bind_front(close_gaps_between_records, *std::move(memory),
-                                                    outcome_.rsi, call_result(outcome_)));
-    records_without_gaps_ = mend.get_future();
-    start_thread("mend-records", std::move(mend)).detach();
-  }
-  return stream || (next && !over_);
+  const bool has_own_timeout = outcome_.r8 != 0;  // Nothing tells how much of that has passed.
+  return has_only_been_interrupted(*next->file) && !has_own_timeout;
 }
 
 uint64_t Remainder::descriptor() const {
@@ -157,16 +134,10 @@ bool Remainder::belongs_to(const Registers& stopped) const {
 }
 
 bool Remainder::is_writing() const {
-  const auto is_pending = [](const auto& job) {
-    return job.valid() && job.wait_for(0s) != std::future_status::ready;
-  };
-  return is_pending(count_written_) || is_pending(records_without_gaps_);
+  return count_written_.valid() && count_written_.wait_for(0s) != std::future_status::ready;
 }
 
 std::optional<Registers> Remainder::begin_step() {
-  if (records_without_gaps_.valid()) {
-    outcome_.rax = std::exchange(records_without_gaps_, {}).get();
-  }
   // As in Linux, a message whose length cannot be stored does not count as sent.
   if (count_written_.valid() && (is_writing() || !std::exchange(count_written_, {}).get())) {
     outcome_.rax = call_result(outcome_) > 1 ? call_result(outcome_) - 1 : -EFAULT;
@@ -210,7 +181,7 @@ std::optional<SystemCall> Remainder::choose_step() {
   }
   step_ = Step::kTransfer;
   count_address_ = next->count_address;
-  effect_ = next->effect;
+  replaces_result_ = next->replaces_result;
   const auto allowed = [filters = SeccompFilters::of(thread_), this](const SystemCall& call) {
     return !filters.forbid(call, outcome_.rip);
   };
@@ -228,8 +199,7 @@ std::optional<SystemCall> Remainder::choose_step() {
                         (number == SYS_recvmmsg || !file.is_unix_socket());
   // TCP wakes a reader only when its whole low-water mark is queued, and the first part is no
   // longer. So the rest never sleeps in the socket, but looks again and again.
-  keeps_looking_ = takes_socket_error_ && next->call.number == SYS_recvfrom &&
-                   effect_ == NextTransfer::Effect::kAddsToCount &&
+  keeps_looking_ = takes_socket_error_ && next->call.number == SYS_recvfrom && !replaces_result_ &&
                    file.socket_option(SO_RCVLOWAT) > 1;
   if (keeps_looking_) {
     next->call.arguments[3] |= MSG_DONTWAIT;
@@ -304,11 +274,10 @@ void Remainder::end_step(long result, bool stopped_again) {
   } else if (step_ == Step::kConnect) {
     outcome_.rax = result == -EALREADY ? -EINPROGRESS : result;
     over_ = true;
-  } else if (effect_ != NextTransfer::Effect::kAddsToCount) {
-    const bool replaces = effect_ == NextTransfer::Effect::kReplacesResult && result > 0;
-    outcome_.rax = replaces ? result : outcome_.rax;
+  } else if (replaces_result_) {
+    outcome_.rax = result > 0 ? result : outcome_.rax;
     // A signal that the program ignores cuts a traced thread's call short too.
-    over_ = !replaces || !(stopped_again || has_pending_signal(thread_));
+    over_ = result <= 0 || !(stopped_again || has_pending_signal(thread_));
   } else if (result > 0) {
     add_to_count(result);
   } else {
@@ -325,7 +294,7 @@ void Remainder::end_step(long result, bool stopped_again) {
 void Remainder::add_to_count(long result) {
   if (count_address_ == 0) {
     outcome_.rax = std::max(call_result(outcome_), 0L) + result;
-  } else {
+  } else if (!change_word(thread_, count_address_, [&](uint64_t word) { return word + result; })) {
     count_written_ = add_in_memory(way_into_memory(), count_address_, result);
   }
   if (timeout_is_per_wait_) {

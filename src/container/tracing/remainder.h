@@ -29,7 +29,7 @@ class Remainder {
   // False if the thread has since been given something else to do.
   bool belongs_to(const Registers& stopped) const;
 
-  // Whether a step's count, or a mended record, is still on its way to the program's memory. Until
+  // Whether a step's count is still on its way to the program's memory. Until
   // it is there, the thread must stay stopped.
   bool is_writing() const;
 
@@ -68,14 +68,13 @@ class Remainder {
   Registers outcome_;
   bool over_ = false;
   std::optional<OpenFile::Identity> file_;  // What descriptor() named when the call was stopped.
-  std::shared_future<long> records_without_gaps_;  // See stream_records.h.
   std::optional<Instant> deadline_;
   long result_at_deadline_ = 0;
 
   // Of the step under way.
   Step step_ = Step::kTransfer;
   uintptr_t count_address_ = 0;
-  NextTransfer::Effect effect_ = NextTransfer::Effect::kAddsToCount;
+  bool replaces_result_ = false;
   bool timeout_is_per_wait_ = false;
   bool takes_socket_error_ = false;
   bool has_waited_ = false;

@@ -80,21 +80,6 @@ HAZARD(a_request_waits_in_a_rings_worker_despite_stops) {
   EXPECT(result == 5, "the request gave {}", result);
 }
 
-HAZARD(a_ring_waits_for_what_it_has_submitted_despite_stops) {
-  const pid_t grower = in_child([] {
-    usleep(200'000);
-    spilled();  // The pager then attaches to both.
-  });
-  const __kernel_timespec delay{.tv_sec = 1};
-  io_uring_sqe request{.opcode = IORING_OP_TIMEOUT};
-  request.addr = reinterpret_cast<uintptr_t>(&delay);
-  request.len = 1;
-  alarm(60);
-  const int result = Ring().perform_in_one_call(request);
-  EXPECT(result == -ETIME, "the request gave {}", result);
-  join_child(grower);
-}
-
 HAZARD(rings_are_made_amid_signals_and_paging) {
   constexpr size_t kThreads = 4;
   constexpr size_t kRingsEach = 20;

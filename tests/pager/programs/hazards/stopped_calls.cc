@@ -351,42 +351,6 @@ HAZARD(recvmmsg_fills_each_record_of_a_stream_despite_stops) {
   }
 }
 
-// With bytes coming all the time, the kernel goes on to the next record though a stop is pending.
-HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream_despite_stops) {
-  constexpr size_t kRecords = 8;
-  constexpr size_t kRecordBytes = 251 * 400;
-  const Pages pages = spilled();
-  const std::jthread mover = provoke_stops(pages, 1);
-  const std::vector<char> bytes = counting_bytes(kRecords * kRecordBytes);
-  Ends ends{};
-  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
-  const pid_t sender = in_child([&] {
-    SYS(close(ends[1]));
-    for (size_t at = 0; send(ends[0], &bytes[at], 251, MSG_NOSIGNAL) > 0;) {
-      at = (at + 251) % bytes.size();
-    }
-  });
-  for (const auto end = std::chrono::steady_clock::now() + milliseconds(3000);
-       std::chrono::steady_clock::now() < end;) {
-    std::vector<char> got(bytes.size());
-    std::array<iovec, 2 * kRecords> parts{};
-    std::array<mmsghdr, kRecords> records{};
-    for (size_t i = 0; i < kRecords; ++i) {
-      parts[2 * i] = {&got[i * kRecordBytes], 1000};
-      parts[2 * i + 1] = {&got[i * kRecordBytes + 1000], kRecordBytes - 1000};
-      records[i].msg_hdr = {.msg_iov = &parts[2 * i], .msg_iovlen = 2};
-    }
-    EXPECT(SYS(recvmmsg(ends[1], records.data(), kRecords, MSG_WAITALL, nullptr)) == kRecords,
-           "it was short");
-    for (const mmsghdr& record : records) {
-      EXPECT(record.msg_len == kRecordBytes, "a record has {} bytes", record.msg_len);
-    }
-    EXPECT(got == bytes, "wrong bytes arrived");
-  }
-  SYS(close(ends[1]));
-  join_child(sender);
-}
-
 HAZARD(a_peek_waits_for_all_that_it_asks_despite_stops) {
   const Pages pages = spilled();
   const std::jthread mover = provoke_stops(pages);

@@ -41,6 +41,18 @@ HAZARD(seccomp_kills_on_ioctl) {
   spilled().check_all();
 }
 
+HAZARD(seccomp_allows_reads_of_standard_input_only) {
+  std::array<sock_filter, 6> code = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 0, 3),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDIN_FILENO, 1, 0),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  install_filter(code);
+  spilled().check_all();
+}
+
 volatile char dispatch_selector = 0;
 volatile int dispatched_calls = 0;
 

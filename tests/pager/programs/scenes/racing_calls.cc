@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <thread>
 #include <vector>
 
@@ -41,7 +42,7 @@ HAZARD(successor_finds_its_memory_untouched) {
   EXPECT(*first_half == 0, "the pager has written to the next program");
 }
 
-// The records that are done are made to show a gap of 1 GiB, which takes a while to close.
+// The records that are done are made to show a gap of 1 GiB, which would take a while to close.
 HAZARD(exec_comes_while_records_are_mended) {
   Pages pages = spilled();
   volatile char* const halves = map_two_halves();
@@ -101,6 +102,45 @@ HAZARD(another_thread_takes_a_rings_completions) {
       usleep(100);
     }
   }
+}
+
+// With bytes coming all the time, the kernel goes on to the next record though a stop is pending.
+HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream) {
+  constexpr size_t kRecords = 8;
+  constexpr size_t kRecordBytes = 251 * 400;
+  Pages pages = spilled();
+  const std::jthread mover = keep_causing_stops(pages);
+  std::vector<char> bytes(kRecords * kRecordBytes);
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    bytes[i] = static_cast<char>(i % 251);
+  }
+  std::array<int, 2> ends{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  const pid_t sender = in_child([&] {
+    SYS(close(ends[1]));
+    for (size_t at = 0; send(ends[0], &bytes[at], 251, MSG_NOSIGNAL) > 0;) {
+      at = (at + 251) % bytes.size();
+    }
+  });
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+       std::chrono::steady_clock::now() < end;) {
+    std::vector<char> got(bytes.size());
+    std::array<iovec, 2 * kRecords> parts{};
+    std::array<mmsghdr, kRecords> records{};
+    for (size_t i = 0; i < kRecords; ++i) {
+      parts[2 * i] = {&got[i * kRecordBytes], 1000};
+      parts[2 * i + 1] = {&got[i * kRecordBytes + 1000], kRecordBytes - 1000};
+      records[i].msg_hdr = {.msg_iov = &parts[2 * i], .msg_iovlen = 2};
+    }
+    EXPECT(SYS(recvmmsg(ends[1], records.data(), kRecords, MSG_WAITALL, nullptr)) == kRecords,
+           "it was short");
+    for (const mmsghdr& record : records) {
+      EXPECT(record.msg_len == kRecordBytes, "a record has {} bytes", record.msg_len);
+    }
+    EXPECT(got == bytes, "wrong bytes arrived");
+  }
+  SYS(close(ends[1]));
+  join_child(sender);
 }
 
 HAZARD(ring_is_waited_for_beside_another_thread) {
