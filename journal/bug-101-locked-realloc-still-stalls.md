@@ -1,6 +1,6 @@
 # Bug 101: extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2
 
-Status: fixed. Found by: an independent tester, in the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
+Status: partly fixed. Found by: an independent tester, in the fix of [bug 96](bug-96-realloc-of-locked-memory-hangs.md).
 
 **The hang.** The pager looked for the thread that waits inside `mremap` only in its own process. It now looks in all that share the memory.
 
@@ -13,5 +13,5 @@ in the poison's place before it reads the event, and so before the thread can go
 **Cost.** The rest of the new part is not in memory when the call returns. It comes when it is touched, and is locked from then on. `mremap(2)` promises no more than a best
 effort there, and on cgroup v1 the same happened already, at the limit.
 
-**Tests.** `sharer_moves_and_extends_a_locked_mapping`. `test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves` gives the call 20 s on cgroup v2. While it was expected to
-fail, it also asked that every page be in memory at once. Now it asks that none leaves once it has been touched.
+**Tests.** `sharer_moves_and_extends_a_locked_mapping`. `test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves` gives the call 20 s on cgroup v2. It asks that no page
+leaves once it has been touched. `test_all_that_locked_memory_has_grown_by_is_resident_at_once` is expected to fail.

@@ -38,7 +38,7 @@ same pages again, `StuckReads` maps the files of processes that have a ring, and
 **Cost.** The pager opens those files, which inotify shows, and holds them for up to 2 s at a time. The job is slow: 8 s, against 2 without a polling thread. A file that is open only
 in a ring's own table is not found.
 
-**Test.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py`. While it was expected to fail it gave up after 8 s; it now has the 60 s of the case that showed the bug.
+**Test.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py`. While it was expected to fail it gave up after 8 s; it now has the 60 s of the case that showed the bug, and counts as an expected failure if it takes over 8.
 
 ## A young child's large call
 

@@ -19,6 +19,7 @@ when the call ends.
 connection that has come far enough, if:
 
 - that is full too; the thread was reading, or was copying or waiting for a page, as was seen under qemu; the process has over 128 threads; or the kernel shows no `wchan`;
+- an ignored signal, such as the `SIGCONT` that `run` passes on, comes at about the time of the stop: 9 of 72 runs beside a pager that was paused again and again;
 - the descriptor changes between the last comparison and the kernel's own look, a wake-up later.
 
 A call that had moved nothing starts again by its number, as after `SIGSTOP`.

@@ -90,3 +90,40 @@ At the second reader's request, the soak also keeps SIGSTOP from three later haz
 The last two changes came with the final work on bugs 30 and 44, and were read by someone who did not write it. `test_a_core_on_tmpfs_cannot_outgrow_the_limit`
 now gives its container a total, since one without may have its whole core; that is looser, and is the price of bug 30's case. `test_the_check_does_not_wait_for_a_debugger` must now
 pass, within the usual 120 s. Neither existed at b583d3d.
+
+## A third reading
+
+Someone who wrote none of it read every change since 233727e to a test, the harness, the simulator, the checker and the documents.
+No planted bug and no rule of the referee has changed.
+
+| looser | now |
+|---|---|
+| `test_many_buffered_reads_may_be_in_flight` went from 8 s to 60. | It must pass in 60 s, and beyond 8 it is an expected failure (bug 49). It took 13 on crowded cores. |
+| The test of bug 101 no longer asked that locked memory be resident as soon as it has grown, and the README had dropped the bug. | The old test is back as an expected failure, and so is the known issue. |
+| The scene of bug 128 had 20 s instead of 5, and chosen addresses. | The old one is back too, and passes. |
+| The thread that splits a mapping during a discard (bug 64) no longer exited meanwhile. | Both ways run under qemu, and pass. |
+| The scene of bug 77 gave way to one with a full pipe, and to a hazard that waits until the writer sleeps. | The old one is back. It mostly passes, but it is a race, so it may fail. |
+| Three tests of loans held the pager with ptrace instead of `SIGSTOP`. | Two have `SIGSTOP` again as well. The third demanded that a stopped pager keep its loan, which was bug 58. |
+| `hostile_container` did not judge X4 if its spy had crashed. | It does. The run failed either way. |
+| One test no longer waited for the pager to stop, and one no longer looked for a child's failure in the log. | They do. |
+
+| as strict, or stricter | why |
+|---|---|
+| Expected failures that must now pass | Their limits are the same, but for those above. |
+| The tests of a dump that the pager slept through | The one that demanded the bug now pauses the watchdog too. They avoid a pager that is tracing; that part of bug 30 has no test. |
+| The test of bug 129 | It waits for each step instead of sleeping, and asks the same. |
+| `a_ring_waits_for_what_it_has_submitted_despite_stops`, itself new, has one thread. | Looser, but its first form remains as the expected failure of bug 171. |
+| The simulated disk lets a probe pass its quota. | So does the real one. |
+| `with_descriptors`, `slow_core_search`, the removal of `life.lock` in a test of `top` | They keep the old scene beside the new code. |
+| The rest | They only add cases or checks. |
+
+**New tests that could have failed by chance.**
+
+- The soak would have sent `SIGSTOP` to eight new hazards whose calls Linux itself cuts short then. Each failed so, and is now spared.
+- Four of them also failed when the soak resumed their pager, since `run` passes `SIGCONT` on. That is the pager's fault (bugs 59 and 77), and
+  `test_sigcont_does_nothing_to_a_running_program` is expected to fail. The soak still pauses their pager, but resumes it alone: 68 runs of 68 passed.
+- Four tests with close deadlines now run alone, with the same limits. Two waits that were no promise have the usual 30 s.
+- A pager that the tests of dumps found tracing was stopped again before it could run. One hazard's child outlived a parent that had failed.
+
+**The documents.** No promise in [the list](../docs/promises.md) has new wording. Each new exception elsewhere belongs to an open bug. One of them is new
+harm: to free slabs after a reboot, a suspended machine now loses its pages to a perfect double ([bug 113](bug-113-new-boot-id-is-no-proof.md)), which it did not at 233727e.

@@ -36,7 +36,7 @@ def test_a_new_deadline_ends_a_read_that_waits_for_dead_donors(start_cluster, st
     assert device.status()["lost_bytes"] > 0
 
 
-@pytest.mark.parametrize("slab, seconds", [("4M", 60), ("128M", 5)])
+@pytest.mark.parametrize("slab, seconds", [("4M", 60), pytest.param("128M", 5, marks=pytest.mark.alone)])
 def test_pages_return_to_donors_that_lend_another_size(start_cluster, start_device, slab, seconds):
     cluster = start_cluster(hosts=3, slab="1M")
     device = start_device(cluster[0], MIB)

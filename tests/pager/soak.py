@@ -9,6 +9,7 @@ kill. The log of each failure is kept, with the command and the harms done to it
 import argparse
 import collections
 import contextlib
+import ctypes
 import itertools
 import os
 import random
@@ -26,6 +27,11 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
+# `run` passes that signal on to its command. These then meet bugs 59 and 77: see test_open_bugs.py.
+DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_despite_stops",
+                        "a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
+                        "a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop",
+                        "a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",
                       "signals_reach_only_the_program", "no_strange_children", "futex_on_cold_pages",
@@ -37,6 +43,11 @@ DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", 
                       "receives_wait_for_all_that_they_ask_despite_stops",
                       "recvmmsg_fills_each_record_of_a_stream_despite_stops",
                       "a_low_water_mark_is_reached_in_two_parts_despite_stops",
+                      *DISTURBED_BY_SIGCONT,
+                      "recvmmsg_leaves_no_gap_in_a_busy_stream_despite_stops",
+                      "writers_that_share_a_pipe_write_all_despite_stops",
+                      "a_request_waits_in_a_rings_worker_despite_stops",
+                      "a_ring_waits_for_what_it_has_submitted_despite_stops",
                       "stops_go_on_while_a_pipe_is_locked",
                       "splice_and_sendmmsg_are_whole_despite_stops",
                       "timeouts_of_sockets_and_terminals_expire_despite_stops")
@@ -67,6 +78,14 @@ def pause_the_pager(_, container):
     pause_briefly(lambda: [container.pager.pid])
 
 
+def pause_the_pager_alone(_, container):
+    """It keeps a queued SIGCONT to itself."""
+    container.pager.send_signal(signal.SIGSTOP)
+    time.sleep(random.choice([0.001, 0.01, 0.1]))
+    if container.running:
+        ctypes.CDLL(None).sigqueue(container.pager.pid, signal.SIGCONT, None)
+
+
 def pause_the_program(_, container):
     pause_briefly(container.members)
 
@@ -82,7 +101,8 @@ def kill_a_donor(cluster, _):
 
 def pick_harms(command):
     """An endless supply. Only one donor is killed, which two copies must survive."""
-    repeated = [pause_a_donor, pause_the_pager]
+    repeated = [pause_a_donor,
+                pause_the_pager_alone if command[1] in DISTURBED_BY_SIGCONT else pause_the_pager]
     if command[1] not in DISTURBED_BY_STOPS:
         repeated.append(pause_the_program)
     repeated = random.sample(repeated, random.randint(0, 2))

@@ -2,6 +2,7 @@
 
 import sys
 import tempfile
+import time
 
 import pytest
 
@@ -49,4 +50,7 @@ def test_many_buffered_reads_may_be_in_flight(contain):
         container = contain(128 * MIB, "fio", "--name=job", f"--directory={folder}", "--ioengine=io_uring",
                             "--iodepth=192", "--bs=1M", "--size=192M", "--rw=randwrite", "--verify=crc32c",
                             "--verify_state_save=0", "--sqthread_poll=1")
+        began = time.monotonic()
         assert container.finish(seconds=60).status == 0
+        if time.monotonic() - began > 8:
+            pytest.xfail("bug 49: with so little page cache, they are slow")

@@ -50,6 +50,7 @@ def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections(
 
 def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():
     hazards = ["discard_while_another_thread_splits_the_mapping",
+               "discard_while_another_thread_splits_the_mapping_and_exits",
                "discard_over_a_hole_while_another_thread_splits_the_mapping",
                "discard_while_a_sharer_splits_the_mapping",
                "split_the_mapping_while_a_sharer_discards"]
@@ -71,6 +72,12 @@ def test_so_is_a_discard_under_a_debugger():
 def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():
     assert run_in_vm("spillway run --memory 64M -- "
                      "hazards locked_mapping_grows_by_more_than_the_reserve_as_it_moves 64") == 0
+
+
+@pytest.mark.xfail(reason="bug 101: nothing can be evicted until the call has ended", strict=False)
+def test_all_that_locked_memory_has_grown_by_is_resident_at_once():
+    assert run_in_vm("GROWTH_MIB=32 timeout -s KILL 20 spillway run --memory 64M -- "
+                     "hazards move_and_extend_a_locked_mapping 64") == 0
 
 
 @slow

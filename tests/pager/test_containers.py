@@ -319,4 +319,4 @@ def test_the_hook_replaces_a_pager_that_an_earlier_agent_has_started(discovery, 
     host.restart()
     state = {"id": "late", "pid": first.pid, "annotations": {**ENABLED, "spillway.memory": "64Mi"}}
     subprocess.run([SPILLWAY, "hook", "--agent", host.socket], input=json.dumps(state), text=True)
-    wait_until(lambda: int(cgroup.limit_file.read_text()) == 64 * MIB, "its annotations apply", 10)
+    wait_until(lambda: int(cgroup.limit_file.read_text()) == 64 * MIB, "its annotations apply")

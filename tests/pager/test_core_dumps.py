@@ -119,9 +119,13 @@ def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contai
 
 def crash_during_a_pause(container, puppet, folder, paused):
     def is_paused_without_tracing():
-        os.kill(container.pager.pid, signal.SIGCONT)
         process.stop(*paused)
-        return "TracerPid:\t0" in Path(f"/proc/{puppet.pid}/status").read_text()
+        threads = Path(f"/proc/{container.pager.pid}/task")
+        if (all(process.state(thread.name) in ("T", None) for thread in threads.iterdir())
+                and "TracerPid:\t0" in Path(f"/proc/{puppet.pid}/status").read_text()):
+            return True
+        os.kill(container.pager.pid, signal.SIGCONT)  # It runs until the next try.
+        return False
 
     wait_until(is_paused_without_tracing, "the pager is paused, and has not stopped the puppet")
     os.kill(puppet.pid, signal.SIGABRT)

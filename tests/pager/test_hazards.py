@@ -231,6 +231,7 @@ def test_a_restless_mover_starves_no_fault_on_a_single_core(contain):
     expect_pass(contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB, wrapper=crowded))
 
 
+@pytest.mark.alone
 def test_a_new_childs_large_read_does_not_thrash_on_a_single_core(contain):
     cores = sorted(os.sched_getaffinity(0))
     crowded = ("taskset", "--cpu-list", cores[len(cores) // 2])

@@ -303,6 +303,17 @@ def test_an_attached_cgroup_never_keeps_a_loan(cleanup, host):
     wait_until(lambda: limit_of(puppet) == LIMIT, "the watchdog has put the limit back")
 
 
+def test_a_stopped_pagers_loan_is_still_owed_to_the_next_agent(host, borrow):
+    container, puppet = borrow(200)
+    process.stop(container.pager.pid)
+    host.restart()
+    assert host.status()["local_lent_bytes"] >= limit_of(puppet) - LIMIT > 0
+    host.command("reclaim", "1T", timeout=30)
+    assert limit_of(puppet) == LIMIT
+    wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan is back")
+    puppet.do("check")
+
+
 def test_a_held_pagers_loan_is_still_owed_to_the_next_agent(host, borrow):
     container, puppet = borrow(200)
     with process.held(container.pager.pid):
@@ -447,13 +458,15 @@ def test_a_program_that_outgrows_its_limit_before_the_loan_comes_waits_for_it(ho
 
 
 @pytest.mark.xfail(reason="bug 58: a loan holds the only copy of its pages", strict=False)
-@pytest.mark.parametrize("trouble", ["held pager", "disk that slows just then"])
+@pytest.mark.parametrize("trouble", ["held pager", "stopped pager", "disk that slows just then"])
 def test_a_loan_is_back_in_time_whatever_happens(cleanup, cluster, host, borrow, trouble):
     for donor in cluster[1:]:
         donor.lend(0)
     container, puppet = borrow(256)
     if trouble == "held pager":
         cleanup.enter_context(process.held(container.pager.pid))
+    elif trouble == "stopped pager":
+        container.pager.send_signal(signal.SIGSTOP)
     else:
         cleanup.enter_context(throttled([container.pager.pid], host.directory, 32 * MIB))
     reclaim = cleanup.enter_context(subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"]))

@@ -15,4 +15,5 @@ def test_the_helper_steps_aside_and_comes_back_beside_a_sharer(contain):
 
 
 def test_a_sharer_never_meets_the_poison_that_ends_a_call(contain):
-    assert play(contain, "sharer_reads_along_with_a_long_call_of_a_new_child").finish().status == 0
+    outcome = play(contain, "sharer_reads_along_with_a_long_call_of_a_new_child").finish()
+    assert outcome.status == 0 and "FAILED" not in outcome.log

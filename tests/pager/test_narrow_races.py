@@ -1,5 +1,7 @@
 """Races whose moment a preloaded library widens. See programs/scenes/narrow_races.cc."""
 
+import pytest
+
 from harness import MIB
 from harness.puppet import PROGRAMS, preloading
 
@@ -23,3 +25,8 @@ def test_a_failed_unmapping_keeps_a_page_that_has_no_marker_yet(contain):
 def test_a_move_with_one_event_cannot_overtake_the_move_that_made_room_for_it(contain):
     play(contain, "move_that_keeps_its_source_lands_where_cold_pages_have_just_left",
          *preloading("slow_reading"), "SLOW_AFTER_MOVES=1")
+
+
+@pytest.mark.alone
+def test_a_locked_window_on_cold_shared_pages_is_widened_promptly(contain):
+    play(contain, "locked_window_on_shared_memory_is_widened_promptly")

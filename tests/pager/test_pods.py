@@ -122,7 +122,7 @@ def test_files_that_an_earlier_container_left_in_memory_do_not_get_the_pod_kille
     with Cgroup.create(parent=parent) as earlier:
         subprocess.run(earlier.wrap(["fallocate", f"--length={2 * LIMIT}", volume / "left"]), check=True)
     puppet = start(ENABLED, limit=4 * LIMIT).puppet()
-    wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) < 2 * LIMIT, "it has made room for them", 5)
+    wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) < 2 * LIMIT, "it has made room for them")
     puppet.do("grow 300", "check")
     (volume / "left").unlink()
     wait_until(lambda: int(puppet.cgroup.limit_file.read_text()) > 3 * LIMIT, "it has that room back")

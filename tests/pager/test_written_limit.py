@@ -60,7 +60,10 @@ def test_a_limit_can_be_written_during_a_loan(on_loan, limit):
 @pytest.mark.parametrize("paused", ["pager", "watchdog"])
 def test_a_limit_can_be_written_during_a_loan_while_one_is_paused(on_loan, paused):
     pager, puppet = on_loan
-    os.kill(pager.pid if paused == "pager" else process.watchdog_of(pager.pid), signal.SIGSTOP)
+    if paused == "pager":
+        process.stop(pager.pid)
+    else:
+        os.kill(process.watchdog_of(pager.pid), signal.SIGSTOP)
     subprocess.run(["sh", "-c", f'echo {LIMIT} >"$0"', puppet.cgroup.limit_file], timeout=30, check=True)
     puppet.do("check")
 

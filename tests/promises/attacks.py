@@ -187,8 +187,7 @@ def hostile_container(rig):
     )
     found = spy.communicate(timeout=90)[0].strip()
     rig.saw("B7", "the status of a program that reads its own mappings", spy.returncode, "==", 0)
-    if not spy.returncode:
-        rig.saw("X4", "secrets, files of its pager's and descriptors found", found, "==", "0 [] []")
+    rig.saw("X4", "secrets, files of its pager's and descriptors found", found, "==", "0 [] []")
     limits = ["--name", "glutton", "--borrow-limit", "32M", "--disk-limit", "16M"]
     rig.spawn(
         "glutton", *run, *limits, "--", rig.tools / "paged", "hold", 400, 1, 1, 0, stdout=PIPE

@@ -5,11 +5,14 @@ import os
 import resource
 import socket
 
+import pytest
+
 from harness import MIB, wire
 
 CALLERS = 4000
 
 
+@pytest.mark.alone  # All must call within the 10 s that a donor gives the first.
 def test_a_reclaim_does_not_wait_for_their_key_exchanges(cleanup, start_cluster, start_device):
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))

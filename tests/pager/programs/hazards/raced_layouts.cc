@@ -233,7 +233,8 @@ void move_and_extend_locked_pages(
   Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
   const Pages ballast = spilled();
   SYS(mlock(pages.at(0), pages.bytes()));
-  const size_t count = 2 * kPages;
+  const char* const growth = getenv("GROWTH_MIB");
+  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
   void* const place = Pages::map(count).at(0);
   alarm(30);
   have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kMoveTo, place)); });
@@ -342,6 +343,13 @@ void beside_a_thread(const Call& own, const Call& others) {
 
 HAZARD(discard_while_another_thread_splits_the_mapping) {
   discard_beside_a_split(beside_a_thread);
+}
+
+HAZARD(discard_while_another_thread_splits_the_mapping_and_exits) {
+  discard_beside_a_split([](const Call& discard, const Call& split) {
+    const std::jthread splitter(split);
+    discard();
+  });
 }
 
 HAZARD(discard_over_a_hole_while_another_thread_splits_the_mapping) {

@@ -419,6 +419,7 @@ HAZARD(a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop) {
     // Another process, since this one will be stopped.
     const Pipe over;
     const pid_t opener = in_child([&] {
+      alarm(60);  // Its parent may have failed.
       SYS(close(ends[0]));
       usleep(80'000);
       SYS(close(gate));

@@ -125,5 +125,17 @@ HAZARD(move_that_keeps_its_source_lands_where_cold_pages_have_just_left) {
   quick.check_all();
 }
 
+HAZARD(locked_window_on_shared_memory_is_widened_promptly) {
+  const Pages pages = spilled_shared();
+  void* const window = SYS(mremap(pages.at(0), 0, kPage, MREMAP_MAYMOVE));
+  SYS(mlock(window, kPage));
+  press_on_memory();
+  void* const to = Pages::map(kPagesPerMiB).at(0);
+  alarm(5);
+  SYS(mremap(window, kPage, kPagesPerMiB * kPage, MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  alarm(0);
+  pages.check_all();
+}
+
 }  // namespace
 }  // namespace programs

@@ -113,6 +113,30 @@ HAZARD(block_is_moved_after_its_head_was_unmapped_and_mapped_again) {
 }
 
 // The reader of the first pipe must get all that the call says it has written.
+HAZARD(descriptor_goes_to_another_pipe_during_a_write) {
+  const Pages pages = spilled();
+  std::array<int, 2> first{};
+  SYS(pipe(first.data()));
+  const Pipe second;
+  const std::vector<char> bytes(96 << 10);
+  size_t written = 0;
+  std::jthread writer([&] { written = SYS(write(first[1], bytes.data(), bytes.size())); });
+  pollfd begun{first[0], POLLIN};
+  SYS(poll(&begun, 1, -1));
+  SYS(dup2(second.writing_end(), first[1]));
+  // Moving cold pages makes a pager stop every thread.
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  usleep(100'000);
+  size_t arrived = 0;
+  std::array<char, kPage> some{};
+  while (const size_t got = SYS(read(first[0], some.data(), some.size()))) {
+    arrived += got;
+  }
+  writer.join();
+  EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
+}
+
 HAZARD(descriptor_goes_to_a_full_pipe_during_a_write) {
   const Pages pages = spilled();
   std::array<int, 2> first{};
