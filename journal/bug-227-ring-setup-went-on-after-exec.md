@@ -10,7 +10,7 @@ Status: fixed. Found by: an independent tester, attacking the fix of bug 15.
 The other uses of a stopped thread were read for the same flaw. Within one job of the tracer's, the kernel itself refuses ptrace calls on an id that has been taken over.
 Removing a dismissed helper's code was a second job, and could have unmapped the next program's pages; it now looks first whether the code is there. That has no test.
 
-**Left, by reading.** If a process that shares memory and traces the helper calls `exec` just then, the next program is made to detach from the helper.
+A process that shares memory and traces the helper is made to detach from it. If it called `exec` just then, the next program was; the pager now looks again once it has stopped. That has no test either.
 
 **Cost.** A first thread's `io_uring_setup` waits for the other threads, and fails with `ENOSYS` if a debugger has any of them. Speed is unmeasured.
 

@@ -65,6 +65,7 @@ def python(contain):
 
 
 @pytest.mark.parametrize("scene", ["exec_comes_while_a_ring_is_set_up", "rings_are_made_while_threads_come_and_go",
+                                   "ring_is_made_while_another_thread_waits_for_its_vfork_child",
                                    *["no_ring_is_made_beside_a_thread_that_cannot_be_stopped"] * kernel_has_guards()])
 def test_a_ring_goes_to_the_program_that_asked(contain, scene):
     assert contain(128 * MIB, PROGRAMS / "scenes", scene, 128).finish().status == 0

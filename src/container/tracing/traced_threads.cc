@@ -36,6 +36,17 @@ bool may_lead_to_exec(long call) {
   return std::ranges::count(kNative, number) + std::ranges::count(kOnX32OrI386, number) > 0;
 }
 
+bool sleeps_outside(bool (*is_awaited)(long call), pid_t id) {
+  const auto call = sleeping_call(id);
+  return call && !is_awaited(call->number);
+}
+
+// It has made its child, and sleeps until that exits or calls exec, which may take for ever.
+bool waits_for_vfork_child(pid_t id) {
+  const std::string channel = wait_channel(id);
+  return channel.starts_with("kernel_clone") || channel.starts_with("wait_for_vfork_done");
+}
+
 // An io_uring's worker that is interrupted in a request fails that with EINTR, for good.
 bool is_worker_asleep_in_a_request(pid_t id) {
   const auto stat = thread_record_of(id) ? std::nullopt : thread_stat(id);
@@ -269,20 +280,15 @@ void TracedThreads::cut_remainders_short() {
 }
 
 bool TracedThreads::quiet() const {
-  return all_stopped_or_asleep_outside(may_change_layout);
+  return std::ranges::all_of(threads_, [](const auto& entry) {
+    return entry.second.state == State::kStopped || sleeps_outside(may_change_layout, entry.first);
+  });
 }
 
 bool TracedThreads::none_can_exec() const {
-  return all_stopped_or_asleep_outside(may_lead_to_exec);
-}
-
-bool TracedThreads::all_stopped_or_asleep_outside(bool (*is_awaited)(long call)) const {
-  return std::ranges::all_of(threads_, [&](const auto& entry) {
-    if (entry.second.state == State::kStopped) {
-      return true;
-    }
-    const auto call = sleeping_call(entry.first);
-    return call && !is_awaited(call->number);
+  return std::ranges::all_of(threads_, [](const auto& entry) {
+    return entry.second.state == State::kStopped || sleeps_outside(may_lead_to_exec, entry.first) ||
+           waits_for_vfork_child(entry.first);
   });
 }
 

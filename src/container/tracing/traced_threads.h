@@ -42,6 +42,7 @@ class TracedThreads {
   // For a new tracing thread, after the old one has exited: no thread is traced, or ever will be.
   void abandon();
   bool empty() const { return threads_.empty(); }
+  size_t size() const { return threads_.size(); }
   bool has(pid_t id) const { return threads_.contains(id); }
   bool is_stopped(pid_t id) const { return has(id) && threads_.at(id).state == State::kStopped; }
 
@@ -69,7 +70,6 @@ class TracedThreads {
   };
 
   Status seize(pid_t id, bool file_was_replaced = false);
-  bool all_stopped_or_asleep_outside(bool (*is_awaited)(long call)) const;
   bool advance(pid_t id, Thread& thread);
   void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;

@@ -306,11 +306,13 @@ Status Tracer::PtraceStop::with_lasting_thread(pid_t thread, Duration patience,
     if (!threads.none_can_exec()) {
       return std::nullopt;
     }
-    TRY(threads.interrupt_all(session_->spared));  // For those just cloned.
+    const size_t known = threads.size();
+    TRY(threads.interrupt_all(session_->spared));  // For those just cloned, which may clone more.
     if (!threads.has(thread)) {
       return Error{ESRCH, fmt::format("thread {} cannot be traced", thread)};
     }
-    const bool ready = threads.is_stopped(thread) && threads.none_can_exec();
+    const bool ready =
+        threads.size() == known && threads.is_stopped(thread) && threads.none_can_exec();
     return ready ? std::optional(job(thread)) : std::nullopt;
   });
 }

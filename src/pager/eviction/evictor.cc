@@ -27,6 +27,10 @@ bool free_from_sharer(const ProcessHandle& process, const Helper& helper) {
   };
   const auto stop = process.stop_sharer(static_cast<pid_t>(status_number(tracer, "Tgid")));
   return static_cast<bool>(stop.with_thread(tracer, kStarvedAfter, [&](pid_t thread) {
+    // An exec may have put another program under this id before it stopped.
+    if (!share_memory(helper.id(), thread)) {
+      return Status(failure("thread {} no longer shares the memory", thread));
+    }
     return Tracee::borrow(thread, Tracee::Filter::kSuspended, detach);
   }));
 }

@@ -1,12 +1,17 @@
 // One thread calls exec while the pager sets up a ring for the first, whose id it takes over.
 
 #include <linux/io_uring.h>
+#include <sched.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <csignal>
 #include <latch>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "hazards/hazard.h"
 
@@ -63,6 +68,27 @@ HAZARD(rings_are_made_while_threads_come_and_go) {
     io_uring_params parameters{};
     make_ring(&parameters);
   }
+}
+
+// The child ends only once the ring has been made.
+HAZARD(ring_is_made_while_another_thread_waits_for_its_vfork_child) {
+  static std::array<int, 2> ends;
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  const std::jthread parent([] {
+    const auto child = [](void*) {
+      char byte = 0;
+      close(ends[0]);
+      return int{write(ends[1], &byte, 1) != 1 || read(ends[1], &byte, 1) != 1};
+    };
+    std::vector<char> stack(64 << 10);
+    join_child(SYS(clone(child, stack.data() + stack.size(), CLONE_VFORK | SIGCHLD, nullptr)));
+  });
+  alarm(30);
+  char byte = 0;
+  SYS(read(ends[0], &byte, 1));
+  io_uring_params parameters{};
+  make_ring(&parameters);
+  SYS(write(ends[0], &byte, 1));
 }
 
 // The debugger could let that thread go, and call exec, at any moment.
