@@ -12,7 +12,7 @@ stopped. It did not stop other processes in the same memory, which could meet th
 
 **A wrong turn.** We put the stalls down to a helper that could not come back beside a sharer, and so kept it from stepping aside, which made the call fail. But the
 pager refuses a process with a sharer only if it has yet to be given the filter, and one whose calls are referred has that. So the helper steps aside again.
-The tester's program then ended rightly in 15 runs of 15, nine of them on crowded cores. What caused its stalls is not known; they have not come back.
+The tester's program then ended rightly in 15 runs of 15, nine of them on crowded cores. Its stalls were very likely [bug 235](bug-235-regions-passed-over-for-good.md).
 
 **Cost.** None.
 

@@ -28,7 +28,7 @@ bugs. "Not tried" means that there was no cheap way to. The runs were on ad799a6
 
 The guest was Linux 6.12.124 with four processors. It had a swap file that the container was made to use, KSM for all of the program's memory, huge pages of every size from 16 KiB, and
 compaction twice a second. We ran the model about 50 times with all of those, and 12 times with swap or the rest alone; also five hazards twice, and a dozen runs of a program that pages itself out, forks and
-protects at random. Most were on 233727e.
+protects at random. Most were on 233727e; six runs of the model on the mended code were right.
 
 No pager stalled for good. Two runs were ended after 150 s while the host starved the guest; their logs show each stall passing. So the failure is still not explained.
 The hang of [bug 189](bug-189-locked-growth-beside-a-fork.md) or 210 would look like it, but would not block the kernel's threads. Two runs read zeros, which led to [bug 230](bug-230-shrinking-move-spoils-its-neighbours.md).

@@ -17,3 +17,8 @@ def test_the_helper_steps_aside_and_comes_back_beside_a_sharer(contain):
 def test_a_sharer_never_meets_the_poison_that_ends_a_call(contain):
     outcome = play(contain, "sharer_reads_along_with_a_long_call_of_a_new_child").finish()
     assert outcome.status == 0 and "FAILED" not in outcome.log
+
+
+def test_no_region_is_passed_over_for_good_because_the_helper_has_stepped_aside(contain):
+    scene = "process_confines_its_threads_again_and_again_at_the_limit"
+    assert play(contain, scene).finish().status == 0

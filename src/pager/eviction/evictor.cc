@@ -168,6 +168,9 @@ void Evictor::report_starvation(bool starved) {
 // False if there was none.
 bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
   if (pause_wanted_) {  // The lock prefers those who share it, so they could keep it for ever.
+    if (victim) {
+      victims_.finish(*victim, 0, false);
+    }
     return false;
   }
   const std::shared_lock lock(reclaiming_);

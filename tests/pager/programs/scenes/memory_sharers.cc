@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <thread>
 #include <vector>
 
 #include "hazards/hazard.h"
@@ -50,6 +51,35 @@ HAZARD(process_confines_its_threads_beside_a_sharer) {
   EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0,
          "the call was refused");
   spilled();
+  pages.check_all();
+  SYS(kill(sharer, SIGKILL));
+  SYS(waitpid(sharer, nullptr, 0));
+}
+
+// Each call has the pager pause its evictions, just as it wants room.
+HAZARD(process_confines_its_threads_again_and_again_at_the_limit) {
+  Pages pages = spilled();
+  const Pages stack = Pages::map(16);
+  const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+  const pid_t sharer = SYS(clone(wait_for_ever, stack.at(15), CLONE_VM | SIGCHLD, nullptr));
+  sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  const sock_fprog filter{1, &allow};
+  SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+  std::jthread writer([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      pages.write_all();
+    }
+  });
+  for (int round = 0; round < 40; ++round) {
+    usleep(150'000);
+    SYS(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter));
+  }
+  writer = {};
+  // All of it must be able to leave.
+  for (int round = 0; round < 20 && pages.pages_out() < pages.count() * 19 / 20; ++round) {
+    SYS(munmap(spilled().at(0), pages.bytes()));
+  }
+  expect_were_out(pages.pages_out(), pages.count() * 3 / 4);
   pages.check_all();
   SYS(kill(sharer, SIGKILL));
   SYS(waitpid(sharer, nullptr, 0));
