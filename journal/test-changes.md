@@ -105,6 +105,7 @@ No planted bug and no rule of the referee has changed.
 | The scene of bug 77 gave way to one with a full pipe, and to a hazard that waits until the writer sleeps. | The old one is back. It mostly passes, but it is a race, so it may fail. |
 | Three tests of loans held the pager with ptrace instead of `SIGSTOP`. | Two have `SIGSTOP` again as well. The third demanded that a stopped pager keep its loan, which was bug 58. |
 | `hostile_container` did not judge X4 if its spy had crashed. | It does. The run failed either way. |
+| `test_idle_processes_use_under_a_hundredth_of_a_core` first waits up to 5 s for donors to map their new slabs. | Left so: until then they are not idle. The bound is the same, and mapping that never ended would fail it. |
 | One test no longer waited for the pager to stop, and one no longer looked for a child's failure in the log. | They do. |
 
 | as strict, or stricter | why |
@@ -112,14 +113,15 @@ No planted bug and no rule of the referee has changed.
 | Expected failures that must now pass | Their limits are the same, but for those above. |
 | The tests of a dump that the pager slept through | The one that demanded the bug now pauses the watchdog too. They avoid a pager that is tracing; that part of bug 30 has no test. |
 | The test of bug 129 | It waits for each step instead of sleeping, and asks the same. |
-| `a_ring_waits_for_what_it_has_submitted_despite_stops`, itself new, has one thread. | Looser, but its first form remains as the expected failure of bug 171. |
+| Two new hazards became expected failures when their fixes were undone. | They ask the same, and bugs 170 and 171 are open. |
+| Two new guests have one processor. | Their scenes wait for each step, and need no second one. |
 | The simulated disk lets a probe pass its quota. | So does the real one. |
 | `with_descriptors`, `slow_core_search`, the removal of `life.lock` in a test of `top` | They keep the old scene beside the new code. |
 | The rest | They only add cases or checks. |
 
 **New tests that could have failed by chance.**
 
-- The soak would have sent `SIGSTOP` to eight new hazards whose calls Linux itself cuts short then. Each failed so, and is now spared.
+- The soak would have sent `SIGSTOP` to eight new hazards whose calls Linux itself cuts short then. Each failed so. The six that are still hazards are spared.
 - Four of them also failed when the soak resumed their pager, since `run` passes `SIGCONT` on. That is the pager's fault (bugs 59 and 77), and
   `test_sigcont_does_nothing_to_a_running_program` is expected to fail. The soak still pauses their pager, but resumes it alone: 68 runs of 68 passed.
 - Four tests with close deadlines now run alone, with the same limits. Two waits that were no promise have the usual 30 s.
