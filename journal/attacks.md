@@ -11,12 +11,30 @@ read each fix and tried to break it on real processes. Nearly all of that was on
 | 43, 48, 49, 50, 54, 56, 59, 77, 79, 80, 96, 97, 100 | Calls under stops, mutexes in every kind of memory, paused and killed pagers and watchdogs during loans. | 120 to 122, 126 to 131 |
 | 105, 107, 110, 113, 114, 116, 122 | Time namespaces, clones, hidden boot ids, long names, slow disks. | 132 to 138 |
 
-**Only read:** 8, 13, 14, 28, 31 to 35, 38, 41, 51 to 53, 58, 63, 66, 67, 75, 76, 78, 82, 87, 88, 92, 95, 99, 101 to 103, 108, 109, 111, 112, 115.
+Three more testers then looked at 233727e, one of them mostly on 6.12 with cgroup v2, and others again attacked each new fix.
 
-**Not attacked:** 15, 16, 60, 68, 71, 72, 74, 83, 89, 104, 117 to 121, 123 to 127, 130 to 133, 135, 137, and the last changes for 30 and 44.
+| fixes | tried | found |
+|---|---|---|
+| 65, 70, 81, 103, 149, 150, 160 | 124 random trials with 1,740 losses of donors; slow links, and calls that reach the wrong donor. | 149, 150, 160, 174, 175, 191 to 193 |
+| 8, 15, 38, 41, 42, 44, 51 to 53, 59, 64, 92, 116, 117, 120, 121, 123 to 127, 130, 137 | Real runtimes and databases under faults, sanitizers, sandboxes, 100 of stress-ng's stressors, and transfers under stops. | 144 to 146, 151 to 153, 163, 164, 170 to 173, 178 to 182, 187 |
+| 60, 66 to 68, 71, 72, 74, 82, 83, 87 to 89, 102 to 104, 108, 109, 111, 112, 132, 133, 135 | The operator's procedures word for word, with hung disks, Serf, backups, runc and the upgrade from b583d3d. Those on 83 and 135 were weak. | 142, 143, 154 to 156, 162, 166, 167, 176, 188, 194 |
+| 57, 70, 93, 106, 113, 149, 150, 161, 165, 167, 174, 175, 192, 193 | False signs of a reboot, mixed builds, suites and slab sizes, bad sectors, and a rolling upgrade from 233727e and back. | 195 to 198, 200, 201, 214 |
+| 43, 50, 64, 78, 97, 98, 101, 127, 128, 178, 184, 186, 187, 189, 190 | A random model with locked memory and killed sharers, on both kernels. | 202, 209, 210, 219, 220, 223 |
+| 30, 46, 49, 54, 58, 138, 143, 144, 157, 166, 177, 179, 181, 194 | 203 cores checked by address, job control during loans, and pods. | 203 to 206, 208, 217, 218, 221, 225, 226 |
+| 15, 27, 38, 59, 77, 124, 145, 151, 152, 163, 164, 170, 171, 173, 178, 182, 191, 212, 215, 216, 227 | Setuid canaries, filters, rings and transfers under stops. | 211 to 213, 215, 216, 222, 224, 227 to 229, 231 to 236 |
+LASTROWS
+
+**Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188.
+
+**Not attacked:** 183, 185, 199, NOTYET
 
 ## Leads that nobody has followed
 
-- Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s at the hard limit, in some 30 runs.
-- A job with 1,000 sleeping threads and a robust mutex took 49 s, against 18.5 s before; one run each.
-- By reading: KVM's and AF_XDP's memory are untested.
+- Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s, in some 30 runs. It may have been bug 189.
+- A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. Crashes often log a false "stays resident", and an `exec` a false "died while the pager was attaching".
+- On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
+- `test_a_process_with_no_mapping_to_spare_is_paged` failed once under load, and its output was lost.
+- By reading: with 128 rows held by waiting reads, a coded page that is truly lost is tried for ever instead of failing. A refuted report of a death makes a donor ignore the
+  next, true, one. A release message that reaches the wrong host counts as delivered.
+- By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it. Deleting the DaemonSet may leave nodes with too short a list of peers.
+- KVM's and AF_XDP's memory are untested.
