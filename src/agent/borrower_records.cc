@@ -36,6 +36,8 @@ Status sync_to_disk(const Path& path) {
 
 Status replace_record(const Path& path, std::string_view line) {
   TRY(make_private_directory(path.parent_path()));
+  // The record names this file, which so has to outlast a reboot too.
+  (void)sync_to_disk(path.parent_path().parent_path() / kLifeLockFile);
   const Path draft = Path(path) += kDraftSuffix;
   TRY(write_file(draft, line, 0600));
   TRY(sync_to_disk(draft));
@@ -50,6 +52,10 @@ Result<BorrowerRecord> read_record(const Path& path) {
   return decode_record(std::string_view(text).substr(0, text.find('\n')));
 }
 
+std::string identity_of(const std::string& host) {
+  return host + " on " + hardware_identity();
+}
+
 std::string own_address_for(const BorrowerRecord& record) {
   const std::vector<Address>& donors = record.enrolment.donors;
   return donors.empty() ? "" : own_address_towards(donors.front());
@@ -60,7 +66,8 @@ std::string own_address_for(const BorrowerRecord& record) {
 BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
     : runtime_(std::move(runtime)),
       durable_(disk_directory / "enrolments"),
-      host_(std::move(host)),
+      name_(std::move(host)),
+      host_(identity_of(name_)),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
       runtime_scribe_("records", overwrite_first_line, kRuntimePatience, kCannotRecord),
       disk_scribe_("records", replace_record, 0s, kCannotRecord) {}
@@ -71,7 +78,6 @@ Result<std::unique_ptr<BorrowerRecords>> BorrowerRecords::open(const Path& socke
   const Path runtime = enrolments_beside(socket);
   TRY(make_private_directory(runtime));
   TRY(LifeLock::create_file(runtime / kLifeLockFile, SystemRandom().draw<uint64_t>()));
-  host += " on " + hardware_identity();
   return std::unique_ptr<BorrowerRecords>(
       new BorrowerRecords(runtime, disk_directory, std::move(host)));
 }
@@ -141,6 +147,11 @@ bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
   const std::string address = own_address_for(record);
   return record.host != host_ || record.own_address.empty() ||
          (!address.empty() && address != record.own_address);
+}
+
+bool BorrowerRecords::follow_hardware() {
+  const std::string identity = identity_of(name_);
+  return std::exchange(host_, identity) != identity;
 }
 
 std::string BorrowerRecords::encode(BorrowerRecord record) const {

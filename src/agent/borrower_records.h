@@ -30,6 +30,9 @@ class BorrowerRecords {
   // This disk may be a copy of a living host's. So a record from another boot counts only if the
   // host's name, hardware and address are the same. The last is not known until the network is up.
   bool is_foreign(const BorrowerRecord& record) const;
+  // Cards come and go. If it says that one has, the records of the living must be saved again.
+  bool follow_hardware();
+  const std::string& host() const { return host_; }
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
   // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
@@ -51,7 +54,8 @@ class BorrowerRecords {
 
   const Path runtime_;
   const Path durable_;
-  const std::string host_;
+  const std::string name_;
+  std::string host_;  // That, and its hardware.
   const LastingLocks disk_locks_;
   Scribe runtime_scribe_;
   Scribe disk_scribe_;

@@ -45,6 +45,14 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
 }
 
 void Roster::review_records() {
+  if (records_.follow_hardware()) {
+    for (Member& member : members_) {
+      if (member.record.enrolled) {
+        member.record.host = records_.host();
+        records_.save(member.key, member.record);
+      }
+    }
+  }
   std::erase_if(unclaimed_, [this](const auto& entry) {
     const auto& [key, record] = entry;
     if (records_.is_foreign(record)) {

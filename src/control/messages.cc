@@ -190,6 +190,7 @@ void describe(BorrowerRecord& record, auto&& field) {
   field("host", record.host);
   field("own_address", record.own_address);
   field("boot", record.process.boot);
+  field("boot_is_the_kernels", record.process.boot_is_the_kernels);
   field("namespaces", record.process.namespaces);
   field("pid", record.process.pid);
   field("started", record.process.started);

@@ -20,9 +20,17 @@ std::string link_target(const Path& link) {
   return std::filesystem::read_symlink(link, absent);
 }
 
+// A container may be shown an ordinary file in its place, or another of procfs's, such as `uuid`.
+bool boot_id_is_the_kernels() {
+  struct statfs found {};
+  return ::statfs(kBootIdFile, &found) == 0 && found.f_type == PROC_SUPER_MAGIC &&
+         read_file(kBootIdFile).value_or("") == read_file(kBootIdFile).value_or("");
+}
+
 const ProcessIdentity& own_point_of_view() {
   static const ProcessIdentity view{
       .boot = read_file(kBootIdFile).value_or(""),
+      .boot_is_the_kernels = boot_id_is_the_kernels(),
       // A namespace's number is reused, and start times are shown with the reader's offset.
       .namespaces = link_target("/proc/self/ns/pid") + link_target("/proc/self/ns/time") +
                     read_file("/proc/self/timens_offsets").value_or("")};
@@ -48,7 +56,7 @@ uint64_t start_time_of(pid_t pid) {
 
 ProcessIdentity ProcessIdentity::of(pid_t pid) {
   const ProcessIdentity& view = own_point_of_view();
-  return {view.boot, view.namespaces, pid, start_time_of(pid)};
+  return {view.boot, view.boot_is_the_kernels, view.namespaces, pid, start_time_of(pid)};
 }
 
 bool ProcessIdentity::is_from_this_boot() const {
@@ -61,10 +69,7 @@ bool ProcessIdentity::is_from_earlier_boot() const {
 }
 
 bool ProcessIdentity::is_from_another_kernel() const {
-  struct statfs found {};
-  return is_from_earlier_boot() && ::statfs(kBootIdFile, &found) == 0 &&
-         found.f_type == PROC_SUPER_MAGIC &&
-         read_file(kBootIdFile).value_or("") == own_point_of_view().boot;
+  return is_from_earlier_boot() && boot_is_the_kernels && own_point_of_view().boot_is_the_kernels;
 }
 
 bool ProcessIdentity::is_in_sight() const {

@@ -10,7 +10,8 @@ namespace spillway {
 // Names one process for good, also to a later program and after a reboot.
 struct ProcessIdentity {
   std::string boot;
-  std::string namespaces;  // The PID and time namespaces in which the next two were read.
+  bool boot_is_the_kernels = false;  // Rather than one that a container was shown.
+  std::string namespaces;            // The PID and time namespaces in which the next two were read.
   pid_t pid = 0;
   uint64_t started = 0;  // In ticks since the boot. Zero if it could not be read.
 
@@ -19,7 +20,7 @@ struct ProcessIdentity {
   // Without a boot id, neither is true.
   bool is_from_this_boot() const;
   bool is_from_earlier_boot() const;
-  // The same, by the kernel's own word rather than a boot id that a container is shown.
+  // The same, by each kernel's own word.
   bool is_from_another_kernel() const;
   // Whether its id means the same here and now.
   bool is_in_sight() const;

@@ -107,8 +107,28 @@ def test_without_a_boot_id_a_death_on_a_renumbered_disk_holds_up_no_drain(cluste
 
 
 @needs_root
+def test_slabs_are_freed_though_a_card_was_added_before_the_reboot(cluster, start_device, tmp_path):
+    own_cards = ["unshare", "--mount", "sh", "-c", f'mount --bind {tmp_path} /sys/class/net && exec "$@"', "sh"]
+    cluster[0].restart(own_cards)
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    record = await_record(cluster[0])
+    (tmp_path / "eth1" / "device").mkdir(parents=True)
+    (tmp_path / "eth1" / "address").write_text("02:00:00:00:00:01")
+    wait_until(lambda: "02:00:00:00:00:01" in record.read_text(), "the record names the card")
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart(own_cards)
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@needs_root
+@pytest.mark.parametrize("misled", ["first agent", "second agent"])
 def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
-                                                               tmp_path):
+                                                               tmp_path, misled):
+    def start(agent):
+        cluster[0].restart(shown_boot_id(cluster[0], "another\n") if agent == misled else ())
+
     def run(*command):
         subprocess.run(command, check=True)
 
@@ -121,7 +141,7 @@ def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster,
     run("truncate", "--size=64M", image)
     run("mkfs.ext4", "-q", image)
     mount(image)
-    cluster[0].restart()
+    start("first agent")
     device = start_device(cluster[0], SIZE)
     data = device.fill()
     pause(cleanup, device)
@@ -132,11 +152,20 @@ def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster,
     finally:
         run("fsfreeze", "--unfreeze", disk)
     mount(copy)
-    cluster[0].restart(shown_boot_id(cluster[0], "another\n"))
+    start("second agent")
     wait_until(lambda: "; telling its" in cluster[0].log.read_text(), "it takes that for a reboot")
     time.sleep(BEYOND_DELETION)
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_record_is_not_on_the_disk_before_the_lock_file_that_it_names(cluster, start_device, tmp_path):
+    calls = tmp_path / "calls"
+    cluster[0].restart(["strace", "-D", "-f", "-y", "--seccomp-bpf", "--trace=fsync", f"--output={calls}"])
+    start_device(cluster[0], SIZE).fill()
+    await_record(cluster[0])
+    assert "/disk/life.lock>" in calls.read_text()
 
 
 @pytest.mark.xfail(reason="bug 57: a host that is gone looks like one that is paused", strict=False)
