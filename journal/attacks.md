@@ -22,11 +22,11 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 | 43, 50, 64, 78, 97, 98, 101, 127, 128, 178, 184, 186, 187, 189, 190 | A random model with locked memory and killed sharers, on both kernels. | 202, 209, 210, 219, 220, 223 |
 | 30, 46, 49, 54, 58, 138, 143, 144, 157, 166, 177, 179, 181, 194 | 203 cores checked by address, job control during loans, and pods. | 203 to 206, 208, 217, 218, 221, 225, 226 |
 | 15, 27, 38, 59, 77, 124, 145, 151, 152, 163, 164, 170, 171, 173, 178, 182, 191, 212, 215, 216, 227 | Setuid canaries, filters, rings and transfers under stops. | 211 to 213, 215, 216, 222, 224, 227 to 229, 231 to 236 |
-LASTROWS
+| 113, 217, 221, 226 | A real 6.12 guest that is reset, suspended and cloned, on four file systems; cores with 70,000 mappings. | 238, 239, 241 |
 
 **Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188.
 
-**Not attacked:** 183, 185, 199, NOTYET
+**Not attacked:** 183, 185, 199, and the last fixes: 232 to 241.
 
 ## Leads that nobody has followed
 
@@ -37,4 +37,5 @@ LASTROWS
 - By reading: with 128 rows held by waiting reads, a coded page that is truly lost is tried for ever instead of failing. A refuted report of a death makes a donor ignore the
   next, true, one. A release message that reaches the wrong host counts as delivered.
 - By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it. Deleting the DaemonSet may leave nodes with too short a list of peers.
+- By reading: a clone whose agent sees neither cards nor firmware id, behind the same NAT, would pass for a reboot, as in bug 113.
 - KVM's and AF_XDP's memory are untested.
