@@ -175,8 +175,12 @@ void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
 // only for lack of kernel memory.
 bool EvictionBatch::look_at_staging() {
   moved_ = {};
-  return injected_.view.scan(
-      staging_, [&](Range run, Residence) { moved_ |= PageSet::within(staging_.start, run); });
+  return injected_.view.scan(staging_, [&](Range run, Residence residence) {
+    // Once it is unregistered, any read maps the zero page. To miss one that moved is no loss.
+    if (registered_ || residence != Residence::kZeroPage) {
+      moved_ |= PageSet::within(staging_.start, run);
+    }
+  });
 }
 
 void EvictionBatch::find_moved_pages() {
