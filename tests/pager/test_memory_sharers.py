@@ -1,5 +1,7 @@
 """Processes that share their memory by CLONE_VM. See programs/scenes/memory_sharers.cc."""
 
+import pytest
+
 from harness import MIB
 from harness.puppet import PROGRAMS
 
@@ -22,3 +24,8 @@ def test_a_sharer_never_meets_the_poison_that_ends_a_call(contain):
 def test_no_region_is_passed_over_for_good_because_the_helper_has_stepped_aside(contain):
     scene = "process_confines_its_threads_again_and_again_at_the_limit"
     assert play(contain, scene).finish().status == 0
+
+
+@pytest.mark.xfail(reason="bug 237: a stopped child of vfork floods the queue with faults", strict=False)
+def test_a_spawned_child_does_not_hold_up_the_events_of_threads(contain):
+    assert play(contain, "commands_are_spawned_while_many_threads_discard").finish(seconds=12).status == 0

@@ -2,11 +2,14 @@
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <signal.h>
+#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <thread>
 #include <vector>
 
@@ -83,6 +86,41 @@ HAZARD(process_confines_its_threads_again_and_again_at_the_limit) {
   pages.check_all();
   SYS(kill(sharer, SIGKILL));
   SYS(waitpid(sharer, nullptr, 0));
+}
+
+// Until its exec, a spawned child is a sharer, and waits there for the page with its argument.
+HAZARD(commands_are_spawned_while_many_threads_discard) {
+  constexpr size_t kDiscarders = 64;
+  constexpr size_t kSpawners = 4;
+  const Pages scratch = Pages::map(kDiscarders);
+  const Pages words = Pages::map(oversize_pages());
+  const auto word = [&](size_t page) { return reinterpret_cast<char*>(words.at(page)); };
+  for (size_t page = 0; page < words.count(); ++page) {
+    *word(page) = 'x';
+  }
+  std::atomic<size_t> next = 0;
+  std::atomic<bool> done = false;
+  const auto discard = [&](size_t page) {
+    for (; !done; usleep(300)) {
+      SYS(madvise(scratch.at(page), kPage, MADV_DONTNEED));
+    }
+  };
+  const auto spawn = [&] {
+    while (!done) {
+      const std::array<char*, 3> arguments = {const_cast<char*>("true"),
+                                              word(next.fetch_add(97) % words.count())};
+      pid_t child = 0;
+      EXPECT(posix_spawn(&child, "/bin/true", nullptr, nullptr, arguments.data(), environ) == 0,
+             "cannot spawn");
+      join_child(child);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (size_t i = 0; i < kDiscarders + kSpawners; ++i) {
+    threads.push_back(i < kDiscarders ? std::jthread(discard, i) : std::jthread(spawn));
+  }
+  sleep(6);
+  done = true;
 }
 
 }  // namespace
