@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include "container/procfs.h"
 
@@ -52,6 +53,12 @@ bool is_atop_a_stack(uintptr_t record, const MemoryView& view) {
   const auto mapping = view.mapping_from(record);
   return !mapping || !mapping->range.contains(record) ||  // Its thread has gone.
          (mapping->range.end - record <= kPageSize && is_thread_stack(*mapping, view));
+}
+
+// It cannot stop before it has left this memory, and would repeat its fault without end meanwhile.
+bool sleeps_in_exec(pid_t thread) {
+  const long call = sleeping_call(thread).value_or(SleepingCall()).number;
+  return call == SYS_execve || call == SYS_execveat;
 }
 
 }  // namespace
@@ -182,7 +189,7 @@ std::map<pid_t, std::vector<ExitPages::Question>> ExitPages::threads_to_ask(
     } else if (age == Age::kCurrent || now >= *thread.ask_after) {
       if (const auto stat = thread_stat(id); !stat || stat->exited() || stat->is_worker()) {
         thread.exit_word = 0;
-      } else {
+      } else if (thread.process == process || !sleeps_in_exec(id)) {
         // One that was too slow to stop may be waiting for the very room that eviction makes.
         const bool patient = age == Age::kRecent || !thread.was_asked;
         unasked[thread.process].push_back({id, patient ? kAnswerWithin : Duration()});

@@ -29,6 +29,10 @@ std::optional<SleepingCall> await_sleep(pid_t thread) {
   }
 }
 
+bool waits_with_an_event(pid_t thread) {
+  return wait_channel(thread).starts_with("userfaultfd_event");
+}
+
 bool unmaps(const SleepingCall& call, Range range) {
   return call.number == SYS_munmap
              ? call.range() == range
@@ -55,9 +59,13 @@ void Hold::after_move() {
   note_loose_calls();
 }
 
-void Hold::stop_sharers() {
-  if (stop_ && !is_complete()) {
-    sharer_stops_ = process_.stop_sharers().value_or(std::vector<Tracer::PtraceStop>());
+void Hold::stop_busy_sharers() {
+  const auto thread = is_complete() ? std::nullopt : process_.any_thread();
+  for (const pid_t sharer : thread ? process_.processes_sharing(*thread) : std::vector<pid_t>()) {
+    if (sharer != process_.pid() && !sharer_stops_.contains(sharer) &&
+        std::ranges::any_of(threads_of(sharer), waits_with_an_event)) {
+      sharer_stops_.emplace(sharer, process_.stop_sharer(sharer));
+    }
   }
 }
 
@@ -114,7 +122,7 @@ void Hold::linger(Duration duration) const {
   if (stop_) {
     stop_->linger(duration);
   }
-  for (const Tracer::PtraceStop& stop : sharer_stops_) {
+  for (const auto& [sharer, stop] : sharer_stops_) {
     stop.linger(duration);
   }
 }

@@ -18,9 +18,10 @@ class Hold {
   // After the event of a move. No call that acts on its result can then be reported ahead of one
   // that came before it.
   void after_move();
-  // For when events keep coming. Their threads still count as loose. This is not done at once,
-  // since it waits for a child of vfork to finish its exec.
-  void stop_sharers();
+  // For when events keep coming: stops the processes that have one queued, which still count as
+  // loose. No others: a child of vfork that is interrupted in exec repeats its fault without end,
+  // and no event can be read while a fault is queued.
+  void stop_busy_sharers();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
   // The calls in which the threads are, or at whose ends they have stopped.
@@ -41,7 +42,7 @@ class Hold {
   std::vector<pid_t> loose_;                          // Processes.
   std::map<pid_t, EventCallers::Caller> last_calls_;  // By thread.
   std::vector<Range> mapped_over_;
-  std::vector<Tracer::PtraceStop> sharer_stops_;
+  std::map<pid_t, Tracer::PtraceStop> sharer_stops_;
 };
 
 }  // namespace spillway::pager

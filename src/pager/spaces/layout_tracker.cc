@@ -222,7 +222,7 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
 void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   round.callers.after_event();
   if (round.hold && ++round.events_despite_hold % kMostEventsAmidFaults == 0) {
-    round.hold->stop_sharers();
+    round.hold->stop_busy_sharers();
   }
   // Unless the process was held, this races the thread. But the longer that takes to get a
   // processor, and so the likelier a split, the surer it is to be caught.
