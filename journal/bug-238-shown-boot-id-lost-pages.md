@@ -11,4 +11,4 @@ mounted anew, so that the paused borrower's lock was not seen. Its pages were lo
 
 **Cost.** One more field in the record. After a reboot that renumbers the disks, the slabs of a record without it stay on donors' disks.
 
-**Test.** `test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing[first agent]` fails without the fix.
+**Test.** `test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing[first agent]` fails without the fix. The tester's case held, once.

@@ -9,4 +9,4 @@ another, as [bug 57](bug-57-missed-release-message.md) says of a new identity.
 
 **Cost.** That reading. Not measured.
 
-**Test.** `test_slabs_are_freed_though_a_card_was_added_before_the_reboot` fails without the fix.
+**Test.** `test_slabs_are_freed_though_a_card_was_added_before_the_reboot` fails without the fix. The tester's case held, once.

@@ -6,4 +6,4 @@ Status: fixed. Found by: an independent tester, in a real 6.12 guest. It was a g
 
 **Fix.** That file is synced before each record, on the same thread, for which nobody waits.
 
-**Test.** `test_a_record_is_not_on_the_disk_before_the_lock_file_that_it_names` fails without the fix.
+**Test.** `test_a_record_is_not_on_the_disk_before_the_lock_file_that_it_names` fails without the fix. The tester's case held, once.
