@@ -23,10 +23,11 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 | 30, 46, 49, 54, 58, 138, 143, 144, 157, 166, 177, 179, 181, 194 | 203 cores checked by address, job control during loans, and pods. | 203 to 206, 208, 217, 218, 221, 225, 226 |
 | 15, 27, 38, 59, 77, 124, 145, 151, 152, 163, 164, 170, 171, 173, 178, 182, 191, 212, 215, 216, 227 | Setuid canaries, filters, rings and transfers under stops. | 211 to 213, 215, 216, 222, 224, 227 to 229, 231 to 236 |
 | 113, 217, 221, 226 | A real 6.12 guest that is reset, suspended and cloned, on four file systems; cores with 70,000 mappings. | 238, 239, 241 |
+| 191 to 193, 196, 202, 209, 210, 219, 223 | A random model with sharers, spawns and a debugger, on 7.3 only. | 237, 240 |
 
-**Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188.
+**Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 198, 200, 203 to 206, 208, 211, 214, 220, 222, 230, 234.
 
-**Not attacked:** 183, 185, 199, and the last fixes: 232 to 241.
+**Not attacked:** 183, 185, 199, 225, and the last fixes: 232, 233 and 235 to 241.
 
 ## Leads that nobody has followed
 

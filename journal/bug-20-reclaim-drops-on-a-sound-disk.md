@@ -30,3 +30,4 @@ no disk, a reclaim can drop pages: those settings choose to acknowledge what onl
 
 **Tests.** Those of bug 21, and `test_a_reclaim_goes_before_the_hosts_other_work`. The review's three cases with a busy disk or
 stalls first demand that a donor has unsaved bytes, which it no longer has; with that demand taken out, they lost nothing.
+The last case of `test_a_reclaim_never_waits_for_the_disk` shows the loss with `unsaved_floor`, and counts as an expected failure.

@@ -33,6 +33,8 @@ A second look found no remedy that is better than the bug, and built none:
 Both cases of the test below once hung in a full run, each with an evicting thread waiting for the helper. By all signs another test's FUSE
 mount had turned reference checks on, so the test now hides such mounts from its pager.
 
+A tester later saw it with neither: a debugger that waits for a page, while it holds the helper of the only process that has any to spare. That has no test of its own.
+
 **Cost.** A thread and its buffer of 2 MiB for each process that is waited for.
 
 **Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, with an idle process and a busy one. Both hung

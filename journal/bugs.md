@@ -10,7 +10,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [20](bug-20-reclaim-drops-on-a-sound-disk.md) | partly fixed | A reclaim dropped last copies on a sound disk |
 | [27](bug-27-pipes-missed-writes.md) | partly fixed | A pipe gave stale bytes after `vmsplice` |
 | [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
-| [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core that the kernel had cut short was not finished |
+| [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core was cut short, empty, or had zeros for cold pages |
+| [32](bug-32-pager-takes-host-memory.md) | partly fixed | A small container took a GiB of its host, through its pager |
 | [38](bug-38-hardened-service-killed.md) | partly fixed | A hardened service died of SIGSYS far below its limit |
 | [43](bug-43-priority-inheriting-mutex-aborted.md) | partly fixed | Glibc aborted a thread that waited for a priority-inheriting mutex |
 | [44](bug-44-debugger-deadlock.md) | partly fixed | `gdb -p` inside a container deadlocked all of it |
@@ -23,26 +24,34 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
 | [62](bug-62-what-cannot-be-paged.md) | open | What cannot be paged is killed at the limit, and some calls are banned |
 | [64](bug-64-discard-leaves-old-bytes.md) | partly fixed | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
-| [70](bug-70-slab-size-changes.md) | partly fixed | Changing `slab` by a rolling restart stranded running volumes |
 | [77](bug-77-rest-of-a-write-went-to-another-file.md) | partly fixed | The rest of a blocked write went to another file |
-| [78](bug-78-failed-mremap-took-data-away.md) | open | A failed mremap had moved part of the block away |
-| [93](bug-93-upgrade-strands-a-dead-borrower.md) | open | During the upgrade from protocol 4, an old pager that crashes keeps its slabs on the old donors |
+| [78](bug-78-failed-mremap-took-data-away.md) | partly fixed | A failed mremap had moved part of the block away |
 | [97](bug-97-join-of-a-brief-thread-hung.md) | partly fixed | The join of a brief thread hung |
 | [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
-| [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalls on cgroup v2 |
-| [106](bug-106-fips-mode.md) | open | In FIPS mode no donor is usable |
+| [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2 |
 | [113](bug-113-new-boot-id-is-no-proof.md) | partly fixed | An agent that was shown a new boot id freed living borrowers' slabs |
 | [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
 | [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
 | [127](bug-127-exit-word-of-a-sharer.md) | partly fixed | The exit word of a CLONE_VM process was never cleared |
-| [128](bug-128-locked-shared-window-hangs.md) | open | `mremap` of locked shared memory over cold pages hangs for good |
-| [129](bug-129-namespace-rooted-in-the-freezer.md) | open | A cgroup namespace that is made while the pager is paused can get the wrong root |
-| [131](bug-131-sharers-died-of-sigbus.md) | partly fixed | Processes that share their memory died of SIGBUS with no fault |
-| [134](bug-134-top-trusts-a-forgetful-agent.md) | open | `top` shows nothing degraded for a borrower that its own agent has forgotten |
-| [136](bug-136-top-while-slabs-are-read.md) | open | `top` misses an unlisted host while a restarted donor reads its slabs |
-| [138](bug-138-cleanup-kills-a-queued-job.md) | open | The cleanup after a killed pager and watchdog kills a later job whose process is old |
 | [140](bug-140-audit-misses-its-time.md) | open | Programs that keep rewriting their memory outlast the audit's 180 s |
+| [143](bug-143-two-writes-of-the-limit.md) | partly fixed | Two quick writes of the limit got a container killed far below its total |
+| [151](bug-151-stop-failed-ring-requests.md) | partly fixed | An io_uring request failed with `EINTR` though no signal was sent |
+| [152](bug-152-own-rlimit-hung.md) | partly fixed | A program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung |
+| [169](bug-169-own-swap-on-the-device.md) | open | A host's own swap on `spillway device` can deadlock |
+| [170](bug-170-recvmmsg-left-a-gap.md) | open | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
+| [171](bug-171-waits-ended-early.md) | partly fixed | `io_uring_enter` returns before its completion, and a peek came back short |
+| [178](bug-178-killed-process-exited-with-0.md) | partly fixed | A process that its seccomp filter killed reported success |
+| [179](bug-179-run-swallows-signals.md) | partly fixed | `run` swallowed a hangup and an inherited alarm, and doubles a signal that is sent to its group |
+| [180](bug-180-helpers-count-as-tasks.md) | open | A job's forks fail at half of its `RLIMIT_NPROC` or `pids.max` |
+| [189](bug-189-locked-growth-beside-a-fork.md) | partly fixed | Extending locked memory hung for good if another thread forked meanwhile |
+| [198](bug-198-rolled-back-disk-keeps-the-dead.md) | partly fixed | A donor's disk that was rolled back brought back a dead volume's slabs, and its drain never ended |
+| [207](bug-207-late-repairs.md) | open | A repair can take over 30 s |
+| [217](bug-217-pause-is-undone.md) | partly fixed | On cgroup v2, a paused container was set running by its pager |
+| [218](bug-218-pause-fails.md) | open | `runc pause` fails while a system call waits for a page |
+| [224](bug-224-address-limit-still-hung.md) | partly fixed | A process at its `RLIMIT_AS` still hung, if it was another user's or a forked child |
+| [229](bug-229-out-of-a-shared-root.md) | open | A process that another one chroots can get out through the helper's root |
+| [237](bug-237-stopped-vfork-children-spin.md) | partly fixed | Many threads that discard memory beside `posix_spawn` hang |
 
 ## Fixed
 
@@ -75,7 +84,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [26](bug-26-pages-given-up-though-there-is-a-copy.md) | Forked children lost cold pages in runs that passed, and other pages were given up though there was a copy |
 | [29](bug-29-map-files-read-zeros.md) | `/proc/PID/map_files` read zeros for cold shared pages, and a mapping of it wrote them |
 | [31](bug-31-restarted-agent-forgets-loans.md) | A restarted agent reported a local loan as back while it was held |
-| [32](bug-32-pager-takes-host-memory.md) | A small container took a GiB of its host, through its pager |
 | [33](bug-33-oom-immunity.md) | On cgroup v2 a program kept its immunity from the OOM killer |
 | [34](bug-34-unbounded-requests.md) | A stranger's scrapes made a reclaim late, and a false Serf filled the agent's memory |
 | [35](bug-35-root-writes-for-a-stranger.md) | Root wrote where a container or a local user told it to |
@@ -103,6 +111,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [67](bug-67-racks-told-apart.md) | Racks whose names differed only in non-ASCII letters were taken for one |
 | [68](bug-68-reload-waits-for-dns.md) | A reload with a silent name server stopped the agent for 10 s |
 | [69](bug-69-no-repair-at-the-borrow-limit.md) | A volume at its borrow limit was never drained, nor repaired if it had no disk |
+| [70](bug-70-slab-size-changes.md) | Changing `slab` by a rolling restart stranded running volumes |
 | [71](bug-71-full-btrfs.md) | A full btrfs lost acknowledged pages in a reclaim |
 | [72](bug-72-damage-then-reclaim.md) | One donor's bad memory and then another's reclaim lost pages |
 | [73](bug-73-no-room-for-a-thread.md) | A borrower aborted, and lost every page, when it could not start a thread |
@@ -123,6 +132,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [90](bug-90-helper-dismissed-too-soon.md) | A main thread that started a worker and left cost its process pages |
 | [91](bug-91-name-page-read-too-early.md) | A process that was looked at while the pager attached could never be identified |
 | [92](bug-92-sendfile-to-a-pipe-hung.md) | Sendfile into the program's own pipe hung after a stop |
+| [93](bug-93-upgrade-strands-a-dead-borrower.md) | During the upgrade from protocol 4, an old pager that crashed kept its slabs on the old donors |
 | [94](bug-94-passing-fault-stays-degraded.md) | After a passing network fault, a volume with no spare room stayed degraded for ever |
 | [95](bug-95-moves-under-a-debugger-hang.md) | A program that kept moving cold memory under a debugger hung |
 | [96](bug-96-realloc-of-locked-memory-hangs.md) | `realloc` of locked memory hung the process for good |
@@ -132,6 +142,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [103](bug-103-released-slabs-come-back.md) | Slabs that were released while the donor's disk hung or failed came back after a restart |
 | [104](bug-104-probe-needs-room.md) | A donor at its `park_limit` stayed unfit for ever after a stall of its disk |
 | [105](bug-105-racks-are-never-forgotten.md) | A volume counted racks that no longer existed |
+| [106](bug-106-fips-mode.md) | In FIPS mode no donor was usable |
 | [107](bug-107-start-waits-for-headers.md) | An agent's start waited for one disk read for each slab |
 | [108](bug-108-records-on-the-loop.md) | A hung file system under the control socket stopped the agent |
 | [109](bug-109-boot-before-network.md) | After a reboot, an agent that started before its network ignored its records |
@@ -148,9 +159,99 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [122](bug-122-cleanup-kills-a-later-job.md) | The cleanup after a killed pager and watchdog killed a later job |
 | [123](bug-123-tracer-waited-for-a-pipe.md) | A container stood still while a pipe's writer waited on an idle socket |
 | [126](bug-126-sendmmsg-failed-after-sending.md) | Sendmmsg failed with EIO after it had sent a message |
+| [128](bug-128-locked-shared-window-hangs.md) | `mremap` of locked shared memory over cold pages hung for good |
+| [129](bug-129-namespace-rooted-in-the-freezer.md) | A cgroup namespace that was made while the pager was paused got the wrong root |
 | [130](bug-130-recvmmsg-misframed.md) | Recvmmsg with MSG_WAITALL misframed the records of a stream |
+| [131](bug-131-sharers-died-of-sigbus.md) | Processes that share their memory died of SIGBUS with no fault |
 | [132](bug-132-time-namespace-frees-the-living.md) | An agent that restarts with another time offset frees living borrowers' slabs |
 | [133](bug-133-clone-without-a-boot-id.md) | A clone whose agent cannot read the boot id frees the original's slabs |
+| [134](bug-134-top-trusts-a-forgetful-agent.md) | `top` showed nothing degraded for a borrower that its own agent had forgotten |
 | [135](bug-135-top-confuses-long-names.md) | `top` misses an unlisted host whose name shares 64 bytes with another's |
+| [136](bug-136-top-while-slabs-are-read.md) | `top` missed an unlisted host while a restarted donor read its slabs |
 | [137](bug-137-helper-keeps-the-root-after-seteuid.md) | The helper keeps the old root if the program had set its privileges aside |
+| [138](bug-138-cleanup-kills-a-queued-job.md) | The cleanup after a killed pager and watchdog killed a later job whose process was old |
 | [139](bug-139-large-core-on-tmpfs-emptied.md) | A large core on tmpfs was emptied |
+| [141](bug-141-record-not-written-again.md) | After a passing fault of its disk, an agent had no record of a borrower |
+| [142](bug-142-hung-disk-stops-membership.md) | With its disk hung, an agent heard of no new peers, and a reload then hung it |
+| [144](bug-144-leak-check-hangs.md) | A program with a leak check that was larger than its limit hung at its exit |
+| [145](bug-145-helper-in-the-sanitizers-way.md) | Sanitized programs died as they started in a container at its limit |
+| [146](bug-146-discard-over-a-hole.md) | On Linux 6.12, `MADV_DONTNEED` over a hole never returned |
+| [147](bug-147-kernel-tls-lost-a-record.md) | A read through the kernel's TLS returned, and its buffer had the old bytes |
+| [148](bug-148-socket-took-the-pagers-class.md) | A container's socket took the pager's network class |
+| [149](bug-149-commit-on-a-dead-donor.md) | A page was committed to a donor that had died before the last "0 degraded" |
+| [150](bug-150-released-slabs-block-a-drain.md) | Slabs that a living volume had released came back, and the donor's drain never ended |
+| [153](bug-153-valgrind-was-not-paged.md) | A program under Valgrind was killed at its limit |
+| [154](bug-154-top-misses-a-borrower-behind-nat.md) | `top` missed an unlisted borrower that called from a listed host's address |
+| [155](bug-155-old-secret-donor-stays-in.md) | A donor that had only the old secret stayed in after a rotation |
+| [156](bug-156-renamed-host-borrows-from-itself.md) | After a host was renamed, its running borrowers borrowed from it |
+| [157](bug-157-core-search-follows-links.md) | The search for a core followed a container's links out of its root |
+| [158](bug-158-core-limit-ignored.md) | A core grew past `RLIMIT_CORE` |
+| [159](bug-159-deeply-nested-cgroup.md) | A process in a deeply nested cgroup was neither paged nor held to its total |
+| [160](bug-160-waiting-reads-hold-the-rows.md) | With a code, reads that waited for silent donors kept all other pages from being decoded or repaired |
+| [161](bug-161-reclaim-behind-handshakes.md) | A reclaim waited behind thousands of key exchanges |
+| [162](bug-162-unfit-with-only-parked-slabs.md) | A full donor with only parked slabs stayed unfit on a sound disk |
+| [163](bug-163-filter-on-madvise.md) | A program whose seccomp filter restricted `madvise` died or hung when the pager attached |
+| [164](bug-164-syscall-user-dispatch.md) | A program that used syscall user dispatch hung when the pager attached |
+| [165](bug-165-damage-counted-as-protection.md) | A damaged copy counted as protection until it was needed |
+| [166](bug-166-next-job-has-no-pager.md) | Under `attach_under`, the next job in the same cgroup was OOM-killed before it got a pager |
+| [167](bug-167-reboot-without-a-boot-id.md) | Without a boot id, a borrower that died in a reboot was listed for ever |
+| [168](bug-168-pid-file-lock.md) | A local user could lock a stopped agent's `pid_file`, and keep it from starting |
+| [172](bug-172-kernel-log-records-merged.md) | A read of `/dev/kmsg` gave several records, and one was lost |
+| [173](bug-173-out-of-a-pivot-root.md) | A service that confined itself with pivot_root could get out through the helper's root |
+| [174](bug-174-slow-link-never-answers.md) | On a steadily slow link, reads and writes never ended |
+| [175](bug-175-small-slabs-waste-the-pool.md) | One donor with a smaller `slab` made a volume fill the pool with waste, for good |
+| [176](bug-176-hook-after-a-restart.md) | With the hook and `attach_under`, a container failed to start across a restart of the agent |
+| [177](bug-177-files-left-in-a-pod.md) | Files that an earlier container left in memory got a pod killed before it paged |
+| [181](bug-181-sparse-shared-memory.md) | A program that touched shared memory sparsely was killed well below its total |
+| [182](bug-182-huge-shmem-failed-the-probe.md) | With `shmem_enabled=always`, no shared memory was paged |
+| [183](bug-183-failed-munmap-took-an-unmarked-page.md) | After a `munmap` that failed, a page read as zeros |
+| [184](bug-184-two-moves-swapped-cold-pages.md) | Two threads that moved cold pages got each other's |
+| [185](bug-185-hugetlb-registered-by-accident.md) | The first touch of a hugetlb mapping could hang |
+| [186](bug-186-fork-taken-to-have-wiped-pages.md) | A child could read zeros for pages that had no markers yet |
+| [187](bug-187-discard-split-by-a-sharer.md) | On Linux 6.12, a discard left old bytes if a `CLONE_VM` process split the mapping |
+| [188](bug-188-passing-route-after-a-reboot.md) | After a reboot, an agent that first saw another route to its donors never freed the dead containers' slabs |
+| [190](bug-190-asking-a-thread-hung-eviction.md) | A container with a child made by a bare `clone` hung for good |
+| [191](bug-191-scan-meets-the-staging-area.md) | A program that read its own mappings died of SIGSEGV |
+| [192](bug-192-another-hosts-welcome.md) | A few seconds of misrouted calls lost every page, though no donor had failed |
+| [193](bug-193-sparse-reads-fill-the-queue.md) | Large waiting reads of a sparse range blocked a device's sound pages |
+| [194](bug-194-memory-high-after-a-reload.md) | A paged service with `MemoryHigh=` stood still after `daemon-reload` |
+| [195](bug-195-forced-fips-suite.md) | A stranger who altered challenges for a while left pages unreadable for good |
+| [196](bug-196-mixed-sizes-stop-repair.md) | With mixed slab sizes, repair stopped though every donor was half free |
+| [197](bug-197-larger-slabs-pass-the-limit.md) | After `slab` was raised, a volume leased far past its `borrow_limit` |
+| [199](bug-199-child-read-thrashes.md) | A new child's large read of a file stood still for minutes |
+| [200](bug-200-bad-sector-fails-its-batch.md) | One bad sector failed every page that was read with it |
+| [201](bug-201-scrubbers-fill-a-slow-link.md) | Idle volumes' scrubbers filled a slow link for good |
+| [202](bug-202-pages-filled-early-never-left.md) | Pages that a locked `mremap` had filled were never evicted, and the container was killed |
+| [203](bug-203-hangup-killed-daemons.md) | A terminal's hangup killed the daemons that `run`'s command had left |
+| [204](bug-204-dontdump-pages-in-the-core.md) | Memory that was marked `MADV_DONTDUMP` could be in the core |
+| [205](bug-205-pod-room-killed-a-container.md) | A container was killed though it and its pod were within their limits |
+| [206](bug-206-run-stopped-itself.md) | `run` stopped itself for good, and `fg` failed after a called loan |
+| [208](bug-208-stopped-jobs-loan-was-late.md) | The local loan of a stopped program took 4 s to come back |
+| [209](bug-209-busy-sharers-starved-all-faults.md) | `CLONE_VM` processes that kept changing the layout hung the program |
+| [210](bug-210-locked-growth-over-leaving-pages.md) | Extending locked memory onto pages that were just leaving hung for good |
+| [211](bug-211-seccomp-kill-hung.md) | A process that its list of allowed calls had killed never ended |
+| [212](bug-212-filter-without-ioctl.md) | Under `run`, a program whose seccomp filter forbade `ioctl` was killed at its limit |
+| [213](bug-213-helper-came-first-and-grew.md) | The helper came first in `/proc/self/maps`, and grew when a program read below it |
+| [214](bug-214-leased-while-misrouted.md) | Slabs that were leased while calls were misrouted could never be reached again |
+| [215](bug-215-mending-went-on-after-exec.md) | The pager copied memory inside a setuid program, as its caller chose |
+| [216](bug-216-ring-wait-never-ended.md) | `io_uring_enter` waited for ever after a stop |
+| [219](bug-219-efault-after-locked-growth.md) | After a locked mremap, the thread's next system calls failed with EFAULT |
+| [220](bug-220-success-reported-as-sigsys.md) | A program that ended with 0 was reported as killed by `SIGSYS` |
+| [221](bug-221-next-job-beside-a-silent-donor.md) | Under `attach_under`, the next job was OOM-killed while the last pager waited for a silent donor |
+| [222](bug-222-slow-reader-cut-a-write-short.md) | A write to a pipe came back short if its reader waited 50 ms for a page |
+| [223](bug-223-freed-markers-passed-for-a-move.md) | Pages given to `MADV_FREE` held another mapping's bytes, or raised `SIGBUS` |
+| [225](bug-225-cores-in-a-large-folder.md) | Crashes in a large folder took a GiB of the host, and got the container killed |
+| [226](bug-226-forged-core.md) | A forged core made the pager spin, and the container's processes unkillable |
+| [227](bug-227-ring-setup-went-on-after-exec.md) | The pager finished an `io_uring_setup` inside a setuid program |
+| [228](bug-228-strict-seccomp-killed.md) | `attach` killed a process in `SECCOMP_MODE_STRICT` |
+| [230](bug-230-shrinking-move-spoils-its-neighbours.md) | On Linux 6.12, a move that shrinks gave wrong bytes beyond its destination |
+| [231](bug-231-repeated-peek-came-back-short.md) | A peek that was made again still came back short |
+| [232](bug-232-ring-wait-hung-beside-a-process.md) | `io_uring_enter` still waited for ever if another process took the completion |
+| [233](bug-233-mending-lost-bytes.md) | `recvmmsg` lost part of a stream if the helper stepped aside |
+| [234](bug-234-filter-limited-read.md) | A program whose filter allowed `read` of descriptor 0 only was not paged under `run` |
+| [235](bug-235-regions-passed-over-for-good.md) | After its helper had stepped aside many times, a process was no longer evicted from |
+| [236](bug-236-ring-setup-waited-for-vfork.md) | `io_uring_setup` waited for another thread's `vfork` child |
+| [238](bug-238-shown-boot-id-lost-pages.md) | A paused borrower's slabs were deleted when its agent went from a shown boot id to the kernel's own |
+| [239](bug-239-new-card-kept-slabs.md) | A network card that was added after the agent started kept slabs from being freed after a reboot |
+| [240](bug-240-read-lane-passed-for-moved-pages.md) | Cold pages became zeros when a program read its helper's staging area |
+| [241](bug-241-lock-file-lost-in-a-reset.md) | After a reset just after its first start, an agent on btrfs did not free dead borrowers' slabs |

@@ -56,6 +56,7 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
     assert (figures["wrong_pages"], figures["crashes"]) == (0, 0)
     if (other_holder, borrowers) == ("crashes", "paused"):  # Three faults at once.
         assert dropped > 0 and figures["lost_pages"] > 0
+        pytest.xfail("bug 20: with unsaved_floor, a reclaim drops what only memory holds")
     else:
         assert figures["lost_pages"] == 0
 
