@@ -238,3 +238,47 @@ with 4,600 to 9,700 pages checked in each. No fault in those programs waited ove
 Pipelined and unaligned requests against an exact model, on random clusters with 2 and 3 copies and five codes. Donors were paused, cut off, reclaimed and drained, ran out of disk and descriptors, and came back
 with empty, old, foreign, truncated and partly written disks. Over 110 trials of one or two minutes, with more than 1,500 losses, ran on 233727e, 5690d78 and d13c93d, some under AddressSanitizer.
 None read a wrong byte, crashed, or lost a page within the model. Two hung (175). Two kept the slabs on a disk that had been copied from another donor, and five did not start for a mistake in their settings.
+
+## After the last fixes, by someone who wrote none of them
+
+At loads of 70 to 560, most of it on four cores, with five scenarios and up to six cases at once. No limit was changed.
+
+### Seed 63901, all 73 scenarios
+
+70 ran on 77debc7. `storm`, `disturb` and `losses` ran on 6cf5c68, on seven cores. The judge caught its 18 planted errors.
+**Of 72 promises 67 held, 5 were broken, and none was left out.** No page was lost, and no read wrong.
+`misrouted`, `slow_link`, `one_small_slab`, `hostile_container`, `contract` and `storm`, which had failed before, held.
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.41 s (58) |
+| B5 | A host that never returns (57) |
+| B7 | A bare futex call (43), an exit word (50), `/proc/PID/mem` (59), a memfd, and a ring under `attach` (62) |
+| F5 | In `disturb`, two workers of `uring` did not report for 12 s. **Not explained:** the log has a forked child waiting for room for one page 13 s after it first did, while its parent went on |
+
+`disturb` was then run four times at once with that seed, at a load of 228. It broke F5 in one run of two on 6cf5c68 (13 to 15 s), and in one of two on 233727e (12 s).
+None of those logged a wait for room of over 7 s. A program written to starve such a child, with no fault, waited at most 0.31 s, twice on each commit.
+
+### The review's cases
+
+Those of bugs 1 to 26 on 77debc7, the others on f181815. **Of 105 cases 92 held, 6 were broken and 7 could not tell.** The storm of bug 20 shared its four cores with some
+of the others, at loads of up to 560. Seven were run once more, on 6cf5c68 and five other cores, and held there.
+
+| bug | first run | afterwards |
+|---|---|---|
+| 43, 59 | One of each was broken, as on 233727e | |
+| 4 | Broken: it did not end in 90 s | Side by side, neither 233727e nor 77debc7 ended in 90 s, and both were making progress. Then held |
+| 27 | Broken: it did not end in 100 s | Held |
+| 30 | Broken: the core had its full size, but the pager warned that it could not trace the process | Held |
+| 20, the storm | Broken, and interrupted by hand after 211 s. Reclaims took up to 4.87 s, 385 volumes were degraded after 30 s, and 11 devices hung up, presumably at the interrupt | On 6cf5c68 broken twice, on time alone (3.58 and 7.09 s). On 233727e it held once and was broken once (4.63 s). The last run of each was side by side. No page was lost |
+| 20, three others | Could not tell, as on 233727e | |
+| 8 | Could not tell: it calls a function of the harness that has a new argument | Held, with that argument added |
+| 32, and two of 34 | Could not tell: out of time | Held |
+
+### The simulator and the soak
+
+| run | result |
+|---|---|
+| 6cf5c68, 5,000 seeds from 6390000 | **One failed, and is new (242).** With seed 6391786, a 4+2 volume is stuck 10 s after a bout beyond the model has ended. With a wait 100 times as long it gave no verdict in 20 s of real time. The cause was not found |
+| 233727e, 4,000 seeds from 6391000 | All passed. The same seed does not make the same run there |
+| 6cf5c68, `soak.py --minutes 4 --lanes 3 --seed 63903` | All 65 runs passed, with 58 donors killed and 6.0 million pages in |
