@@ -282,3 +282,7 @@ of the others, at loads of up to 560. Seven were run once more, on 6cf5c68 and f
 | 6cf5c68, 5,000 seeds from 6390000 | **One failed, and is new (242).** With seed 6391786, a 4+2 volume is stuck 10 s after a bout beyond the model has ended. With a wait 100 times as long it gave no verdict in 20 s of real time. The cause was not found |
 | 233727e, 4,000 seeds from 6391000 | All passed. The same seed does not make the same run there |
 | 6cf5c68, `soak.py --minutes 4 --lanes 3 --seed 63903` | All 65 runs passed, with 58 donors killed and 6.0 million pages in |
+
+### cc4129c, after further changes to the pager
+
+`smoke`, `crowded`, `contract` and `paused_pager`, once each with seed 63904, at loads of 110 to 150. **None broke a promise.** Nothing else above was run on this commit.
