@@ -160,6 +160,7 @@ std::vector<Range> EvictionBatch::safe_to_move(const Region& region, const PageS
 void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
   std::vector<Helper::Move> moves;
   for (const Range run : runs) {
+    asked_ |= PageSet::within(base_, run);
     const uint64_t step = grain == Grain::kRuns ? run.bytes() : kPageSize;
     for (uintptr_t at = run.start; at < run.end; at += step) {
       moves.push_back({{at, at + step}, staging_.start + (at - base_)});
@@ -186,6 +187,7 @@ bool EvictionBatch::look_at_staging() {
 void EvictionBatch::find_moved_pages() {
   while (!look_at_staging() && !space_.process().gone()) {
   }
+  moved_ &= asked_;  // Once it is unregistered, mlockall() fills its gaps with real pages.
 }
 
 // This also waits for any write through /proc/PID/mem that was using a page as it moved.

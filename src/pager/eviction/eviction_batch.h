@@ -86,6 +86,7 @@ class EvictionBatch {
   std::byte* const buffer_;
 
   bool registered_ = false;  // Whether the staging area is registered.
+  PageSet asked_;            // Those that the helper was told to move. None of them was out.
   PageSet moved_;
   PageSet to_put_back_;
   std::map<size_t, uintptr_t> awaited_;  // Where those count as arriving, if they are stranded.

@@ -84,7 +84,7 @@ bool ReferenceCheck::in_time(const Status& done) const {
 
 bool ReferenceCheck::give_up_and_copy() {
   const auto pinned = pin();
-  const PageSet before = look();
+  const PageSet before = look() & staged_;
   const bool answered =
       !pinned || in_time(injected_.helper->advise(std::array{staging_}, MADV_FREE, patience_));
   copy(staged_);
