@@ -27,15 +27,16 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 
 **Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 198, 200, 203 to 206, 208, 211, 214, 220, 222, 230, 234.
 
-**Not attacked:** 183, 185, 199, 225, and the last fixes: 232, 233 and 235 to 241.
+**Not attacked:** 183, 185, 199, 225, and the last fixes: 232, 233 and 235 to 242.
 
 ## Leads that nobody has followed
 
 - Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s, in some 30 runs. It may have been bug 189.
 - A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. Crashes often log a false "stays resident", and an `exec` a false "died while the pager was attaching".
+- In `disturb`, a forked child once waited 13 s for room for one page while its parent ran on.
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
 - `test_a_process_with_no_mapping_to_spare_is_paged` failed once under load, and its output was lost.
-- By reading: with 128 rows held by waiting reads, a coded page that is truly lost is tried for ever instead of failing. A refuted report of a death makes a donor ignore the
+- By reading: a refuted report of a death makes a donor ignore the
   next, true, one. A release message that reaches the wrong host counts as delivered.
 - By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it. Deleting the DaemonSet may leave nodes with too short a list of peers.
 - By reading: a clone whose agent sees neither cards nor firmware id, behind the same NAT, would pass for a reboot, as in bug 113.

@@ -52,6 +52,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [224](bug-224-address-limit-still-hung.md) | partly fixed | A process at its `RLIMIT_AS` still hung, if it was another user's or a forked child |
 | [229](bug-229-out-of-a-shared-root.md) | open | A process that another one chroots can get out through the helper's root |
 | [237](bug-237-stopped-vfork-children-spin.md) | partly fixed | Many threads that discard memory beside `posix_spawn` hang |
+| [240](bug-240-read-lane-passed-for-moved-pages.md) | partly fixed | Cold pages became zeros when a program read its helper's staging area |
 
 ## Fixed
 
@@ -253,5 +254,5 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [236](bug-236-ring-setup-waited-for-vfork.md) | `io_uring_setup` waited for another thread's `vfork` child |
 | [238](bug-238-shown-boot-id-lost-pages.md) | A paused borrower's slabs were deleted when its agent went from a shown boot id to the kernel's own |
 | [239](bug-239-new-card-kept-slabs.md) | A network card that was added after the agent started kept slabs from being freed after a reboot |
-| [240](bug-240-read-lane-passed-for-moved-pages.md) | Cold pages became zeros when a program read its helper's staging area |
 | [241](bug-241-lock-file-lost-in-a-reset.md) | After a reset just after its first start, an agent on btrfs did not free dead borrowers' slabs |
+| [242](bug-242-lost-coded-pages-were-gathered-for-ever.md) | Reads of many lost pages of a 4+2 volume never ended |

@@ -89,7 +89,7 @@ done
 - Which fix costs what. Only the two sums were timed, and nothing was profiled.
 - The fixes between c72beb3 and 233727e, which touch the pager, the donor, the volume and the protocol. The two
   comparisons ran at different times, so their figures cannot be chained.
-- The fixes after f181815, which touch the pager and the agent.
+- The fixes after f181815, which touch the pager, the agent and the volume.
 - The other five engines of the README, so there is no new geometric mean. Nor the small programs.
 - Programs that fork, discard or share memory a lot; other overruns; 4+2 and three copies; local loans; the device.
 - Slow disks and real networks. A virtual machine's disk is often cached by its host, which would flatter donors that wait for theirs.

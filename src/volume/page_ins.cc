@@ -212,19 +212,20 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
   batch.stranded &= ~bit(index);
   batch.stranded |= can_read(page, location, usable & (near | page.gathered)) ? 0 : bit(index);
   const bool is_stranded = (batch.stranded & bit(index)) != 0;
-  if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
+  const bool is_readable = can_read(page, location, usable);
+  if (!is_readable &&
+      (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed)))) {
+    note_failure(page, batch.client);
+    give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
+  } else if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
     restart(page, page.write_number);
     batch.to_plan |= bit(index);
-    return context_.wake();
-  }
-  if (can_read(page, location, usable)) {
+    context_.wake();
+  } else if (is_readable) {
     for (const unsigned member : SetBits(choose(page, location, usable, is_stranded))) {
       page.asked |= bit(member);
       add_request(stripe, member, index, location.cell.row, page.is_asked_alone);
     }
-  } else if (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed))) {
-    note_failure(page, batch.client);
-    give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
   }
 }
 

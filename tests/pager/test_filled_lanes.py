@@ -8,6 +8,7 @@ from harness.puppet import PROGRAMS
 LIMIT_MIB = 32
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("how", ["read", "locked"])
 def test_filling_the_lanes_of_a_stopped_helper_changes_no_page(contain, tmp_path, how):
     stalled = ("env", f"LD_PRELOAD={PROGRAMS}/libslow_moving.so:{PROGRAMS}/libslow_scanning.so",

@@ -21,6 +21,10 @@ def test_mixed_faults_break_no_promise(first):
     assert [path for path in RARE_PATHS if counts[path] == 0] == []
 
 
+def test_many_lost_pages_of_a_code_fail_instead_of_being_gathered_for_ever():
+    assert failures(run_seeds(range(6391786, 6391787))) == []
+
+
 @pytest.mark.sanitized
 def test_a_seed_replays_whatever_ran_before_it():
     verdicts = run_seeds(range(20))
