@@ -36,8 +36,5 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 - In `disturb`, a forked child once waited 13 s for room for one page while its parent ran on.
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
 - `test_a_process_with_no_mapping_to_spare_is_paged` failed once under load, and its output was lost.
-- By reading: a refuted report of a death makes a donor ignore the
-  next, true, one. A release message that reaches the wrong host counts as delivered.
-- By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it. Deleting the DaemonSet may leave nodes with too short a list of peers.
-- By reading: a clone whose agent sees neither cards nor firmware id, behind the same NAT, would pass for a reboot, as in bug 113.
+- By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it.
 - KVM's and AF_XDP's memory are untested.

@@ -9,7 +9,7 @@ Status: partly fixed. Found by: an independent tester. It came with the fix of [
 **First fix.** No record from another boot released anything. That was safe, but after a real reboot the slabs stayed on the donors' disks, against B5.
 
 **Second fix.** Each borrower holds a lock in a file on the disk, which outlasts both the runtime folder and a reboot. [The volume](../docs/volume.md#when-a-borrower-goes-away)
-lists what must hold before slabs are deleted. Each way to look like a reboot now meets evidence against it:
+lists what must hold before slabs are freed. Each way to look like a reboot now meets evidence against it:
 
 | it is really | what gives it away |
 |---|---|
@@ -20,13 +20,27 @@ lists what must hold before slabs are deleted. Each way to look like a reboot no
 | a double that is alike in all of those, beside a running original | The volume speaks within 8 s. |
 | a paused virtual machine, or a partition | Nobody reports a death. |
 
-**What cannot be fixed.** Take a machine that is suspended or cut off, and boot a double with a bitwise copy of its disk and all of its identity. Every byte that
-the double reads, and every packet that a donor gets, is then the same as if the first had lost power and booted. B5 demands deletion in the one history, and
-B1 forbids it in the other if the first machine later resumes, so no program keeps both. Reboots are common and such doubles must be made on purpose, so the slabs are deleted.
+**Third fix.** That left a machine that is suspended or cut off while a double boots, with a bitwise copy of its disk and all of its identity. So an attested death no longer
+destroys anything. The donor frees the slabs' memory, erases their headers, and counts their room as free: for leases, quotas, drains and `parked_bytes`. The bytes stay where they are, shown as `reusable_bytes`, until
 
-**Cost.** That case. Each borrower keeps one more descriptor, on the file system of `disk_directory`. A witness's farewell has a new flag, within version 5;
-an older donor ignores it and only parks the slabs. A drain does not wait for a living borrower that is silent and wrongly presumed dead.
+- a lease finds no other room;
+- the file system has less left than they take, so that its other users get the room too;
+- the donor restarts; or
+- a week has passed.
 
-**Tests.** `test_slabs_are_freed_after_a_reboot` passes again, unchanged. It and the tests of freeing in `tests/operations/test_reboots.py` fail on 233727e. The rest of that file,
-`test_what_only_looks_like_a_reboot_costs_no_page` and the unit tests `PresumedDeath.*` hold the table above. `test_a_suspended_machine_outlives_its_double` shows what is left,
-and is expected to fail. They model reboots on one kernel. A tester also reset a real 6.12 guest: slabs were free 7 to 8 s after its agent returned, on ext4, xfs, btrfs and overlayfs. That found bugs 238, 239 and 241.
+A volume that calls before then has its slabs back, as torn ones, and moves its pages to new ones.
+
+**Cost.** After a real reboot the donors' file systems show that room as used for up to a week, unless somebody needs it. Each borrower keeps one more descriptor, on the file system of `disk_directory`.
+A witness's farewell has a new flag, within version 5; a donor from before it only parks the slabs, and one of 7fd321d deletes them. A drain does not wait for a living borrower that is silent and wrongly presumed dead.
+
+**Tests.** `test_slabs_are_freed_after_a_reboot` and the tests of freeing in `tests/operations/test_reboots.py` fail on 233727e. The rest of that file,
+`test_what_only_looks_like_a_reboot_costs_no_page` and the unit tests `PresumedDeath.*` hold the table above. `test_a_suspended_machine_outlives_its_double` was expected to fail, and now passes.
+`AttestedDeath.*` and `test_freed_slabs_make_way_for_the_file_systems_other_users` show that the room is really free.
+They model reboots on one kernel. Before the third fix a tester also reset a real 6.12 guest: slabs were free 7 to 8 s after its agent returned, on ext4, xfs, btrfs and overlayfs. That found bugs 238, 239 and 241.
+
+## Why no fix is possible
+
+What is left is the same double, when one of those four has come first or the donors have no disk. Every byte that the double reads, and every packet that a donor gets, is the same as
+if the first machine had lost power and booted. In that history B5 demands that the room be given to whoever needs it, and room that has been written over holds no page.
+The week and the restart could be dropped, but only by keeping every rebooted host's slabs for good. No other fix is left to try.
+`test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare` shows it, and is expected to fail.

@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent tester.
 
 **Fix.** A welcome that names another host, and lists none of the volume's slabs, fails the call. The donor counts as silent: its pages are repaired, and readers of last copies wait.
 
-**Cost.** If all of a page's holders are replaced by hosts with new names at the old addresses, its reader waits, where it used to fail. A misrouted release message is still taken as delivered.
+**Cost.** If all of a page's holders are replaced by hosts with new names at the old addresses, its reader waits, where it used to fail.
 
 **Test.** `Mismatch.OtherDonorsThatAnswerInTheHoldersPlacesCostNoPage`. It failed without the fix. The tester's case held, once.

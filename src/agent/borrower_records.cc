@@ -52,10 +52,6 @@ Result<BorrowerRecord> read_record(const Path& path) {
   return decode_record(std::string_view(text).substr(0, text.find('\n')));
 }
 
-std::string identity_of(const std::string& host) {
-  return host + " on " + hardware_identity();
-}
-
 std::string own_address_for(const BorrowerRecord& record) {
   const std::vector<Address>& donors = record.enrolment.donors;
   return donors.empty() ? "" : own_address_towards(donors.front());
@@ -67,7 +63,7 @@ BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::
     : runtime_(std::move(runtime)),
       durable_(disk_directory / "enrolments"),
       name_(std::move(host)),
-      host_(identity_of(name_)),
+      hardware_(hardware_identity()),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
       runtime_scribe_("records", overwrite_first_line, kRuntimePatience, kCannotRecord),
       disk_scribe_("records", replace_record, 0s, kCannotRecord) {}
@@ -117,9 +113,14 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
     return std::nullopt;
   }
   if (disk_lock == LifeLock::State::kReleased) {
-    return Death::kAttested;
+    return is_from_this_machine(record) ? Death::kAttested : Death::kPresumed;
   }
   return record.process.is_from_this_boot() ? std::nullopt : std::optional(Death::kPresumed);
+}
+
+// A name and an address are copied with the disk, so only the kernel or the hardware can show it.
+bool BorrowerRecords::is_from_this_machine(const BorrowerRecord& record) const {
+  return record.process.is_from_this_kernel() || (!hardware_.empty() && record.host == host());
 }
 
 LifeLock::State BorrowerRecords::disk_lock_state(const BorrowerRecord& record) const {
@@ -142,20 +143,20 @@ LastingLocks::Identity BorrowerRecords::disk_lock_of(const Enrolment& enrolment)
 
 bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
   if (!record.process.is_from_earlier_boot()) {
-    return record.host != host_ && !record.process.is_in_sight() && !record.host.empty();
+    return record.host != host() && !record.process.is_in_sight() && !record.host.empty();
   }
   const std::string address = own_address_for(record);
-  return record.host != host_ || record.own_address.empty() ||
+  return record.host != host() || record.own_address.empty() ||
          (!address.empty() && address != record.own_address);
 }
 
 bool BorrowerRecords::follow_hardware() {
-  const std::string identity = identity_of(name_);
-  return std::exchange(host_, identity) != identity;
+  const std::string hardware = hardware_identity();
+  return std::exchange(hardware_, hardware) != hardware;
 }
 
 std::string BorrowerRecords::encode(BorrowerRecord record) const {
-  record.host = host_;
+  record.host = host();
   record.own_address = own_address_for(record);
   return encode_record(record);
 }

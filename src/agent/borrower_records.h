@@ -32,7 +32,7 @@ class BorrowerRecords {
   bool is_foreign(const BorrowerRecord& record) const;
   // Cards come and go. If it says that one has, the records of the living must be saved again.
   bool follow_hardware();
-  const std::string& host() const { return host_; }
+  std::string host() const { return name_ + " on " + hardware_; }
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
   // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
@@ -50,12 +50,13 @@ class BorrowerRecords {
   BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
   std::string encode(BorrowerRecord record) const;
+  bool is_from_this_machine(const BorrowerRecord& record) const;
   LifeLock::State disk_lock_state(const BorrowerRecord& record) const;
 
   const Path runtime_;
   const Path durable_;
   const std::string name_;
-  std::string host_;  // That, and its hardware.
+  std::string hardware_;
   const LastingLocks disk_locks_;
   Scribe runtime_scribe_;
   Scribe disk_scribe_;

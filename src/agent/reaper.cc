@@ -26,10 +26,10 @@ constexpr size_t kCallsWhenShort = 4;  // Of descriptors.
 
 }  // namespace
 
-Reaper::Reaper(const Environment& env, BorrowerRecords& records, const ClusterSecrets& secrets)
+Reaper::Reaper(const Environment& env, BorrowerRecords& records, const Terms& terms)
     : env_(env),
       records_(records),
-      secrets_(secrets),
+      terms_(terms),
       timer_(env.clock.new_timer([this] { send_some(); })) {}
 
 void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death) {
@@ -39,8 +39,9 @@ void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Dea
   spdlog::info("borrower {} {}; telling its {} donors", dead.name,
                death == Death::kKnown ? "has exited" : "seems to have died in a reboot",
                dead.donors.size());
+  const DeathReport report{death, env_.random.draw<uint32_t>(), &terms_.candidates};
   const auto volume = std::make_shared<DeadVolume>(
-      DeadVolume{key, dead.credential, death, env_.clock.now(), dead.donors.size()});
+      DeadVolume{key, dead.credential, report, env_.clock.now(), dead.donors.size()});
   for (const Address& donor : dead.donors) {
     enqueue(donor, volume);
   }
@@ -73,8 +74,8 @@ void Reaper::send_some() {
     Backlog& backlog = backlogs_.at(donor);
     const DeadVolume& volume = *backlog.volumes.front();
     backlog.message = ReleaseMessage::send(
-        env_, secrets_, volume.credential, {donor}, kMessagePatience,
-        [this, donor] { on_message_ended(donor); }, volume.death);
+        env_, terms_.secrets, volume.credential, {donor}, kMessagePatience,
+        [this, donor] { on_message_ended(donor); }, volume.report);
   }
   if (!to_repeat_.empty()) {
     timer_->set_no_later_than(to_repeat_.begin()->first);
@@ -118,7 +119,7 @@ void Reaper::on_message_ended(Address donor) {
 void Reaper::remind_later(const Address& donor, DeadVolume volume) {
   const Instant now = env_.clock.now();
   const Duration age = now - volume.noticed_at;
-  if (volume.death == Death::kKnown && age < kLongestBacklog &&
+  if (volume.report.death == Death::kKnown && age < kLongestBacklog &&
       to_repeat_.size() < kMaxRepeats / 2) {
     volume.is_reminder = true;
     to_repeat_.emplace(now + std::max(age, kFirstReminder),

@@ -15,8 +15,8 @@ namespace spillway {
 // After that it sends reminders, since a power cut or a backup can undo what a donor has confirmed.
 class Reaper {
  public:
-  // `secrets` are read anew for each message.
-  Reaper(const Environment& env, BorrowerRecords& records, const ClusterSecrets& secrets);
+  // `terms` are read anew for each message.
+  Reaper(const Environment& env, BorrowerRecords& records, const Terms& terms);
 
   // Its record is removed when all its donors have been told.
   void release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death);
@@ -25,7 +25,7 @@ class Reaper {
   struct DeadVolume {
     BorrowerRecords::Key key;
     VolumeCredential credential;
-    Death death;
+    DeathReport report;
     Instant noticed_at;
     size_t donors_left;
     bool is_reminder = false;  // It has no record, and is not tried again until its next turn.
@@ -46,7 +46,7 @@ class Reaper {
 
   Environment env_;
   BorrowerRecords& records_;
-  const ClusterSecrets& secrets_;
+  const Terms& terms_;
   // Each of these donors is ready, resting or being called.
   std::map<Address, Backlog> backlogs_;
   std::deque<Address> ready_;

@@ -35,7 +35,7 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
       loans_(loans),
       random_(env.random),
       records_(records),
-      reaper_(env, records, terms_.secrets),
+      reaper_(env, records, terms_),
       reshare_(clock_.new_timer([this] { share_repair(); })),
       survey_end_(clock_.new_timer([this] { finish_survey(); })),
       absence_check_(clock_.new_timer([this] { check_absent(); })),

@@ -48,6 +48,10 @@ void print_for_people(const HostStatus& status) {
              format_size(donor.offer_bytes), count_of(donor.volumes, "volume"),
              status.draining ? " (draining)" : "");
   fmt::print("parked   {}\n", format_size(donor.parked_bytes));
+  if (donor.reusable_bytes != 0) {
+    fmt::print("freed    {}, on disk until the room is needed\n",
+               format_size(donor.reusable_bytes));
+  }
   if (const LocalLoanStats& loans = status.local_loans; loans.offer_bytes + loans.lent_bytes != 0) {
     fmt::print("local    {} of {} offered to its own containers, {} in use, {} overdue\n",
                format_size(loans.lent_bytes), format_size(loans.offer_bytes),

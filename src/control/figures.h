@@ -29,6 +29,7 @@ inline constexpr std::array kDonorFigures = {
     FIGURE(lent_bytes, kGauge, "Memory in leased slabs."),
     FIGURE(parked_bytes, kGauge, "Slabs parked on this host's disk."),
     FIGURE(abandoned_bytes, kGauge, "Parked slabs whose borrowers seem to have died in a reboot."),
+    FIGURE(reusable_bytes, kGauge, "Slabs freed after a reboot, on disk until the room is needed."),
     FIGURE(unsaved_bytes, kGauge, "Lent memory that a reclaim would have to write to disk."),
     FIGURE(unsaved_limit_bytes, kGauge, "How much of that a reclaim can save in time, with slack."),
     FIGURE(disk_unfit, kGauge, "1 while the disk fails or is too slow, and borrowers must leave."),

@@ -23,6 +23,8 @@ constexpr Duration kHandshakeTime = 10s;
 constexpr Duration kLastLease = 5s;
 // A volume that runs, and whose address can be reached, has called again well within this time.
 constexpr Duration kTimeToRefute = 8s;
+// Freed slabs go after this, even if nobody needs their room.
+constexpr Duration kLongestSuspension = 7 * 24h;
 // After so long in key exchanges, all else that is due goes first, such as a reclaim.
 constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
@@ -88,6 +90,8 @@ class LeasingDonor final : public Donor, private Session::Host {
     DonorStats stats = ledger_.stats();
     stats.offer_bytes = ledger_.options().offer;
     writes_->add_to(stats);
+    stats.reusable_bytes = ledger_.reusable_bytes();
+    stats.parked_bytes -= stats.reusable_bytes;
     // A drain is over only when a restart would find nothing.
     stats.parked_bytes += loading_bytes_;
     stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
@@ -96,7 +100,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     }
     stats.connections = sessions_.size();
     stats.volumes = std::ranges::count_if(
-        ledger_.tenants(), [](const auto& entry) { return !entry.second.slabs.empty(); });
+        ledger_.tenants(), [](const auto& entry) { return entry.second.holds_slabs(); });
     return stats;
   }
 
@@ -111,7 +115,7 @@ class LeasingDonor final : public Donor, private Session::Host {
       for (const auto& [id, slab] : tenant.slabs) {
         (slab.memory ? stats.lent_bytes : stats.parked_bytes) += slab.size;
       }
-      if (!tenant.slabs.empty()) {
+      if (tenant.holds_slabs()) {
         list.push_back(std::move(stats));
       }
     }
@@ -221,6 +225,7 @@ class LeasingDonor final : public Donor, private Session::Host {
     for (auto& [token, tenant] : ledger_.tenants()) {
       age_lease(tenant);
     }
+    ledger_.trim_reusable();
     std::erase_if(ledger_.tenants(), [](const auto& entry) {
       const Tenant& tenant = entry.second;
       return tenant.slabs.empty() && tenant.sessions == 0 && tenant.need_left == 0s;
@@ -236,8 +241,11 @@ class LeasingDonor final : public Donor, private Session::Host {
     const DonorOptions& options = ledger_.options();
     tenant.silence += kTick;
     if (tenant.attested_for && (*tenant.attested_for += kTick) >= kTimeToRefute) {
-      spdlog::info("the host of {} has come back without it: deleting its slabs", tenant.name);
+      spdlog::info("the host of {} has come back without it: freeing its slabs", tenant.name);
       tenant.attested_for.reset();
+      ledger_.free_all(tenant);
+    }
+    if (tenant.is_freed && tenant.silence > kLongestSuspension) {
       ledger_.release_all(tenant);
     }
     const Duration lease = tenant.rumour == Tenant::Rumour::kDead ? kLastLease : options.lease;

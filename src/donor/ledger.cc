@@ -127,6 +127,9 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   const SlabLabel label{tenant.token, id, tenant.origin,
                         Name::of_volume(tenant.name, tenant.host, tenant.volume_id)};
   auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
+  while (!disk && disk.error().code == ENOSPC && delete_a_freed_slab() != 0) {
+    disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
+  }
   if (!disk && disk.error().code == ENOSPC && delete_a_slab_of_the_dead()) {
     disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
   }
@@ -139,6 +142,24 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
                  format_size(stats_.lent_bytes), disk.error().message);
   }
   return nullptr;
+}
+
+// Of the volume that has been silent for longest. Returns its size, or zero if there is none.
+uint64_t Ledger::delete_a_freed_slab() {
+  Tenant* oldest = nullptr;
+  for (auto& [token, tenant] : tenants_) {
+    if (tenant.is_freed && !tenant.slabs.empty() &&
+        (oldest == nullptr || tenant.silence > oldest->silence)) {
+      oldest = &tenant;
+    }
+  }
+  if (oldest == nullptr) {
+    return 0;
+  }
+  Slab& slab = oldest->slabs.begin()->second;
+  const uint64_t size = slab.size;
+  release(slab);
+  return size;
 }
 
 // Of a volume that has been silent for long enough: an abandoned one, or else the longest silent.
@@ -188,6 +209,38 @@ void Ledger::release(Slab& slab) {
 void Ledger::release_all(Tenant& tenant) {
   while (!tenant.slabs.empty()) {
     release(tenant.slabs.begin()->second);
+  }
+}
+
+// Torn, because a restart would lose them: a volume that returns must not count on them.
+void Ledger::free_all(Tenant& tenant) {
+  if (!options_.has_disk) {
+    return release_all(tenant);
+  }
+  for (auto& [id, slab] : tenant.slabs) {
+    slab.disk->erase();
+    if (slab.memory) {
+      leave_on_disk(slab);
+    }
+    set_standing(slab, Standing::kTorn);
+  }
+  tenant.is_freed = true;
+}
+
+uint64_t Ledger::reusable_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [token, tenant] : tenants_) {
+    bytes += tenant.is_freed ? tenant.parked_bytes() : 0;
+  }
+  return bytes;
+}
+
+void Ledger::trim_reusable() {
+  uint64_t reusable = reusable_bytes();
+  for (uint64_t room = reusable == 0 ? 0 : env_.disk.room_for_others(); room < reusable;) {
+    const uint64_t size = delete_a_freed_slab();
+    reusable -= size;
+    room += size;
   }
 }
 

@@ -63,6 +63,13 @@ class Ledger {
   // Destroys the slab. That is the volume's own wish, so it gets no notice.
   void release(Slab& slab);
   void release_all(Tenant& tenant);
+  // The same for a volume that may yet turn out to live. Its memory goes, and its room on the disk
+  // is for whoever needs it. Until then, or until a restart, the volume can have its slabs back.
+  void free_all(Tenant& tenant);
+  // The part of parked_bytes that has been freed so.
+  uint64_t reusable_bytes() const;
+  // Never lets that be more than what the disk's other users have left.
+  void trim_reusable();
 
   // Whether it has just refused a write, or there is none.
   bool disk_is_failing() const { return !options_.has_disk || env_.clock.now() < disk_retry_at_; }
@@ -92,6 +99,7 @@ class Ledger {
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
   std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
+  uint64_t delete_a_freed_slab();
   bool delete_a_slab_of_the_dead();
 
   Environment env_;

@@ -221,7 +221,9 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 
 // A rumour is kept only in memory, so it is wanted again for as long as it stands.
 void Session::hear_witness(const Header& request) {
-  const bool stands = !tenant_->slabs.empty() && tenant_->rumour != Tenant::Rumour::kRefuted;
+  const bool is_repeated = std::exchange(tenant_->report_id, request.request) == request.request;
+  const bool is_refuted = is_repeated && tenant_->rumour == Tenant::Rumour::kRefuted;
+  const bool stands = tenant_->holds_slabs() && !is_refuted;
   tenant_->rumour = stands ? Tenant::Rumour::kDead : Tenant::Rumour::kNone;
   if (stands && (request.flags & kFlagAttested) != 0 && peer().ip == tenant_->origin) {
     tenant_->attested_for = tenant_->attested_for.value_or(0s);

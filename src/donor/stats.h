@@ -21,6 +21,7 @@ struct DonorStats {
   uint64_t lent_bytes = 0;           // In memory.
   uint64_t parked_bytes = 0;         // On disk.
   uint64_t abandoned_bytes = 0;      // The part of that whose volumes are said to have died.
+  uint64_t reusable_bytes = 0;       // On disk too, but freed: see Ledger::free_all().
   uint64_t unsaved_bytes = 0;        // Lent, written, and not yet on disk.
   uint64_t unsaved_limit_bytes = 0;  // Beyond this, a reclaim may drop pages.
   uint64_t disk_unfit = 0;           // 1 while the disk fails, or is too slow for that limit.

@@ -44,8 +44,11 @@ struct Tenant {
   bool expired = false;
   bool is_losing_slabs = false;
   Rumour rumour = Rumour::kNone;
+  uint32_t report_id = 0;  // Of the last witness.
   // How long ago its own host attested its death. Counted like silence.
   std::optional<Duration> attested_for;
+  // See Ledger::free_all().
+  bool is_freed = false;
 
   Origin origin{};
   Duration need_left{};  // For this long it counts as in need of room.
@@ -54,10 +57,12 @@ struct Tenant {
   void hear_owner() {
     silence = {};
     attested_for.reset();
+    is_freed = false;
     rumour = rumour == Rumour::kNone ? rumour : Rumour::kRefuted;
   }
+  bool holds_slabs() const { return !slabs.empty() && !is_freed; }
   // No drain waits for it. Its slabs are kept as any silent volume's are: the witness may be wrong.
-  bool is_abandoned() const { return expired && rumour == Rumour::kDead; }
+  bool is_abandoned() const { return expired && rumour == Rumour::kDead && !is_freed; }
   bool is_presumed_dead() const { return silence > kLongestLikelyPause; }
   Slab* find(SlabId id) {
     const auto found = slabs.find(id);

@@ -99,6 +99,9 @@ class Disk {
   // Whether there are any such, or any that could not be erased.
   virtual bool may_bring_back_erased() const { return erasing_bytes() != 0; }
 
+  // What is left in its file system, whatever the quota.
+  virtual uint64_t room_for_others() const { return UINT64_MAX; }
+
   // Null unless other donors share this disk.
   virtual DiskBoard* board() { return nullptr; }
 };

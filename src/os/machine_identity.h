@@ -5,7 +5,7 @@
 namespace spillway {
 
 // The firmware's id for this machine, and its network cards' addresses. A reboot keeps them, and a
-// copy of its disk does not take them along.
+// copy of its disk does not take them along. Empty if this process sees none.
 std::string hardware_identity();
 
 }  // namespace spillway

@@ -68,6 +68,10 @@ bool ProcessIdentity::is_from_earlier_boot() const {
   return !boot.empty() && !this_boot.empty() && boot != this_boot;
 }
 
+bool ProcessIdentity::is_from_this_kernel() const {
+  return is_from_this_boot() && boot_is_the_kernels && own_point_of_view().boot_is_the_kernels;
+}
+
 bool ProcessIdentity::is_from_another_kernel() const {
   return is_from_earlier_boot() && boot_is_the_kernels && own_point_of_view().boot_is_the_kernels;
 }

@@ -21,6 +21,7 @@ struct ProcessIdentity {
   bool is_from_this_boot() const;
   bool is_from_earlier_boot() const;
   // The same, by each kernel's own word.
+  bool is_from_this_kernel() const;
   bool is_from_another_kernel() const;
   // Whether its id means the same here and now.
   bool is_in_sight() const;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "volume/misrouting.h"
+
 namespace spillway {
 namespace {
 
@@ -181,17 +183,8 @@ Status DonorLink::check_identity(const Site& donor, std::span<const SlabReport> 
     return failure("{} answers in its place, and cannot say what has become of its slabs",
                    donor.host);
   }
-  // Slabs that were leased there could not be found once the route has been put right. An address
-  // that is no candidate's is taken to be behind a NAT.
-  if (members_.empty() && call_->donor_named_its_address() && !call_->has_reached(address_)) {
-    for (const Candidate& other : *context_.options.candidates) {
-      if (call_->has_reached(other.address)) {
-        return failure("the call has reached {} instead; check the network",
-                       other.address.to_string());
-      }
-    }
-  }
-  return {};
+  // Slabs that were leased there could not be found once the route has been put right.
+  return members_.empty() ? check_route(*call_, address_, *context_.options.candidates) : Status();
 }
 
 // The list of the donor that lent the slabs is the truth: a restarted donor's is empty, and it may

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "protocol/call.h"
+#include "volume/misrouting.h"
 
 namespace spillway {
 namespace {
@@ -14,13 +15,13 @@ constexpr Duration kResendAfter = 250ms;
 class Messenger final : private Call::Caller {
  public:
   Messenger(const Environment& env, std::string secret, const VolumeCredential& credential,
-            const Address& donor, Death death, std::function<void()> delivered)
+            const Address& donor, const DeathReport& report, std::function<void()> delivered)
       : env_(env),
         secret_(std::move(secret)),
         claim_{token_for(credential, donor), kLastEpoch,
-               death == Death::kKnown ? Role::kOwner : Role::kWitness,
+               report.death == Death::kKnown ? Role::kOwner : Role::kWitness,
                Name::from("a release message")},
-        flags_(death == Death::kAttested ? kFlagAttested : 0),
+        report_(report),
         donor_(donor),
         delivered_(std::move(delivered)),
         retry_(env.clock.new_timer([this] { connect(); })) {
@@ -37,7 +38,12 @@ class Messenger final : private Call::Caller {
   }
 
   Status on_welcome(Site /*donor*/, std::span<const SlabReport> /*slabs*/) override {
-    call_->channel().send({.kind = Kind::kFarewell, .flags = flags_});
+    if (report_.peers != nullptr) {
+      TRY(check_route(*call_, donor_, *report_.peers));
+    }
+    call_->channel().send({.kind = Kind::kFarewell,
+                           .flags = report_.death == Death::kAttested ? kFlagAttested : uint16_t{0},
+                           .request = report_.id});
     return {};
   }
 
@@ -64,7 +70,7 @@ class Messenger final : private Call::Caller {
   Environment env_;
   std::string secret_;
   Claim claim_;
-  uint16_t flags_;
+  DeathReport report_;
   Address donor_;
   std::function<void()> delivered_;
   bool is_wanted_again_ = false;
@@ -76,7 +82,7 @@ class Messengers final : public ReleaseMessage {
  public:
   Messengers(const Environment& env, const ClusterSecrets& secrets,
              const VolumeCredential& credential, const std::vector<Address>& donors,
-             Duration patience, std::function<void()> done, Death death)
+             Duration patience, std::function<void()> done, const DeathReport& report)
       : undelivered_(donors.size()), done_(std::move(done)), end_(env.clock.new_timer([this] {
           is_wanted_again_ = std::ranges::any_of(messengers_, &Messenger::is_wanted_again);
           messengers_.clear();
@@ -84,7 +90,7 @@ class Messengers final : public ReleaseMessage {
         })) {
     end_->set(env.clock.now() + (donors.empty() ? 0s : patience));
     for (const Address& donor : donors) {
-      messengers_.emplace_back(env, secrets.front(), credential, donor, death, [this] {
+      messengers_.emplace_back(env, secrets.front(), credential, donor, report, [this] {
         if (--undelivered_ == 0) {
           end_->set_soon();
         }
@@ -110,9 +116,9 @@ std::unique_ptr<ReleaseMessage> ReleaseMessage::send(const Environment& env,
                                                      const VolumeCredential& credential,
                                                      const std::vector<Address>& donors,
                                                      Duration patience, std::function<void()> done,
-                                                     Death death) {
+                                                     const DeathReport& report) {
   return std::make_unique<Messengers>(env, secrets, credential, donors, patience, std::move(done),
-                                      death);
+                                      report);
 }
 
 }  // namespace spillway

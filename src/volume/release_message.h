@@ -11,10 +11,18 @@ namespace spillway {
 
 enum class Death : uint8_t {
   kKnown,  // The volume has closed, or its process was seen to exit. Donors delete its slabs.
-  // Its host has come back without it. Donors delete its slabs if they are told so from the address
+  // Its host has come back without it. Donors free its slabs if they are told so from the address
   // that it called from, and then do not hear it for some seconds. Otherwise it is only presumed.
   kAttested,
   kPresumed,  // Donors only park them early and leave them out of drains, so an error does no harm.
+};
+
+struct DeathReport {
+  Death death = Death::kKnown;
+  // The same each time that it is repeated. A volume that refutes one report refutes no other.
+  uint32_t id = 0;
+  // If one of these answers in another's place, the call has failed. It must outlast the message.
+  const std::vector<Candidate>* peers = nullptr;
 };
 
 // Tells donors that a volume is dead.
@@ -26,7 +34,7 @@ class ReleaseMessage {
                                               const VolumeCredential& credential,
                                               const std::vector<Address>& donors, Duration patience,
                                               std::function<void()> done,
-                                              Death death = Death::kKnown);
+                                              const DeathReport& report = {});
   virtual ~ReleaseMessage() = default;
 
   // Whether every donor has confirmed it.

@@ -33,6 +33,7 @@ class Host(Daemon):
         self.directory = directory
         self.config = directory / "agent.toml"
         self.socket = directory / "agent.sock"
+        self._hardware = []
 
     def __repr__(self):
         return self.name
@@ -63,6 +64,24 @@ class Host(Daemon):
             text = re.sub(rf"^{key} = (\[.*?\]|.*?)\n", "", text, flags=re.MULTILINE | re.DOTALL)
         self.config.write_text(text + to_toml(settings) + "\n")
 
+    def show_cards(self, *addresses):
+        """Restarts the agent, which from now on sees these network cards and no firmware id."""
+        cards = self.directory / "cards"
+        cards.mkdir()
+        for i, address in enumerate(addresses):
+            (cards / f"eth{i}" / "device").mkdir(parents=True)
+            (cards / f"eth{i}" / "address").write_text(address)
+        self._hardware = ["unshare", "--mount", "sh", "-c",
+                          f"mount --bind {cards} /sys/class/net && "
+                          "{ ! [ -d /sys/class/dmi ] || mount -t tmpfs none /sys/class/dmi; } && "
+                          'exec "$@"', "sh"]
+        self.restart()
+
+    def ensure_hardware(self):
+        """Without any, as in most containers, an agent cannot tell its host from a clone."""
+        if not list(Path("/sys/class/net").glob("*/device")):
+            self.show_cards("02:00:00:00:00:01")
+
     def wipe(self):
         """Kills the agent if it runs, and removes the slabs that it has left on its disk."""
         self.kill()
@@ -77,7 +96,7 @@ class Host(Daemon):
         self.kill()
         if not keep_slabs:
             self.wipe()
-        self._start([*wrapper, self.program, "agent", "--config", self.config])
+        self._start([*self._hardware, *wrapper, self.program, "agent", "--config", self.config])
         wait_until(lambda: self.command("status", check=False).returncode == 0, f"{self} serves")
 
 

@@ -132,6 +132,7 @@ def test_a_reboot_frees_memory_and_holds_up_no_drain(cluster, start_device, disk
 
 @pytest.mark.alone  # Donors take 8 s of the 12 to listen for the borrower.
 def test_slabs_are_freed_after_a_reboot(cluster, start_device):
+    cluster[0].ensure_hardware()
     device = start_device(cluster[0], SIZE)
     device.fill()
     reboot_records(cluster[0])

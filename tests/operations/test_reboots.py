@@ -1,6 +1,7 @@
 """A host that reboots frees its dead containers' slabs, and nothing else passes for a reboot."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -21,7 +22,9 @@ pytestmark = pytest.mark.idle
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].ensure_hardware()
+    return cluster
 
 
 def held_bytes(cluster):
@@ -60,6 +63,7 @@ def pause(cleanup, device):
 @pytest.mark.parametrize("settings", [{}, {"park_limit": "0"}], ids=["disks", "no_disks"])
 def test_a_reboot_that_renumbers_the_disks_frees_the_slabs(start_cluster, start_device, settings):
     cluster = start_cluster(hosts=3, lend="64M", slab="4M", **settings)
+    cluster[0].ensure_hardware()
     device = start_device(cluster[0], SIZE)
     device.fill()
     cut_power(cluster[0], boot="earlier", disk_lock_device=1)
@@ -177,8 +181,7 @@ def test_the_slabs_of_a_host_that_never_returns_are_freed(cluster, start_device)
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
-@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", strict=False)
-def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device):
+def outlive_a_double(cleanup, cluster, start_device):
     device = start_device(cluster[0], SIZE)
     data = device.fill()
     pause(cleanup, device)
@@ -203,10 +206,54 @@ def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device)
     assert_same(device.read(), data)
 
 
+def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device):
+    outlive_a_double(cleanup, cluster, start_device)
+
+
+@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", strict=False)
+def test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare(
+        cleanup, start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", park_limit="0")
+    cluster[0].ensure_hardware()
+    outlive_a_double(cleanup, cluster, start_device)
+
+
+@needs_root
+def test_a_clone_that_sees_no_hardware_attests_nothing(cleanup, start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", park_limit="0")
+    cluster[0].show_cards()
+    outlive_a_double(cleanup, cluster, start_device)
+
+
+@needs_root
+def test_freed_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster, start_device, tmp_path):
+    disk, image = cluster[1].directory / "disk", tmp_path / "image"
+    cluster[1].kill()
+    subprocess.run(["truncate", "--size=128M", image], check=True)
+    subprocess.run(["mkfs.ext4", "-q", "-m0", image], check=True)
+    subprocess.run(["mount", "-o", "loop", image, disk], check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", disk], check=True)
+    cluster[1].restart()
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+    assert cluster[1].status()["reusable_bytes"] >= SIZE
+    room = shutil.disk_usage(disk).free
+    with open(disk / "other", "wb") as other:
+        for size in room - MIB, room + SIZE // 4:
+            wait_until(lambda: shutil.disk_usage(disk).free > size - os.fstat(other.fileno()).st_size,
+                       "there is room")
+            os.posix_fallocate(other.fileno(), 0, size)
+
+
 @needs_root
 def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cluster, start_device):
     cleanup.enter_context(network.private_network())
     cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].ensure_hardware()
     device = start_device(cluster[0], SIZE)
     device.fill()
     donor = json.loads(await_record(cluster[0]).read_text())["donors"][0].split(":")[0]

@@ -29,14 +29,16 @@ TEST(ReleaseMessage, ThatIsCutOffAfterEachHelloKeepsNoLeaseAlive) {
 
 class PresumedDeath : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8))); }
+  void SetUp() override {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8)));
+    donors_ = volume_.volume().donors();
+  }
 
   // Returns whether the donors want to hear it again.
   bool report() { return report(witness_, Death::kPresumed); }
-  bool report(sim::Machine& from, Death death) {
-    const auto message = ReleaseMessage::send(
-        from.environment(), {TestCluster::kSecret}, volume_.volume().credential(),
-        volume_.volume().donors(), 5s, [] {}, death);
+  bool report(sim::Machine& from, Death death, uint32_t id = 0) {
+    const auto message = ReleaseMessage::send(from.environment(), {TestCluster::kSecret},
+                                              credential_, donors_, 5s, [] {}, {death, id});
     cluster_.world().run_for(10s);
     EXPECT_TRUE(message->is_confirmed());
     return message->is_wanted_again();
@@ -49,6 +51,8 @@ class PresumedDeath : public testing::Test {
   TestCluster cluster_{{.donors = 2, .racks = 2}};
   sim::Machine& witness_ = cluster_.add_machine();
   CheckedVolume volume_{cluster_};
+  VolumeCredential credential_ = volume_.volume().credential();
+  std::vector<Address> donors_;
 };
 
 TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
@@ -62,6 +66,60 @@ TEST_F(PresumedDeath, ThatIsAttestedIsRefutedByAVolumeThatSpeaks) {
   report(volume_.machine(), Death::kAttested);
   EXPECT_FALSE(report(volume_.machine(), Death::kAttested));
   EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(PresumedDeath, ThatWasRefutedDoesNotRefuteTheNext) {
+  EXPECT_TRUE(report(witness_, Death::kPresumed, 1));
+  volume_.crash();
+  EXPECT_TRUE(report(volume_.machine(), Death::kAttested, 2));
+  EXPECT_EQ(cluster_.lent_bytes() + cluster_.parked_bytes(), 0);
+}
+
+// As if the volume's machine had been suspended, and a double at its address had reported it.
+class AttestedDeath : public PresumedDeath {
+ protected:
+  void SetUp() override {
+    PresumedDeath::SetUp();
+    cluster_.world().run_for(500ms);
+    const auto message =
+        ReleaseMessage::send(volume_.machine().environment(), {TestCluster::kSecret}, credential_,
+                             donors_, 5s, [] {}, {Death::kAttested});
+    cluster_.world().run_for(10ms);
+    volume_.machine().pause();
+    cluster_.world().run_for(10s);
+    ASSERT_EQ(cluster_.lent_bytes() + cluster_.parked_bytes(), 0);
+  }
+};
+
+TEST_F(AttestedDeath, CostsASuspendedVolumeNoPageWhileTheDisksHaveRoom) {
+  CheckedVolume other(cluster_);
+  ASSERT_TRUE(other.write(CheckedVolume::range(0, 8)));
+  cluster_.world().run_for(2h);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+  cluster_.world().run_for(30s);
+  cluster_.crash(0);
+  EXPECT_TRUE(volume_.read_all());
+}
+
+TEST_F(AttestedDeath, GivesTheRoomToTheFirstWhoNeedsIt) {
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.machine(i).disk().limit = cluster_.machine(i).disk().used();
+  }
+  CheckedVolume other(cluster_);
+  ASSERT_TRUE(other.write(CheckedVolume::range(0, 8)));
+  EXPECT_EQ(other.stats().remote_bytes, other.stored_bytes());
+}
+
+TEST_F(AttestedDeath, IsNotUndoneByARestartOfTheDonor) {
+  cluster_.stop(0);
+  cluster_.start(0);
+  EXPECT_EQ(cluster_.machine(0).disk().used(), 0);
+}
+
+TEST_F(AttestedDeath, LeavesNothingOnTheDisksAfterAWeek) {
+  cluster_.world().run_for(7 * 24h);
+  EXPECT_EQ(cluster_.machine(0).disk().used(), 0);
 }
 
 TEST_F(PresumedDeath, ThatIsAttestedFromAnotherAddressCostsAPausedVolumeNoPage) {

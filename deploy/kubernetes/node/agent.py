@@ -3,6 +3,7 @@
 import hashlib
 import re
 import shutil
+import time
 from pathlib import Path
 
 from . import cluster, host
@@ -19,7 +20,12 @@ SECRET = "/etc/spillway/secret"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
 PEERS_LINE = re.compile(r"^peers = .*\n", re.MULTILINE)
 LOG_LINES_SHOWN = 10
+# When the DaemonSet is deleted its pods leave the service one by one, but the agents run on. No pod
+# that is being deleted lives this long.
+PEER_ABSENCE_SECONDS = 600
 FAILURES = Path("/failures")  # Lasts as long as the pod, however often its containers are run.
+
+_missing_since = {}
 
 
 def is_installed():
@@ -27,11 +33,16 @@ def is_installed():
 
 
 def _peers_line():
-    """The peers are those of the last look-up that succeeded."""
-    if peers := cluster.peers():
-        return "peers = [%s]\n" % ", ".join(f'{{ address = "{peer}" }}' for peer in peers)
-    earlier = PEERS_LINE.search(host.read(CONFIG) or "")
-    return earlier[0] if earlier else "peers = []\n"
+    """A peer stays until the look-ups that succeed have long been without it."""
+    line = PEERS_LINE.search(host.read(CONFIG) or "")
+    peers = set(re.findall(r'address = "(.*?)"', line[0] if line else ""))
+    if found := set(cluster.peers()):
+        now = time.monotonic()
+        missing = {peer: _missing_since.get(peer, now) for peer in peers - found}
+        _missing_since.clear()
+        _missing_since.update(missing)
+        peers = found | {peer for peer in missing if now - missing[peer] < PEER_ABSENCE_SECONDS}
+    return "peers = [%s]\n" % ", ".join(f'{{ address = "{peer}" }}' for peer in sorted(peers))
 
 
 def _copy_version(version):
