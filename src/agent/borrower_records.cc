@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "os/machine_identity.h"
 #include "os/system_random.h"
 #include "os/tcp.h"
@@ -15,6 +17,7 @@ constexpr const char* kCannotRecord =
     "cannot record a borrower, so the next agent may not know of it";
 // With a reclaim's deadline, this is still under 2 s.
 constexpr Duration kRuntimePatience = 300ms;
+constexpr size_t kMaxSavedDeaths = 4096;
 
 // Only the first line counts, so nothing need be truncated, which could wait for a disk.
 Status overwrite_first_line(const Path& path, std::string_view line) {
@@ -62,6 +65,7 @@ std::string own_address_for(const BorrowerRecord& record) {
 BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
     : runtime_(std::move(runtime)),
       durable_(disk_directory / "enrolments"),
+      deaths_(disk_directory / "deaths"),
       name_(std::move(host)),
       hardware_(hardware_identity()),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
@@ -175,6 +179,33 @@ void BorrowerRecords::save_until_reboot(const Key& key, const BorrowerRecord& re
 void BorrowerRecords::remove(const Key& key) {
   disk_scribe_.change(durable_ / key, std::nullopt);
   runtime_scribe_.change(runtime_ / key, std::nullopt);
+}
+
+void BorrowerRecords::save_death(const Key& key, const Enrolment& dead) {
+  disk_scribe_.change(deaths_ / key, encode_record({.enrolled = true, .enrolment = dead}));
+  saved_deaths_.push_back(key);
+  for (; saved_deaths_.size() > kMaxSavedDeaths; saved_deaths_.pop_front()) {
+    disk_scribe_.change(deaths_ / saved_deaths_.front(), std::nullopt);
+  }
+}
+
+std::vector<BorrowerRecords::PastDeath> BorrowerRecords::load_deaths() {
+  std::vector<PastDeath> deaths;
+  for (const Path& path : files_in_private_directory(deaths_)) {
+    std::error_code problem;
+    const auto written = std::filesystem::last_write_time(path, problem);
+    if (Result<BorrowerRecord> record = read_record(path); record && !problem) {
+      const Duration age = std::filesystem::file_time_type::clock::now() - written;
+      deaths.push_back({path.filename(), std::move(record->enrolment), age});
+    } else {
+      disk_scribe_.change(path, std::nullopt);
+    }
+  }
+  std::ranges::sort(deaths, std::greater(), &PastDeath::age);
+  for (const PastDeath& death : deaths) {
+    saved_deaths_.push_back(death.key);
+  }
+  return deaths;
 }
 
 void BorrowerRecords::retry_failures() {

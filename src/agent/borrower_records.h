@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,6 +20,12 @@ namespace spillway {
 class BorrowerRecords {
  public:
   using Key = std::string;
+
+  struct PastDeath {
+    Key key;
+    Enrolment enrolment;
+    Duration age;  // By the wall clock, so it may be anything.
+  };
 
   static Result<std::unique_ptr<BorrowerRecords>> open(const Path& socket,
                                                        const Path& disk_directory,
@@ -46,6 +53,11 @@ class BorrowerRecords {
   void remove(const Key& key);
   void retry_failures();
 
+  // The latest known deaths are kept on the disk beyond their records, to remind donors of.
+  void save_death(const Key& key, const Enrolment& dead);
+  // Oldest first. Call it once, before the above.
+  std::vector<PastDeath> load_deaths();
+
  private:
   BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
@@ -55,6 +67,8 @@ class BorrowerRecords {
 
   const Path runtime_;
   const Path durable_;
+  const Path deaths_;
+  std::deque<Key> saved_deaths_;
   const std::string name_;
   std::string hardware_;
   const LastingLocks disk_locks_;

@@ -19,6 +19,7 @@ constexpr int kAgeDivisor = 4;
 constexpr Duration kSoonestRepeat = 250ms;
 constexpr Duration kLatestRepeat = 5min;
 constexpr size_t kMaxRepeats = 16 * kMaxBacklog;
+constexpr size_t kMaxReminders = kMaxRepeats / 2;
 // Each reminder comes when the death is twice as old.
 constexpr Duration kFirstReminder = 10s;
 constexpr size_t kMaxCalls = 128;
@@ -30,7 +31,26 @@ Reaper::Reaper(const Environment& env, BorrowerRecords& records, const Terms& te
     : env_(env),
       records_(records),
       terms_(terms),
-      timer_(env.clock.new_timer([this] { send_some(); })) {}
+      timer_(env.clock.new_timer([this] { send_some(); })) {
+  const Instant now = env.clock.now();
+  for (const auto& [key, dead, age] : records.load_deaths()) {
+    if (age >= kLongestBacklog) {
+      continue;
+    }
+    const auto volume =
+        std::make_shared<DeadVolume>(DeadVolume{.key = key,
+                                                .credential = dead.credential,
+                                                .report = {.peers = &terms.candidates},
+                                                .noticed_at = now - std::max(age, Duration{}),
+                                                .is_reminder = true});
+    for (const Address& donor : dead.donors) {
+      if (to_repeat_.size() < kMaxReminders) {
+        to_repeat_.emplace(now + kFirstReminder, std::pair(donor, volume));
+      }
+    }
+  }
+  timer_->set_soon();
+}
 
 void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death) {
   if (dead.donors.empty()) {
@@ -39,6 +59,9 @@ void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Dea
   spdlog::info("borrower {} {}; telling its {} donors", dead.name,
                death == Death::kKnown ? "has exited" : "seems to have died in a reboot",
                dead.donors.size());
+  if (death == Death::kKnown) {
+    records_.save_death(key, dead);
+  }
   const DeathReport report{death, env_.random.draw<uint32_t>(), &terms_.candidates};
   const auto volume = std::make_shared<DeadVolume>(
       DeadVolume{key, dead.credential, report, env_.clock.now(), dead.donors.size()});
@@ -120,7 +143,7 @@ void Reaper::remind_later(const Address& donor, DeadVolume volume) {
   const Instant now = env_.clock.now();
   const Duration age = now - volume.noticed_at;
   if (volume.report.death == Death::kKnown && age < kLongestBacklog &&
-      to_repeat_.size() < kMaxRepeats / 2) {
+      to_repeat_.size() < kMaxReminders) {
     volume.is_reminder = true;
     to_repeat_.emplace(now + std::max(age, kFirstReminder),
                        std::pair(donor, std::make_shared<DeadVolume>(std::move(volume))));

@@ -12,7 +12,8 @@ namespace spillway {
 // Has the slabs of this host's dead borrowers deleted. It repeats each release message until the
 // donor has confirmed it: one that refuses connections may be behind a firewall, or come back with
 // the slabs on its disk. It does the same, ever more seldom, for a donor that asks it to.
-// After that it sends reminders, since a power cut or a backup can undo what a donor has confirmed.
+// After that it sends reminders, as the next agent will, since a power cut or a backup can undo
+// what a donor has confirmed.
 class Reaper {
  public:
   // `terms` are read anew for each message.
@@ -27,7 +28,7 @@ class Reaper {
     VolumeCredential credential;
     DeathReport report;
     Instant noticed_at;
-    size_t donors_left;
+    size_t donors_left = 0;
     bool is_reminder = false;  // It has no record, and is not tried again until its next turn.
   };
 

@@ -268,8 +268,8 @@ def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cl
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
-@pytest.mark.parametrize("agent", ["running", pytest.param("restarted", marks=pytest.mark.xfail(
-    reason="bug 198: reminders are kept only in memory", strict=False))])
+@pytest.mark.parametrize("agent", ["running", "restarted", pytest.param(
+    "a week later", marks=pytest.mark.xfail(reason="bug 198: reminders end", strict=False))])
 def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path, agent):
     device = start_device(cluster[0], SIZE)
     device.fill()
@@ -278,7 +278,12 @@ def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_de
     shutil.copytree(slabs, tmp_path / "backup")
     device.kill()
     wait_until(lambda: not record.exists(), "the release is confirmed")
-    if agent == "restarted":
+    deaths = cluster[0].directory / "disk" / "deaths"
+    if agent != "running":
+        [death] = wait_until(lambda: [path for path in deaths.glob("*") if not path.suffix],
+                             "the death is on the disk")
+        if agent == "a week later":
+            os.utime(death, (0, time.time() - 7 * 24 * 3600))
         cluster[0].restart()
     cluster[1].wipe()
     shutil.copytree(tmp_path / "backup", slabs)
