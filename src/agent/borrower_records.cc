@@ -122,9 +122,10 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
   return record.process.is_from_this_boot() ? std::nullopt : std::optional(Death::kPresumed);
 }
 
-// A name and an address are copied with the disk, so only the kernel or the hardware can show it.
+// What is absent on both sides shows nothing.
 bool BorrowerRecords::is_from_this_machine(const BorrowerRecord& record) const {
-  return record.process.is_from_this_kernel() || (!hardware_.empty() && record.host == host());
+  return record.process.is_from_this_kernel() ||
+         (!hardware_.empty() && record.host == host() && !record.own_address.empty());
 }
 
 LifeLock::State BorrowerRecords::disk_lock_state(const BorrowerRecord& record) const {
@@ -150,7 +151,8 @@ bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
     return record.host != host() && !record.process.is_in_sight() && !record.host.empty();
   }
   const std::string address = own_address_for(record);
-  return record.host != host() || record.own_address.empty() ||
+  return record.host != host() ||
+         (record.own_address.empty() && !record.enrolment.donors.empty()) ||
          (!address.empty() && address != record.own_address);
 }
 
@@ -159,14 +161,18 @@ bool BorrowerRecords::follow_hardware() {
   return std::exchange(hardware_, hardware) != hardware;
 }
 
-std::string BorrowerRecords::encode(BorrowerRecord record) const {
+void BorrowerRecords::claim(BorrowerRecord& record) const {
   record.host = host();
   record.own_address = own_address_for(record);
+}
+
+std::string BorrowerRecords::encode(BorrowerRecord record) const {
+  claim(record);
   return encode_record(record);
 }
 
 void BorrowerRecords::save(const Key& key, const BorrowerRecord& record) {
-  if (!record.enrolment.donors.empty()) {
+  if (!record.enrolment.donors.empty() || record.loan_bytes != 0) {
     disk_scribe_.change(durable_ / key, encode(record));
   }
   save_until_reboot(key, record);

@@ -39,7 +39,8 @@ class BorrowerRecords {
   bool is_foreign(const BorrowerRecord& record) const;
   // Cards come and go. If it says that one has, the records of the living must be saved again.
   bool follow_hardware();
-  std::string host() const { return name_ + " on " + hardware_; }
+  // Gives it this host's name, hardware and address.
+  void claim(BorrowerRecord& record) const;
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
   // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.
   std::optional<Death> death_of(const BorrowerRecord& record) const;
@@ -61,6 +62,7 @@ class BorrowerRecords {
  private:
   BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
+  std::string host() const { return name_ + " on " + hardware_; }
   std::string encode(BorrowerRecord record) const;
   bool is_from_this_machine(const BorrowerRecord& record) const;
   LifeLock::State disk_lock_state(const BorrowerRecord& record) const;

@@ -28,6 +28,13 @@ bool add_donors(std::vector<Address>& donors, const std::vector<Address>& more) 
   return donors.size() != before;
 }
 
+// Whoever has connected may be a relay, whose exit says nothing of the borrower.
+bool is_from_the_caller(const Enrolment& enrolment, pid_t callers_own_pid, uint64_t started) {
+  return enrolment.own_pid == 0 ||
+         (enrolment.own_pid == callers_own_pid &&
+          (enrolment.own_start == started || enrolment.own_start == 0 || started == 0));
+}
+
 }  // namespace
 
 Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records)
@@ -48,7 +55,7 @@ void Roster::review_records() {
   if (records_.follow_hardware()) {
     for (Member& member : members_) {
       if (member.record.enrolled) {
-        member.record.host = records_.host();
+        records_.claim(member.record);
         records_.save(member.key, member.record);
       }
     }
@@ -95,6 +102,7 @@ void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
                        .record = {.process = ProcessIdentity::of(pid)},
                        .id = LocalLoans::Id{admitted_++},
                        .terms_version = terms_version_});
+  member->callers_own_pid = member->record.process.own_pid();
   // With the terms it can page out, whether or not this agent lives to hear its enrolment.
   if (member->record.process.is_in_sight()) {
     records_.save_until_reboot(member->key, member->record);
@@ -128,8 +136,12 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
   record.enrolment = std::move(enrolment);
   if (is_new) {
     record.disk_lock = records_.disk_lock_of(record.enrolment);
+    if (!is_from_the_caller(record.enrolment, member->callers_own_pid, record.process.started)) {
+      record.process.pid = 0;  // It is out of sight, so only its locks can tell of its death.
+    }
   }
   if (is_new || has_new_donors || record.enrolment.closed) {
+    records_.claim(record);
     records_.save(member->key, record);
   }
   for (auto next = members_.begin(); is_new && next != members_.end();) {
@@ -150,6 +162,7 @@ void Roster::take_over(Members::iterator member, Members::iterator absent) {
     note_loan(member, absent->loan);
   }
   if (add_donors(member->record.enrolment.donors, absent->record.enrolment.donors)) {
+    records_.claim(member->record);
     records_.save(member->key, member->record);
   }
   member->missed_survey = absent->question == Question::kOverdue || absent->missed_survey;
@@ -181,7 +194,10 @@ void Roster::note_loan(Members::iterator member, const LocalLoan& loan) {
 
 void Roster::record_loan(Member& member) {
   const uint64_t most = std::max(member.loan.held, member.granted);
-  if (std::exchange(member.record.loan_bytes, most) != most) {
+  const uint64_t before = std::exchange(member.record.loan_bytes, most);
+  if (most > before) {
+    records_.save(member.key, member.record);  // The runtime folder may be lost without a reboot.
+  } else if (most < before) {
     records_.save_until_reboot(member.key, member.record);
   }
 }

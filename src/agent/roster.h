@@ -45,6 +45,7 @@ class Roster {
     BorrowerRecords::Key key;
     BorrowerRecord record;
     LocalLoans::Id id;
+    pid_t callers_own_pid = 0;
     uint64_t terms_version = 0;
     bool inherited = false;  // It may have found donors since its record was written.
     uint64_t granted = 0;

@@ -123,6 +123,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
     enrolment_.name = options_.name;
     enrolment_.pod = options_.pod;
+    enrolment_.own_pid = ::getpid();
+    enrolment_.own_start = ProcessIdentity::of(::getpid()).started;
     enrolment_.protection = options_.protection.value_or(terms.protection);
     VolumeOptions volume{.name = options_.name,
                          .site = terms.system.site,

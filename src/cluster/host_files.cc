@@ -56,19 +56,30 @@ Status check_plan(const ClusterPlan& plan) {
   return {};
 }
 
+bool is_ours(const struct stat& entry) {
+  return entry.st_uid == 0 || entry.st_uid == ::geteuid();
+}
+
+// The group's bits stand for an ACL's too. An ordinary user's own group is trusted, since a umask
+// of 002 opens all that user's folders to it.
+bool others_may_write(const struct stat& folder) {
+  const bool is_own_group = ::geteuid() != 0 && folder.st_gid == ::getegid();
+  return (folder.st_mode & (is_own_group ? S_IWOTH : S_IWOTH | S_IWGRP)) != 0;
+}
+
 // Whoever can put a name along the path, or in the folder, chooses which files are overwritten and
 // which processes are stopped. In a place such as /var/tmp, any user can have come first.
 Status check_no_stranger_controls(const Path& directory, int links_left = kMostLinks) {
   Path reached;
-  mode_t parent_mode = 0;
+  struct stat above {};
   struct stat entry {};
   for (const Path& name : std::filesystem::absolute(directory)) {
     const Path parent = std::exchange(reached, reached / name);
     if (::lstat(reached.c_str(), &entry) != 0) {
       return errno_failure("look at {}", reached.string());
     }
-    const bool is_ours = entry.st_uid == 0 || entry.st_uid == ::geteuid();
-    if ((parent_mode & S_IWOTH) != 0 && (!is_ours || (parent_mode & S_ISVTX) == 0)) {
+    const bool is_guarded = is_ours(entry) && (above.st_mode & S_ISVTX) != 0;
+    if (!is_ours(above) || (others_may_write(above) && !is_guarded)) {
       return failure("another user can replace {}; choose another --dir", reached.string());
     }
     if (S_ISLNK(entry.st_mode)) {
@@ -78,7 +89,7 @@ Status check_no_stranger_controls(const Path& directory, int links_left = kMostL
                          : error_from_errno(ELOOP, reached.string()));
       (void)::stat(reached.c_str(), &entry);
     }
-    parent_mode = entry.st_mode;
+    above = entry;
   }
   return {};
 }
@@ -87,7 +98,7 @@ Status check_is_ours(const Path& directory) {
   TRY(check_no_stranger_controls(directory));
   struct stat status {};
   if (::stat(directory.c_str(), &status) != 0 || status.st_uid != ::geteuid() ||
-      (status.st_mode & S_IWOTH) != 0) {
+      others_may_write(status)) {
     return failure("another user owns {}, or can write there; choose another --dir",
                    directory.string());
   }

@@ -183,6 +183,8 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("repairing", enrolment.repairing);
   field("lock_file", enrolment.life_lock.file_id);
   field("lock_offset", enrolment.life_lock.offset);
+  field("own_pid", enrolment.own_pid);
+  field("own_start", enrolment.own_start);
   field("closed", enrolment.closed);
 }
 

@@ -136,7 +136,10 @@ struct Enrolment {
   VolumeCredential credential{};
   std::vector<Address> donors;
   bool repairing = false;
-  LifeLock life_lock;   // For an agent that cannot see its process.
+  LifeLock life_lock;  // For an agent that cannot see its process.
+  // Its process, as it sees itself. An older borrower leaves them zero.
+  pid_t own_pid = 0;
+  uint64_t own_start = 0;
   bool closed = false;  // Its volume is no more.
 };
 

@@ -7,6 +7,16 @@ namespace spillway {
 
 using Json = nlohmann::json;
 
+namespace {
+
+// In JSON, where one byte can take six.
+size_t encoded_size(const std::string& text) {
+  return Json(text).dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace).size() -
+         2;
+}
+
+}  // namespace
+
 SerfRoll SerfRoll::from_text(std::string_view text, Instant now) {
   try {
     const Json json = Json::parse(text);
@@ -55,7 +65,7 @@ void SerfRoll::update(const SerfMember& self, const std::vector<SerfMember>& mem
 }
 
 void SerfRoll::note(const std::string& name, Entry entry) {
-  if (name.size() <= kLongestName && entry.candidate.rack.size() <= kLongestName) {
+  if (encoded_size(name) <= kLongestName && encoded_size(entry.candidate.rack) <= kLongestName) {
     donors_[name] = std::move(entry);
   }
 }
@@ -80,8 +90,10 @@ std::vector<Candidate> SerfRoll::candidates() const {
     }
   }
   std::vector<Candidate> list;
+  size_t rack_bytes = 0;
   for (const auto& [address, entry] : latest) {
-    list.push_back(entry->candidate);
+    rack_bytes += encoded_size(entry->candidate.rack);
+    list.push_back({address, rack_bytes <= kMostRackBytes ? entry->candidate.rack : ""});
   }
   return list;
 }

@@ -29,6 +29,9 @@ class SerfRoll {
   // allows 512 bytes for all of a member's tags. Past the count, those named longest ago go.
   static constexpr size_t kLongestName = 512;
   static constexpr size_t kMostDonors = 20'000;
+  // The list goes to each borrower in one message. Past this it names no more racks, which
+  // borrowers then learn from the donors.
+  static constexpr size_t kMostRackBytes = 256 * kKiB;
 
   // From what to_text() gave. A damaged text gives an empty roll.
   static SerfRoll from_text(std::string_view text, Instant now);

@@ -37,9 +37,13 @@ const ProcessIdentity& own_point_of_view() {
   return view;
 }
 
+bool proc_is_another_namespaces() {
+  return link_target("/proc/self") != std::to_string(::getpid());
+}
+
 uint64_t start_time_of(pid_t pid) {
-  if (link_target("/proc/self") != std::to_string(::getpid())) {
-    return 0;  // This /proc is another PID namespace's.
+  if (proc_is_another_namespaces()) {
+    return 0;
   }
   const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
   std::istringstream fields(stat.substr(stat.rfind(')') + 1));
@@ -78,6 +82,16 @@ bool ProcessIdentity::is_from_another_kernel() const {
 
 bool ProcessIdentity::is_in_sight() const {
   return is_from_this_boot() && namespaces == own_point_of_view().namespaces && pid > 0;
+}
+
+pid_t ProcessIdentity::own_pid() const {
+  const std::string status = read_file(fmt::format("/proc/{}/status", pid)).value_or("");
+  const size_t line = status.find("\nNSpid:");
+  if (line == std::string::npos || proc_is_another_namespaces()) {
+    return pid;
+  }
+  const size_t last = status.rfind('\t', status.find('\n', line + 1));
+  return static_cast<pid_t>(std::strtol(&status[last], nullptr, 10));
 }
 
 bool ProcessIdentity::resume_if_stopped() const {

@@ -27,6 +27,8 @@ struct ProcessIdentity {
   bool is_in_sight() const;
   // True only if it is in sight, and that is certain.
   bool has_exited() const;
+  // The id by which it knows itself, in its own PID namespace. Ask while it lives.
+  pid_t own_pid() const;
   // Whether it was in sight, was stopped by a signal, and now runs again.
   bool resume_if_stopped() const;
 

@@ -23,15 +23,15 @@ def fio_command(uri, size, *options):
 class Device:
     """One volume on `host`, served over NBD for the length of a `with` block."""
 
-    def __init__(self, host, size, protection=None, wrapper=()):
+    def __init__(self, host, size, protection=None, wrapper=(), agent=None):
         self.host = host
         self.size = size
         directory = Path(tempfile.mkdtemp(prefix="nbd", dir=host.directory))
         self.socket = directory / "sock"
         self.log = directory / "log"
         self.uri = f"nbd+unix:///?socket={self.socket}"
-        self._command = [*wrapper, SPILLWAY, "device", "--agent", host.socket, "--size", str(size),
-                         "--nbd", self.socket,
+        self._command = [*wrapper, SPILLWAY, "device", "--agent", agent or host.socket,
+                         "--size", str(size), "--nbd", self.socket,
                          *(["--protection", protection] if protection else [])]
         self.process = None
 

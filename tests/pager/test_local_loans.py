@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import shutil
 import signal
 import subprocess
 import sys
@@ -311,6 +312,19 @@ def test_a_stopped_pagers_loan_is_still_owed_to_the_next_agent(host, borrow):
     host.command("reclaim", "1T", timeout=30)
     assert limit_of(puppet) == LIMIT
     wait_until(lambda: host.status()["local_lent_bytes"] == 0, "the loan is back")
+    puppet.do("check")
+
+
+def test_a_loan_is_still_owed_though_the_runtime_folder_is_emptied(host, borrow):
+    container, puppet = borrow(200)
+    process.stop(container.pager.pid)
+    wait_until(lambda: [path for path in (host.directory / "disk" / "enrolments").glob("*")
+                        if not path.suffix], "the record is on the disk")
+    host.kill()
+    shutil.rmtree(host.directory / "agent.sock.enrolments")
+    host.restart()
+    host.command("reclaim", "1T", timeout=30)
+    assert limit_of(puppet) == LIMIT
     puppet.do("check")
 
 

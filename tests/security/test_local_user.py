@@ -207,6 +207,30 @@ def test_cluster_up_writes_into_no_folder_that_they_control(cleanup, trap):
     assert refusal.returncode == 1 and "another user" in refusal.stderr
 
 
+@pytest.mark.parametrize("trap", ["their group's", "inside theirs"])
+def test_cluster_up_follows_no_link_in_a_folder_that_they_can_change(cleanup, trap):
+    top = Path(cleanup.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+    private, theirs = top / "private", top / "theirs"
+    canary = private / "host0/agent.toml"
+    canary.parent.mkdir(parents=True)
+    canary.write_text("root's own")
+    theirs.mkdir()
+    if trap == "their group's":
+        os.chown(theirs, 0, NOBODY)
+        theirs.chmod(0o2775)
+        folder = theirs
+        (folder / "host0").symlink_to(canary.parent)
+    else:
+        os.chown(theirs, NOBODY, NOBODY)
+        folder = theirs / "cluster"
+        folder.symlink_to(private)
+    cleanup.callback(spillway, "cluster", "down", "--dir", folder, check=False)
+    refusal = spillway("cluster", "up", "--dir", folder, "--hosts", 1, "--racks", 1, "--lend", "1M",
+                       check=False)
+    assert canary.read_text() == "root's own"
+    assert refusal.returncode == 1 and "another user" in refusal.stderr
+
+
 def test_a_lock_on_the_pid_file_keeps_no_agent_from_starting(cluster):
     cluster.directory.chmod(0o755)
     cluster[0].kill()

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control/control_channel.h"
+
 namespace spillway {
 namespace {
 
@@ -49,6 +51,20 @@ TEST_F(Roll, StaysSmallWhateverIsNamed) {
   }
   EXPECT_LT(roll_.to_text().size(), 2'000'000);
   EXPECT_THAT(roll_.candidates(), ElementsAre(candidate("10.0.0.1:7460"), candidate("10.0.0.3:1")));
+}
+
+TEST_F(Roll, FitsInTheMessageToABorrowerWhateverIsNamed) {
+  for (const std::string& rack : {std::string(512, 'x'), std::string(85, '\1')}) {
+    std::vector<SerfMember> members = {self_};
+    for (size_t port = 1; port <= SerfRoll::kMostDonors; ++port) {
+      const std::string address = fmt::format("[fd00:1111:2222:3333:4444:5555:6666:7777]:{}", port);
+      members.push_back(donor(std::to_string(port), address, rack));
+    }
+    hear(members);
+    const Terms terms{.candidates = roll_.candidates()};
+    EXPECT_EQ(terms.candidates.size(), SerfRoll::kMostDonors);
+    EXPECT_LT(encode_message(terms).size(), ControlChannel::kMaxBuffered / 2);
+  }
 }
 
 TEST_F(Roll, KeepsAMemberThatHasLostItsTagsForAWhile) {
