@@ -8,31 +8,39 @@ between, the reader got the old bytes.
 **The cause.** A pipe holds a page by a plain reference, which stops neither a move nor a punch. Private pages were checked for
 those only on hosts with NFS or FUSE, and shared pages only if they had been written since they came back.
 
-**The fix.** Under `run`, the filter refers each `vmsplice` to the pager, on every kernel. From the first one on, private pages get the reference
-check. The shared pages that the call names count as written, which takes them out of any eviction under way, and they stay until
-the call has ended. Bugs [117](bug-117-vmsplice-waited-for-a-pipes-lock.md) and [124](bug-124-enlarged-pipe-missed-writes.md) were flaws in this.
+**The fix,** in three parts.
 
-A referred call fails with `ENOSYS` once its listener has gone. So the pagers that may let go, those of the hook and of `attach`, hear nothing, and check every
-page, of both kinds. That alone brought [bug 44](bug-44-debugger-deadlock.md) back for them: a debugger that stopped the helper during a check hung the
-container. Where only a pipe could hold the pages, such a check is now cut short.
+1. Under `run`, the filter refers each `vmsplice` to the pager. From the first one on, private pages get the reference check. The shared pages that the
+   call names count as written, which takes them out of any eviction under way, and they stay until the call has ended.
+   Bugs [117](bug-117-vmsplice-waited-for-a-pipes-lock.md) and [124](bug-124-enlarged-pipe-missed-writes.md) were flaws in this.
+2. A referred call fails with `ENOSYS` once its listener has gone. So the pagers that may let go, those of the hook and of `attach`, hear nothing, and check every
+   page, of both kinds. That alone brought [bug 44](bug-44-debugger-deadlock.md) back for them, so where only a pipe could hold the pages, a check is cut short
+   if the helper is held up.
+3. A pipe could still take a shared page between its check and its punch. The pager now asks `/proc/kpageflags`, after the punch, whether each frame has been freed. If not, the pipe holds
+   an orphan. The page in its place can be read, but stays write-protected, and a writer waits until the orphan is freed (`OrphanedPages`). So the write comes after the
+   pipe's read, and the reader is right not to see it. Until then `attach` does not let go, and the file cannot be opened.
 
-**What remains,** for those pagers only:
+**What remains,** under the hook, `attach` or `--trust-io-uring`:
 
-- A pipe can take a shared page between its check and its punch. The hazard that aims at that fails within a second.
-- A pipe can miss writes to the pages of a batch whose check was cut short.
+| | |
+|---|---|
+| The pipe is read only after the waiting write, as by the writer itself | A hang, of which the log warns after 2 s. It used to be wrong bytes. |
+| While the pipe holds an orphan, `mremap` makes a second mapping of that page, or extends one over it, and the program writes through that | Old bytes. Such a mapping has no protection, and extending one in place sends no event. Keeping readers out too would close this, but would hang programs that never write what they have spliced. |
+| A debugger or a freezer stops the helper during the check of private pages that a pipe holds | Old bytes. Only the helper can check a page or put it back. To keep the batch waiting for it would deadlock any tool that stops a process and then reads its memory. |
 
-The debugger's scene at first still hung, twice in about thirty runs. The wait for a move back has since been [mended](bug-44-debugger-deadlock.md). A FUSE
-mount elsewhere on the host may have been another cause, so the test now hides those from its pager.
+## Why no fix is possible that leaves other programs alone
 
-**Tried for the first.** Stopping every process from before the check until the punch closed it: the hazard passed 3 runs of 3, where it
-had failed 3 of 3. But a job with 48 workers took 15.7 s instead of 5.0, and every program with shared memory would be stopped hundreds of times a second, which
-[its ordinary calls can notice](../docs/limits.md#small-things). That is worse than the bug, which needs a program that writes to what it has
-spliced and counts on the reader seeing it. **Not tried:** a process that outlives the pager and lets referred calls through. The hook could then have them
-referred too, but a later pager would have to take the listener over, and killing that process would break `vmsplice` for good.
+`vmsplice` takes a page by `get_user_pages_fast`, which takes no lock and asks only whether the page table has it readable. A punch cannot be refused or undone, and every call that fills a
+hole copies. So from the check to the punch, either the page is in no page table, or no thread makes that call.
 
-**Checking after the punch instead** cannot mend it. The pager may then learn that a pipe has the page, but no call puts a given page back into a tmpfs file: all of them
-copy. Nor does write protection keep a pipe out, as it only reads. The page would have to be unmapped from every process, with minor faults registered for it, which splits
-the program's mappings. And "seen to splice" has nothing to go by here before a pipe has taken a page, which is when the race is run. These three were reasoned through, and not built.
+| way | why not |
+|---|---|
+| Unmap the page from every process, and register minor faults | Nothing unmaps it from outside. In an experiment on Linux 7.3, a page that was mapped twice stayed mapped through `MADV_COLD`, a migration and `MADV_PAGEOUT`; only one mapped once left. The helper could use `MADV_DONTNEED`, but that acts on whatever is at the address by then, and would destroy private memory that had just been put there. |
+| Stop every process from the check to the punch | Built. The hazard passed 3 runs of 3, where it had failed 3 of 3. But a job with 48 workers took 15.7 s instead of 5.0, and every program with shared memory would be stopped hundreds of times a second. |
+| Refer the call under the hook and `attach` too | Not built. It would close the first two rows. But a filter cannot be taken back, so a process would have to stay behind after letting go, and killing that would break `vmsplice` for good. And no such container, paged or not, could have a listener of its own. |
+| Keep shared memory resident there | PostgreSQL would be killed at its limit. |
+
+The last three would work, so a fix is left in that sense. Each harms ordinary programs for the sake of one that writes to what it has spliced, and we have taken none.
 
 **The cost.**
 
@@ -40,7 +48,9 @@ the program's mappings. And "seen to splice" has nothing to go by here before a 
   Shared pages that were only read are migrated again, which [had cost](shared-memory.md#taking-a-page-away) about 40% more of the pager's processor time.
 - Under `run`, each `vmsplice` waits for the pager and can fail with `EINTR`, and on Linux 6.12 too a container can no longer have a
   seccomp listener of its own, unless `--trust-io-uring` is given. The wait was not measured.
+- One more read of `/proc/kpageflags` for each shared page that was checked. In five hazards under `attach` with no pipe, 41 of 403,437 pages passed for orphans, none for over 5 ms.
+  A frame that is reused at once for a hole of tmpfs, which is only read and is unmapped before the pager looks, would pass for one until that file goes. We have not seen that.
 
 **Tests.** The hazards `a_pipe_sees_writes_after_vmsplice`, `cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten` and
-`..._that_takes_them_as_they_leave` failed on the old code, and pass under `run`. `test_splices.py` has them under `attach`, where the last is expected to
-fail, and has the debugger. The review's two cases held in 10 runs of 10.
+`..._that_takes_them_as_they_leave` failed on b583d3d, and pass under `run`. `test_splices.py` has the rest, under `attach`. Its
+`test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write` stalls the pager before a punch, and fails on 7fd321d. It also has an expected failure for each row of what remains.

@@ -232,6 +232,9 @@ Status Pager::let_go() {
   if (!paused) {
     return failure("its pages are waiting for room on a donor or on disk");
   }
+  if (!evictor_->orphans().wait_until_none(kLetGoPatience)) {
+    return failure("a pipe holds a shared page that has left, and would miss writes to it");
+  }
   size_.set_letting_go(true);
   if (const Status paged_in = page_in_everything(); !paged_in) {
     size_.set_letting_go(false);

@@ -39,10 +39,11 @@ def test_sockets_keep_their_class():
                      kernel_options=ONE_PROCESSOR) == 0
 
 
-def test_a_pipe_beyond_the_usual_size_misses_no_write():
-    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_beyond_the_usual_size 32") == 0
+def test_a_pipe_that_is_or_grows_beyond_the_usual_size_misses_no_write():
+    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_beyond_the_usual_size 32 && "
+                     f"{SLOW_PUNCHING} scenes a_pipe_that_grows_beyond_the_usual_size_misses_no_write 32") == 0
 
 
-@pytest.mark.xfail(reason="bug 124: the pager does not hear of the pipe's new size", strict=False)
-def test_nor_does_one_that_grows_beyond_it_while_the_call_waits():
+@pytest.mark.xfail(reason="bug 124: the write waits for the pipe to be read", strict=False)
+def test_the_writer_may_be_the_reader_of_a_pipe_that_grows_so():
     assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size 32") == 0

@@ -6,22 +6,38 @@ from harness import MIB
 from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
-UNSEEN_RACE = pytest.mark.xfail(
-    reason="bug 27: under attach and the hook, a pipe can take a shared page just as it leaves",
-    strict=False)
 
 
-@pytest.mark.parametrize("hazard", [
-    "a_pipe_sees_writes_after_vmsplice",
-    "cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten",
-    pytest.param("cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave", marks=UNSEEN_RACE)])
+@pytest.mark.parametrize("hazard", ["a_pipe_sees_writes_after_vmsplice",
+                                    "cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten"])
 def test_under_attach(run_attached, hazard):
     assert run_attached(LIMIT_MIB * MIB, (PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
+
+
+@pytest.mark.parametrize("how", ["", "_after_reads_and_a_fork", pytest.param(
+    "_through_a_second_mapping",
+    marks=pytest.mark.xfail(reason="bug 27: mremap makes a mapping without write protection", strict=False))])
+def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attached, tmp_path, how):
+    trigger = f"STALL_TRIGGER={tmp_path / 'trigger'}"
+    command = ("env", trigger, PROGRAMS / "scenes", f"a_pipe_that_took_leaving_pages_misses_no_write{how}", LIMIT_MIB)
+    assert run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger)) == 0
+
+
+@pytest.mark.xfail(reason="bug 27: the write waits for the pipe to be read", strict=False)
+def test_the_writer_may_be_that_pipes_reader(run_attached):
+    hazard = "cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave"
+    assert run_attached(LIMIT_MIB * MIB, ("timeout", "-sKILL", 8, PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
 
 
 @pytest.mark.parametrize("scene", ["debugger_comes_during_evictions", "debugger_comes_as_a_page_is_put_back"])
 def test_the_check_does_not_wait_for_a_debugger(run_attached, scene):
     command = (PROGRAMS / "scenes", scene, LIMIT_MIB)
+    assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
+
+
+@pytest.mark.xfail(reason="bug 27: the pages of that batch leave unchecked", strict=False)
+def test_a_pipe_misses_no_write_though_a_debugger_cuts_the_check_short(run_attached):
+    command = (PROGRAMS / "scenes", "debugger_cuts_the_check_of_spliced_pages_short", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
 
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -108,6 +110,12 @@ bool may_be_held_by_plain_references(pid_t process) {
   const Exposure exposure = exposure_of_host();
   return exposure == Exposure::kFuseServers ? may_serve_fuse(process)
                                             : exposure == Exposure::kEverybody;
+}
+
+// A request to migrate no pages does that.
+void drain_page_batches() {
+  const int node = 0;
+  ::syscall(SYS_move_pages, 0, 0, nullptr, &node, nullptr, 0);
 }
 
 }  // namespace spillway

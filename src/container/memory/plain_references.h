@@ -12,4 +12,8 @@ namespace spillway {
 // none of them, it costs one small system call. Thread-safe.
 bool may_be_held_by_plain_references(pid_t process);
 
+// Each processor keeps references to the last few pages that it has put on the kernel's lists. This
+// makes them all let go.
+void drain_page_batches();
+
 }  // namespace spillway

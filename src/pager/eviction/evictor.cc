@@ -178,10 +178,10 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
     return false;
   }
   const RegionReclaim::Outcome outcome =
-      victim->object
-          ? RegionReclaim::Outcome{SharedReclaim(page_out_, spaces_, page_in_.shared, *victim, lane)
-                                       .run()}
-          : reclaim_private(*victim, lane);
+      victim->object ? RegionReclaim::Outcome{SharedReclaim(page_out_, spaces_, page_in_.shared,
+                                                            orphans_, *victim, lane)
+                                                  .run()}
+                     : reclaim_private(*victim, lane);
   victims_.finish(*victim, outcome.evicted, outcome.some_were_shared);
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();

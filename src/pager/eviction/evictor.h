@@ -9,6 +9,7 @@
 #include "pager/eviction/last_surveys.h"
 #include "pager/eviction/region_reclaim.h"
 #include "pager/faults/page_in_path.h"
+#include "pager/shared/orphaned_pages.h"
 
 namespace spillway::pager {
 
@@ -25,6 +26,7 @@ class Evictor {
   std::unique_lock<std::shared_timed_mutex> pause(Duration patience);
   // Nothing is evicted ever again.
   void retire() { closed_ = true; }
+  OrphanedPages& orphans() { return orphans_; }
 
  private:
   void start(size_t number);
@@ -38,6 +40,7 @@ class Evictor {
   const PageOutPath page_out_;
   const PageInPath page_in_;
   Victims victims_;
+  OrphanedPages orphans_;
   std::timed_mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};

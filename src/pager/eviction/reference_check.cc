@@ -1,9 +1,10 @@
 #include "pager/eviction/reference_check.h"
 
 #include <sys/mman.h>
-#include <sys/syscall.h>
 
 #include <thread>
+
+#include "container/memory/plain_references.h"
 
 namespace spillway::pager {
 namespace {
@@ -11,13 +12,6 @@ namespace {
 constexpr Duration kPause = 1ms;
 constexpr int kMostWaits = 2000;
 constexpr int kMovesPerWait = 16;
-
-// Each processor keeps references to the last few pages that it has put on the kernel's lists. A
-// request to migrate no pages makes them all let go.
-void drain_page_batches() {
-  const int node = 0;
-  ::syscall(SYS_move_pages, 0, 0, nullptr, &node, nullptr, 0);
-}
 
 }  // namespace
 

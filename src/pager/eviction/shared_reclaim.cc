@@ -23,10 +23,13 @@ bool is_idle(pid_t process) {
 }  // namespace
 
 SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces,
-                             const SharedObjects& objects, const Victim& victim, const Lane& lane)
+                             const SharedObjects& objects, OrphanedPages& orphans,
+                             const Victim& victim, const Lane& lane)
     : path_(path),
       spaces_(spaces),
       objects_(objects),
+      orphans_(orphans),
+      owner_(victim.object),
       object_(*victim.object),
       detector_(object_.detector()),
       base_(victim.base),
@@ -76,7 +79,8 @@ Status SharedReclaim::evict() {
     const PageSet leaving = chosen_ - needed - staying_ - awaited.next;
     // Write protection does not keep a pipe or a device from taking a page only to read it.
     const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
-    held = file.find_free_to_go(leaving, all_suspect ? leaving : leaving & writable_);
+    suspects_ = all_suspect ? leaving : leaving & writable_;
+    held = file.find_free_to_go(leaving, suspects_);
     left_behind_ |= chosen_ - held;
     // So that arming them all, once they have left, needs no memory.
     TRY(detector_->arm(base_ - SharedObject::kOrigin, held.first(1)));
@@ -84,6 +88,7 @@ Status SharedReclaim::evict() {
   }();
   commit(file, ready ? held : PageSet());
   const Status read = punched_.empty() ? ready : file.read(buffer_);
+  orphans_.lift_bars_when_freed(owner_, base_, punched_ & suspects_, file.held_frames());
   path_.budget.measure();
   publish(static_cast<bool>(read));
   unprotect(chosen_ - punched_);
@@ -107,7 +112,7 @@ void SharedReclaim::choose(FileRegion& file) {
   // Pages may have arrived since the first look, or have been removed without the map's hearing.
   const PageSet there = (file.resident() & own) - region_.out();
   region_.set_mapped(there);
-  const PageSet costly = kept | (there - resident);
+  const PageSet costly = kept | (there - resident) | object_.barred(base_);
   const PageSet idle = there - costly - region_.arriving() - walked;
   chosen_ = sample_ ? region_.heat.sample(idle, region_.out(), now)
                     : region_.heat.evict(idle, region_.out(), now);
@@ -256,6 +261,7 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
   }
   left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
   object_.note_writable(base_, (chosen_ - punched_) | named_by_splices_);
+  object_.bar(base_, punched_ & suspects_);
   object_.end_eviction(base_);
   evicted_.record(punched_, [&](auto& slots) { region_.note_evicted(punched_, slots); });
 }

@@ -18,6 +18,12 @@ constexpr uint64_t kPagemapFrame = (uint64_t{1} << 55) - 1;
 constexpr uint64_t kLockedFlag = uint64_t{1} << KPF_UNEVICTABLE;
 constexpr uint64_t kTailFlag = uint64_t{1} << KPF_COMPOUND_TAIL;
 constexpr uint64_t kHeadFlag = uint64_t{1} << KPF_COMPOUND_HEAD;
+// Freeing a page clears all its flags. A page that is in a file of tmpfs has the first two of these
+// too, but also one of the rest, unless it was a hole that has been read through a mapping that has
+// gone.
+constexpr uint64_t kFlagsOfOrphans = 1 << KPF_UPTODATE | 1 << KPF_SWAPBACKED;
+constexpr uint64_t kFlagsOfOthers =
+    1 << KPF_DIRTY | 1 << KPF_MMAP | 1 << KPF_ANON | 1 << KPF_SWAPCACHE;
 
 // Both files are tables of 64-bit words.
 bool read_words(const Result<Fd>& file, uint64_t first, std::span<uint64_t> into) {
@@ -60,7 +66,10 @@ Status try_every_step() {
   TRY(detector->arm(0, ~PageSet()));
   region.punch(pages);
   TRY_ASSIGN(const PageSet punched, detector->unarmed(0, ~PageSet()));
-  return punched == pages ? Status() : failure("this kernel does not show what is removed from it");
+  if (punched != pages || !FileRegion::may_be_orphan(region.held_frames()[pages.next(0)])) {
+    return failure("this kernel does not show what is removed from it");
+  }
+  return {};
 }
 
 }  // namespace
@@ -232,6 +241,12 @@ Status FileRegion::read(std::byte* buffer) {
     }
   }
   return {};
+}
+
+bool FileRegion::may_be_orphan(uint64_t frame) {
+  std::array<uint64_t, 1> flags{};
+  return !read_words(flags_of_frames(), frame, flags) ||
+         (flags[0] & (kFlagsOfOrphans | kFlagsOfOthers)) == kFlagsOfOrphans;
 }
 
 }  // namespace spillway::pager

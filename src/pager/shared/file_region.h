@@ -16,6 +16,8 @@ namespace spillway::pager {
 // may be able to begin I/O into the pages.
 class FileRegion {
  public:
+  using Frames = std::array<uint64_t, kRegionPages>;  // Zero for a page that is not mapped.
+
   // Whether this kernel and these privileges allow all of the steps. It tries them until they work.
   static Status check_support();
   // `file` must outlive it.
@@ -36,13 +38,16 @@ class FileRegion {
   PageSet punch(const PageSet& pages);
   // Copies each held page to its own place in `buffer`, which is as large as a region.
   Status read(std::byte* buffer);
+  // Where the held pages were.
+  const Frames& held_frames() const { return frames_; }
+  // False once a page that was punched out of this frame has been freed.
+  static bool may_be_orphan(uint64_t frame);
 
  private:
   // Without CAP_SYS_RESOURCE, a pipe takes half a region.
   static constexpr size_t kPipes = 2;
   static constexpr uint64_t kPipeBytes = kRegionBytes / kPipes;
 
-  using Frames = std::array<uint64_t, kRegionPages>;  // Zero for a page that is not mapped.
   struct Unmap {
     void operator()(std::byte* start) const;
   };

@@ -6,10 +6,14 @@
 
 #include <chrono>
 #include <cstdlib>
+#include <filesystem>
 #include <thread>
 
 extern "C" int fallocate(int file, int mode, off_t offset, off_t bytes) {
-  if (mode != 0 && offset + bytes > (1 << 20)) {
+  // Not the file on which it first tries its steps.
+  if (mode != 0 && offset + bytes > (1 << 20) &&
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file)) ==
+          "/dev/zero (deleted)") {
     static const auto until = std::chrono::steady_clock::now() + std::chrono::seconds(2);
     unlink(getenv("STALL_TRIGGER"));
     std::this_thread::sleep_until(until);

@@ -1,4 +1,4 @@
-// These need what only the guest of test_cgroup_v2.py has: modules, or every capability.
+// These need what only the guest of test_cgroup_v2.py has: its modules.
 
 #include <arpa/inet.h>
 #include <fcntl.h>
@@ -7,9 +7,7 @@
 #include <linux/sock_diag.h>
 #include <linux/tls.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
@@ -98,63 +96,6 @@ HAZARD(sockets_keep_their_class_though_their_calls_are_stopped) {
   SYS(write(ends[0], "b", 1));
   receiver.join();
   EXPECT(classes_of_connections() == classes, "a socket has changed its class");
-}
-
-// The call waits for room, which it gets just before its pages would be punched out: see
-// slow_punching.cc.
-void splice_into_a_large_pipe(bool is_enlarged_late) {
-  constexpr size_t kPipePages = 4 * kPagesPerMiB;
-  const char* const trigger = getenv("STALL_TRIGGER");
-  SYS(close(SYS(creat(trigger, 0600))));
-  const Pipe go;
-  const Pipe pressed;
-  // Another process, so that this one is not stopped for want of room.
-  const pid_t presser = in_child([&] {
-    go.await();
-    spilled().check_all();
-    pressed.post();
-  });
-  const Pipe pipe;
-  const auto enlarge = [&] { SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, kPipePages * kPage)); };
-  if (!is_enlarged_late) {
-    enlarge();
-  }
-  const size_t filling = SYS(fcntl(pipe.writing_end(), F_GETPIPE_SZ));
-  std::array<char, kPage> one{};
-  for (size_t sent = 0; sent < filling; sent += kPage) {
-    pipe.send(one.data(), kPage);
-  }
-  const int sink = SYS(open("/dev/null", O_WRONLY));
-  Pages pages = Pages::map(kPipePages, kAnonymousShared);
-  pages.write_all();
-  size_t taken = 0;
-  std::jthread caller([&] {
-    const iovec all{pages.at(0), pages.bytes()};
-    taken = SYS(vmsplice(pipe.writing_end(), &all, 1, 0)) / kPage;
-  });
-  usleep(200'000);
-  go.post();
-  pollfd done{pressed.reading_end(), POLLIN};
-  while (access(trigger, F_OK) == 0 && SYS(poll(&done, 1, 10)) == 0) {
-  }
-  enlarge();
-  SYS(splice(pipe.reading_end(), nullptr, sink, nullptr, filling, 0));
-  join_child(presser);
-  caller.join();
-  for (size_t page = 0; page < taken; ++page) {
-    pages.write(page);
-    pipe.receive(one.data(), kPage);
-    EXPECT(std::memcmp(one.data(), pages.at(page), kPage) == 0,
-           "the pipe has missed a write to page {}", page);
-  }
-}
-
-HAZARD(shared_pages_stay_for_a_pipe_beyond_the_usual_size) {
-  splice_into_a_large_pipe(false);
-}
-
-HAZARD(shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size) {
-  splice_into_a_large_pipe(true);
 }
 
 }  // namespace

@@ -204,8 +204,7 @@ pid_t helper_of(pid_t process) {
   return 0;
 }
 
-// Leaves it stopped at a call that moves a page back into `pages`.
-void stop_at_move_back(pid_t helper, const Pages& pages) {
+void stop_at_call(pid_t helper, const std::function<bool(const user_regs_struct&)>& is_it) {
   while (ptrace(PTRACE_SEIZE, helper, 0, 0) < 0) {
     usleep(1000);
   }
@@ -214,18 +213,16 @@ void stop_at_move_back(pid_t helper, const Pages& pages) {
     user_regs_struct call{};
     SYS(waitpid(helper, nullptr, __WALL));
     SYS(ptrace(PTRACE_GETREGS, helper, 0, &call));
-    const uintptr_t to =
-        call.orig_rax == SYS_ioctl ? ptrace(PTRACE_PEEKDATA, helper, call.rdx, 0) : 0;
-    if (to - reinterpret_cast<uintptr_t>(pages.at(0)) < pages.bytes()) {
+    if (is_it(call)) {
       return;
     }
   }
 }
 
 // A pipe holds some pages all over the child's memory, so its evictions have those to put back.
-HAZARD(debugger_comes_as_a_page_is_put_back) {
+void debug_beside_a_pipe(Pages& pages, bool then_writes,
+                         const std::function<void(pid_t helper)>& stop) {
   constexpr size_t kHeld = 256;
-  Pages pages = Pages::map(2 * limit_pages());
   const Pipe ready;
   const Pipe resumed;
   const pid_t child = in_doomed_child([&] {
@@ -242,11 +239,19 @@ HAZARD(debugger_comes_as_a_page_is_put_back) {
       pages.check_all();
     }
     pages.check_all();
+    for (size_t held = 0; held < kHeld; ++held) {
+      const size_t page = held * (pages.count() / kHeld);
+      alignas(kPage) std::array<char, kPage> seen{};
+      pages.write(page);
+      SYS(read(holder[0], seen.data(), kPage));
+      EXPECT(!then_writes || !mismatch(seen.data(), pages.tag(page)),
+             "the pipe has missed a write to page {}", page);
+    }
   });
   ready.await();
   const pid_t helper = helper_of(child);
   EXPECT(helper != 0, "the child is not paged");
-  stop_at_move_back(helper, pages);
+  stop(helper);
   Pages symbols = Pages::map(limit_pages() / 2);
   symbols.write_all();
   symbols.check_all();
@@ -254,6 +259,26 @@ HAZARD(debugger_comes_as_a_page_is_put_back) {
   SYS(ptrace(PTRACE_DETACH, helper, 0, 0));
   resumed.post();
   join_child(child);
+}
+
+HAZARD(debugger_comes_as_a_page_is_put_back) {
+  Pages pages = Pages::map(2 * limit_pages());
+  debug_beside_a_pipe(pages, false, [&](pid_t helper) {
+    stop_at_call(helper, [&](const user_regs_struct& call) {
+      const uintptr_t to =
+          call.orig_rax == SYS_ioctl ? ptrace(PTRACE_PEEKDATA, helper, call.rdx, 0) : 0;
+      return to - reinterpret_cast<uintptr_t>(pages.at(0)) < pages.bytes();
+    });
+  });
+}
+
+HAZARD(debugger_cuts_the_check_of_spliced_pages_short) {
+  Pages pages = Pages::map(2 * limit_pages());
+  debug_beside_a_pipe(pages, true, [](pid_t helper) {
+    stop_at_call(helper, [](const user_regs_struct& call) {
+      return call.orig_rax == SYS_madvise && call.rdx == MADV_FREE;
+    });
+  });
 }
 
 HAZARD(pages_are_read_and_rewritten_at_random) {
