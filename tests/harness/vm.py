@@ -72,7 +72,7 @@ def _install(program, root):
             shutil.copy(library, target)
 
 
-def _make_disk(folder, script, programs, modules):
+def _make_disk(folder, script, programs, modules=()):
     root, disk = folder / "root", folder / "disk"
     for name in ("bin", "dev", "proc", "sys", "run", "tmp", "var/tmp"):
         (root / name).mkdir(parents=True)
