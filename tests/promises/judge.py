@@ -20,7 +20,7 @@ SURVIVES = {
     "4+2": (2, 3),
 }  # Any so many donors; or a rack, of at least so many.
 # These forbid a loss within the model too, from when a scenario says that it tries them.
-ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "X3", "X4"}
+ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "G16", "X1", "X3", "X4"}
 
 
 class Record:
@@ -313,6 +313,8 @@ class ProgramClient(Client):
         if not failed and status in (-SIGBUS, 128 + SIGBUS):
             promises = self.promises(self.end["t"])
             add(promises and promises | own, False, f"{label} dies of SIGBUS")
+            if report:
+                add(["G12"], report["lost_pages"] > 0, f"{label} died of SIGBUS, but lost_pages is 0")
         elif not failed:
             why = next(
                 (
@@ -327,6 +329,8 @@ class ProgramClient(Client):
                 status == 0,
                 f"{label} hangs" if status is None else f"{label} ends with {status}. {why[:120]}",
             )
+        if report and not failed:  # A page that was given up, though nobody came to touch it.
+            add(self.promises(self.end["t"]), not report["lost_pages"], f"{label} reports lost_pages")
         if report and status is not None:
             add(
                 ["G12"],

@@ -57,7 +57,34 @@ def never_repair(record):
     ]
 
 
+def first_report(record):
+    return next(iter(record.reports.values()))
+
+
+def a_status(record, host):
+    return record.of("status", host=host)[-1]
+
+
+def bring_back_trimmed_bytes(record):
+    """The very first write is trimmed, and a read that follows gets it all the same."""
+    old = requests(record)[0].split()[1]
+    lines = ["> 1 1.0 T 0 16", "< 1 1.0 0", "> 2 1.0 R 0 16", f"< 2 1.0 0 1:{old}"]
+    requests(record)[2:2] = lines
+
+
 PLANTS = [
+    ("B2", "trimmed bytes that come back", bring_back_trimmed_bytes),
+    ("B1", "a lost page that nobody touches", lambda r: first_report(r).update(lost_pages=1)),
+    ("B1", "lost_bytes", lambda r: a_status(r, "host0")["borrowers"][0].update(lost_bytes=4096)),
+    ("F9", "a dropped slab", lambda r: a_status(r, "host1").update(reclaims=1, dropped_bytes=M)),
+    ("F13", "a loan past the offer", lambda r: a_status(r, "host1").update(lent_bytes=M * M)),
+    (
+        "G6",
+        "a peak past the limit",
+        lambda r: r.of("end", name=next(iter(r.outputs)))[0].update(peak=57 * M),
+    ),
+    ("G12", "a false exit status", lambda r: first_report(r).update(exit_status=1)),
+    ("G12", "a SIGBUS that is not reported", lambda r: program_says(r, e="signal", number=7)),
     (
         "B2",
         "a stale write",

@@ -16,12 +16,18 @@ def calls(rig):
     rig.cluster([0, 1, 2, 3])
     rig.log("fault", kind="crowded cores")
     os.environ["OUTER_CGROUP_PROCS"] = str(own_cgroup("memory") / "cgroup.procs")
-    for name, promise in map(str.split, shell(rig.tools / "calls").stdout.splitlines()):
-        command = [rig.tools / "calls", name, rig.seed]
+    run_calls(rig, "calls")
+
+
+def run_calls(rig, table, meanwhile=lambda: None):
+    """Runs each program of that table by itself, and then paged, four at a time."""
+    for name, promise in map(str.split, shell(rig.tools / table).stdout.splitlines()):
+        command = [rig.tools / table, name, rig.seed]
         shell(*command)  # The control.
         options = ["--total", "128M"] if name.endswith("within_total") else []
         Program(rig, name, command=command, promise=promise, options=options)
         if len(rig.borrowers) % 4 == 0:
+            meanwhile()
             together(Program.finish, rig.borrowers[-4:])
 
 

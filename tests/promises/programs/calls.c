@@ -13,31 +13,6 @@
 
 #include "corners.h"
 
-enum { THREADS = 4, SECONDS = 5 };
-
-static const struct model zeros[N];
-
-#define FOR_A_WHILE for (double end = now() + SECONDS; now() < end;)
-
-static void in_threads(void* (*work)(void*)) {
-  pthread_t threads[THREADS];
-  for (int i = 0; i < THREADS; i++) {
-    MUST(!pthread_create(&threads[i], NULL, work, (void*)draw(&random_state)));
-  }
-  for (int i = 0; i < THREADS; i++) {
-    pthread_join(threads[i], NULL);
-  }
-}
-
-// Works through twice the limit, so that all else goes cold.
-static void press(void) {
-  static struct model ballast_model[BALLAST];
-  char* ballast = map(BALLAST, PRIVATE);
-  fill(ballast, ballast_model, BALLAST);
-  fill(ballast, ballast_model, BALLAST);
-  MUST(!munmap(ballast, BALLAST * PAGE));
-}
-
 static void* calloc_and_free(void* seed) {
   enum { BLOCKS = 160, PAGES = 40 };
   static __thread struct model models[BLOCKS][PAGES];

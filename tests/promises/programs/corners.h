@@ -1,4 +1,5 @@
-// What corners.c and calls.c share. Each is a table of small programs for a limit of 48 MiB.
+// What corners.c, calls.c and rare_calls.c share. Each is a table of small programs for a limit of
+// 48 MiB.
 //   PROGRAM              lists them, each with its promise
 //   PROGRAM NAME SEED    runs one
 #pragma once
@@ -33,6 +34,31 @@ static void beside(void* (*other)(void*), void (*mine)(void)) {
   mine();
   done = 1;
   pthread_join(thread, NULL);
+}
+
+enum { THREADS = 4, SECONDS = 5 };
+
+static const struct model zeros[N];
+
+#define FOR_A_WHILE for (double end = now() + SECONDS; now() < end;)
+
+static void in_threads(void* (*work)(void*)) {
+  pthread_t threads[THREADS];
+  for (int i = 0; i < THREADS; i++) {
+    MUST(!pthread_create(&threads[i], NULL, work, (void*)draw(&random_state)));
+  }
+  for (int i = 0; i < THREADS; i++) {
+    pthread_join(threads[i], NULL);
+  }
+}
+
+// Works through twice the limit, so that all else goes cold.
+static void press(void) {
+  static struct model ballast_model[BALLAST];
+  char* ballast = map(BALLAST, PRIVATE);
+  fill(ballast, ballast_model, BALLAST);
+  fill(ballast, ballast_model, BALLAST);
+  MUST(!munmap(ballast, BALLAST * PAGE));
 }
 
 struct corner {

@@ -1,0 +1,206 @@
+"""The calls, signals and containers behind bugs 141 to 243 that are the pager's."""
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from subprocess import PIPE
+from time import sleep
+
+from .rig import M, SPILLWAY, Attached, Host, Program, own_cgroup, shell, together, until
+from .scenarios import lend_at_home, restart_own_agent, unrest
+from .triggers import run_calls
+
+COUNT_SIGNALS = """
+import os, signal, time
+reader, writer = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(writer)
+signal.signal(signal.SIGTERM, lambda *_: None)
+print(flush=True)
+time.sleep(1)
+print(len(os.read(reader, 99)))
+"""
+
+
+def rare_calls(rig):
+    """More calls that have met bugs in the pager. No host fails."""
+    rig.cluster([0, 1, 2, 3])
+    rig.log("fault", kind="crowded cores")
+    run_calls(rig, "rare_calls")
+
+
+def rare_calls_amid_faults(rig):
+    """The same, while donors are paused, cut off and lost, and reclaim."""
+    _, donors = rig.cluster([0, 1, 2, 3, 4])
+
+    def trouble():
+        unrest(rig, 3, ["pause", "cut", "reset", "reclaim"], strikers=2)
+        together(Host.lend, donors)
+        if rig.whole(10):
+            rig.random.choice(donors).restart(empty_disk=True)
+
+    rig.log("fault", kind="crowded cores")
+    run_calls(rig, "rare_calls", lambda: sleep(1) or trouble())
+
+
+def lost_programs(rig):
+    """Every copy of twelve programs' pages is lost at once, three times over."""
+    _, donors = rig.cluster([0, 1, 2])
+    # The kernel turns a signal into SIGSEGV if the stack for its handler is lost too.
+    os.environ["NO_FAULT_HANDLER"] = "1"
+    for _ in range(3):
+        programs = [
+            Program(rig, mode, size=32, memory=24, wait=False)
+            for mode in ("heap", "churn", "holes", "shared") * 3
+        ]
+        until(lambda: all(p.output.stat().st_size or not p.alive() for p in programs), 60)
+        sleep(1)
+        rig.lose(donors)
+        together(lambda h: h.start(empty_disk=True), donors)
+        until(lambda: not any(p.alive() for p in programs), 10)
+        together(Program.finish, programs)
+
+
+def signals(rig):
+    """An inherited alarm, a signal to the whole group, and a hangup beside a daemon."""
+    home, _ = rig.cluster([0, 1, 2])
+    run = [SPILLWAY, "run", "--memory", "48M", "--agent", home.socket, "--"]
+    alarmed = rig.spawn("runs", *run, "sleep", 6, preexec_fn=lambda: signal.alarm(2))
+    rig.saw("G5", "the status after an inherited alarm", alarmed.wait(30), "in", [-14, 142])
+    counts = []
+    for _ in range(12):
+        counter = rig.spawn("runs", *run, sys.executable, "-c", COUNT_SIGNALS, stdout=PIPE)
+        counter.stdout.readline()
+        os.killpg(counter.pid, signal.SIGTERM)
+        counts.append(int(counter.communicate(timeout=30)[0]))
+    rig.saw("G5", "the most times that one signal to the group arrives", max(counts), "==", 1)
+    master, terminal = os.openpty()
+    script = "setsid sh -c 'sleep 3; echo alive' </dev/null & exec sleep 20"
+    leader = rig.spawn(
+        "runs",
+        *["setsid", "--ctty", *run, "sh", "-c", script],
+        stdin=terminal,
+        stdout=PIPE,
+        start_new_session=False,
+    )
+    sleep(1.5)
+    os.close(master)
+    said = leader.communicate(timeout=40)[0].decode()
+    rig.saw("G5", "the status after a hangup", leader.returncode, "in", [-1, 129])
+    rig.saw("G5", "what a daemon says after a hangup", said, "==", "alive\n")
+
+
+def stopped_jobs_loan(rig):
+    """A local loan is called while its program is stopped, as by ^Z."""
+    home, _ = rig.cluster([0, 1, 2], special={0: {"lend_locally": 1024 * M}})
+    lend_at_home(rig, ["hold"])[0].finish()  # Now the agent has measured its disk.
+    (program,) = lend_at_home(rig, ["hold"])
+    rig.log("fault", kind="stopped job")
+    pids = program.pids()
+    together(lambda pid: os.kill(pid, signal.SIGSTOP), pids)
+    home.reclaim()
+    together(lambda pid: os.kill(pid, signal.SIGCONT), pids)
+
+
+def next_jobs(rig):
+    """Under `attach_under`, jobs follow each other in one cgroup, while a donor is paused."""
+    cgroup = own_cgroup("memory") / "paged/job"
+    _, donors = rig.cluster([0, 1, 2, 3], special={0: {"attach_under": str(cgroup.parent)}})
+    cgroup.mkdir(parents=True)
+    (cgroup / "memory.limit_in_bytes").write_text(str(96 * M))
+    job = "import time; time.sleep(0.2); x = [b'1' * (1 << 20) for _ in range(160)]"
+    command = ["sh", "-c", f'echo $$ >{cgroup}/cgroup.procs; exec "$0" -c "$1"', sys.executable]
+    statuses = []
+    for gap in [0, 0.1, 0.4] * 2:
+        with donors[0].paused():
+            statuses += [rig.spawn("jobs", *command, job).wait(90)]
+            sleep(gap)
+            statuses += [rig.spawn("jobs", *command, job).wait(90)]
+    rig.saw("G16", "the statuses of the jobs", statuses, "==", [0] * 12)
+
+
+class Hooked(Attached):
+    """Under runc, with the hook."""
+
+    def runc(self, *words):
+        return ["runc", "--root", self.rig.scratch / "runc", *words]
+
+    def control(self, *words):
+        command = list(map(str, self.runc(*words)))
+        return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+    def launch(self, memory, options, command):
+        self.bundle = self.rig.scratch / self.name
+        (self.bundle / "root").mkdir(parents=True)
+        source = Path(__file__).parent / "programs/paged.c"
+        shell("cc", "-O2", "-w", "-D_GNU_SOURCE", "-static", source, "-o", self.bundle / "root/paged")
+        hook = [SPILLWAY, "hook", "--agent", str(self.host.socket)]
+        self.specification = {
+            "ociVersion": "1.0.2",
+            "root": {"path": "root"},
+            "annotations": {"spillway.enable": "true"},
+            "hooks": {"createRuntime": [{"path": SPILLWAY, "args": hook}]},
+            "process": {
+                "args": ["/paged", *map(str, command[1:])],
+                "cwd": "/",
+                "user": {"uid": 1000, "gid": 1000},
+            },
+            "mounts": [{"destination": "/proc", "type": "proc", "source": "proc"}],
+            "linux": {
+                "cgroupsPath": self.name,
+                "resources": {"memory": {"limit": memory}},
+                "namespaces": [{"type": kind} for kind in ("pid", "ipc", "mount")],
+            },
+        }
+        with open(self.output, "a") as output:
+            self.job = self.process = self.run(self.name, stdout=output)
+
+    def run(self, name, **options):
+        (self.bundle / "config.json").write_text(json.dumps(self.specification))
+        return self.rig.spawn(name, *self.runc("run", "--bundle", self.bundle, name), **options)
+
+
+def hooked_containers(rig):
+    """The hook pages a container through `exec`, `pause`, `update`, a restart and a loss."""
+    rig.trying("G16")
+    rig.cluster([0, 1, 2, 3])
+    box = Hooked(rig, "churn", promise="G16")
+    try:
+        rig.saw("G16", "pages_out of a container", box.figures().get("pages_out"), ">", 0)
+        guest = rig.spawn(
+            "exec", *box.runc("exec", box.name, "/paged", "heap", 64, 1, 1, 2000), stdout=PIPE
+        )
+        guest.stdout.readline()
+        for words in ["pause"], ["resume"], ["update", "--memory", 64 * M]:
+            rig.log("fault", kind=words[0])
+            answer = box.control(*words, box.name)
+            rig.saw("G16", f"the failure of `runc {words[0]}`", answer.stderr, "==", "")
+            sleep(1)
+        rig.log("limit", name=box.name, bytes=64 * M)
+        restart_own_agent(rig, 1)
+        if rig.whole():
+            rig.holders(box)[0].restart(empty_disk=True)
+        rig.settle()
+        guest.terminate()
+        guest.communicate(timeout=90)
+        rig.saw("G16", "the status of a process from `runc exec`", guest.returncode, "==", 0)
+        box.finish()
+        box.specification["annotations"]["spillway.protecton"] = "3"
+        misspelt = box.run(box.name, stderr=PIPE, stdout=PIPE, text=True)
+        named = "protecton" in misspelt.communicate(timeout=60)[1]
+        got = [bool(misspelt.returncode), named]
+        rig.saw("G16", "a misspelt annotation fails the start, by name", got, "==", [True, True])
+    finally:
+        box.control("delete", "--force", box.name)
+
+
+ALL = [
+    rare_calls,
+    rare_calls_amid_faults,
+    lost_programs,
+    signals,
+    stopped_jobs_loan,
+    next_jobs,
+    hooked_containers,
+]
