@@ -1,4 +1,4 @@
-"""The faults behind bugs 141 to 242 that are not the pager's."""
+"""The faults behind bugs 141 to 242 that are not the pager's, and those that planted bugs need."""
 import contextlib
 import os
 import socket
@@ -310,6 +310,48 @@ def swamped_links(rig):
     together(Device.finish, rig.borrowers[:3])
 
 
+def only_the_parked_copy(rig):
+    """One holder reclaims when there is no room for a repair. Then the other dies."""
+    _, (first, second) = rig.cluster([0, 1, 2], disk_limit=0)
+    Device(rig, 16 * M).do("fill")
+    first.reclaim()
+    sleep(3)
+    second.restart(empty_disk=True)
+
+
+def reclaim_without_a_disk(rig):
+    """A donor that has no disk reclaims while its borrower is paused."""
+    _, (donor, _) = rig.cluster([0, 1, 2], special={1: {"park_limit": 0}})
+    with Device(rig, 16 * M).do("fill").paused():
+        reclaims_in_time(rig, donor, "S1", "no disk and a paused borrower")
+        donor.restart()
+    rig.settle()
+
+
+def only_the_spoiled_copy(rig):
+    """One holder's memory is spoiled, and the other is silent while every page is read."""
+    rig.cluster([0, 1, 2], slab=8 * M)
+    disk = Device(rig, 8 * M).do("fill")
+    spoiled, sound = rig.holders(disk)
+    spoiled.damage({})
+    with sound.paused():
+        disk.begin("sweep")
+        sleep(3)
+    rig.settle()
+
+
+def rewritten_during_repair(rig):
+    """Every page is rewritten while a repair, over slow round trips, is moving the old one."""
+    rig.cluster([0, 1, 2, 3, 4], slab=2 * M, delay_us=20000)
+    disk = Device(rig, 8 * M).do("fill")
+    for _ in range(8):
+        disk.begin("fill")
+        sleep(rig.random.uniform(0, 0.2))
+        rig.holders(disk)[0].reclaim()
+        rig.settle()
+        disk.do("sweep")
+
+
 def replayed_call(rig):
     """A stranger records a borrower's whole call, plays it again, and knocks 2,000 times."""
     rig.trying("X1")
@@ -350,5 +392,9 @@ ALL = [
     dead_on_an_old_disk,
     bad_sectors,
     swamped_links,
+    only_the_parked_copy,
+    reclaim_without_a_disk,
+    only_the_spoiled_copy,
+    rewritten_during_repair,
     replayed_call,
 ]
