@@ -127,6 +127,21 @@ def test_a_page_with_no_copy_left_raises_sigbus(cluster, contain, protection):
     assert "wrong data" not in outcome.log
 
 
+def test_a_lost_page_is_reported_though_its_sigbus_ends_the_job_at_once(cluster, contain):
+    container = contain(32 * MIB, PUPPET, wrapper=(*preloading("faulty_userfaultfd"), "SLOW_POISON=1"))
+    puppet = Puppet(container.pager)
+    puppet.do("pin", "grow 64")
+    for harm in ("pause", "restart"):
+        for donor in cluster.hosts[1:]:
+            getattr(donor, harm)()
+
+    verdict, _, address = puppet.ask("check").partition(" ")
+    assert verdict == "SIGBUS"
+    outcome = container.finish()
+    assert outcome.report["lost_pages"] > 0
+    assert f"page {int(address, 16) // PAGE * PAGE:#x} of process" in outcome.log
+
+
 def test_an_unchanged_page_is_sent_again_if_its_copies_were_lost_while_it_was_in(cluster, spilling):
     container, puppet = spilling
     puppet.cgroup.limit_file.write_text(str(192 * MIB))

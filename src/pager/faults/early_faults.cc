@@ -1,11 +1,11 @@
 #include "pager/faults/early_faults.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
 #include <thread>
 
 #include "container/procfs.h"
+#include "pager/faults/lost_page.h"
 
 namespace spillway::pager {
 namespace {
@@ -93,10 +93,8 @@ bool EarlyFaults::fill_shared_page(ProcessHandle& process, pid_t thread, uintptr
   if (slot[0] == kNoSlot || fetch(slot[0], contents.data())) {
     filled = is_last ? end_filling_at(process, thread, one, contents.data())
                      : uffd.copy(one, contents.data()).pages > 0;
-  } else if (uffd.poison(page).pages > 0) {
-    ++path_.counters.lost;
-    spdlog::critical("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",
-                     page, process.pid());
+  } else {
+    poison_lost_page(path_.counters, process, page, [&] { return uffd.poison(page).pages > 0; });
   }
 
   lock.lock();

@@ -1,10 +1,9 @@
 #include "pager/faults/page_installer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <thread>
 
 #include "pager/faults/admission.h"
+#include "pager/faults/lost_page.h"
 #include "pager/shared/shared_transfer.h"
 #include "pager/spaces/marker_audit.h"
 #include "pager/spaces/stray_mappings.h"
@@ -302,15 +301,14 @@ void PageInstaller::note_arrival(const Transfer& transfer, Region& region, const
 
 // The page stays on the map as out, so that a forked child that wants it fails in the same way.
 void PageInstaller::report_lost(const Transfer& transfer) {
-  PagedSpace& space = *transfer.space;
-  const uintptr_t page = transfer.demand->page;
-  if (poison_if_still_wanted(transfer)) {
-    if (space.process().is_being_torn_down()) {
-      return;  // Its staging area has gone, with the pages that were being evicted.
-    }
-    ++path_.counters.lost;
-    spdlog::critical("page {:#x} of process {} is lost: no copy of it is left, so it raises SIGBUS",
-                     page, space.process().pid());
+  ProcessHandle& process = transfer.space->process();
+  const Slot slot = transfer.slots[rank_of(transfer, demanded_page(transfer))];
+  // An exit or an exec takes the staging area along, with the pages that were being evicted.
+  if (path_.backing.slots().is_lost(slot) && process.is_being_torn_down()) {
+    poison_if_still_wanted(transfer);
+  } else {
+    poison_lost_page(path_.counters, process, transfer.demand->page,
+                     [&] { return poison_if_still_wanted(transfer); });
   }
 }
 

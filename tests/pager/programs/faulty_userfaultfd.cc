@@ -3,6 +3,7 @@
 //   REFUSE_COPIES=FILE    once that file exists, UFFDIO_COPY fails with EFAULT
 //   BLOCK_COPIES=FILE     while that file exists, UFFDIO_COPY does not begin
 //   BLOCK_REGISTERS=FILE  while that file exists, UFFDIO_REGISTER does not begin
+//   SLOW_POISON=1         UFFDIO_POISON wakes the thread, and is slow to return
 //
 // A call that waits makes the file one byte long.
 
@@ -13,6 +14,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <cstdlib>
 
 namespace {
@@ -31,6 +33,17 @@ void wait_while_file_exists(const char* variable) {
   }
 }
 
+// As if the thread had faulted again just then, and the pager had lost its processor.
+int poison_slowly(int fd, unsigned long request, void* argument) {
+  constexpr useconds_t kStall = 1'000'000;
+  const auto result = static_cast<int>(syscall(SYS_ioctl, fd, request, argument));
+  const int error = errno;
+  syscall(SYS_ioctl, fd, UFFDIO_WAKE, argument);  // Both begin with the range.
+  usleep(kStall);
+  errno = error;
+  return result;
+}
+
 // The pager's own pages are registered one by one, or without write protection.
 bool is_for_the_program(const uffdio_register& call) {
   constexpr size_t kPage = 4096;
@@ -40,6 +53,10 @@ bool is_for_the_program(const uffdio_register& call) {
 }  // namespace
 
 extern "C" int ioctl(int fd, unsigned long request, void* argument) {
+  constexpr uint32_t kPoisonIoctl = 0xc020'aa08;
+  if (static_cast<uint32_t>(request) == kPoisonIoctl && getenv("SLOW_POISON") != nullptr) {
+    return poison_slowly(fd, request, argument);
+  }
   if (request == UFFDIO_COPY) {
     wait_while_file_exists("BLOCK_COPIES");
     if (file_exists("REFUSE_COPIES")) {
