@@ -9,7 +9,7 @@ LIMIT_MIB = 32
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("how", ["read", "locked"])
+@pytest.mark.parametrize("how", ["read", "locked", "written"])
 def test_filling_the_lanes_of_a_stopped_helper_changes_no_page(contain, tmp_path, how):
     stalled = ("env", f"LD_PRELOAD={PROGRAMS}/libslow_moving.so:{PROGRAMS}/libslow_scanning.so",
                f"STALL_TRIGGER={tmp_path / 'trigger'}")

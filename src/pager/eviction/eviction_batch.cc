@@ -166,10 +166,23 @@ void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
       moves.push_back({{at, at + step}, staging_.start + (at - base_)});
     }
   }
-  // A helper that is held up may try the rest at any later time, and must then be refused.
   if (!injected_.helper->move(moves, Helper::Patience::kBrief)) {
-    end_move();
+    refuse_late_moves();
   }
+}
+
+// A helper that is held up may try the rest at any later time. Unregistering the staging area has
+// that refused, but lets the program fill the gaps, as mlockall() does. So the gaps are found
+// first, by taking them: the kernel puts the zero page only where no page has moved, and then none
+// can.
+void EvictionBatch::refuse_late_moves() {
+  const Userfaultfd& uffd = space_.process().handles().unhindered();
+  PageSet(asked_).for_each([&](size_t page) {
+    if (uffd.map_zero_page(Range::of_pages(staging_.start + page * kPageSize, 1))) {
+      asked_.remove(page);
+    }
+  });
+  end_move();
 }
 
 // The staging area's page table is the only reliable account of what has moved. Reading it fails

@@ -61,6 +61,7 @@ class EvictionBatch {
   void move_exclusively(const PageSet& pages, Grain grain);
   std::vector<Range> safe_to_move(const Region& region, const PageSet& pages) const;
   void move(std::span<const Range> runs, Grain grain);
+  void refuse_late_moves();
   bool look_at_staging();
   void find_moved_pages();
   void end_move();

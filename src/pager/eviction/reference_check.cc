@@ -53,18 +53,15 @@ void ReferenceCheck::take_unclaimed() {
     staged_ &= left;
   };
   Helper& helper = *injected_.helper;
-  // Read-only, or mlockall() would fill the place of a dropped page, which then seemed claimed.
-  bool answered = give_up_and_copy() &&
-                  in_time(helper.protect_and_advise(staging_, PROT_READ, MADV_PAGEOUT, patience_));
+  bool answered =
+      give_up_and_copy() && in_time(helper.advise(std::array{staging_}, MADV_PAGEOUT, patience_));
   take_dropped();
-  if (answered && !staged_.empty()) {
-    answered = in_time(
-        helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL, patience_));
-  }
   // The rest must count as written again, or reclaim could still drop them.
   if (const auto pinned = answered ? pin() : std::nullopt) {
     take_dropped();
-    answered = in_time(helper.advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE, patience_));
+    answered = in_time(helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL,
+                                                 patience_)) &&
+               in_time(helper.advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE, patience_));
   }
   if (!answered) {
     taken_ |= std::exchange(staged_, {});
@@ -76,11 +73,13 @@ bool ReferenceCheck::in_time(const Status& done) const {
   return done || done.error().code != ETIMEDOUT || patience_ == Helper::Patience::kEndless;
 }
 
+// The staging area is read-only for as long as a page can be dropped. Or else mlockall() would fill
+// its place with zeros, which then seemed claimed, and went back in its stead.
 bool ReferenceCheck::give_up_and_copy() {
   const auto pinned = pin();
   const PageSet before = look() & staged_;
-  const bool answered =
-      !pinned || in_time(injected_.helper->advise(std::array{staging_}, MADV_FREE, patience_));
+  const bool answered = !pinned || in_time(injected_.helper->protect_and_advise(
+                                       staging_, PROT_READ, MADV_FREE, patience_));
   copy(staged_);
   vanished_ |= before - look();  // None, unless a kernel should pin less than it reads.
   staged_ -= vanished_;
