@@ -1,7 +1,5 @@
 """Processes that share their memory by CLONE_VM. See programs/scenes/memory_sharers.cc."""
 
-import pytest
-
 from harness import MIB
 from harness.puppet import PROGRAMS
 
@@ -26,6 +24,10 @@ def test_no_region_is_passed_over_for_good_because_the_helper_has_stepped_aside(
     assert play(contain, scene).finish().status == 0
 
 
-@pytest.mark.xfail(reason="bug 237: a stopped child of vfork floods the queue with faults", strict=False)
 def test_a_spawned_child_does_not_hold_up_the_events_of_threads(contain):
     assert play(contain, "commands_are_spawned_while_many_threads_discard").finish(seconds=12).status == 0
+
+
+def test_nor_do_children_that_flood_the_queue_with_faults(contain):
+    scene = "children_of_vfork_repeat_their_faults_while_many_threads_discard"
+    assert play(contain, scene).finish(seconds=60).status == 0

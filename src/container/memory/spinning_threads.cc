@@ -29,8 +29,10 @@ void SpinningThreads::note_fault(pid_t inner_id) {
     return;
   }
   if (!outer_ids_.contains(inner_id)) {
-    for (const pid_t thread : threads_of(process_)) {
-      outer_ids_[inner_id_of(thread).value_or(0)] = thread;
+    for (const pid_t process : list_processes_()) {
+      for (const pid_t thread : threads_of(process)) {
+        outer_ids_[inner_id_of(thread).value_or(0)] = thread;
+      }
     }
   }
   if (const auto outer = outer_ids_.find(inner_id); outer != outer_ids_.end()) {

@@ -3,7 +3,9 @@
 #include <sched.h>
 #include <sys/types.h>
 
+#include <functional>
 #include <map>
+#include <vector>
 
 namespace spillway {
 
@@ -18,7 +20,9 @@ namespace spillway {
 // then, and so do not see it. Not thread-safe.
 class SpinningThreads {
  public:
-  explicit SpinningThreads(pid_t process) : process_(process) {}
+  // `list_processes` gives all that run in the memory, such as children of vfork.
+  explicit SpinningThreads(std::function<std::vector<pid_t>()> list_processes)
+      : list_processes_(std::move(list_processes)) {}
   SpinningThreads(const SpinningThreads&) = delete;
   ~SpinningThreads();
 
@@ -33,7 +37,7 @@ class SpinningThreads {
 
   void confine(pid_t thread);
 
-  const pid_t process_;
+  const std::function<std::vector<pid_t>()> list_processes_;
   int faults_ = 0;
   std::map<pid_t, int> repeats_;        // By inner id,
   std::map<pid_t, pid_t> outer_ids_;    // likewise,

@@ -10,25 +10,6 @@
 namespace spillway::pager {
 namespace {
 
-// A thread that has changed the layout needs microseconds to queue its event and fall asleep. So
-// this waits until the thread sleeps, or has had far more of a processor than that.
-std::optional<SleepingCall> await_sleep(pid_t thread) {
-  constexpr uint64_t kAmpleTicks = 3;
-  std::optional<uint64_t> ticks_at_first;
-  for (;; std::this_thread::sleep_for(50us)) {
-    const auto call = sleeping_call(thread);
-    const auto stat = call ? std::nullopt : thread_stat(thread);
-    if (!stat) {
-      return call;
-    }
-    const uint64_t ticks = stat->user_ticks + stat->system_ticks;
-    ticks_at_first = ticks_at_first.value_or(ticks);
-    if (ticks >= *ticks_at_first + kAmpleTicks) {
-      return std::nullopt;
-    }
-  }
-}
-
 bool waits_with_an_event(pid_t thread) {
   return wait_channel(thread).starts_with("userfaultfd_event");
 }
@@ -60,8 +41,7 @@ void Hold::after_move() {
 }
 
 void Hold::stop_busy_sharers() {
-  const auto thread = is_complete() ? std::nullopt : process_.any_thread();
-  for (const pid_t sharer : thread ? process_.processes_sharing(*thread) : std::vector<pid_t>()) {
+  for (const pid_t sharer : is_complete() ? std::vector<pid_t>() : process_.processes()) {
     if (sharer != process_.pid() && !sharer_stops_.contains(sharer) &&
         std::ranges::any_of(threads_of(sharer), waits_with_an_event)) {
       sharer_stops_.emplace(sharer, process_.stop_sharer(sharer));
@@ -106,16 +86,48 @@ bool Hold::shows_failure(Range range) {
          });
 }
 
+// A thread that has changed the layout needs microseconds to queue its event and fall asleep. So
+// this waits until each thread sleeps, or has had far more of a processor than that.
 void Hold::note_calls_in(std::span<const pid_t> processes) {
+  std::vector<EventCallers::Caller> left;
   for (const pid_t process : processes) {
     for (const pid_t thread : threads_of(process)) {
-      const auto call = await_sleep(thread);
-      last_calls_[thread] = {process, thread, call.value_or(SleepingCall{})};
+      left.push_back({process, thread});
+    }
+  }
+  for (bool is_new_look = true; !left.empty(); is_new_look = false) {
+    if (!is_new_look) {
+      std::this_thread::sleep_for(50us);
+    }
+    for (const EventCallers::Caller& each : std::exchange(left, {})) {
+      const auto call = sleeping_call(each.thread);
+      if (call) {
+        running_since_.erase(each.thread);
+      } else if (!has_had_ample_time(each.thread, is_new_look)) {
+        left.push_back(each);
+        continue;
+      }
+      last_calls_[each.thread] = {each.process, each.thread, call.value_or(SleepingCall{})};
       if (call && call->maps_over()) {
         mapped_over_.push_back(call->range());
       }
     }
   }
+}
+
+// Its time counts from an earlier look if it has been in the kernel ever since. That is so of one
+// that faults in a call with a stop or a signal pending: it never sleeps, but repeats the fault.
+bool Hold::has_had_ample_time(pid_t thread, bool is_new_look) {
+  constexpr uint64_t kAmpleTicks = 3;
+  const auto now = thread_stat(thread);
+  if (!now) {
+    return true;
+  }
+  TaskStat& since = running_since_.try_emplace(thread, *now).first->second;
+  if (is_new_look && now->user_ticks != since.user_ticks) {
+    since = *now;
+  }
+  return now->user_ticks + now->system_ticks >= since.user_ticks + since.system_ticks + kAmpleTicks;
 }
 
 void Hold::linger(Duration duration) const {

@@ -19,8 +19,7 @@ class Hold {
   // that came before it.
   void after_move();
   // For when events keep coming: stops the processes that have one queued, which still count as
-  // loose. No others: a child of vfork that is interrupted in exec repeats its fault without end,
-  // and no event can be read while a fault is queued.
+  // loose. No others, since stopping a child of vfork can wait for its exec.
   void stop_busy_sharers();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
@@ -36,11 +35,13 @@ class Hold {
 
  private:
   void note_calls_in(std::span<const pid_t> processes);
+  bool has_had_ample_time(pid_t thread, bool is_new_look);
 
   ProcessHandle& process_;
   std::optional<Tracer::PtraceStop> stop_;            // Unless the process has gone.
   std::vector<pid_t> loose_;                          // Processes.
   std::map<pid_t, EventCallers::Caller> last_calls_;  // By thread.
+  std::map<pid_t, TaskStat> running_since_;           // Likewise.
   std::vector<Range> mapped_over_;
   std::map<pid_t, Tracer::PtraceStop> sharer_stops_;
 };

@@ -4,7 +4,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <set>
 #include <thread>
 
 #include "container/memory/spinning_threads.h"
@@ -62,10 +61,10 @@ bool waits_for_a_page_in_mremap(pid_t thread) {
 // By the ids that their faults give.
 std::map<pid_t, pid_t> threads_that_wait_for_a_page_in_mremap(ProcessHandle& process) {
   std::map<pid_t, pid_t> found;
-  const auto any = process.any_thread();
-  for (const pid_t member : any ? process.processes_sharing(*any) : std::vector<pid_t>()) {
+  for (const pid_t member : process.processes()) {
     for (const pid_t thread : threads_of(member)) {
-      if (waits_for_a_page_in_mremap(thread)) {
+      // To ask for the call of one that repeats a fault would wait until it next has a processor.
+      if (wait_channel(thread) == "handle_userfault" && waits_for_a_page_in_mremap(thread)) {
         found[inner_id_of(thread).value_or(thread)] = thread;
       }
     }
@@ -87,7 +86,7 @@ bool may_overtake_a_move(const SleepingCall& call) {
 void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker&)>& read_some,
                                        const Changes& changes) {
   std::set<uintptr_t> faulted;  // A thread that is being stopped can repeat one without end.
-  SpinningThreads spinning(process_.pid());
+  SpinningThreads spinning([this] { return process_.processes(); });
   std::map<pid_t, pid_t> filling;
   bool has_filled = false;
   const FaultTaker take_fault = [&](const Fault& fault) {
@@ -159,7 +158,7 @@ void LayoutTracker::follow(std::optional<Message> first) {
   mark_the_rest(map_, process_.uffd());
   if (round.hold) {
     // A thread that starts another change the moment it is let go would leave no time for faults.
-    const bool serving = round.has_faults || !fault_queue_.empty();
+    const bool serving = !round.faults.empty() || !fault_queue_.empty();
     round.hold->linger(holds_in_a_row_++ * kLingerStep + (serving ? kTimeToServe : 0us));
     last_hold_ = monotonic_now();
   }
@@ -206,13 +205,16 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
   }
   // A loose thread may fork the moment that its event has been read.
   const bool loose = round.hold && !round.hold->is_complete();
-  if (loose && has_unmarked_pages()) {
+  if (loose && has_unmarked_pages() && !round.is_flooded) {
     round.hold->note_loose_calls();
   }
   const bool precedes_forks = loose && !has_forks(round);
   auto message = process_.read_message();
-  if (const auto* fault = message ? std::get_if<Fault>(&*message) : nullptr) {
-    round.has_faults = true;
+  const auto* fault = message ? std::get_if<Fault>(&*message) : nullptr;
+  if (message) {
+    round.is_flooded = fault != nullptr && !round.faults.emplace(fault->thread, fault->page).second;
+  }
+  if (fault != nullptr) {
     take_fault(*fault);
   } else if (message) {
     gather(*std::move(message), precedes_forks, round);
@@ -235,7 +237,7 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
       unmapping != nullptr && may_register(round)) {
     register_replacement(unmapping->range);
   }
-  const bool amid_faults = round.has_faults || !fault_queue_.empty();
+  const bool amid_faults = !round.faults.empty() || !fault_queue_.empty();
   if (auto* fork = std::get_if<Forked>(&event)) {
     forks_.receive(std::move(fork->child), round.children);
   } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pager/pages/trace.h"
 #include "pager/spaces/discard_check.h"
 #include "pager/spaces/discards.h"
@@ -62,7 +64,10 @@ class LayoutTracker {
     std::optional<Hold> hold;
     size_t events = 0;
     size_t events_despite_hold = 0;
-    bool has_faults = false;
+    std::set<std::pair<pid_t, uintptr_t>> faults;
+    // The last message was a repeated fault. An event can be read only in the moment between two of
+    // those, so nothing slow may come before the next read.
+    bool is_flooded = false;
   };
 
   bool has_unmarked_pages() const { return map_.has_unmarked() || !evictions_.empty(); }

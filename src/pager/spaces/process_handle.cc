@@ -77,6 +77,11 @@ std::vector<pid_t> ProcessHandle::processes_sharing(pid_t thread) const {
   return processes;
 }
 
+std::vector<pid_t> ProcessHandle::processes() {
+  const auto thread = any_thread();
+  return thread ? processes_sharing(*thread) : std::vector<pid_t>();
+}
+
 // They can make more of their kind until they have stopped.
 std::optional<std::vector<Tracer::PtraceStop>> ProcessHandle::stop_sharers() const {
   std::vector<Tracer::PtraceStop> stops;

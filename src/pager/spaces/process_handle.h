@@ -50,6 +50,8 @@ class ProcessHandle {
   bool find_pid_among(std::span<const pid_t> processes);
   // All the processes that run in the same memory as this thread, its own included.
   std::vector<pid_t> processes_sharing(pid_t thread) const;
+  // The same for this memory. None once the process has gone.
+  std::vector<pid_t> processes();
 
   // Null until the pager has attached to the process.
   std::shared_ptr<const InjectedContext> injected() const { return injected_.load(); }

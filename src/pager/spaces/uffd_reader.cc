@@ -41,7 +41,7 @@ void UffdReader::read_until(const std::function<bool()>& satisfied) {
 void UffdReader::read_while_alone(const std::function<bool()>& satisfied) {
   const Instant began = monotonic_now();
   std::vector<Fault> seen;
-  SpinningThreads spinning(process_.pid());
+  SpinningThreads spinning([this] { return process_.processes(); });
   for (bool repeated = false; !satisfied();) {
     const Instant now = monotonic_now();
     if ((repeated && !process_.layout_is_changing()) || !process_.uffd().has_message()) {

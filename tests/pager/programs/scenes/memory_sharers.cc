@@ -89,14 +89,13 @@ HAZARD(process_confines_its_threads_again_and_again_at_the_limit) {
 }
 
 // Until its exec, a spawned child is a sharer, and waits there for the page with its argument.
-HAZARD(commands_are_spawned_while_many_threads_discard) {
+// `start` is given a string that is likely to be cold, and returns a child.
+void start_while_many_threads_discard(size_t starters, int seconds, pid_t (*start)(char*)) {
   constexpr size_t kDiscarders = 64;
-  constexpr size_t kSpawners = 4;
   const Pages scratch = Pages::map(kDiscarders);
   const Pages words = Pages::map(oversize_pages());
-  const auto word = [&](size_t page) { return reinterpret_cast<char*>(words.at(page)); };
   for (size_t page = 0; page < words.count(); ++page) {
-    *word(page) = 'x';
+    *words.at(page) = 'x';
   }
   std::atomic<size_t> next = 0;
   std::atomic<bool> done = false;
@@ -107,20 +106,41 @@ HAZARD(commands_are_spawned_while_many_threads_discard) {
   };
   const auto spawn = [&] {
     while (!done) {
-      const std::array<char*, 3> arguments = {const_cast<char*>("true"),
-                                              word(next.fetch_add(97) % words.count())};
-      pid_t child = 0;
-      EXPECT(posix_spawn(&child, "/bin/true", nullptr, nullptr, arguments.data(), environ) == 0,
-             "cannot spawn");
-      join_child(child);
+      join_child(start(words.at(next.fetch_add(97) % words.count())));
     }
   };
   std::vector<std::jthread> threads;
-  for (size_t i = 0; i < kDiscarders + kSpawners; ++i) {
+  for (size_t i = 0; i < kDiscarders + starters; ++i) {
     threads.push_back(i < kDiscarders ? std::jthread(discard, i) : std::jthread(spawn));
   }
-  sleep(6);
+  sleep(seconds);
   done = true;
+}
+
+HAZARD(commands_are_spawned_while_many_threads_discard) {
+  start_while_many_threads_discard(4, 6, [](char* word) {
+    const std::array<char*, 3> arguments = {const_cast<char*>("true"), word};
+    pid_t child = 0;
+    EXPECT(posix_spawn(&child, "/bin/true", nullptr, nullptr, arguments.data(), environ) == 0,
+           "cannot spawn");
+    return child;
+  });
+}
+
+// A signal does to its fault what a stop by the pager does, and is sure to come at the right time.
+int fault_in_a_call_as_a_signal_comes(void* word) {
+  signal(SIGALRM, [](int) {});
+  ualarm(200, 0);
+  (void)!access(static_cast<char*>(word), F_OK);
+  return 0;
+}
+
+HAZARD(children_of_vfork_repeat_their_faults_while_many_threads_discard) {
+  start_while_many_threads_discard(16, 4, [](char* word) -> pid_t {
+    thread_local const Pages stack = Pages::map(16);
+    return SYS(clone(fault_in_a_call_as_a_signal_comes, stack.at(stack.count()),
+                     CLONE_VM | CLONE_VFORK | SIGCHLD, word));
+  });
 }
 
 }  // namespace
