@@ -7,6 +7,7 @@
 #include "nbd/server.h"
 #include "os/limits.h"
 #include "os/signal_watch.h"
+#include "os/swap_safety.h"
 
 namespace spillway {
 namespace {
@@ -14,12 +15,19 @@ namespace {
 struct DeviceOptions {
   uint64_t size = 0;
   Path socket;
+  // Lets a guest that swapped to its own device finish, where it used to hang. Off because a
+  // real-time process that polls takes a processor from all others. Turn it on only if this host's
+  // swap is to be on the device. See journal/bug-169-own-swap-on-the-device.md.
+  bool holds_swap = false;
   BorrowerOptions borrower;
 };
 
 Result<int> serve_device(DeviceOptions options) {
   if (options.size == 0 || options.size > nbd::BlockDevice::kMaxSize) {
     return failure("--size must be from 1 byte to {}", format_size(nbd::BlockDevice::kMaxSize));
+  }
+  if (options.holds_swap) {
+    TRY(stay_out_of_swaps_way());
   }
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the volume.
@@ -48,6 +56,7 @@ void add_device_command(Command program) {
   Command device = program.subcommand("device", "Serve one volume over NBD, in the foreground");
   device.size("--size", options->size, "The device's size", Presence::kRequired);
   device.path("--nbd", options->socket, "The Unix socket to serve on", Presence::kRequired);
+  device.flag("--swap", options->holds_swap, "This host's own swap will be on it");
   device.protection(options->borrower.protection);
   device.agent_socket(options->borrower.agent_socket);
   device.on_run([options] { return serve_device(*options); });

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include <sstream>
 #include <thread>
 
+#include "base/drop_pages.h"
 #include "os/direct_io.h"
 #include "os/slab_area.h"
 
@@ -180,7 +180,7 @@ class DirectDisk::Slab final : public DiskSlab {
 
   // An idle donor keeps none of its host's memory.
   void free_buffer_when_idle() {
-    lane_.worker.add_chore([] { ::madvise(disk_buffer().data(), kDiskBufferSize, MADV_DONTNEED); });
+    lane_.worker.add_chore([] { drop_pages({disk_buffer().data(), kDiskBufferSize}); });
   }
 
   void submit(Work work, Written done, const Flag& wanted) {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <array>
 
 #include "base/bytes.h"
+#include "base/drop_pages.h"
 #include "volume/seal.h"
 
 namespace spillway {
@@ -20,7 +19,7 @@ class SealedPages {
   // The network keeps the memory that it still refers to, and the heap gets other.
   ~SealedPages() {
     if (buffer_ && may_be_sent_in_place()) {
-      CHECK(::madvise(buffer_.data(), buffer_.size(), MADV_DONTNEED) == 0);
+      CHECK(drop_pages(buffer_.bytes()));
     }
   }
 

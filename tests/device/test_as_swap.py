@@ -1,13 +1,31 @@
-"""What a device would need, to hold its own host's swap."""
+"""A device that holds its own host's swap."""
 
 from pathlib import Path
 
 import pytest
 
 from harness import MIB
+from harness.vm import run_in_vm
+
+# The donors would only move the pages to another place in the same memory, so they lend nothing.
+SWAP_TO_IT = """
+for i in 1 2 3; do spillway lend --agent /var/tmp/cluster/host$i/agent.sock 0; done
+spillway device --size 600M --nbd /tmp/nbd --swap &
+until [ -S /tmp/nbd ]; do sleep 0.1; done
+nbd_attach /tmp/nbd /dev/nbd0
+until [ -e /sys/block/nbd0/pid ] && mkswap /dev/nbd0; do sleep 0.1; done
+swapon /dev/nbd0 && printf 'grow 200\\ncheck\\n' | puppet && grep pswp /proc/vmstat &&
+  ! grep -q 'pswpin 0' /proc/vmstat
+"""
 
 
-@pytest.mark.xfail(reason="bug 169: it does not lock its memory", strict=False)
+@pytest.mark.guest
+@pytest.mark.long
+def test_a_program_that_outgrows_its_host_is_swapped_to_it_and_back():
+    assert run_in_vm(SWAP_TO_IT, modules="nbd", kernel_options="mem=256M") == 0
+
+
+@pytest.mark.xfail(reason="bug 169: without --swap it does not lock its memory", strict=False)
 def test_it_cannot_be_swapped_out_to_itself(start_cluster, start_device):
     device = start_device(start_cluster(hosts=3, slab="4M")[0], MIB)
     lines = Path(f"/proc/{device.process.pid}/status").read_text().splitlines()

@@ -25,7 +25,7 @@ SECURITY_ARCHIVE = "deb http://deb.debian.org/debian-security bookworm-security 
 KERNEL = ROOT / "build" / "vm" / "vmlinuz"
 # Those that a test can ask for, in the order of their loading.
 MODULES = {"tls": ["crypto_null", "gf128mul", "ghash-generic", "gcm", "tls"],
-           "socket_diagnostics": ["inet_diag", "tcp_diag"]}
+           "socket_diagnostics": ["inet_diag", "tcp_diag"], "nbd": ["nbd"]}
 MODULE_FOLDER = KERNEL.with_name("modules")
 INIT = Path(__file__).with_name("vm_init.sh")
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
@@ -46,7 +46,7 @@ def fetch_kernel():
     KERNEL.parent.mkdir(parents=True, exist_ok=True)
     with INIT.open() as lock, tempfile.TemporaryDirectory() as folder:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if KERNEL.exists() and MODULE_FOLDER.exists():
+        if KERNEL.exists() and (MODULE_FOLDER / "nbd.ko").exists():
             return
         known = subprocess.run(["apt-cache", "show", KERNEL_PACKAGE], capture_output=True).stdout
         apt = [] if known else consult_archive(SECURITY_ARCHIVE, Path(folder))

@@ -25,6 +25,10 @@ for processor in /sys/devices/system/cpu/cpu[1-9]; do
   echo 1 >"$processor/online"
 done
 
+# They are those of whoever made the disk, and `cluster up` trusts only root's.
+chown 0:0 / /var /var/tmp
+chmod 755 / /var /var/tmp
+
 uname -r
 spillway cluster up --dir /var/tmp/cluster --hosts 4 --racks 4 --lend 256M --slab 4M >/dev/null &&
   sh /script

@@ -40,7 +40,7 @@ test_program(rounds rounds.cc)
 add_executable(count_faults count_faults.cc)
 target_link_libraries(count_faults PRIVATE program_kit)
 
-foreach(program beside_fuse ring_advice spliced)
+foreach(program beside_fuse nbd_attach ring_advice spliced)
   add_executable(${program} ${program}.cc)
   target_link_libraries(${program} PRIVATE program_kit)
 endforeach()

@@ -1,0 +1,57 @@
+#include "os/swap_safety.h"
+
+#include <malloc.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <climits>
+#include <cstring>
+
+#include "base/drop_pages.h"
+#include "base/size.h"
+
+namespace spillway {
+namespace {
+
+// For the requests in flight, several times over. The kernel's reserve is far smaller than those.
+constexpr size_t kHeapInAdvance = 48 * kMiB;
+
+// All threads share one heap, which never shrinks.
+void set_heap_aside() {
+  ::mallopt(M_ARENA_MAX, 1);
+  ::mallopt(M_MMAP_MAX, 0);
+  ::mallopt(M_TRIM_THRESHOLD, INT_MAX);
+  Buffer heap(kHeapInAdvance);
+  ::explicit_bzero(heap.data(), heap.size());
+}
+
+// Under a limit, an allocation would one day fail. With a limit of zero the call itself does,
+// unless this process is exempt.
+Status lock_memory_without_limit() {
+  rlimit usual{};
+  ::getrlimit(RLIMIT_MEMLOCK, &usual);
+  const rlimit trial{usual.rlim_cur == RLIM_INFINITY ? RLIM_INFINITY : 0, usual.rlim_max};
+  const bool locked = ::setrlimit(RLIMIT_MEMLOCK, &trial) == 0 &&
+                      ::mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0;
+  ::setrlimit(RLIMIT_MEMLOCK, &usual);
+  return locked ? Status() : failure("--swap needs CAP_IPC_LOCK");
+}
+
+}  // namespace
+
+Status stay_out_of_swaps_way() {
+  if (!can_drop_locked_pages()) {
+    return failure("--swap needs Linux 5.18 or later");
+  }
+  TRY(lock_memory_without_limit());
+  set_heap_aside();
+  // The kernel lets only real-time threads allocate below its lowest watermark.
+  constexpr sched_param kLowestPriority{.sched_priority = 1};
+  if (::sched_setscheduler(0, SCHED_RR, &kLowestPriority) != 0) {
+    return errno_failure("take the real-time priority that --swap needs");
+  }
+  return {};
+}
+
+}  // namespace spillway
