@@ -8,4 +8,4 @@ Status: fixed. Found by: reading.
 
 **Cost.** A node that has really gone stays listed for those ten minutes.
 
-**Test.** `kubernetes/test_peers.py`, which fails without the fix. It stands in for DNS; no real cluster was tried.
+**Test.** `test_pods_that_are_being_deleted_stay_among_the_peers`, which fails without the fix. It stands in for DNS; no real cluster was tried.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "os/machine_identity.h"
 #include "os/system_random.h"
@@ -122,10 +123,25 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
   return record.process.is_from_this_boot() ? std::nullopt : std::optional(Death::kPresumed);
 }
 
+// A card that was in a container's namespace when the record was written is back after a reboot.
+bool BorrowerRecords::names_this_host(const BorrowerRecord& record) const {
+  const std::string prefix = host_with("");
+  if (!record.host.starts_with(prefix)) {
+    return false;
+  }
+  std::istringstream parts(record.host.substr(prefix.size()));
+  for (std::string part; std::getline(parts, part);) {
+    if (hardware_.find(part) == std::string::npos) {
+      return false;
+    }
+  }
+  return true;
+}
+
 // What is absent on both sides shows nothing.
 bool BorrowerRecords::is_from_this_machine(const BorrowerRecord& record) const {
   return record.process.is_from_this_kernel() ||
-         (!hardware_.empty() && record.host == host() && !record.own_address.empty());
+         (names_this_host(record) && record.host != host_with("") && !record.own_address.empty());
 }
 
 LifeLock::State BorrowerRecords::disk_lock_state(const BorrowerRecord& record) const {
@@ -148,10 +164,10 @@ LastingLocks::Identity BorrowerRecords::disk_lock_of(const Enrolment& enrolment)
 
 bool BorrowerRecords::is_foreign(const BorrowerRecord& record) const {
   if (!record.process.is_from_earlier_boot()) {
-    return record.host != host() && !record.process.is_in_sight() && !record.host.empty();
+    return !names_this_host(record) && !record.process.is_in_sight() && !record.host.empty();
   }
   const std::string address = own_address_for(record);
-  return record.host != host() ||
+  return !names_this_host(record) ||
          (record.own_address.empty() && !record.enrolment.donors.empty()) ||
          (!address.empty() && address != record.own_address);
 }
@@ -162,7 +178,7 @@ bool BorrowerRecords::follow_hardware() {
 }
 
 void BorrowerRecords::claim(BorrowerRecord& record) const {
-  record.host = host();
+  record.host = host_with(hardware_);
   record.own_address = own_address_for(record);
 }
 

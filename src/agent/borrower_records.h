@@ -62,7 +62,8 @@ class BorrowerRecords {
  private:
   BorrowerRecords(Path runtime, const Path& disk_directory, std::string host);
 
-  std::string host() const { return name_ + " on " + hardware_; }
+  std::string host_with(const std::string& hardware) const { return name_ + " on " + hardware; }
+  bool names_this_host(const BorrowerRecord& record) const;
   std::string encode(BorrowerRecord record) const;
   bool is_from_this_machine(const BorrowerRecord& record) const;
   LifeLock::State disk_lock_state(const BorrowerRecord& record) const;

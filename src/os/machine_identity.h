@@ -4,8 +4,8 @@
 
 namespace spillway {
 
-// The firmware's id for this machine, and its network cards' addresses. A reboot keeps them, and a
-// copy of its disk does not take them along. Empty if this process sees none.
+// The firmware's id for this machine, and its network cards' addresses, a line each. A reboot keeps
+// them, and a copy of its disk does not take them along. Empty if this process sees none.
 std::string hardware_identity();
 
 }  // namespace spillway

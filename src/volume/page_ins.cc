@@ -209,16 +209,20 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
   const MemberMask usable = (stripe.members_where(may_answer) & ~page.failed) | page.gathered;
   const MemberMask near =
       stripe.members_where([](Member& one) { return one.reach() < Reach::kSilent; });
-  batch.stranded &= ~bit(index);
-  batch.stranded |= can_read(page, location, usable & (near | page.gathered)) ? 0 : bit(index);
-  const bool is_stranded = (batch.stranded & bit(index)) != 0;
+  const MemberMask at_hand = usable & (near | page.gathered);
+  const bool awaits_more = patient && page.in_vain != 0 && (at_hand & ~page.in_vain) == 0 &&
+                           ((usable | awaited(stripe)) & ~page.in_vain) != 0;
+  const bool is_stranded = awaits_more || !can_read(page, location, at_hand);
+  batch.stranded = (batch.stranded & ~bit(index)) | (is_stranded ? bit(index) : 0);
   const bool is_readable = can_read(page, location, usable);
   if (!is_readable &&
       (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed)))) {
     note_failure(page, batch.client);
     give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
   } else if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
+    const MemberMask in_vain = awaits_more ? page.in_vain : page.gathered | page.failed;
     restart(page, page.write_number);
+    page.in_vain = in_vain;
     batch.to_plan |= bit(index);
     context_.wake();
   } else if (is_readable) {

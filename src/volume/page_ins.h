@@ -38,6 +38,7 @@ class PageIns {
     MemberMask failed = 0;
     MemberMask erred = 0;  // Of those, with an error. That may pass, as a wrong copy will not.
     MemberMask gathered = 0;
+    MemberMask in_vain = 0;  // Those that were not enough, when it gave its row up.
     bool widened = false;
     bool is_asked_alone = false;  // Since a disk failed to read it among others.
     Buffer row;                   // What has been gathered, for decoding.

@@ -70,7 +70,7 @@ class Host(Daemon):
         cards.mkdir()
         for i, address in enumerate(addresses):
             (cards / f"eth{i}" / "device").mkdir(parents=True)
-            (cards / f"eth{i}" / "address").write_text(address)
+            (cards / f"eth{i}" / "address").write_text(address + "\n")
         self._hardware = ["unshare", "--mount", "sh", "-c",
                           f"mount --bind {cards} /sys/class/net && "
                           "{ ! [ -d /sys/class/dmi ] || mount -t tmpfs none /sys/class/dmi; } && "

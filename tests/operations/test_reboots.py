@@ -127,6 +127,23 @@ def test_slabs_are_freed_though_a_card_was_added_before_the_reboot(cluster, star
 
 
 @needs_root
+def test_slabs_are_freed_though_a_card_was_in_a_container_before_the_reboot(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards("02:00:00:00:00:01", "02:00:00:00:00:02")
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    record = await_record(cluster[0])
+    card, away = cluster[0].directory / "cards/eth0", cluster[0].directory / "eth0"
+    card.rename(away)
+    wait_until(lambda: "02:00:00:00:00:01" not in record.read_text(), "the record lacks the card")
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    away.rename(card)
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@needs_root
 @pytest.mark.parametrize("misled", ["first agent", "second agent"])
 def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
                                                                tmp_path, misled):

@@ -47,5 +47,28 @@ TEST(StrandedRows, KeepNoOtherStripeFromBeingDecodedAndRepaired) {
   EXPECT_TRUE(volume.settle() && volume.read_all());
 }
 
+TEST(StrandedRows, ThatDoNotDecodeAreNotGatheredAgainAndAgain) {
+  TestCluster cluster({.donors = 6, .racks = 6});
+  CheckedVolume volume(cluster, "4+2");
+  const auto pages = CheckedVolume::range(0, 16 * kTestSlabPages);
+  ASSERT_TRUE(volume.write(pages));
+  for (const size_t damaged : {0, 1}) {
+    for (std::vector<std::byte>& slab : cluster.machine(damaged).memory().slabs()) {
+      std::ranges::fill(slab, std::byte{1});
+    }
+  }
+  cluster.machine(2).set_isolated(true);
+  for (uint32_t page = 0; page < pages.size(); page += kMaxBatchPages) {
+    ASSERT_TRUE(volume.start_read(CheckedVolume::range(page, kMaxBatchPages)));
+  }
+  cluster.world().run_for(10s);
+  const uint64_t before = cluster.donor(3).stats().read_bytes;
+  cluster.world().run_for(1s);
+  EXPECT_LT(cluster.donor(3).stats().read_bytes - before, 2 * volume.stored_bytes());
+
+  cluster.machine(2).set_isolated(false);
+  EXPECT_TRUE(volume.settle() && volume.read_all());
+}
+
 }  // namespace
 }  // namespace spillway

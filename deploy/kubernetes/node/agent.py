@@ -12,6 +12,7 @@ HOME = Path("/opt/spillway")  # In the image it holds one version, made by make-
 CURRENT = HOME / "current"
 PROGRAM = CURRENT / "bin/spillway"
 STARTED_WITH = HOME / "started-with"  # The version and settings of the last successful start.
+STARTING = HOME / "starting"  # While it exists, the node may be running anything.
 SHORTCUT = "/usr/local/bin/spillway"
 PACKAGED_PROGRAM = "/usr/bin/spillway"
 UNIT = "/etc/systemd/system/spillway.service"
@@ -61,6 +62,7 @@ def _remove_versions_but(version):
 
 
 def _start(version, settings):
+    host.write(STARTING, "")
     host.link(CURRENT, version.name)
     host.write(CONFIG, f'{HEADING}{_peers_line()}secret_file = "{SECRET}"\n{settings}')
     host.write(UNIT, host.read(version / "spillway.service"))
@@ -68,6 +70,7 @@ def _start(version, settings):
     host.run("systemctl", "enable", "spillway")
     host.restart("spillway")
     host.write(STARTED_WITH, f"{version}\n{settings}")
+    host.remove(STARTING)
 
 
 def _start_or_go_back(version, settings):
@@ -98,7 +101,7 @@ def install():
         raise host.Failure("this node has Spillway's Debian package; remove that first")
     [version] = HOME.iterdir()
     settings = cluster.settings()
-    if host.read(STARTED_WITH) == f"{version}\n{settings}":
+    if host.read(STARTED_WITH) == f"{version}\n{settings}" and not host.path(STARTING).exists():
         print(f"{version.name} is installed already")
         host.run("systemctl", "start", "spillway")
         return
