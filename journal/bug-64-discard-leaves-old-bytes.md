@@ -2,45 +2,49 @@
 
 Status: partly fixed. Found by: an independent tester.
 
-**Cause.** It is the kernel's. On registered memory the call drops the mapping lock while its event waits. If another thread splits the mapping in that
-range meanwhile, as `mprotect` does, it discards only up to the split, and goes on from the old end. The pager forgot the cold pages of the whole range, but resident
-ones kept their contents. Linux 7.3 does not do it. Nor does 6.12 without a userfaultfd that asks for this event: its source drops the lock for no other
-reason, and the tester's program held for 3,700 rounds.
+**Cause.** It is the kernel's, and still there in 6.12.124. On registered memory `madvise_dontneed_free()` drops the mapping lock while its event waits. If another thread
+splits the mapping in that range meanwhile, as `mprotect` does, it discards only up to the split, and `madvise_walk_vmas()` goes on from the old end. The pager forgot the
+cold pages of the whole range, but resident ones kept their contents. Linux 7.3 does not do it.
 
-**Fix.** The pager tries this once on its own memory. If the kernel has the flaw, then before it reads an event it finds the threads that are in such a call and
-stops them, and no others, at the call's end. If a page is still there, the thread makes the call again.
+**Fix.** The pager tries this once on its own memory. If the kernel has the flaw, then whoever may be in such a call is held before its event is read, and the discard is finished
+if a page is left.
 
-The first version of that search had four holes, now closed. The first two were seen under qemu, the others by reading:
+| who discards | is held by | and then |
+|---|---|---|
+| A thread that is seen asleep in the call, of this process or one in the same memory | a ptrace stop of that thread | calls again |
+| One that only seems to run, because reading an earlier event has woken it | the same, for every thread that runs when a second event is read | calls again |
+| One that a debugger has | a frozen, threaded cgroup of its own | has those pages overwritten with zeros |
+| An io_uring's worker | a stop of the whole process | has those pages overwritten with zeros |
 
-- It left out processes that share the memory by `CLONE_VM`.
-- It spared a thread that was alone, though another could have split the mapping and exited. Now the range must also be within one mapping.
-- It could pass a thread that then queued its event ahead of the one that it found. Now those are looked at again.
-- If the layout came to rest while it searched, it counted the next event as seen. Now it reads nothing until it has found a waiting thread.
-
-The search can still miss. Reading one event wakes the threads of all, and one that has had no processor since does not show its call. With three threads that discard beside one that splits,
-two that fault and a flood of signals, 1 of about 2,200 discards still left old bytes. So two things were added. A process that has needed a repeat is held whole before each event for the next minute, which
-needs no search. And if an event names a range that no call was seen to, the process is held at once, in a race with that thread. With a first version of both, that load had none wrong in about 2,000, and
-twice a thread was found only by the hold. The rates are too low to compare.
+A process that has needed any of this is also held whole before each event for the next minute. If an event names a range that no call was seen to, the process is held at
+once, in a race with that thread. If pages are left then, the log has an error.
 
 **What is left.**
 
-- The pager finds that no event is on its way, and reads a fault; but between the two the fault is withdrawn, and a discard takes its place. Its thread then wins that race.
-- Or it is hidden as above and wins that race, in a process that has needed no repeat for a minute; or it is another process's.
-- A discard through an io_uring, or by a thread that a debugger has, cannot be repeated.
+- The pager finds that no event is on its way, and reads a fault; but between the two system calls the fault is withdrawn, and a discard takes its place. Its thread then wins that race.
+- Under a debugger: a discard through an io_uring, and any on a host without cgroup v2, or in a cgroup that has children in use.
+- A request that is linked to such a discard in a ring runs before the zeros are written. It reads old bytes, and what it writes beyond the split is overwritten.
 
-These ways to close that were judged by reading Linux 6.12, and not built:
+## Why no fix is possible
+
+For the second and third, by the source of 6.12.124. An event does not name its thread, and cannot be looked at without letting that go (`userfaultfd_ctx_read()` completes it before it copies it out).
+A worker shows no arguments in `/proc`, so the range is unknown until then. From there to the linked request or the completion, the worker passes no point at which ptrace or a freezer stops a thread.
+
+For the first, **one fix is left that could work, and it was not built:** faults are read before events, so a fault of the pager's own, queued behind the program's, would keep every such read from
+giving an event. It takes a thread for each process, a wake-up for each fault of every program on that kernel, and keeps the memory of a process alive as it exits. That risk seemed greater than this
+race, which we have only ever staged. These others were judged by reading:
 
 | way | why not |
 |---|---|
 | Refer the call to the pager | A signal would fail it with `EINTR`, and a program that does not look would keep old bytes far more often. |
-| Stop all threads before each event, in every process | It leaves the first and last case, and every `munmap` would disturb the calls of all threads. |
-| Hold the mapping lock while reading | No call holds another process's lock for a time that the caller decides. |
-| Have the helper empty the range first | A debugger can stop the helper, whose discard would then hit later contents. |
-| Do without the event, and go by markers | Nothing copies a page in only if its marker is still there. |
-| Keep a fault of the pager's own queued, since faults are read first | It takes two more threads for each process, and a wake-up for each fault. |
+| Stop all threads before each read | A stop withdraws the faults that are to be read. |
+| Empty the range before reading | From outside, pages can only be overwritten, which would spoil those that a pipe or a device still holds. So that is done only after a short discard. |
+| Do without the event, and go by markers | `UFFDIO_COPY` takes a marker and an empty entry alike, so a page-in could undo a discard. |
 
-**Cost.** One more ioctl for each fault. On such kernels also a listing of the cgroup and up to two questions to each thread for each event, and a ptrace stop of one
-thread for each discard; of all threads in those two cases, and so for each discard through an io_uring. Not timed.
+**Cost.** One more ioctl for each fault. On such kernels also a listing of the cgroup and up to two questions to each thread for each event, a ptrace stop of one
+thread for each discard, and of the running ones where events follow each other. Under a debugger, each discard of a process with several threads makes and removes a cgroup. Not timed.
 
-**Tests.** `test_a_discard_is_whole_though_its_mapping_is_split_meanwhile`, under qemu. Its case with threads fails on b583d3d, and its two with a second process on 233727e.
-`test_so_is_the_next_though_its_thread_is_not_found_in_time` fails without the hold. `test_so_is_a_discard_under_a_debugger` is expected to fail.
+**Tests.** Under qemu, in `test_cgroup_v2.py`. `test_a_discard_is_whole_though_its_mapping_is_split_meanwhile` fails on b583d3d, and
+each of the four scenes of `test_so_is_one_under_a_debugger_or_by_a_ring_or_whose_thread_has_been_woken` on 7fd321d. `test_so_is_every_discard` is expected to fail.
+
+**Runs.** Three threads discarded beside one that split and one that spun, under `strace -f`: 67 of 943 discards left old bytes on 7fd321d, and none of 769 now. The tester's program held.

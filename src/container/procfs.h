@@ -83,6 +83,8 @@ struct SleepingCall {
 
   // For a call whose first arguments are an address and a length.
   Range range() const { return {arguments[0], arguments[0] + round_up(arguments[1], kPageSize)}; }
+  // A thread that the kernel has added to the process shows a call of the one that it came from.
+  bool is_of_a_worker() const { return stack == 0; }
   bool maps_over() const;  // Whether it is mmap(MAP_FIXED).
 };
 // The system call in which the thread sleeps; nothing if it runs. One that is falling asleep is

@@ -62,11 +62,23 @@ def test_so_is_the_next_though_its_thread_is_not_found_in_time():
     assert run_in_vm(f"LATER_HIDDEN_CALL={madvise} " + SPLIT_DISCARD.format(hazard)) == 0
 
 
-@pytest.mark.xfail(reason="bug 64: a thread that a debugger has cannot be made to call again",
-                   strict=False)
-def test_so_is_a_discard_under_a_debugger():
-    hazard = "discard_while_another_thread_splits_the_mapping"
-    assert run_in_vm("DEBUGGED=1 " + SPLIT_DISCARD.format(hazard)) == 0
+def test_so_is_one_under_a_debugger_or_by_a_ring_or_whose_thread_has_been_woken():
+    madvise, hazard = 28, "discard_while_another_thread_splits_the_mapping"
+    assert run_in_vm(" && ".join([
+        "DEBUGGED=1 " + SPLIT_DISCARD.format(hazard),
+        "DEBUGGED=1 PROTECT=1 " + SPLIT_DISCARD.format(hazard),
+        SPLIT_DISCARD.format("discard_by_a_ring_while_another_thread_splits_the_mapping"),
+        f"WOKEN_CALL={madvise} " + SPLIT_DISCARD.format("discard_between_two_unmappings_while_its_mapping_is_split"),
+    ])) == 0
+
+
+@pytest.mark.xfail(reason="bug 64: nothing holds the program while the kernel discards", strict=False)
+@pytest.mark.parametrize("scene, hazard", [
+    ("HIDDEN_CALL=28", "discard_while_another_thread_splits_the_mapping"),
+    ("DEBUGGED=1", "discard_by_a_ring_while_another_thread_splits_the_mapping"),
+], ids=["read_in_place_of_a_fault", "by_a_ring_under_a_debugger"])
+def test_so_is_every_discard(scene, hazard):
+    assert run_in_vm(f"{scene} " + SPLIT_DISCARD.format(hazard)) == 0
 
 
 def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():

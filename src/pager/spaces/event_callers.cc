@@ -15,6 +15,23 @@ constexpr size_t kFewThreads = 32;
 
 }  // namespace
 
+std::optional<SleepingCall> await_sleep(pid_t thread) {
+  constexpr uint64_t kAmpleTicks = 3;
+  std::optional<uint64_t> ticks_at_first;
+  for (;; std::this_thread::sleep_for(50us)) {
+    const auto call = sleeping_call(thread);
+    const auto stat = call ? std::nullopt : thread_stat(thread);
+    if (!stat) {
+      return call;
+    }
+    const uint64_t ticks = stat->user_ticks + stat->system_ticks;
+    ticks_at_first = ticks_at_first.value_or(ticks);
+    if (ticks >= *ticks_at_first + kAmpleTicks) {
+      return std::nullopt;
+    }
+  }
+}
+
 // Events are read oldest first. So once some threads have been seen to wait, as many events belong
 // to threads that a look from then on will find in their calls.
 EventCallers::Found EventCallers::before_read(size_t forks) {
@@ -54,6 +71,11 @@ EventCallers::Found EventCallers::before_read(size_t forks) {
   return found;
 }
 
+void EventCallers::after_event() {
+  --events_known_;
+  has_read_event_ = true;
+}
+
 std::vector<EventCallers::Caller> EventCallers::list_threads() {
   const auto any = process_.any_thread();
   const auto injected = process_.injected();
@@ -70,17 +92,24 @@ std::vector<EventCallers::Caller> EventCallers::list_threads() {
   return thorough_ || threads.size() <= kFewThreads ? threads : std::vector<Caller>();
 }
 
-EventCallers::Wait EventCallers::look_at(Caller thread, Found& found) {
+EventCallers::Wait EventCallers::look_at(Caller thread, Found& found) const {
   const auto call = sleeping_call(thread.thread);
-  if (!call || call->number == SYS_futex) {
+  if (!call && has_read_event_) {
+    found.maybe_woken.emplace(thread.thread, thread);
+  }
+  if (!call || (call->number == SYS_futex && !call->is_of_a_worker())) {
     return Wait::kOther;
   }
-  if (call->number == SYS_mmap || call->number == SYS_mremap || call->number == SYS_madvise) {
+  if (!call->is_of_a_worker() &&
+      (call->number == SYS_mmap || call->number == SYS_mremap || call->number == SYS_madvise)) {
     thread.call = *call;
     found.callers.push_back(thread);
   }
   const std::string channel = wait_channel(thread.thread);
   if (channel.starts_with("userfaultfd_event")) {
+    if (call->is_of_a_worker()) {
+      found.workers.push_back(thread.thread);
+    }
     return Wait::kForReader;
   }
   // See LayoutTracker::read_until_settled().

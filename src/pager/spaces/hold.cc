@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "container/procfs.h"
 

@@ -152,7 +152,7 @@ void LayoutTracker::follow(std::optional<Message> first) {
       round.discard_check.await_calls();
     } while (round.discard_check.has_callers() && process_.layout_is_changing());
   }
-  if (round.discard_check.repeat_short_ones(round.changes)) {
+  if (round.discard_check.finish_short_ones(round.changes)) {
     wary_until_ = monotonic_now() + kWaryAfterShortDiscard;
   }
   mark_the_rest(map_, process_.uffd());
@@ -192,8 +192,8 @@ void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
     return;
   }
   round.discard_check.hold_callers(found);
-  // Reading an event wakes the threads of all, and one of those shows no call until it has run.
-  if (monotonic_now() < wary_until_) {
+  // A worker tells the program of its result without stopping first.
+  if (monotonic_now() < wary_until_ || (DiscardCheck::is_needed() && !found.workers.empty())) {
     hold(round);
   }
   for (const EventCallers::Caller& caller : found.callers) {
@@ -226,10 +226,11 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   if (round.hold && ++round.events_despite_hold % kMostEventsAmidFaults == 0) {
     round.hold->stop_busy_sharers();
   }
-  // Unless the process was held, this races the thread. But the longer that takes to get a
+  // Unless the thread has been stopped already, this races it. But the longer that takes to get a
   // processor, and so the likelier a split, the surer it is to be caught.
   if (const auto* removal = std::get_if<Removed>(&event);
       removal != nullptr && round.discard_check.has_missed(*removal)) {
+    round.discard_check.note_missed(*removal, round.hold && round.hold->is_complete());
     round.discard_check.hold_callers(
         (round.hold ? *round.hold : round.hold.emplace(process_)).calls());
   }

@@ -7,7 +7,8 @@
 // while a fork is failing or the last event's thread has yet to run. A thread in the call numbered
 // $HIDDEN_CALL seems to be in munmap(), somewhere else, so that its event is a surprise. One in
 // $RUNNING_CALL seems to be running, and then the pager also stalls on finding a thread in mmap().
-// One in $LATER_HIDDEN_CALL is hidden only while a long stall is due, from the fifth on.
+// One in $LATER_HIDDEN_CALL is hidden only while a long stall is due, from the fifth on. One in
+// $WOKEN_CALL seems to be running from the long stall until a discard has been read.
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -32,6 +33,8 @@ const bool slow_after_moves = getenv("SLOW_AFTER_MOVES") != nullptr;
 const char* const hidden_call = getenv("HIDDEN_CALL");
 const char* const later_hidden_call = getenv("LATER_HIDDEN_CALL");
 std::atomic<int> long_stalls = 0;
+const char* const woken_call = getenv("WOKEN_CALL");
+std::atomic<bool> awaits_discard = false;
 const char* const running_call = getenv("RUNNING_CALL");
 
 bool tells_of_call(std::string_view text, const char* number) {
@@ -45,10 +48,14 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   const bool message = length == sizeof(uffd_msg);
   if (message && trigger != nullptr && unlink(trigger) == 0) {
     ++long_stalls;
+    awaits_discard = true;
     usleep(kLongStall);
   }
   const ssize_t got = syscall(SYS_read, descriptor, buffer, length);
   const int event = message && got > 0 ? static_cast<uffd_msg*>(buffer)->event : 0;
+  if (event == UFFD_EVENT_REMOVE) {
+    awaits_discard = false;
+  }
   if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP ||
       (event == UFFD_EVENT_REMAP && slow_after_moves)) {
     usleep(kBriefStall);
@@ -63,9 +70,10 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t length, off_t offs
   if (tells_of_call(answer, hidden_call) ||
       (long_stalls >= 4 && tells_of_call(answer, later_hidden_call) &&
        access(trigger, F_OK) == 0)) {
-    return snprintf(text, length, "11 0x1000 0x1000");
+    return snprintf(text, length, "11 0x1000 0x1000 0x0 0x0 0x0 0x0 0x1000 0x1000");
   }
-  if (tells_of_call(answer, running_call)) {
+  if (tells_of_call(answer, running_call) ||
+      (awaits_discard && tells_of_call(answer, woken_call))) {
     return snprintf(text, length, "running");
   }
   if (running_call != nullptr && tells_of_call(answer, "9")) {
