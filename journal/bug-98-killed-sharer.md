@@ -14,21 +14,33 @@ The first fix looked for markers before it filled in zeros, and matched them wit
 at the old address, letting go, and `MREMAP_DONTUNMAP`; and what did not fit became zeros.
 
 **Fix.** No page is filled, with zeros or from its slot, unless its entry in the page table is what the map expects. If it is not, all of the process's markers are
-held against the map. So they are at every fork, before cold pages without a mapping are forgotten, and when a move lands on cold pages.
+held against the map. So they are at every fork, before cold pages without a mapping are forgotten, and when a move lands on cold pages. Where the scanner has seen a second process in the
+memory, they also are before any change to cold pages is applied: after `MREMAP_DONTUNMAP`, the survivor's discard or unmapping of the old place would give up the slots of pages that have moved.
 
 | cold pages without markers | unknown markers | |
 |---|---|---|
 | some | the same, shifted | The move is added to the events, as if it had been reported, so a child gets it right too. |
 | some | others | Those are lost, and raise `SIGBUS`. |
 | some | none | They were unmapped or discarded. |
-| none | some | They have outlived their slots, and are removed. Those that `MADV_FREE` leaves are [known, and not counted](bug-223-freed-markers-passed-for-a-move.md). |
+| none | some | After a sharer has been seen, those are lost too. Otherwise they have outlived their slots, and are removed. Those that `MADV_FREE` leaves are [known, and not counted](bug-223-freed-markers-passed-for-a-move.md). |
 
-**What is left.** A marker does not say whose it is, so a move onto other cold pages leaves nothing to see there, and their old bytes come back. Its source looks
-as if it had been unmapped. After `MREMAP_DONTUNMAP`, a survivor that discards or unmaps the old place first leaves only markers that seem to have outlived their slots.
-By reasoning, a move also goes unseen if it comes between an eviction and its markers, in a child's first 50 ms, or, for a child, if the survivor moves the same pages on during the fork.
-Referring `mremap` to the pager would close all that, but let the call of any program [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md).
+**What is left.**
 
-**Cost.** A read of `pagemap` for each run of pages that is filled in, a scan of the page table for each fork, and an ioctl for each run of cold pages that is discarded. Not timed.
+- A move onto other cold pages brings their old bytes back.
+- So does the second case above, as zeros, if the sharer came and went between two scans, which are up to 100 ms apart.
+- By reasoning, a move also goes unseen if it comes between an eviction and its markers, in a child's first 50 ms, or, for a child, if the survivor moves the same pages on during the fork.
+
+## Why no fix is possible
+
+Take three blocks A, B and C of markers, side by side. In one run a sharer was killed inside `mremap` of B onto A, and in another inside `munmap` of B. On Linux 7.3 the
+userfaultfd had nothing to read afterwards, and the blocks' entries in `pagemap` and `smaps` were the same in both runs, byte for byte. A must give B's bytes after the first, and
+its own after the second, so no pager that goes by these can be right in both. It could call A lost in both, but a kill inside `munmap` is by far the likelier, and is handled rightly now.
+
+Keeping the memory resident while it has a sharer does not help: `CLONE_VM` raises no event, so the sharer can be gone before one page is back. Referring `mremap` to the pager would let the call of any program
+[fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). All that is left to try is to instrument the kernel, as with a kprobe on `mremap_userfaultfd_complete()`, which a locked-down host forbids.
+
+**Cost.** A read of `pagemap` for each run of pages that is filled in, a scan of the page table for each fork, and an ioctl for each run of cold pages that is discarded. With a sharer, also a scan for each
+change to cold pages. Not timed.
 
 **Tests.** `test_a_killed_process_may_take_its_event_along`. On 233727e it fails for a fork, another move and `MREMAP_DONTUNMAP`, and in 2 runs of 4 for a new mapping;
-so does `test_pages_that_two_killed_processes_have_moved_are_right_or_lost`. The move onto cold pages is expected to fail. Letting go has no test of its own.
+so does `test_pages_that_two_killed_processes_have_moved_are_right_or_lost`. The two whose old place is then cleared fail on 7fd321d. The move onto cold pages, and the one by a sharer that is not seen, are expected to fail. Letting go has no test of its own.

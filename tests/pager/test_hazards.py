@@ -210,6 +210,22 @@ def test_a_killed_process_may_take_its_event_along(contain, change, tmp_path):
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
 
 
+@pytest.mark.parametrize("cleared", ["unmapped", "discarded"])
+def test_it_may_though_the_place_that_its_pages_have_left_is_cleared(contain, cleared, tmp_path):
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    hazard = f"sharer_is_killed_in_a_move_whose_old_place_is_then_{cleared}"
+    command = ("env", "SEEN_FIRST=1", PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
+
+
+@pytest.mark.xfail(reason="bug 98: nothing tells of a process that shares the memory", strict=False)
+def test_it_may_though_it_comes_and_goes_between_two_scans(contain, tmp_path):
+    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
+    hazard = "sharer_is_killed_in_a_move_whose_old_place_is_then_unmapped"
+    command = ("env", "KILL_AT_ONCE=1", PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
+
+
 def test_freed_pages_are_not_taken_for_those_that_a_killed_process_has_unmapped(contain, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     hazard = "sharer_is_killed_in_an_unmapping_after_pages_were_freed"

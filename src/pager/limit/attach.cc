@@ -136,6 +136,7 @@ Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Help
   // Only now is it certain which memory this is: until it stopped, the process could exec.
   TRY_ASSIGN(SpaceRegistry::Pointer space, find_or_make_space(*helper, spaces, listener));
   if (const auto earlier = space->process().injected(); earlier && earlier->helper->alive()) {
+    space->process().may_have_sharer = true;
     return failure("it shares its memory with process {}", space->process().pid());
   }
   space->process().set_pid(process);

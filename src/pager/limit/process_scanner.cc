@@ -235,7 +235,11 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   }
 
   const Instant now = monotonic_now();
-  if (!attached) {
+  if (!attached && share_memory(process, stat->parent)) {
+    if (const SpaceRegistry::Pointer parents = path_.spaces.identify(process)) {
+      parents->process().may_have_sharer = true;
+    }
+  } else if (!attached) {
     consider_attaching(process, member, *stat, reading);
   } else if (pressing_ || registration_is_due(member, *stat, reading, now)) {
     const int64_t negligible =
@@ -275,8 +279,7 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
   const bool large = needed && resident > reading.watermarks.throttle;
   const bool too_soon = now < member.attach_after && (member.attempts > 0 || !(large || pressing_));
   if (member.attaching.valid() || too_soon ||
-      (attaches_under_way() >= kMostAttachesAtOnce && !large) ||
-      share_memory(process, stat.parent)) {
+      (attaches_under_way() >= kMostAttachesAtOnce && !large)) {
     return;
   }
   // A forked child needs a helper in any case, to keep its userfaultfd open whatever happens to us.

@@ -263,8 +263,10 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
 
 // False if another change has begun meanwhile.
 bool LayoutTracker::try_to_apply(Round& round) {
-  // A child could not tell afterwards where the pages came from, and a move would overwrite them.
-  if (audit_is_due_ || !round.children.empty() || lands_on_cold_pages(round.changes, map_)) {
+  // A child could not tell afterwards where the pages came from, a move would overwrite them, and
+  // an erasure of the place that they have left would give up their slots.
+  if (audit_is_due_ || !round.children.empty() || lands_on_cold_pages(round.changes, map_) ||
+      (process_.may_have_sharer && !map_.pages_out(round.changes.touched()).empty())) {
     const Audit audit = audit_markers(process_, map_, round.changes);
     audit_is_due_ = audit != Audit::kDone;
     if (audit == Audit::kUnsteady) {

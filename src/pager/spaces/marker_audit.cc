@@ -30,6 +30,16 @@ RangeSet overwritten_cold_pages(const Changes& changes, PageMap& map) {
   return map.pages_out(landed_on);
 }
 
+// If MREMAP_DONTUNMAP had emptied the place before it was erased, these have gone elsewhere.
+RangeSet erased_cold_pages(const Changes& changes, PageMap& map, PageTable& table) {
+  RangeSet erased = changes.touched();
+  for (const Changes::Move& move : changes.moves()) {
+    erased -= RangeSet(move.from) | move.destination();
+  }
+  const RangeSet cold = map.pages_out(erased) - map.unmarked();
+  return cold - table.with_markers(cold);
+}
+
 // Shared memory has markers of its own.
 RangeSet private_part_of(const RangeSet& pages, const MemoryView& view) {
   RangeSet part;
@@ -62,11 +72,23 @@ std::optional<Mismatch> find_mismatch(const MemoryView& view, PageTable& table, 
 
 std::optional<Remapped> move_that_explains(const Mismatch& mismatch) {
   const auto& [sources, destinations] = mismatch;
+  if (sources.empty()) {
+    return std::nullopt;
+  }
   const Range from{sources.first_page(), sources.last_page() + kPageSize};
   const Remapped move{from, destinations.first_page()};
   return sources.shifted(from, move.to) == destinations && !from.overlaps(move.destination())
              ? std::optional(move)
              : std::nullopt;
+}
+
+std::optional<Remapped> explanation(const Mismatch& mismatch, const Changes& changes, PageMap& map,
+                                    PageTable& table) {
+  if (const auto move = move_that_explains(mismatch)) {
+    return move;
+  }
+  return move_that_explains({mismatch.without_markers | erased_cold_pages(changes, map, table),
+                             mismatch.unknown_markers});
 }
 
 // The move has taken resident pages along too, which would otherwise never be evicted.
@@ -116,7 +138,9 @@ bool lands_on_cold_pages(const Changes& changes, PageMap& map) {
   return !overwritten_cold_pages(changes, map).empty();
 }
 
-Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
+namespace {
+
+Audit hold_against_map(ProcessHandle& process, PageMap& map, Changes& changes, bool was_shared) {
   const auto view = process.lasting_view();
   if (!view) {
     return Audit::kDone;
@@ -136,7 +160,7 @@ Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
   }
   const auto& [without_markers, unknown_markers] = *mismatch;
   const RangeSet touched = changes.touched();
-  if (without_markers.empty()) {  // They have outlived their slots.
+  if (without_markers.empty() && !was_shared) {  // They have outlived their slots.
     for (const Range run : unknown_markers - touched) {
       process.uffd().allow_writes(run);
     }
@@ -146,7 +170,7 @@ Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
     map.forget(without_markers);
   } else if (!(unknown_markers & touched).empty()) {
     return Audit::kPostponed;
-  } else if (const auto move = move_that_explains(*mismatch)) {
+  } else if (const auto move = explanation(*mismatch, changes, map, table)) {
     spdlog::debug("process {} has a move that was never reported", process.pid());
     changes.add(*move, {});
     note_pages_around(move->to, *view, map);
@@ -157,6 +181,19 @@ Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
     map.forget(without_markers);
   }
   return Audit::kDone;
+}
+
+}  // namespace
+
+Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
+  const bool was_shared = process.may_have_sharer.exchange(false);
+  const auto thread = was_shared ? process.any_thread() : std::nullopt;
+  const bool is_shared = thread && process.processes_sharing(*thread).size() > 1;
+  const Audit audit = hold_against_map(process, map, changes, was_shared);
+  if (is_shared || (was_shared && audit != Audit::kDone)) {
+    process.may_have_sharer = true;
+  }
+  return audit;
 }
 
 }  // namespace spillway::pager

@@ -18,12 +18,17 @@ using namespace std::chrono_literals;
 constexpr size_t kMovedPages = 4 * kPagesPerMiB;
 constexpr int kMoveToPlace = MREMAP_MAYMOVE | MREMAP_FIXED;
 
+std::chrono::milliseconds time_to_be_seen() {
+  return getenv("SEEN_FIRST") != nullptr ? 1000ms : 0ms;
+}
+
 // Has a process that shares the memory make the change, and kills it while its event is unread.
 // It takes slow_reading.cc to be in time.
 void be_killed_during(const std::function<void()>& change) {
   std::vector<char> stack(16 * kPage, 1);
   std::this_thread::sleep_for(200ms);  // So that the pager has nothing else to read.
   const auto run = [](void* body) {
+    std::this_thread::sleep_for(time_to_be_seen());
     if (const char* trigger = getenv("STALL_TRIGGER")) {
       close(creat(trigger, S_IRUSR));
     }
@@ -32,7 +37,7 @@ void be_killed_during(const std::function<void()>& change) {
   };
   const pid_t sharer = SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
                                  const_cast<std::function<void()>*>(&change)));
-  std::this_thread::sleep_for(150ms);
+  std::this_thread::sleep_for(time_to_be_seen() + (getenv("KILL_AT_ONCE") ? 2ms : 150ms));
   if (getenv("STALL_TRIGGER") != nullptr) {
     SYS(kill(sharer, SIGKILL));
   }
@@ -133,6 +138,27 @@ HAZARD(sharer_is_killed_in_a_move_that_leaves_the_old_place_mapped) {
   have_a_killed_sharer_move(pages, vacant_place(0), MREMAP_DONTUNMAP);
   emptied.check_all();
   pages.check_all();
+}
+
+void clear_the_old_place_after_a_killed_move(const std::function<void(const Pages&)>& clear) {
+  Pages pages = cold_block();
+  const Pages emptied(pages.at(0), kMovedPages);
+  have_a_killed_sharer_move(pages, vacant_place(0), MREMAP_DONTUNMAP);
+  clear(emptied);
+  pages.check_all();
+}
+
+HAZARD(sharer_is_killed_in_a_move_whose_old_place_is_then_unmapped) {
+  clear_the_old_place_after_a_killed_move(
+      [](const Pages& place) { SYS(munmap(place.at(0), place.bytes())); });
+}
+
+HAZARD(sharer_is_killed_in_a_move_whose_old_place_is_then_discarded) {
+  clear_the_old_place_after_a_killed_move([](const Pages& place) {
+    SYS(madvise(place.at(0), place.bytes() / 2, MADV_DONTNEED));
+    SYS(madvise(place.at(0), place.bytes(), MADV_DONTNEED));
+    place.check_all();
+  });
 }
 
 // Nothing tells which block went where, so SIGBUS is the best that can come of it.
