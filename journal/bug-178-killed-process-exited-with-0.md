@@ -5,10 +5,19 @@ Status: partly fixed. Found by: an independent tester.
 **Cause.** `SECCOMP_RET_KILL_THREAD` takes the process with it only if the thread is the last, and the helper was still there. The pager then had the helper exit with the first
 thread's exit code, which for a signal is 0.
 
-**Fix.** If that thread died of `SIGSYS`, the helper makes a call for which its own filter kills the process. For any other signal the process gets `SIGKILL`. In the one run that
-allowed a core, none was written: the helper has no root to write it in.
+**Fix.** The helper ends with the status of the program's last thread. The kernel keeps only the first one's, so the pager hears of each exit in the processes that it has attached to, from the
+process connector. That notice comes just after the thread has gone, so the helper waits 200 ms. If the thread died of `SIGSYS`, the helper makes a call for which its own filter kills the process. For any other
+signal the process gets `SIGKILL`. In the one run that allowed a core, none was written: the helper has no root to write it in.
 
-**What is left.** The kernel keeps the status of the first thread only. If that has left earlier, and the last is killed so or makes a bare `exit`, the process ends with the first one's
-status. A tracer would see the other's, but the pager cannot trace all threads for good without shutting out debuggers.
+**What is left.** A pager that runs outside the host's PID or network namespace hears of no exit, and one that is paused misses those after the first few thousand. It then goes by the first thread,
+which is wrong if that has left earlier, and the last is killed so or makes a bare `exit`.
 
-**Tests.** `test_a_process_that_its_filter_kills_reports_that`. Its first case fails without the fix, and its last is expected to fail.
+## Why no fix is possible
+
+There, `cn_proc_mcast_ctl()` ignores the subscription, and taskstats refuses one likewise. A thread other than the first is reaped as it exits, unless it is traced, and tracing all threads for good shuts
+out debuggers. From Linux 6.15 a pidfd keeps its thread's status, which is left to try: it would take a descriptor for each thread, and still miss one that begins and ends between two scans.
+
+**Cost.** A paged process whose last thread makes a bare `exit` ends 200 ms later; those of the C library do not. The pager has one more socket, whose filter the kernel runs for each exit on the host, and
+sets that filter anew for each process. Not timed.
+
+**Tests.** `test_a_process_that_its_filter_kills_reports_that`. Its last two cases fail on 7fd321d. `test_so_it_does_under_a_pager_in_a_pid_namespace_of_its_own` is expected to fail.

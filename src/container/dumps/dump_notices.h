@@ -4,8 +4,7 @@
 
 #include <optional>
 
-#include "base/result.h"
-#include "os/fd.h"
+#include "container/process_events.h"
 
 namespace spillway {
 
@@ -28,14 +27,14 @@ class DumpNotices {
   // Works only in the host's own PID and network namespaces.
   static Result<DumpNotices> subscribe();
 
-  const Fd& fd() const { return socket_; }
+  const Fd& fd() const { return events_.fd(); }
   // Does not wait.
   std::optional<Notice> read() const;
 
  private:
-  explicit DumpNotices(Fd socket) : socket_(std::move(socket)) {}
+  explicit DumpNotices(ProcessEvents events) : events_(std::move(events)) {}
 
-  Fd socket_;
+  ProcessEvents events_;
 };
 
 }  // namespace spillway

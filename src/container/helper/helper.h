@@ -109,7 +109,7 @@ class Helper {
   // Ends the thread and closes its userfaultfd. No page may be in the staging area.
   void dismiss();
   // For when it is the last thread. The staging area stays, for any process that shares the memory.
-  // `wait_status` is that of the first thread.
+  // `wait_status` is that of the program's last thread.
   void end_process(int wait_status);
   // Unmaps what it could not itself. Call it after dismiss(), in the manner of inject().
   Status remove_remains(pid_t stopped_thread) const;

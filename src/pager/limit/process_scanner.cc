@@ -24,21 +24,8 @@ constexpr int kScansPerInactivity = 20;
 constexpr int kSignalCameFirst = 513;  // The kernel's ERESTARTNOINTR, which only a tracer sees.
 constexpr size_t kMostAttachesAtOnce = 16;
 constexpr int64_t kLimitOverMostExempt = 16;
-
-// A process whose own threads have all exited must not be kept alive by ours.
-// The kernel gives a process its last thread's status, but keeps only the first one's for us.
-void dismiss_if_alone(pid_t process, Helper& helper, bool& first_was_outlived) {
-  const auto first = thread_stat(process);
-  if (!first || !first->exited()) {
-    first_was_outlived = false;
-  } else if (const uint32_t threads = thread_stat(process).value_or(TaskStat{}).threads;
-             threads == 2) {
-    helper.end_process(first_was_outlived && WIFSIGNALED(first->wait_status) ? 0
-                                                                             : first->wait_status);
-  } else {
-    first_was_outlived |= threads > 2;
-  }
-}
+// From when a thread has gone until the kernel has surely told of its status.
+constexpr Duration kTimeForExitNotice = 200ms;
 
 }  // namespace
 
@@ -98,6 +85,7 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
     drop_kept_slots();
   }
   update_members();
+  last_exits_.collect();
   Instant last_helper_due{};
   bool waits_for_a_call = false;
   for (auto& [process, member] : members_) {
@@ -165,6 +153,7 @@ void ProcessScanner::update_members() {
       members_.emplace(process, std::move(member));
     } else {
       path_.tracer.forget(process);
+      last_exits_.forget(process);
     }
   }
 }
@@ -254,7 +243,29 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   }
   if (attached) {
     slack_.note_resize(std::exchange(member.last_size, stat->virtual_bytes), stat->virtual_bytes);
-    dismiss_if_alone(process, *injected->helper, member.first_was_outlived);
+    dismiss_if_alone(process, member, *injected->helper);
+  }
+}
+
+// A process whose own threads have all exited must not be kept alive by ours.
+void ProcessScanner::dismiss_if_alone(pid_t process, Member& member, Helper& helper) {
+  const auto first = thread_stat(process);
+  if (!first || !first->exited()) {
+    member.first_was_outlived = false;
+    member.alone_since.reset();
+    return;
+  }
+  if (const uint32_t threads = thread_stat(process).value_or(TaskStat{}).threads; threads != 2) {
+    member.first_was_outlived |= threads > 2;
+    return;
+  }
+  const Instant now = monotonic_now();
+  member.alone_since = member.alone_since.value_or(now);
+  if (now - *member.alone_since >= kTimeForExitNotice) {
+    last_exits_.collect();
+    const bool died_early = member.first_was_outlived && WIFSIGNALED(first->wait_status);
+    helper.end_process(
+        last_exits_.status_of(process).value_or(died_early ? 0 : first->wait_status));
   }
 }
 
@@ -305,18 +316,18 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
                                               : AttachExtent::kIfForkedFromPaged;
     // The ptrace stop begins on this real-time thread, since the new one may have to wait for a
     // core.
-    member.attaching = start_task(
-        "attach", [this, process, extent,
-                   stop = path_.tracer.begin_stop(process, "until the pager has attached")] {
-          auto space = attach(process, stop, path_.spaces, path_.rings, path_.listener,
-                              path_.splices, extent);
-          if (space) {
-            path_.core_ban.admit(process);
-          }
-          path_.gate.leave(process);
-          on_attach_ended_();
-          return space;
-        });
+    Tracer::PtraceStop begun = path_.tracer.begin_stop(process, "until the pager has attached");
+    last_exits_.watch(process);
+    member.attaching = start_task("attach", [this, process, extent, stop = std::move(begun)] {
+      auto space =
+          attach(process, stop, path_.spaces, path_.rings, path_.listener, path_.splices, extent);
+      if (space) {
+        path_.core_ban.admit(process);
+      }
+      path_.gate.leave(process);
+      on_attach_ended_();
+      return space;
+    });
   }
 }
 

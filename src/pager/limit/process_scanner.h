@@ -13,6 +13,7 @@
 #include "pager/eviction/splices.h"
 #include "pager/limit/attach_gate.h"
 #include "pager/limit/churn_exemptions.h"
+#include "pager/limit/last_exits.h"
 #include "pager/limit/mapping_slack.h"
 #include "pager/shared/shared_registrar.h"
 
@@ -80,7 +81,8 @@ class ProcessScanner {
 
  private:
   struct Member {
-    bool first_was_outlived = false;  // Other threads were seen after the first had exited.
+    bool first_was_outlived = false;     // Other threads were seen after the first had exited.
+    std::optional<Instant> alone_since;  // Its helper is its only thread.
     std::weak_ptr<PagedSpace> space;
     std::future<Result<SpaceRegistry::Pointer>> attaching;
     std::optional<Instant> helper_due;  // From the first attempt to attach until one succeeds.
@@ -104,6 +106,7 @@ class ProcessScanner {
   void note_refusals();
   void review_churn(const MemoryBudget::Reading& reading);
   void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
+  void dismiss_if_alone(pid_t process, Member& member, Helper& helper);
   static bool registration_is_due(const Member& member, const TaskStat& stat,
                                   const MemoryBudget::Reading& reading, Instant now);
   void consider_attaching(pid_t process, Member& member, const TaskStat& stat,
@@ -131,6 +134,7 @@ class ProcessScanner {
   std::map<pid_t, Member> members_;
   Instant shortage_met_{};
   MappingSlack slack_;
+  LastExits last_exits_;
   SharedRegistrar shared_registrar_{path_.cgroup, path_.shared, path_.spaces, path_.budget};
   bool pressing_ = false;
   Instant new_memory_at_{};  // When it last gave the evictor something new to look at.

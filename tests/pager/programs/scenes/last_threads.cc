@@ -59,5 +59,27 @@ HAZARD(last_thread_is_killed_by_its_filter_after_the_first_has_left) {
   });
 }
 
+// The others end with other numbers, the first among them.
+void expect_the_last_to_count(int code) {
+  const pid_t child = in_child([code] {
+    spilled();
+    std::thread([] { syscall(SYS_exit, 3); }).join();
+    std::thread([code, first = pthread_self()] {
+      pthread_join(first, nullptr);
+      usleep(300'000);
+      syscall(SYS_exit, code);
+    }).detach();
+    syscall(SYS_exit, 5);
+  });
+  int status = 0;
+  SYS(waitpid(child, &status, 0));
+  EXPECT(WIFEXITED(status) && WEXITSTATUS(status) == code, "its status is {:#x}", status);
+}
+
+HAZARD(last_thread_makes_a_bare_exit_after_the_first_has_left) {
+  expect_the_last_to_count(7);
+  expect_the_last_to_count(0);
+}
+
 }  // namespace
 }  // namespace programs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+
+#include "container/process_events.h"
+
+namespace spillway::pager {
+
+// A process ends with the status of its last thread, which is the helper. That must therefore take
+// the status of the program's last, and the kernel keeps only the first one's. So this hears of the
+// exits of all threads in the processes that it watches. Not thread-safe.
+class LastExits {
+ public:
+  // Call it before the process gets its helper.
+  void watch(pid_t process);
+  void forget(pid_t process);
+  // Takes in what has come. Call it often: the kernel keeps only some thousands.
+  void collect();
+
+  // The wait status of the thread that has exited last. Its notice comes a moment after it has
+  // gone. Nothing if the pager hears of none, as outside the host's namespaces, or has missed some.
+  std::optional<int> status_of(pid_t process) const;
+
+ private:
+  std::optional<ProcessEvents> events_;  // From the first watch().
+  std::map<pid_t, std::optional<int>> statuses_;
+};
+
+}  // namespace spillway::pager
