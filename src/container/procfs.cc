@@ -225,6 +225,10 @@ bool share_memory(pid_t first, pid_t second) {
   return ::syscall(SYS_kcmp, first, second, KCMP_VM, 0, 0) == 0;
 }
 
+bool share_root(pid_t first, pid_t second) {
+  return ::syscall(SYS_kcmp, first, second, KCMP_FS, 0, 0) == 0;
+}
+
 bool has_descriptor(pid_t thread, std::string_view ending) {
   const std::vector<Path> links = list_folder(proc_path(thread, "fd")).value_or({});
   return std::ranges::any_of(links, [&](const Path& link) {

@@ -105,6 +105,8 @@ bool has_busy_thread(pid_t process);
 std::optional<uintptr_t> thread_record_of(pid_t thread);
 
 bool share_memory(pid_t first, pid_t second);
+// And their working directory, by CLONE_FS.
+bool share_root(pid_t first, pid_t second);
 
 // Whether it has a file open whose name ends so.
 bool has_descriptor(pid_t thread, std::string_view ending);

@@ -46,7 +46,9 @@ ready, confined = os.pipe(), os.pipe()
 if libc.syscall(56, 0x200 | 17, 0, 0, 0, 0) == 0:  # clone(CLONE_FS | SIGCHLD)
     os.setuid(54321)
     libc.prctl(4, 1, 0, 0, 0)  # PR_SET_DUMPABLE
+    os.chdir("/tmp")
     fill(held)
+    assert os.getcwd() == "/tmp" and len(os.listdir("/proc/self/task")) == 2
     os.write(ready[1], b".")
     os.read(confined[0], 1)
     os._exit(any(os.path.exists(f"/self/task/{task}/root/etc") for task in os.listdir("/self/task")))
@@ -101,6 +103,5 @@ def test_any_address_limit_may_be_used_up(python, program):
     assert python(program, wrapper=WITHOUT_SYS_RESOURCE).finish(seconds=4).status == 0
 
 
-@pytest.mark.xfail(reason="bug 229: a helper without privileges keeps the old root", strict=False)
 def test_the_helpers_root_is_no_way_out_of_a_chroot_by_a_sharer(python):
     assert python(IS_CONFINED_BY_ITS_PARENT).finish(60).status == 0

@@ -35,8 +35,10 @@ class Helper {
     uintptr_t to;
   };
 
-  // Must be called by the tracer of `stopped_thread`, which is left as it was.
-  static Result<std::unique_ptr<Helper>> inject(pid_t stopped_thread);
+  // Must be called by the tracer of `stopped_thread`, which is left as it was. `neighbours` are
+  // the container's processes.
+  static Result<std::unique_ptr<Helper>> inject(pid_t stopped_thread,
+                                                std::span<const pid_t> neighbours);
 
   // The program can end the helper, and its id may then be reused: read by way of thread().
   pid_t id() const { return thread_.id(); }
@@ -119,7 +121,7 @@ class Helper {
 
   Helper() = default;
 
-  Status start(Tracee& thread);
+  Status start(Tracee& thread, bool shares_root);
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);

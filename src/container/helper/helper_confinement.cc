@@ -113,7 +113,8 @@ Status Helper::pivot_into_empty_root() {
 }
 
 // A program that later confines itself with chroot or pivot_root could get back out by way of the
-// helper's root. One that may not change the helper's may not change its own either.
+// helper's root. One that may not change the helper's may not change its own either, and if another
+// process could, the helper shares it.
 Status Helper::leave_file_system() {
   if (!has_capability(id(), CAP_SYS_CHROOT)) {
     if (has_capability(id(), CAP_SYS_ADMIN)) {

@@ -1,6 +1,7 @@
 // How a helper gets into a process.
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/close_range.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -38,6 +39,19 @@ uintptr_t random_remote_address() {
   return 0x5670'0000'0000 + uint64_t{random % 32'000} * kHugePageSize;
 }
 
+// Another process can chroot all that share its root. A helper that may not leave a copy of that
+// would stay behind, as a way out. A program with such a sharer cannot enter a mount namespace
+// anyway, and one without privileges cannot get a sharer that has them.
+bool must_share_root(pid_t thread, std::span<const pid_t> neighbours) {
+  constexpr uint64_t kMayLeave = uint64_t{1} << CAP_SYS_CHROOT | uint64_t{1} << CAP_SYS_ADMIN;
+  if ((capabilities_of(thread, "CapPrm") & kMayLeave) != 0) {
+    return false;
+  }
+  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
+  return std::ranges::any_of(
+      neighbours, [&](pid_t other) { return other != own && share_root(thread, other); });
+}
+
 Error explain_refused_thread(pid_t thread, Error error) {
   if (const Status same = obstacles::check_pid_namespace(thread); error.code == EINVAL && !same) {
     error.message = same.error().message;
@@ -69,7 +83,9 @@ Result<Fd> borrow_genuine(const ThreadHandle& helper, uint64_t descriptor, std::
 
 }  // namespace
 
-Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
+Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread,
+                                               std::span<const pid_t> neighbours) {
+  const bool shares_root = must_share_root(stopped_thread, neighbours);
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   std::unique_ptr<Helper> helper(new Helper);
   helper->inherited_filters_ = SeccompFilters::of(stopped_thread);
@@ -94,7 +110,7 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
     }
-    const auto id = borrowed.call({SYS_clone, {kThreadFlags}});
+    const auto id = borrowed.call({SYS_clone, {kThreadFlags | (shares_root ? CLONE_FS : 0)}});
     if (!id) {
       return explain_refused_thread(stopped_thread, id.error());
     }
@@ -113,7 +129,7 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread) {
   TRY_ASSIGN(Tracee thread, Tracee::take(borrowed.cloned_thread(), instruction));
   const Status started = [&]() -> Status {
     TRY_ASSIGN(helper->thread_, std::move(handle));
-    return helper->start(thread);
+    return helper->start(thread, shares_root);
   }();
   if (!started) {
     (void)thread.call({SYS_munmap, {helper->own_range_.start, kOwnRangeBytes}});
@@ -158,10 +174,12 @@ Status Helper::remove_remains(pid_t stopped_thread) const {
   return borrowed.give_back();
 }
 
-Status Helper::start(Tracee& thread) {
+Status Helper::start(Tracee& thread, bool shares_root) {
   const uintptr_t list = own_range_.start + helper_code::kListOffset;
-  TRY(thread.write_code(list, std::as_bytes(std::span("/"))));
-  (void)thread.call({SYS_chdir, {list}});  // Or it would keep the program's old directory busy.
+  if (!shares_root) {  // Or it would keep the program's old directory busy.
+    TRY(thread.write_code(list, std::as_bytes(std::span("/"))));
+    (void)thread.call({SYS_chdir, {list}});
+  }
   TRY(thread.call({SYS_close_range, {0, ~0U, CLOSE_RANGE_UNSHARE}}));
   // With no descriptor left, the next ones are 0 and 1, and after the close, 1 again.
   TRY(thread.call({SYS_socketpair, {AF_UNIX, SOCK_SEQPACKET, 0, list}}));

@@ -239,7 +239,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     splices.note_unheard_process();
   }
   const auto inject = [&](pid_t thread) -> Status {
-    TRY_ASSIGN(helper, Helper::inject(thread));
+    TRY_ASSIGN(helper, Helper::inject(thread, spaces.cgroup().processes()));
     stop.spare(helper->id());
     return {};
   };

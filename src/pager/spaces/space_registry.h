@@ -32,6 +32,7 @@ class SpaceRegistry {
   std::vector<Pointer> all() const;
   uint64_t forks() const { return forks_; }
   uint64_t forks_with_pages_out() const { return forks_with_pages_out_; }
+  const Cgroup& cgroup() const { return cgroup_; }
   // Whether no process uses any space, in whatever cgroup. Call it without a LayoutLock.
   bool have_all_ended() const;
   // The processes of the spaces, as far as they can be found. It may look at the whole host.
