@@ -12,9 +12,11 @@ a twentieth of its time allows, and from then on stops the process for each evic
 can be held up, and stopping every process for every eviction would disturb its calls. A marker is also never soft-dirty, nor "written" to
 `PAGEMAP_SCAN`, so a process that has the file open from its start is still not paged.
 
-A second look found no way to close it. No call [both takes a page away and leaves a marker](bug-01-calloc-returns-old-bytes.md), and a reader of the file needs only the mapping lock
-for reading, which no other process can withhold. An inotify watch would tell of an open without holding it up, so the first read could still meet the moment; and it would
-need a watch for each mount of `/proc` and each thread. That was not built.
+## Why no fix is possible
+
+No call both takes a private page away and leaves a marker. On Linux 7.3 a write-protected page's entry read 0 after `UFFDIO_MOVE`, and 0 after `MADV_DONTNEED`. So the moment exists, and could only be hidden by keeping
+readers out. They need only the mapping lock for reading, as the marking itself does. Nor can an open be held up: `/proc` has `FS_DISALLOW_NOTIFY_PERM`, and a seccomp filter sees no path. For a reader outside,
+no fix is left to try. For the process itself there is the stop for every eviction, which every program would pay for.
 
 **Cost.** Those stops, and up to 5% of an evictor's time. Not timed.
 

@@ -20,16 +20,20 @@ child's core once had zeros.
 - *A core could pass for whole that was not* (by reading; not seen). A resident page that could not be read through the process was taken for zeros, and
   shared mappings were skipped if the process could not be found. Shared pages are now read from their file, and any other failure leaves the warning in.
 
-**What remains.** The kernel waits for nobody while it dumps. If neither the pager nor the watchdog runs for that long, or if the pager is paused while it
-traces the process, the core has zeros, and a warning that gdb shows. A helper that was always traced would close that, but every exit and
-`exec` would then wait for the pager, and no debugger could attach to all the threads. It was not built.
+**What remains.** If neither the pager nor the watchdog runs during the dump, the core has zeros, and a warning that gdb shows. So it has if the pager is paused in the moment between passing the
+fatal signal on to a thread that it traces, and letting that thread go.
+
+## Why no fix is possible
+
+`handle_userfault()` gives up at once for a thread that dumps core, and the kernel waits for no listener. Only a tracer can hold the dying thread, and must have begun before the dump ends. Tracing for good would shut out debuggers, and have every exit and `exec` wait for the pager. So
+for the first case no fix is left to try. In the second the watchdog cannot take over, since a thread has one tracer. There one is left: every stop could ask for `PTRACE_O_TRACEEXIT`, and complete the core itself.
 
 **The cost.** While its pager is paused, the parent of a process that has dumped core waits. Each stop of a thread reads its `stat` first. The watchdog has one more
 thread and, once there is paging, a subscription to the host's crashes. None was measured.
 
 **Tests.** In `tests/pager/test_core_dumps.py`, those of a core that the kernel cut short, of a dump that the pager slept through, of a process that it is tracing, and of
 a child that it has not listed (its shared form; the private one passed on the old code too). `TracedThreads.StoppingAProcessDoesNotEndItsCoreDump` fails 49 of its 100 crashes without
-its fix. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` shows what remains, and is expected to fail.
+its fix. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` and `test_it_does_though_the_pager_is_paused_as_the_dump_begins` show what remains, and are expected to fail.
 
 **Runs.** With seven copies at once on two cores, `test_cold_pages_are_in_the_core_before_the_parent_hears[shared]` failed 3 of 98 runs before, 2 of 210 with every fix but
 that of the interrupt, and none of 140 with all.

@@ -13,8 +13,14 @@ their ranges first. The tester's program passed 10 runs of 10.
 an eviction is under way, since it must then be able to tell it from the old mapping; and its own scan for new memory can touch it first. Except on Linux 6.12,
 where [bug 64](bug-64-discard-leaves-old-bytes.md) has it ask anyway, it does not ask a process of more than 32 threads.
 
-Referring `mremap` to the pager could only turn the partial move into a clean `EFAULT`, only under `run`, and would let such calls of any program
-[fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). That was not built.
+## Why no fix is possible
+
+A program of a few lines, with a userfaultfd of its own and no pager, unmapped the head of a block, mapped and wrote it again, and grew the whole with `mremap`. On Linux 7.3 that worked on a block that was not
+registered. It gave `EFAULT` on one that was, and also if the head was registered after the write: a mapping that has been written to merges with no other such. So the head must be registered between the
+program's `mmap` and its first write, and the kernel reports neither. Cold pages need their mapping registered, so the only other way is to page in all of a mapping whenever a part of it is unmapped, as allocators do
+all the time.
+
+Referring `mmap` or `mremap` to the pager would let such calls of any program [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). No other fix is left to try.
 
 **Cost.** An ioctl for each fault, and a question to each thread for each event. Not timed.
 

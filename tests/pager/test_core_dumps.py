@@ -161,12 +161,12 @@ def test_a_dump_that_the_watchdog_slept_through_too_is_whole(doom, tmp_path):
     assert not gdb_warns_of(tmp_path / "copy")
 
 
-def test_a_process_that_the_pager_is_tracing_gets_a_whole_core(doom, contain, tmp_path):
+def crash_while_traced(contain, tmp_path, meanwhile=None, **how):
     """A write that the pager has cut short by attaching is traced until it ends."""
     victim = ("import os; data = b'x' * (24 << 20); print(os.getpid(), flush=True); "
               "os.write(os.pipe()[1], bytes(1 << 20))")
     script = f'cd {tmp_path}; ulimit -c unlimited; ("$0" -c "$1" >pid; cp core* copy; : >done) & exec {PUPPET}'
-    container = contain(256 * MIB, "sh", "-c", script, sys.executable, victim)
+    container = contain(256 * MIB, "sh", "-c", script, sys.executable, victim, **how)
     puppet = Puppet(container.pager)
     wait_until(lambda: (tmp_path / "pid").exists() and (tmp_path / "pid").read_text(), "the victim has begun")
     pid = int((tmp_path / "pid").read_text())
@@ -175,8 +175,26 @@ def test_a_process_that_the_pager_is_tracing_gets_a_whole_core(doom, contain, tm
     wait_until(lambda: puppet.ask("check") == "ok" and process.resident_bytes(pid) < 20 * MIB, "it has pages out")
     assert "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text()
     os.kill(pid, signal.SIGABRT)
+    if meanwhile:
+        meanwhile(container, pid)
     wait_until((tmp_path / "done").exists, "its parent has copied the core", 60)
     assert (tmp_path / "copy").read_bytes().find(b"x" * (24 * MIB)) > 0
+
+
+def test_a_process_that_the_pager_is_tracing_gets_a_whole_core(doom, contain, tmp_path):
+    crash_while_traced(contain, tmp_path)
+
+
+@pytest.mark.xfail(reason="bug 30: the watchdog cannot hold a thread that the pager traces", strict=False)
+def test_it_does_though_the_pager_is_paused_as_the_dump_begins(doom, contain, tmp_path):
+    def resume_after_the_dump(container, victim):
+        try:
+            wait_until(lambda: any(tmp_path.glob("core*")) and process.state(victim) in (None, "t", "Z"),
+                       "the kernel has ended the core")
+        finally:
+            os.kill(container.pager.pid, signal.SIGCONT)
+
+    crash_while_traced(contain, tmp_path, resume_after_the_dump, wrapper=preloading("paused_by_a_crash"))
 
 
 @pytest.mark.parametrize("grow", ["grow", "share"], ids=["private", "shared"])
