@@ -22,6 +22,7 @@ once, in a race with that thread. If pages are left then, the log has an error.
 **What is left.**
 
 - The pager finds that no event is on its way, and reads a fault; but between the two system calls the fault is withdrawn, and a discard takes its place. Its thread then wins that race.
+  So may a worker that only seems to run, since a stop could fail its request ([bug 151](bug-151-stop-failed-ring-requests.md)).
 - Under a debugger: a discard through an io_uring, and any on a host without cgroup v2, or in a cgroup that has children in use.
 - A request that is linked to such a discard in a ring runs before the zeros are written. It reads old bytes, and what it writes beyond the split is overwritten.
 

@@ -8,7 +8,8 @@
 // $HIDDEN_CALL seems to be in munmap(), somewhere else, so that its event is a surprise. One in
 // $RUNNING_CALL seems to be running, and then the pager also stalls on finding a thread in mmap().
 // One in $LATER_HIDDEN_CALL is hidden only while a long stall is due, from the fifth on. One in
-// $WOKEN_CALL seems to be running from the long stall until a discard has been read.
+// $WOKEN_CALL seems to be running from the long stall until a discard has been read, which
+// another long stall follows.
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -53,8 +54,8 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t length) {
   }
   const ssize_t got = syscall(SYS_read, descriptor, buffer, length);
   const int event = message && got > 0 ? static_cast<uffd_msg*>(buffer)->event : 0;
-  if (event == UFFD_EVENT_REMOVE) {
-    awaits_discard = false;
+  if (event == UFFD_EVENT_REMOVE && awaits_discard.exchange(false) && woken_call != nullptr) {
+    usleep(kLongStall);
   }
   if (event == UFFD_EVENT_REMOVE || event == UFFD_EVENT_UNMAP ||
       (event == UFFD_EVENT_REMAP && slow_after_moves)) {

@@ -106,11 +106,12 @@ HAZARD(split_the_mapping_while_a_sharer_discards) {
       [](const Call& discard, const Call& split) { beside_a_sharer(split, discard); });
 }
 
-// The first unmapping is read while the discard waits, which wakes its thread.
-HAZARD(discard_between_two_unmappings_while_its_mapping_is_split) {
+// The pager stalls over the first, so the split comes before it has seen the discard. Reading the
+// first then wakes the discard's thread.
+void discard_between_two_unmappings(const Ring* ring) {
   const Pages spare = Pages::map(2);
-  discard_beside_a_split([&](const Call& discard, const Call& split) {
-    const auto await_the_others = [] { std::this_thread::sleep_for(200ms); };
+  const auto await_the_others = [] { std::this_thread::sleep_for(200ms); };
+  const auto do_all = [&](const Call& discard, const Call& split) {
     const std::jthread first([&] {
       await_the_others();
       if (const char* trigger = getenv("STALL_TRIGGER")) {
@@ -125,14 +126,19 @@ HAZARD(discard_between_two_unmappings_while_its_mapping_is_split) {
     });
     await_the_others();
     discard();
-  });
+  };
+  discard_beside_a_split(do_all, false, ring);
+}
+
+HAZARD(discard_between_two_unmappings_while_its_mapping_is_split) {
+  discard_between_two_unmappings(nullptr);
 }
 
 // A later kernel's pager lets no advice through a ring.
 HAZARD(discard_by_a_ring_while_another_thread_splits_the_mapping) {
   const Ring ring;
   const bool allowed = ring.advise(Pages::map(1), MADV_DONTNEED) == 0;
-  discard_beside_a_split(beside_a_thread, false, allowed ? &ring : nullptr);
+  discard_between_two_unmappings(allowed ? &ring : nullptr);
 }
 
 }  // namespace
