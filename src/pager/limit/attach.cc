@@ -12,6 +12,7 @@
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/limit/growing_edge.h"
+#include "pager/limit/stretch.h"
 
 namespace spillway::pager {
 namespace {
@@ -147,30 +148,14 @@ Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Help
   return space;
 }
 
-// Anonymous mappings with nothing but holes between them.
-struct Stretch {
-  Range with_holes;  // From the foreign mapping below to the foreign mapping above.
-  std::vector<Range> unregistered;
-};
-
 bool register_stretch(PagedSpace& space, const MemoryView& view, const Stretch& stretch) {
   if (!stretch.unregistered.empty()) {
     space.reader().settle_layout();
   }
-  // The program may be resizing a mapping this very moment. Registering only the part that we saw
-  // would split it, and mremap() refuses a split mapping; so the holes around it go in too.
   for (const Range range : stretch.unregistered) {
     space.layout().forget_unregistered(range);
   }
-  bool complete = true;
-  const bool all_at_once =
-      stretch.unregistered.empty() || space.process().uffd().register_range(stretch.with_holes);
-  for (const Range range : stretch.unregistered) {
-    if (const Status alone = all_at_once ? Status() : space.process().uffd().register_range(range);
-        !alone) {
-      complete &= alone.error().code == EBUSY;  // Another userfaultfd has it, for good.
-    }
-  }
+  const bool complete = register_with_holes(stretch, space.process().uffd(), view);
   if (!stretch.unregistered.empty()) {
     space.reader().settle_layout();
   }

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "container/procfs.h"
 

@@ -187,8 +187,7 @@ Audit hold_against_map(ProcessHandle& process, PageMap& map, Changes& changes, b
 
 Audit audit_markers(ProcessHandle& process, PageMap& map, Changes& changes) {
   const bool was_shared = process.may_have_sharer.exchange(false);
-  const auto thread = was_shared ? process.any_thread() : std::nullopt;
-  const bool is_shared = thread && process.processes_sharing(*thread).size() > 1;
+  const bool is_shared = was_shared && process.processes().size() > 1;
   const Audit audit = hold_against_map(process, map, changes, was_shared);
   if (is_shared || (was_shared && audit != Audit::kDone)) {
     process.may_have_sharer = true;

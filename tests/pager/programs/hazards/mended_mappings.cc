@@ -51,5 +51,25 @@ HAZARD(block_is_moved_after_its_head_was_mapped_again_and_written_at_once) {
   fail("mremap failed every time");
 }
 
+// The C library's getrandom() has such a page from glibc 2.41 on, and no userfaultfd takes it.
+HAZARD(block_keeps_growing_beside_a_droppable_page) {
+  constexpr int kDroppable = 0x08;
+  constexpr size_t kStep = 2 * kPage;
+  constexpr size_t kMostBytes = 40 << 20;
+  auto* const place = reinterpret_cast<char*>(0x2400'0000'0000);
+  SYS(mmap(place, kPage, kReadWrite, kDroppable | MAP_ANONYMOUS | MAP_FIXED, -1, 0));
+  *place = 1;
+  const Pages ballast = spilled();
+  for (const time_t end = time(nullptr) + 3; time(nullptr) < end;) {
+    size_t bytes = kPagesPerMiB * kPage;
+    void* block = SYS(mmap(place + 2 * kPage, bytes, kReadWrite, kPrivate, -1, 0));
+    for (; bytes < kMostBytes; bytes += kStep) {
+      block = SYS(mremap(block, bytes, bytes + kStep, MREMAP_MAYMOVE));
+      static_cast<char*>(block)[bytes] = 1;
+    }
+    SYS(munmap(block, bytes));
+  }
+}
+
 }  // namespace
 }  // namespace programs
