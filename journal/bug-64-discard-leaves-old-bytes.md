@@ -12,7 +12,7 @@ if a page is left.
 | who discards | is held by | and then |
 |---|---|---|
 | A thread that is seen asleep in the call, of this process or one in the same memory | a ptrace stop of that thread | calls again |
-| One that only seems to run, because reading an earlier event has woken it | the same, for every thread that runs when a second event is read | calls again |
+| One that only seems to run, because reading an earlier event has woken it | the same, for every thread that runs when a second event is read; another process's or a debugger's is waited for | calls again |
 | One that a debugger has | a frozen, threaded cgroup of its own | has those pages overwritten with zeros |
 | An io_uring's worker | a stop of the whole process | has those pages overwritten with zeros |
 
@@ -22,7 +22,7 @@ once, in a race with that thread. If pages are left then, the log has an error.
 **What is left.**
 
 - The pager finds that no event is on its way, and reads a fault; but between the two system calls the fault is withdrawn, and a discard takes its place. Its thread then wins that race.
-  So may a worker that only seems to run, since a stop could fail its request ([bug 151](bug-151-stop-failed-ring-requests.md)).
+  So may another process that only seems to run while the memory has a child of `vfork`, since waiting for those made a test ten times as slow; and such a worker, since a stop could fail its request ([bug 151](bug-151-stop-failed-ring-requests.md)).
 - Under a debugger: a discard through an io_uring, and any on a host without cgroup v2, or in a cgroup that has children in use.
 - A request that is linked to such a discard in a ring runs before the zeros are written. It reads old bytes, and what it writes beyond the split is overwritten.
 

@@ -202,6 +202,10 @@ std::string wait_channel(pid_t thread) {
   return read_file(proc_path(thread, "wchan")).value_or("");
 }
 
+bool is_wait_for_vfork_child(std::string_view channel) {
+  return channel.starts_with("kernel_clone") || channel.starts_with("wait_for_vfork_done");
+}
+
 bool has_busy_thread(pid_t process) {
   return std::ranges::any_of(threads_of(process), [](pid_t thread) {
     const char state = thread_stat(thread).value_or(TaskStat{}).state;

@@ -96,6 +96,7 @@ std::optional<SleepingCall> read_sleeping_call(const Fd& file);
 
 // The kernel's function in which it sleeps, if the kernel tells.
 std::string wait_channel(pid_t thread);
+bool is_wait_for_vfork_child(std::string_view channel);
 
 // Whether a thread is running, or is in a system call that no signal interrupts, other than a wait
 // for a child of vfork.

@@ -31,7 +31,10 @@ void DiscardCheck::hold_callers(const EventCallers::Found& found) {
     hold_if_discarding(caller, found.alone);
   }
   for (const auto& [thread, caller] : found.maybe_woken) {
-    hold_running(caller);
+    // A child of vfork discards nothing, and may never sleep.
+    if (caller.process == process_.pid() || !found.has_vfork) {
+      hold_running(caller);
+    }
   }
   workers_.insert(found.workers.begin(), found.workers.end());
 }
@@ -57,8 +60,8 @@ void DiscardCheck::hold_if_discarding(const EventCallers::Caller& caller, bool a
   }
 }
 
-// If it is in a discard, that will count as missed, and its call is found then. A stop would harm a
-// worker's request, or a child of vfork: see Hold::stop_busy_sharers().
+// If it is in a discard, that will count as missed, and its call is found then. A stop could fail a
+// worker's request, and another process's could wait for an exec.
 void DiscardCheck::hold_running(EventCallers::Caller caller) {
   const pid_t thread = caller.thread;
   if (running_.contains(thread) || callers_.contains(thread) ||

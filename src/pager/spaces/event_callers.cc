@@ -106,6 +106,7 @@ EventCallers::Wait EventCallers::look_at(Caller thread, Found& found) const {
     found.callers.push_back(thread);
   }
   const std::string channel = wait_channel(thread.thread);
+  found.has_vfork |= is_wait_for_vfork_child(channel);
   if (channel.starts_with("userfaultfd_event")) {
     if (call->is_of_a_worker()) {
       found.workers.push_back(thread.thread);

@@ -28,6 +28,7 @@ class EventCallers {
     // So after that, these are the threads that were running.
     std::map<pid_t, Caller> maybe_woken;
     std::vector<pid_t> workers;  // Those of an io_uring that wait with an event.
+    bool has_vfork = false;      // A thread waits for such a child.
     bool alone = false;          // No other thread runs in this memory.
     bool may_read = true;        // False if no event is on its way after all.
   };
