@@ -90,10 +90,10 @@ uint64_t FdKeepAlive::id() const {
 }
 
 std::vector<pid_t> FdKeepAlive::holders_of(uint64_t id) {
-  const std::string inode = fmt::format(" {} ", id);
-  const auto is_the_ring = [&](std::string_view line) {
-    return line.ends_with(kRingName) && line.find(inode) != line.npos &&
-           line.find('/') == line.npos;
+  const auto is_the_ring = [id](std::string_view line) {
+    // Range, protection, offset, device, inode and name.
+    const std::vector<std::string_view> columns = split(line, ' ');
+    return columns.size() == 6 && columns[5] == kRingName && to_number(columns[4]) == id;
   };
   std::vector<pid_t> holders = all_processes();
   std::erase_if(holders, [&](pid_t process) {
