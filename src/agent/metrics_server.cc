@@ -26,9 +26,21 @@ Result<std::unique_ptr<MetricsServer>> MetricsServer::open(const Environment& en
   return server;
 }
 
+// So that nobody can lock Prometheus out, the address with the most connections loses one: its
+// oldest that has asked for nothing, or else its oldest.
+void MetricsServer::make_room() {
+  std::map<decltype(Address::ip), size_t> counts;
+  for (const Scrape& scrape : scrapes_) {
+    ++counts[scrape.stream->peer().ip];
+  }
+  scrapes_.erase(std::ranges::max_element(scrapes_, {}, [&](const Scrape& scrape) {
+    return std::pair(counts[scrape.stream->peer().ip], scrape.phase == Phase::kReading);
+  }));
+}
+
 void MetricsServer::accept(std::unique_ptr<Stream> stream) {
   if (scrapes_.size() == kMaxScrapes) {
-    scrapes_.pop_front();  // So that idle connections can't lock Prometheus out.
+    make_room();
   }
   const auto entry = scrapes_.emplace(scrapes_.end());
   Scrape& scrape = *entry;

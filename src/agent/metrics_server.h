@@ -41,6 +41,7 @@ class MetricsServer {
 
   MetricsServer(Clock& clock, Pages pages) : clock_(clock), pages_(std::move(pages)) {}
 
+  void make_room();
   void accept(std::unique_ptr<Stream> stream);
   void collect(const Page& page);
   // Both return whether the connection should stay open.

@@ -96,7 +96,8 @@ void Ledger::reserve(uint64_t bytes, std::set<Origin> origins_at_share) {
 }
 
 Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
-  if (terms.slab_size != options_.slab_size || load_for(tenant).room == 0) {
+  if (terms.slab_size != options_.slab_size || load_for(tenant).room == 0 ||
+      quotas_.floods_the_disk(tenant.origin, env_.disk.releases_queued())) {
     return Outcome::kNoRoom;
   }
   if (stats_.lent_bytes > terms.max_lent) {
@@ -120,6 +121,7 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
             .second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
+  trim_freed_slabs_of(tenant.origin);
   return Outcome::kOk;
 }
 
@@ -144,11 +146,24 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   return nullptr;
 }
 
+// Their volumes may return, so they must fit in its quotas beside what it holds.
+void Ledger::trim_freed_slabs_of(const Origin& origin) {
+  uint64_t bytes = 0;
+  for (const auto& [token, tenant] : tenants_) {
+    bytes += tenant.origin == origin ? tenant.slabs.size() * options_.slab_size : 0;
+  }
+  const uint64_t most = std::min(options_.host_limit, options_.host_park_limit);
+  while (bytes > most && delete_a_freed_slab(origin) != 0) {
+    bytes -= options_.slab_size;
+  }
+}
+
 // Of the volume that has been silent for longest. Returns its size, or zero if there is none.
-uint64_t Ledger::delete_a_freed_slab() {
+uint64_t Ledger::delete_a_freed_slab(std::optional<Origin> origin) {
   Tenant* oldest = nullptr;
   for (auto& [token, tenant] : tenants_) {
     if (tenant.is_freed && !tenant.slabs.empty() &&
+        origin.value_or(tenant.origin) == tenant.origin &&
         (oldest == nullptr || tenant.silence > oldest->silence)) {
       oldest = &tenant;
     }
@@ -202,6 +217,7 @@ void Ledger::release(Slab& slab) {
     parked_reads_.forget(slab);
   }
   (slab.memory ? stats_.lent_bytes : stats_.parked_bytes) -= slab.size;
+  quotas_.note_release(slab.tenant.origin);
   const SlabId id = slab.id;
   slab.tenant.slabs.erase(id);
 }

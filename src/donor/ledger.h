@@ -99,7 +99,8 @@ class Ledger {
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
   std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
-  uint64_t delete_a_freed_slab();
+  void trim_freed_slabs_of(const Origin& origin);
+  uint64_t delete_a_freed_slab(std::optional<Origin> origin = {});
   bool delete_a_slab_of_the_dead();
 
   Environment env_;

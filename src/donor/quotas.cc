@@ -7,6 +7,7 @@ namespace {
 
 // A parked slab is released only when its pages have been written to another.
 constexpr uint64_t kSlabsForRepair = 2;
+constexpr size_t kMaxReleasesQueued = 64;
 
 }  // namespace
 
@@ -35,6 +36,12 @@ uint64_t Quotas::room_for(const Tenant& tenant) const {
     most = tenant.parked_bytes() == 0 ? 0 : std::min(most, for_repair);
   }
   return minus_or_zero(most, account.held_bytes);
+}
+
+bool Quotas::floods_the_disk(const Origin& origin, size_t releases_queued) {
+  size_t& releases = accounts_[origin].releases;
+  releases = std::min(releases, releases_queued);
+  return releases > kMaxReleasesQueued;
 }
 
 void Quotas::recount(const std::map<Token, Tenant>& tenants) {

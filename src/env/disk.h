@@ -99,6 +99,8 @@ class Disk {
   // Whether there are any such, or any that could not be erased.
   virtual bool may_bring_back_erased() const { return erasing_bytes() != 0; }
 
+  // How many destroyed slabs wait to be cleared, ahead of any later read or write.
+  virtual size_t releases_queued() const { return 0; }
   // What is left in its file system, whatever the quota.
   virtual uint64_t room_for_others() const { return UINT64_MAX; }
 

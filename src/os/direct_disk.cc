@@ -28,6 +28,9 @@ constexpr uint64_t kSparedBytes = 1 * kGiB;
 constexpr uint64_t kSparedDivisor = 32;
 // Room is better spent on lending, so slabs gather only until this part of it is taken.
 constexpr uint64_t kPlentyDivisor = 3;
+// Released slabs that still take room: no more than these, nor than this part of the limit.
+constexpr uint64_t kMaxReleasesPutOff = 256;
+constexpr uint64_t kPutOffDivisor = 8;
 
 uint64_t usable_bytes(const struct statvfs& usage) {
   if (usage.f_blocks == 0) {
@@ -48,8 +51,8 @@ bool poll_until(Duration patience, Condition condition) {
   return true;
 }
 
-std::string lasting_file_name(uint64_t slab_size, size_t lane) {
-  return fmt::format("{}.{}", slab_size, lane);
+std::string lasting_file_name(uint64_t slab_size, size_t number) {
+  return fmt::format("{}.{}", slab_size, number);
 }
 
 }  // namespace
@@ -172,10 +175,20 @@ class DirectDisk::Slab final : public DiskSlab {
     return {extents.begin(), extents.end()};
   }
 
-  // As a chore, since a reclaim releases hundreds of slabs while it is parking others.
+  // As a chore, since a reclaim releases hundreds of slabs while it is parking others. But chores
+  // can wait for ever, and the room is taken until then.
   void give_back(uint64_t position) {
     disk_.allocated_ -= file_.slab_size();
-    lane_.worker.add_chore([&file = file_, position] { file.give_back(position); });
+    const bool can_wait =
+        disk_.releases_put_off_ <
+        std::min(kMaxReleasesPutOff, disk_.limit_ / kPutOffDivisor / file_.slab_size());
+    std::atomic<size_t>& count = can_wait ? disk_.releases_put_off_ : disk_.releases_queued_;
+    ++count;
+    const auto clear = [&file = file_, &count, position] {
+      file.give_back(position);
+      --count;
+    };
+    can_wait ? lane_.worker.add_chore(clear) : lane_.worker.add_task(clear);
   }
 
   // An idle donor keeps none of its host's memory.
@@ -226,16 +239,16 @@ Status DirectDisk::keep_in(const Path& folder) {
   lasting_folder_ = folder;
   for (const Path& path : files_in_private_directory(folder)) {
     uint32_t size = 0;
-    size_t lane = 0;
+    size_t number = 0;
     char dot = 0;
-    std::istringstream(path.filename()) >> size >> dot >> lane;
-    if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
-        path.filename() == lasting_file_name(size, lane)) {
+    std::istringstream(path.filename()) >> size >> dot >> number;
+    if (size != 0 && size % kPageSize == 0 && path.filename() == lasting_file_name(size, number)) {
+      const size_t lane = number % lanes_.size();
       std::error_code unknown;
       const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
       const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);
       loading_ += bytes;
-      SlabFile& file = file_for(lane, size, /*lasting=*/true);
+      SlabFile& file = file_for(number, size, /*lasting=*/true);
       lanes_[lane].worker.add_task([this, lane, &file, bytes] {
         load(lanes_[lane], file);
         loading_ -= bytes;
@@ -275,11 +288,11 @@ std::vector<KeptSlab> DirectDisk::take_kept() {
   return kept;
 }
 
-SlabFile& DirectDisk::file_for(size_t lane, uint64_t size, bool lasting) {
-  return lanes_[lane]
+SlabFile& DirectDisk::file_for(size_t number, uint64_t size, bool lasting) {
+  return lanes_[number % lanes_.size()]
       .files
-      .try_emplace({size, lasting}, lasting ? lasting_folder_ : directory_,
-                   lasting ? lasting_file_name(size, lane) : "", size)
+      .try_emplace({size, lasting, number / lanes_.size()}, lasting ? lasting_folder_ : directory_,
+                   lasting ? lasting_file_name(size, number) : "", size)
       .first->second;
 }
 
@@ -345,11 +358,30 @@ Status DirectDisk::check_for_open_failure(Lane& lane, SlabFile& file) {
   return open_status_;
 }
 
+// A file in this one's place has come late, or could not be loaded. The next process will try it.
+Status DirectDisk::move_aside(const SlabFile& file) const {
+  Path aside;
+  for (size_t number = std::stoul(file.path().extension().string().substr(1));
+       aside.empty() || ::access(aside.c_str(), F_OK) == 0;) {
+    number += lanes_.size();
+    aside = lasting_folder_ / lasting_file_name(file.slab_size(), number);
+  }
+  if (::rename(file.path().c_str(), aside.c_str()) != 0) {
+    return errno_failure("rename {}", file.path().string());
+  }
+  spdlog::warn("the slabs in {} were not read at the start, and will be after a restart",
+               aside.string());
+  return {};
+}
+
 Status DirectDisk::open(SlabFile& file) {
   if (file.is_open()) {
     return {};
   }
-  const Status opened = file.open();
+  Status opened = file.open();
+  if (!opened && opened.error().code == EEXIST && file.is_named() && move_aside(file)) {
+    opened = file.open();
+  }
   const std::lock_guard lock(mutex_);
   return open_status_ = opened;
 }

@@ -32,6 +32,7 @@ class DirectDisk final : public Disk {
   uint64_t loading_bytes() const override { return loading_; }
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
+  size_t releases_queued() const override { return releases_queued_; }
   uint64_t room_for_others() const override;
 
   // What is allocated beyond it stays.
@@ -50,7 +51,8 @@ class DirectDisk final : public Disk {
   // A worker and its files. Reserving or freeing space locks a file and waits for all its I/O, so
   // in a shared one every lease and release would stop every worker.
   struct Lane {
-    std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
+    // By slab size, whether they last, and generation. New slabs go only to generation zero.
+    std::map<std::tuple<uint64_t, bool, size_t>, SlabFile> files;
     Worker worker{"disk"};
   };
 
@@ -61,8 +63,9 @@ class DirectDisk final : public Disk {
   };
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
-  SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
-  void load(Lane& lane, SlabFile& file);  // On its worker.
+  SlabFile& file_for(size_t number, uint64_t size, bool lasting);
+  Status move_aside(const SlabFile& file) const;  // On its worker.
+  void load(Lane& lane, SlabFile& file);          // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
   uint64_t room_for(const SlabFile& file) const;  // In its file system.
@@ -80,6 +83,8 @@ class DirectDisk final : public Disk {
   std::atomic<uint64_t> unreserved_ = 0;  // Allocated, but not yet taken from the file system.
   std::atomic<uint64_t> loading_ = 0;
   std::atomic<uint64_t> erasing_ = 0;
+  std::atomic<size_t> releases_queued_ = 0;
+  std::atomic<size_t> releases_put_off_ = 0;
   std::atomic<bool> erasure_failed_ = false;
   std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
   std::shared_ptr<void> board_;

@@ -135,7 +135,12 @@ std::vector<Path> files_in_private_directory(const Path& path) {
 }
 
 Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {
-  TRY_ASSIGN(const Fd file, open_file(path, O_RDWR | O_CREAT, 0600));
+  TRY_ASSIGN(const Fd file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW, 0600));
+  // In a place such as /dev/shm, any user can have come first.
+  if (struct stat found{}; ::fstat(file.get(), &found) != 0 || found.st_nlink != 1 ||
+                           (found.st_uid != 0 && found.st_uid != ::geteuid())) {
+    return failure("another user owns {}, or it has a second name; remove it", path.string());
+  }
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
     return errno_failure("size {}", path.string());
   }

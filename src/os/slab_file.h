@@ -37,6 +37,8 @@ class SlabFile {
   // The same for as long as this object lasts. It is of use once a place has been prepared.
   int descriptor() const { return file_.get(); }
   bool is_open() const { return is_open_; }
+  bool is_named() const { return !name_.empty(); }
+  Path path() const { return directory_ / name_; }
   uint64_t slab_size() const { return slab_size_; }
 
   Status open();

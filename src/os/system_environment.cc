@@ -16,8 +16,10 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   system->network_ = std::make_unique<TcpNetwork>(loop);
   system->memory_ = std::make_unique<HugePageMemory>(loop);
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
-  if (!options.disk_board.empty()) {
-    TRY(disk->share_through(options.disk_board));
+  if (const Status shared =
+          options.disk_board.empty() ? Status() : disk->share_through(options.disk_board);
+      !shared) {
+    spdlog::warn("doing without `disk_board`: {}", shared.error().message);
   }
   if (const Status kept =
           options.slab_folder.empty() ? Status() : disk->keep_in(options.slab_folder);

@@ -11,6 +11,8 @@ namespace spillway::top {
 namespace {
 
 constexpr size_t kMaxFetches = 512;
+// Any user can keep the socket's backlog full.
+constexpr Duration kBacklogPatience = 2s;
 
 Result<HostStatus> status_in(const Result<std::string>& line) {
   TRY(line);
@@ -38,10 +40,10 @@ void Sampler::start_round(Scope scope) {
       list_others();
     }
   };
-  if (Result<Fd> socket = connect_local(agent_, 0s)) {
+  if (Result<Fd> socket = connect_local(agent_, kBacklogPatience)) {
     fetch(adopt_socket(loop_, *std::move(socket)), encode_message(StatusRequest{}), go_on);
   } else {
-    go_on(failure("has no agent"));
+    go_on(socket.error().code == EAGAIN ? failure("takes no calls") : failure("has no agent"));
   }
 }
 

@@ -293,3 +293,21 @@ def test_a_reclaim_loses_nothing_on_full_copy_on_write_disks(cleanup, cluster, s
         host.reclaim()
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
+
+
+def test_files_that_are_restored_after_the_start_keep_no_donor_from_lending(cluster, start_device, tmp_path):
+    first = start_device(cluster[0], 4 * SIZE)
+    first.fill()
+    folder = slab_folder(cluster[1])
+    shutil.copytree(folder, tmp_path / "backup")
+    first.kill()
+    wait_until(lambda: cluster.lent_bytes() == 0, "the slabs are free")
+    cluster[1].restart()
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
+    for host in cluster[1:]:
+        host.kill()
+    cluster[1].restart(keep_slabs=True)
+    assert_same(device.read(), data)

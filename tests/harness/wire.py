@@ -16,7 +16,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 PING, LEASE, RELEASE, KEEP, WRITE, READ, FAREWELL = range(1, 8)
 WELCOME, NOTICE, REPLY = range(64, 67)
 DONE, NO_ROOM, OUTDATED, NO_SUCH_SLAB = range(4)
-OWNER = 1
+OWNER, WITNESS = 1, 3
+ATTESTED = 128
 
 HEADER = struct.Struct("<BBHIIII")
 CLAIM = struct.Struct("<32sII128s")
@@ -77,9 +78,9 @@ class Line:
             data += more
         return data
 
-    def send(self, kind, slab=0, body=b"", payload=b"", request=0):
+    def send(self, kind, slab=0, body=b"", payload=b"", request=0, flags=0):
         body += self._tag("sent", payload)
-        header = HEADER.pack(kind, DONE, 0, request, slab, len(body), len(payload))
+        header = HEADER.pack(kind, DONE, flags, request, slab, len(body), len(payload))
         self.socket.sendall(header + self._sign("sent", header + body) + body + payload)
 
     def receive(self):
@@ -94,16 +95,17 @@ class Line:
 
 class Caller(Line):
     """A borrower's end, admitted by a host's donor. `source` is the address that it calls from.
-    `token` is one that it has seen in a Hello, and claims as its own."""
+    `token` is one that it has seen in a Hello, and claims as its own. With another's `key` it speaks
+    of the same volume."""
 
-    def __init__(self, host, secret, source, token=None):
+    def __init__(self, host, secret, source, token=None, key=None, role=OWNER):
         super().__init__(socket.create_connection(address_of(host.status()["listen"]), timeout=30,
                                                   source_address=(source, 0)))
         challenge, nonce = self.take(60), os.urandom(16)
         root = derive(secret, "connection", challenge, nonce)
-        key = X25519PrivateKey.generate()
+        self.key = key = key or X25519PrivateKey.generate()
         session = session_secret(root, key, challenge[28:])
-        claim = CLAIM.pack(token or public_half(key), 2**31, OWNER, b"\x1b[2Jenemy")
+        claim = CLAIM.pack(token or public_half(key), 2**31, role, b"\x1b[2Jenemy")
         proofs = b"".join(derive(each, "proof", claim)[:16] for each in (root, session))
         self.socket.sendall(nonce + claim + proofs)
         self.secure(session, "borrower", "donor")

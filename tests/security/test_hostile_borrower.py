@@ -1,11 +1,12 @@
 """A host that knows the cluster secret, and says what it likes to a donor."""
 
+import subprocess
 import time
 
 import pytest
 
 from harness import KIB, MIB, wait_until, wire
-from harness.checks import assert_same
+from harness.checks import assert_same, needs_root
 
 SLAB = MIB
 OFFERED_SLABS = 32
@@ -17,8 +18,8 @@ ENEMY = "127.0.0.2"
 def call(cleanup, cluster, secret):
     """Connects to a donor from the enemy's address, as a new volume."""
 
-    def connect(host, source=ENEMY):
-        caller = wire.Caller(host, secret, source)
+    def connect(host, source=ENEMY, **options):
+        caller = wire.Caller(host, secret, source, **options)
         cleanup.callback(caller.socket.close)
         return caller
 
@@ -85,6 +86,49 @@ def test_new_names_get_it_no_further_than_its_hosts_limits(cluster, call):
     with pytest.raises(ConnectionError):
         call(donor)
     assert grab(call(donor, "127.0.0.3")) == 5
+
+
+@pytest.mark.idle
+def test_nor_does_attesting_its_own_death(cluster, call):
+    donor = cluster[1]
+    donor.configure(host_limit="5M")
+    donor.restart()
+    first = call(donor)
+    assert grab(first) == 5
+    witness = call(donor, key=first.key, role=wire.WITNESS)
+    witness.send(wire.FAREWELL, flags=wire.ATTESTED)
+    wait_until(lambda: not donor.status()["tenants"], "its slabs are freed")
+    assert grab(call(donor)) == 5
+    call(donor, key=first.key)
+    assert donor.lent_bytes() + donor.status()["parked_bytes"] == 5 * SLAB
+
+
+@needs_root
+def test_it_cannot_queue_work_for_the_disk_by_leasing_and_releasing(cleanup, cluster, call, tmp_path):
+    def run(*command):
+        subprocess.run(command, check=True)
+
+    donor, image = cluster[1], tmp_path / "image"
+    disk = donor.directory / "disk"
+    donor.kill()
+    run("truncate", "--size=1G", image)
+    run("mkfs.ext4", "-q", image)
+    run("mount", "-o", "loop", image, disk)
+    cleanup.callback(run, "umount", "--lazy", disk)
+    donor.configure(park_limit="64M")
+    donor.restart()
+    enemy = call(donor)
+    run("fsfreeze", "--freeze", disk)
+    try:
+        granted = 0
+        for _ in range(500):
+            granted += enemy.lease(0, SLAB)
+            enemy.ask(wire.RELEASE, 0)
+        assert 0 < granted < 100
+        assert call(donor, "127.0.0.3").lease(0, SLAB)
+    finally:
+        run("fsfreeze", "--unfreeze", disk)
+    wait_until(lambda: enemy.lease(0, SLAB), "the disk has caught up")
 
 
 def test_it_cannot_fill_the_disk_by_letting_leases_expire(cluster, call):

@@ -6,6 +6,7 @@ import json
 import os
 import socket
 import struct
+import subprocess
 import tempfile
 import threading
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, process, spillway
+from harness import MIB, SPILLWAY, process, spillway
 from harness.checks import needs_root
 
 NOBODY = 65534
@@ -229,6 +230,33 @@ def test_cluster_up_follows_no_link_in_a_folder_that_they_can_change(cleanup, tr
                        check=False)
     assert canary.read_text() == "root's own"
     assert refusal.returncode == 1 and "another user" in refusal.stderr
+
+
+@pytest.mark.parametrize("trap", ["their file", "their link"])
+def test_the_agent_does_without_a_disk_board_that_they_have_made(cluster, tmp_path, trap):
+    canary, board = tmp_path / "canary", tmp_path / "board"
+    canary.write_text("as it was")
+    board.symlink_to(canary) if trap == "their link" else canary.rename(board)
+    os.lchown(board, NOBODY, NOBODY)
+    cluster[0].configure(disk_board=str(board))
+    cluster[0].restart()
+    assert board.read_bytes() == b"as it was"
+
+
+def test_top_waits_its_turn_behind_their_calls(cleanup, cluster):
+    top = cleanup.enter_context(subprocess.Popen(
+        [SPILLWAY, "top", "--once", "--interval=2", "--agent", cluster[0].socket],
+        stdout=subprocess.PIPE, text=True))
+    time.sleep(1)  # It is between its two readings.
+    cluster[0].pause()
+    cleanup.callback(cluster[0].resume)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as caller:
+                caller.connect(str(cluster[0].socket))
+    time.sleep(1.7)
+    cluster[0].resume()
+    assert "has no agent" not in top.communicate()[0]
 
 
 def test_a_lock_on_the_pid_file_keeps_no_agent_from_starting(cluster):

@@ -1,0 +1,11 @@
+# Bug 266: a donor whose slab files were restored after its start lent nothing
+
+Status: fixed. Found by: an independent tester.
+
+**Cause.** A donor will not overwrite a file that it has not read, and it reads them only at its start. So making its own failed for good.
+
+**Fix.** It gives such a file a higher number, and makes its own. The next agent reads both.
+
+**Cost.** Until then that file takes room which `park_limit` does not count. An earlier build passes over it.
+
+**Test.** `test_files_that_are_restored_after_the_start_keep_no_donor_from_lending`, which fails on 7fd321d. The tester's case held, once.

@@ -1,0 +1,11 @@
+# Bug 267: a local user who made `disk_board` first could crash agents, or have root truncate a file
+
+Status: fixed. Found by: an independent tester.
+
+**Cause.** The file was opened through links and whoever owned it, and the documents advised `/dev/shm` for it.
+
+**Fix.** A link, a file with a second name, or another user's, is not used. The agent warns and does without the board. The same check refuses a `link_file`.
+
+**Cost.** Neither may be a symbolic link any more.
+
+**Test.** `test_the_agent_does_without_a_disk_board_that_they_have_made`, which fails on 7fd321d.
