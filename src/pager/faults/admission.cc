@@ -1,5 +1,6 @@
 #include "pager/faults/admission.h"
 
+#include <random>
 #include <thread>
 
 namespace spillway::pager {
@@ -39,6 +40,29 @@ bool is_barred(const PageInPath& path, const PagedSpace& space) {
   return reading.unpromised() < reading.watermarks.admit;
 }
 
+// Page-ins of single pages can take all the room as soon as it is made, for ever. New memory and
+// larger transfers need more than they do, so now and then one that a thread waits for gets in on
+// their terms. It then dips into the reserve, unless that has been given up.
+bool take_like_one_page(MemoryBudget& budget, uint64_t pages, Duration patience) {
+  constexpr unsigned kOneIn = 4;
+  thread_local std::minstd_rand random(::gettid());
+  if (random() % kOneIn != 0 || budget.starved() ||
+      !budget.take(1, MemoryBudget::Priority::kFault, patience)) {
+    return false;
+  }
+  budget.take_regardless(pages - 1);
+  return true;
+}
+
+bool take_room(MemoryBudget& budget, const Transfer& transfer, Duration patience) {
+  const uint64_t pages = transfer.pages.size();
+  const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
+                                                             : MemoryBudget::Priority::kBulk;
+  const bool needs_more_than_others = transfer.zeros() || pages > 1;
+  return budget.take(pages, priority, patience) ||
+         (transfer.demand && needs_more_than_others && take_like_one_page(budget, pages, patience));
+}
+
 }  // namespace
 
 Admission find_room(const PageInPath& path, const Transfer& transfer, Duration patience) {
@@ -52,11 +76,9 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
   const bool refused_before = refused_since.load() != Instant::max();
   const bool using_reserve = refused_before && transfer.demand && !has_helper(*transfer.space) &&
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
-  const auto priority = transfer.demand && !transfer.zeros() ? MemoryBudget::Priority::kFault
-                                                             : MemoryBudget::Priority::kBulk;
   if (is_barred(path, *transfer.space)) {
     std::this_thread::sleep_for(std::min<Duration>(patience, 1ms));
-  } else if (path.budget.take(transfer.pages.size(), priority, using_reserve ? 0s : patience)) {
+  } else if (take_room(path.budget, transfer, using_reserve ? 0s : patience)) {
     if (refused_before) {
       refused_since = Instant::max();
     }
