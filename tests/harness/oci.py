@@ -42,18 +42,18 @@ def make_root(root):
 class OciContainer:
     """Starts at once, with pipes for stdin and stdout. As a context manager, it is deleted on exit.
 
-    Its cgroup is `name` inside `parent`, a Cgroup. With `hook`, a Host, the runtime calls
+    Its cgroup is `name` and `name_suffix`, inside `parent`, a Cgroup. With `hook`, a Host, the runtime calls
     `spillway hook` on that host's agent. It can read `host_folders`, at the same paths. `mounts`
     are further entries for its configuration.
     """
 
     def __init__(self, parent, limit, command, hook=None, annotations=None, user_namespace=False,
-                 host_folders=(), unconfined=False, mounts=()):
+                 host_folders=(), unconfined=False, mounts=(), name_suffix=""):
         self._folder = Path(tempfile.mkdtemp(prefix="spillway-oci-", dir="/var/tmp"))
         self._folder.chmod(0o755)
         self._parent = parent
         self.name = self._folder.name
-        self.cgroup = Cgroup(parent.path / self.name)
+        self.cgroup = Cgroup(parent.path / (self.name + name_suffix))
         make_root(self._folder / "rootfs")
         spec = self._specification(limit, command, annotations or {}, user_namespace)
         spec["mounts"] += [{"destination": folder, "source": folder, "options": ["rbind", "ro"]}
@@ -70,7 +70,7 @@ class OciContainer:
 
     def _specification(self, limit, command, annotations, user_namespace):
         # On v1, a relative path is beneath the runtime's own cgroup in every hierarchy.
-        cgroup = f"/{self.cgroup.path.relative_to(MOUNT)}" if V2 else self.name
+        cgroup = f"/{self.cgroup.path.relative_to(MOUNT)}" if V2 else self.cgroup.path.name
         linux = {"cgroupsPath": cgroup, "seccomp": seccomp_profile(),
                  "resources": {"memory": {"limit": limit} if limit else {}},
                  "namespaces": [{"type": kind} for kind in NAMESPACES]}

@@ -97,6 +97,12 @@ def test_an_annotated_containers_own_limit_is_its_total(cluster, start, user_nam
     assert "its total is 192.0 MiB" in cluster[0].log.read_text()
 
 
+def test_the_total_is_shown_whatever_the_cgroup_is_called(start):
+    container = start(name_suffix="-team\\x2da b")
+    container.puppet().do("grow 1")
+    assert int(container.control("exec", container.name, "busybox", "cat", LIMIT_AT_THE_TOP).stdout) == TOTAL
+
+
 def test_an_update_changes_the_total_and_letting_go_restores_it(cluster, start):
     container = start()
     puppet = container.puppet()

@@ -16,6 +16,21 @@ bool has_word(std::string_view list, char separator, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
 }
 
+// In a path, mountinfo gives a space, a tab, a newline or a backslash as a backslash and its code.
+std::string unescaped(std::string_view field) {
+  constexpr size_t kOctalDigits = 3;
+  std::string path;
+  for (size_t at = 0; at < field.size(); ++at) {
+    if (field[at] == '\\') {
+      path += static_cast<char>(to_number(field.substr(at + 1, kOctalDigits), 8));
+      at += kOctalDigits;
+    } else {
+      path += field[at];
+    }
+  }
+  return path;
+}
+
 struct Membership {
   std::string cgroup;
   std::string_view controller;  // Empty in the hierarchy of version 2.
@@ -43,12 +58,12 @@ Result<std::vector<CgroupMount>> mounts_showing(const Membership& member, const 
   for (const std::string_view line : split(mounts, '\n')) {
     const auto fields = split(line, ' ');
     const std::string_view type = *(std::ranges::find(fields, "-") + 1);
-    const std::string_view root = fields[3];
+    const std::string root = unescaped(fields[3]);
     if ((member.controller.empty()
              ? type == "cgroup2"
              : type == "cgroup" && has_word(fields.back(), ',', member.controller)) &&
-        member.cgroup.starts_with(root)) {
-      const Path point(fields[4]);
+        (root == "/" || (member.cgroup + "/").starts_with(root + "/"))) {
+      const Path point(unescaped(fields[4]));
       found.push_back({point, point / Path(member.cgroup.substr(root.size())).relative_path()});
     }
   }
