@@ -49,7 +49,8 @@ void OomShield::extend() {
   for (const pid_t process : cgroup_.processes()) {
     if (!scores_.contains(process)) {
       const int score = score_of(process).value_or(0);
-      scores_[process] = score == kImmune && raised_ ? usual_score_of(process) : score;
+      // A newcomer has inherited the immunity, or any score that its parent could set under that.
+      scores_[process] = raised_ ? std::max(score, usual_score_of(process)) : score;
       set_score(process, kImmune);
     }
   }
