@@ -16,14 +16,21 @@ such a fault. So they give `EFAULT` if the word is out. A mutex went cold while 
 **What is left.** A call on a word that its caller has not touched. The container's first waits, until one has been seen. A handler that is more than 16 KiB deep,
 and a thread that gets no processor to stop on for 50 ms, if no look has seen their wait.
 
-**Tried: referring these calls to the pager by seccomp,** which would close all of that. A referred call fails with `EINTR` if a handler without
-`SA_RESTART` runs before it is answered. `FUTEX_LOCK_PI` never does that, so glibc takes it for success. With a listener that let every call
-through and a hundred signals a second, two threads owned one mutex within 40 ms. That is worse than the bug, and would reach programs that are
-never paged. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` does not cover the time before the listener has read the call. The only other way to hold a call is to trace
-every thread for life, which shuts out debuggers.
-
 **Cost.** One read of `/proc` for each thread, held to about a twentieth of the time of eviction, but made for every batch of shared pages. A container with such waits has a
 ptrace stop for each batch, and reads of each thread's call and stack. Unmeasured.
 
 **Tests.** The hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs. The two `brief_waits_for_priority_inheriting_mutexes_*`
 aborted on 233727e, and now passed 25 times each on crowded cores. `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail, and the review's case with bare calls still fails. Its case with a waiter held.
+
+## Why no fix is possible for a word that its caller has not touched
+
+The kernel's `fault_in_user_writeable` calls `fixup_user_fault` without `FAULT_FLAG_ALLOW_RETRY`, and `handle_userfault` fails any such fault before it queues a message. So the pager hears
+nothing, and the call has returned `EFAULT`. Any writable address can be named at any moment, so no choice of pages to keep is enough. The call itself would have to be held on its way in, and there are three ways to hold one:
+
+| | |
+|---|---|
+| A seccomp listener | Tried. A referred call fails with `EINTR` if a handler without `SA_RESTART` runs before it is answered. `FUTEX_LOCK_PI` never does that, so glibc takes it for success. With a listener that let every call through and a hundred signals a second, two threads owned one mutex within 40 ms. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` does not cover the time before the listener has read the call. |
+| `SIGSYS`, by seccomp or user dispatch | It kills a thread that blocks that signal, and takes the handler from the program. |
+| A tracer for every thread's whole life | No debugger could attach, and signals that the program ignores would interrupt its calls. |
+
+Each breaks programs that work today, so for this part no fix is left to try. For the container's first waits one is: to stop every process for every batch from the start. It would slow all programs for the sake of a few, and was not built.

@@ -26,6 +26,7 @@ write protection did the same. And the exit word of a thread that glibc had not 
 | Do afterwards what the kernel could not | It forgets a dead thread's word and list, and tells nobody of the failure. To find them by their contents would be to write into a program on a guess. |
 | Stop every process for every batch | It closes the gap of the first. But every program would then meet [what a stop can do to a call](../docs/limits.md#small-things) hundreds of times a second. |
 | Ask glibc's threads for their words too | A stop and a borrowed thread for each thread of every program, for a call that already breaks `pthread_join`. It could be made again at any time. |
+| Read each thread's word with an eBPF iterator | It needs no stop, and would find a word that is named late. But the pager would load code into the kernel, and still need today's way where that is refused. |
 
 **Cost.** Two reads of memory for each thread, twice for each batch. A container with robust mutexes has a ptrace stop for each batch, which also wakes
 its sleeping threads. A program with 1,000 of those, which writes 256 MiB three times under a limit of 160, took 10.0 s without a robust mutex and 23.5 s with one on 233727e.
@@ -35,3 +36,10 @@ A runtime such as Go's is stopped once for each thread that it starts while it i
 **Tests.** The hazards `exit_word_of_a_bare_thread_is_cleared` and `*robust_mutexes_are_marked_though_their_owners_die_during_evictions`.
 They fail on b583d3d, the one for shared memory in 1 of 4 runs. `exit_words_of_brief_bare_threads_are_cleared` failed on 233727e, and now passed 25 times on crowded cores.
 `thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.
+
+## Why no fix is possible for a word that is cold when `clone` names it
+
+`clone` and `set_tid_address` only store the word's address, so nothing faults, and the thread can exit in its next call. `handle_userfault` then fails the write before it queues a message,
+since the thread is `PF_EXITING`, and `mm_release` ignores that and forgets the address. Only holding the call could bring the page in first, and
+[every way to hold one](bug-43-priority-inheriting-mutex-aborted.md#why-no-fix-is-possible-for-a-word-that-its-caller-has-not-touched) breaks other programs. No filter sees the flags of `clone3`, so every thread's start could then
+fail with `EINTR`. Only `set_tid_address` could be referred, under `run`, at the price that every `exec` waits for the pager. That and the last three rows above are the fixes that are left to try, for parts of the bug.
