@@ -286,3 +286,95 @@ of the others, at loads of up to 560. Seven were run once more, on 6cf5c68 and f
 ### cc4129c, after further changes to the pager
 
 `smoke`, `crowded`, `contract` and `paused_pager`, once each with seed 63904, at loads of 110 to 150. **None broke a promise.** Nothing else above was run on this commit.
+
+## 7fd321d
+
+### Seed 74211, all 73 scenarios
+
+**67 promises held and 5 were broken:** B3 and L2 (58); B5 (57); B7 (43, 50, 59, 62); and G12, once, in `beyond` (243).
+
+### Seed 85301, all 73 scenarios, by someone who wrote none of the code
+
+In two processes, and `storm` afterwards, on four cores that the cases and the runs below shared, at loads of 66 to 470. The words of every promise are those with which it entered the list.
+The judge caught its 18 planted errors. **Of 72 promises 67 held, 5 were broken, and none was left out.** No page was lost, and no read wrong.
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.36 s (58) |
+| B5 | A host that never returns (57) |
+| B7 | A bare futex call (43), an exit word (50), `/proc/PID/mem` (59), a memfd, and a ring under `attach` (62) |
+| F5 | In `storm`, repairs took over 30 s (207). In `disturb` and `losses`, programs did not report for 15 to 20 s. Each such gap was a last check, of 4,700 to 7,400 pages |
+
+### The review's cases
+
+Two at a time, on the same cores. **Of 105 cases 94 held, 8 were broken and 3 could not tell.** The case of bug 8 starts again, and held.
+
+| bug | first run | once more, with those cores nearly free |
+|---|---|---|
+| 43, 59 | One of each was broken, as before | |
+| 20, the storm | Broken on time, at loads of over 300: a reclaim took 8.5 s, of which 0.07 s in the agent, and repairs up to 49 s. No page was lost | |
+| 20, three others | Could not tell, as before | |
+| 4 | Broken: it did not end in 90 s | Held |
+| 50 (two), 51 | Broken: they did not end in 100, 100 and 45 s, beside a storm of 500 devices | Held |
+| 30 | Broken: the core had its full size, but the pager warned that it could not trace the process. That is the second time, and **not explained** | Held |
+
+### 27 more scenarios
+
+They have the triggers of bugs 141 to 243, the hook under runc, a replayed call, a rack's repair over narrow links, and a donor with no disk. On 7fd321d:
+
+| seed | result |
+|---|---|
+| 85302, the first 22 | B7, and G3 for the last: forks at a task limit (180), the last thread's status (178), a short record (170), a ring's wait (171). G5: a signal to the group came twice (179). B5: an old disk and a restarted agent (198). B3, L2: a stopped job's loan took 2.81 s (272) |
+| 85304, `rare_calls_amid_faults`, the four that planted bugs needed, and the two that were mended | The same four calls. Nothing else |
+| 85305 to 85307, `stopped_jobs_loan` | Held, in 0.7 to 0.9 s, with the cores nearly free |
+| 85305 to 85308, `lost_programs` | In the first, three of 36 reports had no lost page after `SIGBUS` or `EFAULT` (243). The others held |
+
+Two of them were wrong in their first run, and were changed by their author; nobody else has checked that. `swamped_links` broke F5 with a last check of 10 to 12 s on links that three devices
+still filled: those now finish first. In `lost_programs` one program died of `SIGSEGV`, presumably since the stack for its handler of `SIGBUS` was lost too: those now have no handler, and `SIGSEGV` is still a breach.
+
+### Would the checker notice?
+
+The judge now also holds a report's `lost_pages` against the model, and against a death by `SIGBUS`. It caught all of 26 planted errors.
+
+The ten bugs of `sim/planted` were built into the real program, and each met one to three scenarios that seemed apt, with seed 85303. **Six were caught and four were not.** A whole run was not tried on any.
+Each of those four now has a scenario, which caught it.
+
+| planted bug | caught by | missed by |
+|---|---|---|
+| `early_acknowledgement` | `dead_before_whole` | `full_rack`, `garbled` |
+| `garbled_write_accepted` | `garbled` | |
+| `last_copy_dropped` | `damage_then_reclaim` | `smoke`, `reclaim_then_loss` |
+| `lease_never_freed` | `freed` | |
+| `page_out_dropped` | `full` | |
+| `restart_unnoticed` | `figures` | |
+| `reclaim_waits` | New: `reclaim_without_a_disk` | `hung_disk` |
+| `seal_unchecked` | New: `only_the_spoiled_copy` | `damage_then_reclaim` |
+| `spare_copy_released` | New: `only_the_parked_copy` | `reclaim_then_loss` |
+| `stale_copy_served` | New: `rewritten_during_repair` | `no_master` |
+
+Eighteen of the new scenarios also ran on 233727e, from before those bugs' fixes, with seed 85302. Fourteen broke a promise there, and so did 14 of the 26 programs of `rare_calls`.
+`unrecorded_borrower`, `lost_code`, `altered_challenges` and `repair_with_mixed_slabs` held, so they are **not known to be able to fail**; the last two bugs were made after that commit.
+
+There is still no trigger for a reboot or a clone (167, 188, 238, 239, 241), for Linux 6.12 or cgroup v2, for pods, for hostile cores, roots and setuid programs, or for 143, 154, 158, 161, 168, 201, 204 and 240.
+The judge does not count a donor's `reusable_bytes` against B5.
+
+## 57db2d1, seed 85310, all 100 scenarios
+
+In three processes, and `storm` afterwards, on four cores, at loads of 45 to over 170. The judge caught its 26 planted errors.
+**Of 72 promises 64 held, 8 were broken, and none was left out.** No page was lost, and no read wrong. `storm` held, and so did `dead_on_an_old_disk` (198).
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.21 s (58). **New:** three others took 2.3, 3.5 and 5.8 s, on crowded cores (272) |
+| B5 | A host that never returns (57) |
+| B7, G3 | As above (43, 50, 59, 62, 170, 171, 178, 180) |
+| G5 | A signal to the group came twice (179) |
+| F5 | In `disturb`, `losses` and `double_losses`, programs did not report for 10 to 26 s. Most were last checks. Some in `losses` were not, and are **not explained** |
+| F4 | In `coded_rest_goes_on`, a read waited. Probably the scenario's fault: see below |
+
+That scenario assumes that its second write goes to a new stripe. In this run writes had been rerouted, and the volume had one stripe more. It held in four more runs each on this commit and on 7fd321d.
+A copy that pauses donors during the writes met the same figures once in 22 runs, and there the second write had gone to the three donors that then died, so that its read had to wait. The scenario is unchanged.
+
+**Bug 272.** With four clusters on four cores, 15 of 32 called loans took 2.03 to 3.12 s, whether or not their donors were cut off. With one cluster, twelve took at most 1.3 s, four of them beside 16 busy loops.
+
+`lost_programs` held in four more runs, with seeds 85331 to 85334, after the fix of bug 243.
