@@ -36,5 +36,4 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 - In `disturb`, a forked child once waited 13 s for room for one page while its parent ran on. It may have been [bug 257](bug-257-first-touch-starved.md).
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
 - `test_a_process_with_no_mapping_to_spare_is_paged` failed once under load, and its output was lost.
-- By reading: `way_into_memory()` can lose a race with `exec`; 1,165 tries did not show it.
 - KVM's and AF_XDP's memory are untested.

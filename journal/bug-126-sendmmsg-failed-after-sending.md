@@ -4,7 +4,7 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 59]
 
 **Cause.** The tracer adds what the rest of a message has sent to its `msg_len`. If that had gone cold and took over 100 ms to come back, it gave up.
 
-**Fix.** Another thread writes the count, however long that takes. The caller stays stopped until then, and the tracer goes on with the others.
+**Fix.** Another thread brings the page in, however long that takes ([at first](bug-270-sendmmsg-failed-without-a-helper.md) it wrote the count too). The caller stays stopped until then, and the tracer goes on with the others.
 
 **Cost.** A thread for each such part of a message; unmeasured.
 

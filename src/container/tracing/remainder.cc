@@ -23,6 +23,8 @@ namespace {
 
 constexpr uint64_t kRedZoneBytes = 128;
 constexpr int64_t kMillisecondsBetweenLooks = 20;
+// Its page may leave again each time, or the program may have unmapped it.
+constexpr int kMostFaultsForACount = 100;
 
 // To restart a call, the kernel puts its number back where the result goes, and steps back to the
 // instruction. A thread can be stopped again just then, and the number is no count of bytes.
@@ -39,22 +41,18 @@ bool change_word(pid_t thread, uintptr_t address, const auto& change) {
          trace(PTRACE_POKEDATA, thread, address, change(word));
 }
 
-// The count may have gone cold, and the tracer must not wait for it to come back.
-std::shared_future<bool> add_in_memory(std::optional<ThreadHandle> thread, uintptr_t address,
-                                       uint32_t addend) {
-  std::packaged_task<bool()> add([handle = std::move(thread), address, addend] {
-    uint32_t count = 0;
-    if (!handle || !handle->read(address, std::as_writable_bytes(std::span(&count, 1)))) {
-      return false;
-    }
-    count += addend;
-    const iovec ours{&count, sizeof count};
-    const iovec theirs{reinterpret_cast<void*>(address), sizeof count};
-    return ::process_vm_writev(handle->id(), &ours, 1, &theirs, 1, 0) > 0;
+// Makes the page present and writable, on a thread of its own, since the tracer must not wait for
+// that. The kernel does it before it finds that there is nothing to copy. So no byte is written,
+// even if an exec has given the id to another program by then.
+std::shared_future<void> fault_in_for_writing(pid_t thread, uintptr_t address) {
+  std::packaged_task<void()> fault_in([thread, address] {
+    const iovec nowhere{nullptr, 1};
+    const iovec theirs{reinterpret_cast<void*>(address), 1};
+    ::process_vm_writev(thread, &nowhere, 1, &theirs, 1, 0);
   });
-  std::shared_future<bool> added = add.get_future();
-  start_thread("add-to-count", std::move(add)).detach();
-  return added;
+  std::shared_future<void> done = fault_in.get_future();
+  start_thread("fault-in", std::move(fault_in)).detach();
+  return done;
 }
 
 // On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
@@ -70,11 +68,11 @@ std::optional<uintptr_t> awaited_mutex(const Registers& call) {
 
 }  // namespace
 
-std::optional<Remainder> Remainder::of(const Caller& caller, const Registers& stopped) {
-  if (!in_system_call(stopped) || is_about_to_restart(caller.thread, stopped)) {
+std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
+  if (!in_system_call(stopped) || is_about_to_restart(thread, stopped)) {
     return std::nullopt;
   }
-  Remainder remainder(caller, stopped);
+  Remainder remainder(thread, stopped);
   // With a timeout, that is. Started again, it would end in EALREADY instead of EINPROGRESS.
   if (call_number(stopped) == SYS_connect && call_result(stopped) == -EINTR) {
     remainder.step_ = Step::kConnect;
@@ -85,20 +83,6 @@ std::optional<Remainder> Remainder::of(const Caller& caller, const Registers& st
   }
   remainder.start_timeout();
   return remainder;
-}
-
-bool Remainder::has_other_threads() const {
-  return std::ranges::any_of(threads_of(process_), [this](pid_t id) {
-    return id != thread_ && id != helper_ && !thread_stat(id).value_or(TaskStat{}).is_worker();
-  });
-}
-
-// For writes that the tracer does not wait for. They must not reach the next program, which may be
-// setuid. An exec by another thread ends every id but the first thread's, which it takes over.
-std::optional<ThreadHandle> Remainder::way_into_memory() const {
-  const pid_t id = thread_ == process_ && has_other_threads() ? helper_ : thread_;
-  Result<ThreadHandle> handle = ThreadHandle::open(id);
-  return handle && share_memory(id, thread_) ? std::optional(*std::move(handle)) : std::nullopt;
 }
 
 // False if there is nothing to do.
@@ -133,15 +117,26 @@ bool Remainder::belongs_to(const Registers& stopped) const {
   return place(stopped) == place(outcome_);
 }
 
-bool Remainder::is_writing() const {
-  return count_written_.valid() && count_written_.wait_for(0s) != std::future_status::ready;
+bool Remainder::is_writing() {
+  if (faulted_in_.valid() && faulted_in_.wait_for(0s) != std::future_status::ready) {
+    return true;
+  }
+  if (uncounted_ != 0 &&
+      change_word(thread_, count_address_, [this](uint64_t word) { return word + uncounted_; })) {
+    uncounted_ = 0;
+  }
+  if (uncounted_ == 0 || faults_left_ == 0) {
+    return false;
+  }
+  --faults_left_;
+  faulted_in_ = fault_in_for_writing(thread_, count_address_);
+  return true;
 }
 
 std::optional<Registers> Remainder::begin_step() {
   // As in Linux, a message whose length cannot be stored does not count as sent.
-  if (count_written_.valid() && (is_writing() || !std::exchange(count_written_, {}).get())) {
+  if (std::exchange(uncounted_, 0) != 0) {
     outcome_.rax = call_result(outcome_) > 1 ? call_result(outcome_) - 1 : -EFAULT;
-    count_written_ = {};
     over_ = true;
   }
   if (!over_ && deadline_ && monotonic_now() > *deadline_) {
@@ -174,9 +169,6 @@ std::optional<SystemCall> Remainder::choose_step() {
   }
   std::optional<NextTransfer> next = next_transfer(thread_, outcome_);
   if (!next || (next->file && next->file->identity() != file_)) {
-    return std::nullopt;
-  }
-  if (next->count_address != 0 && !way_into_memory()) {
     return std::nullopt;
   }
   step_ = Step::kTransfer;
@@ -294,8 +286,10 @@ void Remainder::end_step(long result, bool stopped_again) {
 void Remainder::add_to_count(long result) {
   if (count_address_ == 0) {
     outcome_.rax = std::max(call_result(outcome_), 0L) + result;
-  } else if (!change_word(thread_, count_address_, [&](uint64_t word) { return word + result; })) {
-    count_written_ = add_in_memory(way_into_memory(), count_address_, result);
+  } else {
+    uncounted_ = result;
+    faults_left_ = kMostFaultsForACount;
+    is_writing();
   }
   if (timeout_is_per_wait_) {
     start_timeout();

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "container/thread_handle.h"
 #include "container/tracing/next_transfer.h"
 #include "container/tracing/registers.h"
 
@@ -17,21 +16,16 @@ namespace spillway {
 // would have returned. Every method needs the thread stopped.
 class Remainder {
  public:
-  struct Caller {
-    pid_t process;
-    pid_t thread;
-    pid_t helper;  // Zero if the process has none.
-  };
-  static std::optional<Remainder> of(const Caller& caller, const Registers& stopped);
+  static std::optional<Remainder> of(pid_t thread, const Registers& stopped);
 
   // The thread's registers for when it leaves the call now. It has these between steps.
   const Registers& outcome() const { return outcome_; }
   // False if the thread has since been given something else to do.
   bool belongs_to(const Registers& stopped) const;
 
-  // Whether a step's count is still on its way to the program's memory. Until
-  // it is there, the thread must stay stopped.
-  bool is_writing() const;
+  // Goes on putting a step's count into the program's memory. While this is true, the thread must
+  // stay stopped, and it must be called again.
+  bool is_writing();
 
   // The registers with which to make the next step. Nothing if the call is over.
   std::optional<Registers> begin_step();
@@ -47,14 +41,8 @@ class Remainder {
  private:
   enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex };
 
-  Remainder(const Caller& caller, const Registers& stopped)
-      : process_(caller.process),
-        thread_(caller.thread),
-        helper_(caller.helper),
-        outcome_(stopped) {}
+  Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 
-  bool has_other_threads() const;
-  std::optional<ThreadHandle> way_into_memory() const;
   bool begin_transfer();
   uint64_t descriptor() const;
   void start_timeout();
@@ -62,9 +50,7 @@ class Remainder {
   std::optional<SystemCall> wait_for(int16_t event) const;
   void add_to_count(long result);
 
-  pid_t process_;
   pid_t thread_;
-  pid_t helper_;
   Registers outcome_;
   bool over_ = false;
   std::optional<OpenFile::Identity> file_;  // What descriptor() named when the call was stopped.
@@ -79,7 +65,9 @@ class Remainder {
   bool takes_socket_error_ = false;
   bool has_waited_ = false;
   bool keeps_looking_ = false;
-  std::shared_future<bool> count_written_;
+  uint64_t uncounted_ = 0;  // What has yet to be added at `count_address_`.
+  int faults_left_ = 0;
+  std::shared_future<void> faulted_in_;
 };
 
 }  // namespace spillway

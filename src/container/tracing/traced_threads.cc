@@ -223,7 +223,7 @@ void TracedThreads::reap_killed() const {
 void TracedThreads::note_remainder(pid_t id, Thread& thread, const Registers& stopped) const {
   if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
     const bool may_go_on = thread.interrupted && !thread.file_was_replaced;
-    thread.remainder = may_go_on ? Remainder::of({process_, id, helper_}, stopped) : std::nullopt;
+    thread.remainder = may_go_on ? Remainder::of(id, stopped) : std::nullopt;
   }
 }
 

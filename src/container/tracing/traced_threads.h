@@ -34,7 +34,6 @@ class TracedThreads {
   void collect();
   // Clears away threads that have died. The one call that any thread may make.
   void reap_killed() const;
-  void note_helper(pid_t id) { helper_ = id; }
   // Lets go of those that have stopped. Repeat, with collect(), until empty().
   void release();
   // Ends the transfers that release() is seeing through, so that it need not wait for them.
@@ -75,7 +74,6 @@ class TracedThreads {
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;
 
   pid_t process_;
-  pid_t helper_ = 0;
   std::map<pid_t, Thread> threads_;
   std::atomic<pid_t> being_seized_ = 0;
   bool cut_short_ = false;

@@ -87,7 +87,6 @@ class Tracer::Session {
       }
       threads.collect();
       if (releasing) {
-        threads.note_helper(spared);
         threads.release();
       }
       lock.lock();
