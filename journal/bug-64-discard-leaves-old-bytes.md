@@ -48,4 +48,5 @@ thread for each discard, and of the running ones where events follow each other.
 **Tests.** Under qemu, in `test_cgroup_v2.py`. `test_a_discard_is_whole_though_its_mapping_is_split_meanwhile` fails on b583d3d, and
 each of the four scenes of `test_so_is_one_under_a_debugger_or_by_a_ring_or_whose_thread_has_been_woken` on 7fd321d. `test_so_is_every_discard` is expected to fail.
 
-**Runs.** Three threads discarded beside one that split and one that spun, under `strace -f`: 67 of 943 discards left old bytes on 7fd321d, and none of 769 now. The tester's program held.
+**Runs.** Three threads discarded beside one that split and one that spun, under `strace -f`: 86 of 340 discards left old bytes on 7fd321d, and none of 340 in two runs now, at half the rate. Killing the program or the
+pager while a thread was frozen left no cgroup behind. The tester's program held. So did the hazards and the model on Linux 7.3, with the pager made to act as on 6.12.
