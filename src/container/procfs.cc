@@ -39,6 +39,10 @@ std::vector<pid_t> numbers_in(const Path& folder) {
   return numbers;
 }
 
+bool lists_signal(pid_t thread, std::string_view label, int signal) {
+  return (last_status_number(thread, label, 16).value_or(0) >> (signal - 1) & 1) != 0;
+}
+
 }  // namespace
 
 Path proc_path(pid_t thread, std::string_view file) {
@@ -66,6 +70,7 @@ std::optional<TaskStat> read_stat(const Fd& file) {
                   .major_faults = field(12),
                   .user_ticks = field(14),
                   .system_ticks = field(15),
+                  .guest_ticks = field(43),
                   .threads = static_cast<uint32_t>(field(20)),
                   .virtual_bytes = field(23),
                   .resident_bytes = field(24) * kPageSize,
@@ -160,10 +165,20 @@ bool has_pending_signal(pid_t thread) {
   return ((set("SigPnd:") | set("ShdPnd:")) & ~set("SigBlk:")) != 0;
 }
 
+bool is_pending_for_thread(pid_t thread, int signal) {
+  return lists_signal(thread, "SigPnd:", signal);
+}
+
+bool is_pending_for_process(pid_t thread, int signal) {
+  return lists_signal(thread, "ShdPnd:", signal);
+}
+
+bool blocks_signal(pid_t thread, int signal) {
+  return lists_signal(thread, "SigBlk:", signal);
+}
+
 bool ignores_signal(pid_t thread, int signal) {
-  const auto listed = [&](std::string_view label) {
-    return (last_status_number(thread, label, 16).value_or(0) >> (signal - 1) & 1) != 0;
-  };
+  const auto listed = [&](std::string_view label) { return lists_signal(thread, label, signal); };
   const bool by_default =
       signal == SIGCHLD || signal == SIGCONT || signal == SIGURG || signal == SIGWINCH;
   return listed("SigIgn:") || (by_default && !listed("SigCgt:"));
@@ -195,6 +210,7 @@ std::optional<SleepingCall> read_sleeping_call(const Fd& file) {
     argument = std::strtoull(rest, &rest, 16);
   }
   call.stack = std::strtoull(rest, &rest, 16);
+  call.return_address = std::strtoull(rest, &rest, 16);
   return call;
 }
 
