@@ -102,6 +102,7 @@ std::optional<SleepingCall> read_sleeping_call(const Fd& file);
 
 // The kernel's function in which it sleeps, if the kernel tells.
 std::string wait_channel(pid_t thread);
+// Such a thread sleeps until its child exits or calls exec, which may take for ever.
 bool is_wait_for_vfork_child(std::string_view channel);
 
 // Whether a thread is running, or is in a system call that no signal interrupts, other than a wait

@@ -32,12 +32,6 @@ bool sleeps_outside(bool (*is_awaited)(long call), pid_t id) {
   return call && !is_awaited(call->number);
 }
 
-// It has made its child, and sleeps until that exits or calls exec, which may take for ever.
-bool waits_for_vfork_child(pid_t id) {
-  const std::string channel = wait_channel(id);
-  return channel.starts_with("kernel_clone") || channel.starts_with("wait_for_vfork_done");
-}
-
 }  // namespace
 
 bool sleeps_outside_layout_change(pid_t id) {
@@ -45,7 +39,7 @@ bool sleeps_outside_layout_change(pid_t id) {
 }
 
 bool sleeps_outside_exec(pid_t id) {
-  return sleeps_outside(may_lead_to_exec, id) || waits_for_vfork_child(id);
+  return sleeps_outside(may_lead_to_exec, id) || is_wait_for_vfork_child(wait_channel(id));
 }
 
 WorkerState state_of_worker(pid_t id) {

@@ -28,6 +28,8 @@ class TracedThreads {
   // traced, as under a debugger. An io_uring's worker that is in a request is left alone.
   // Threads that get no processor for as long as `patience` are interrupted wherever they are.
   Status stop_all(pid_t spared, Duration patience = 1s);
+  // The same for one thread.
+  Status stop_one(pid_t id, Duration patience = 1s);
   // Makes one thread stop soon, though that may cut its call short.
   Status interrupt(pid_t id);
   // For when some thread is needed. Interrupts one of those that have been left in their calls.

@@ -86,6 +86,19 @@ Status TracedThreads::stop_all(pid_t spared, Duration patience) {
   return outcome;
 }
 
+Status TracedThreads::stop_one(pid_t id, Duration patience) {
+  const Instant began = monotonic_now();
+  released_at_.reset();
+  if (!has(id) && ::syscall(SYS_tgkill, process_, id, 0) == 0) {
+    TRY(seize(id));
+  }
+  if (has(id) && threads_.at(id).state == State::kOnlyTraced) {
+    begin_safe_stop(id, threads_.at(id));
+  }
+  await_safe_stops(began, patience);
+  return {};
+}
+
 void TracedThreads::begin_safe_stop(pid_t id, Thread& thread) {
   thread.state = State::kStopping;
   thread.safe_stop.emplace(id);

@@ -202,10 +202,11 @@ Tracer::PtraceStop Tracer::stop_thread(pid_t process, pid_t thread) {
   std::unique_lock lock(mutex_);
   PtraceStop stop = join_session(process, "while one of its threads discards memory");
   Session& session = *stop.session_;
+  session.threads.note_stop_is_wanted(StopUrgency::kPatient);
   const std::shared_future<Status> done =
       session.interrupted.valid()
           ? session.interrupted
-          : session.queue([&session, thread] { return session.threads.interrupt(thread); }).share();
+          : session.queue([&session, thread] { return session.threads.stop_one(thread); }).share();
   lock.unlock();
   session.await(done);
   return stop;
