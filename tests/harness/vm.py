@@ -28,6 +28,8 @@ MODULES = {"tls": ["crypto_null", "gf128mul", "ghash-generic", "gcm", "tls"],
            "socket_diagnostics": ["inet_diag", "tcp_diag"], "nbd": ["nbd"]}
 MODULE_FOLDER = KERNEL.with_name("modules")
 INIT = Path(__file__).with_name("vm_init.sh")
+# Without RDRAND the kernel seeds its generator, and so patches itself, in the middle of a test.
+PROCESSOR = "Westmere,+rdrand"
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 
 
@@ -99,12 +101,11 @@ def _boot(qemu):
     return "".join(lines)
 
 
-def boot(kernel, disk, init, seconds, memory="2G", kernel_options=""):
+def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
-    # Without RDRAND the kernel seeds its generator, and so patches itself, in the middle of a test.
     qemu = [
         "timeout", "--foreground", str(seconds), "qemu-system-x86_64",
-        "-accel", "tcg,thread=multi", "-cpu", "Westmere,+rdrand", "-m", memory,
+        "-accel", "tcg,thread=multi", "-cpu", processor, "-m", memory,
         "-smp", str(min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
         "-serial", "stdio", "-no-reboot", "-kernel", kernel,
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
@@ -121,12 +122,13 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options=""):
     raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
 
 
-def run_in_vm(script, programs=(), seconds=240, kernel_options="", modules=None):
+def run_in_vm(script, programs=(), seconds=240, kernel_options="", modules=None, processor=PROCESSOR):
     """Prints the guest's console as it comes, and returns the script's exit status."""
     fetch_kernel()
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
         disk = _make_disk(Path(folder), script, programs, MODULES[modules] if modules else [])
-        return boot(KERNEL, disk, "/init", seconds, kernel_options=f"maxcpus=1 {kernel_options}")
+        return boot(KERNEL, disk, "/init", seconds, kernel_options=f"maxcpus=1 {kernel_options}",
+                    processor=processor)
 
 
 def main():

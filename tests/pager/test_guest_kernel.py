@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.vm import run_in_vm
+from harness.vm import PROCESSOR, run_in_vm
 
 SLOW_PUNCHING = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_punching.so "
                  "spillway run --memory 32M -- env -u LD_PRELOAD")
@@ -31,6 +31,11 @@ def test_kernel_tls_loses_no_record():
 def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():
     assert run_in_vm("echo always >/sys/kernel/mm/transparent_hugepage/shmem_enabled && spillway run "
                      "--memory 32M -- hazards cold_shared_pages_outlive_the_child_that_wrote_them 32") == 0
+
+
+def test_memory_that_has_protection_keys_is_paged():
+    assert run_in_vm("timeout -s KILL 150 spillway run --memory 32M -- scenes memory_with_protection_keys_is_paged 32",
+                     processor=PROCESSOR + ",+xsave,+xsaveopt,+pku") == 0
 
 
 def test_sockets_keep_their_class():

@@ -205,18 +205,53 @@ Range Helper::spare_range() const {
   return {own_range_.start + helper_code::kListOffset + helper_code::kListBytes, own_range_.end};
 }
 
-Status Helper::begin_staging(size_t lane) {
+// A program that uses no keys may have a filter that forbids the call for them.
+SystemCall Helper::protect_lane(size_t lane, int protection, int key) {
+  if (key != 0) {
+    lanes_have_had_keys_ = true;
+  }
+  const Range all = staging(lane);
+  return {lanes_have_had_keys_ ? SYS_pkey_mprotect : SYS_mprotect,
+          {all.start, all.bytes(), static_cast<uint64_t>(protection), static_cast<uint64_t>(key)}};
+}
+
+// The kernel looks at the key first, and only then finds nothing at the address.
+std::vector<int> Helper::protection_keys() {
+  constexpr int kKeys = 16;
+  constexpr uintptr_t kNoUserAddress = uintptr_t{1} << 63;
+  if (!helper_code::has_protection_keys()) {
+    return {};
+  }
+  const std::lock_guard lock(mutex_);
+  List list(*this);
+  for (uint64_t key = 1; key < kKeys; ++key) {
+    list.add({SYS_pkey_mprotect, {kNoUserAddress, kPageSize, PROT_NONE, key}});
+  }
+  std::array<helper_code::ListEntry, kKeys - 1> made{};
+  std::vector<int> keys;
+  if (!list.has_call_forbidden_by(inherited_filters_) && run(list, {}, Patience::kBrief) &&
+      thread_.read(list.entries_address(), std::as_writable_bytes(std::span(made)))) {
+    for (int key = 1; key < kKeys; ++key) {
+      if (made[key - 1].number_then_result == -ENOMEM) {
+        keys.push_back(key);
+      }
+    }
+  }
+  return keys;
+}
+
+Status Helper::begin_staging(size_t lane, int key) {
   const Range all = staging(lane);
   List list(*this);
   list.add({SYS_munlock, {all.start, all.bytes()}});
-  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_READ | PROT_WRITE}});
+  list.add(protect_lane(lane, PROT_READ | PROT_WRITE, key));
   return run(list, {}, Patience::kBrief);
 }
 
 Status Helper::end_staging(size_t lane) {
   const Range all = staging(lane);
   List list(*this);
-  list.add({SYS_mprotect, {all.start, all.bytes(), PROT_READ}});
+  list.add(protect_lane(lane, PROT_READ, 0));
   // In two parts, so that the kernel keeps the page table: at the limit it could not get another.
   // One is a single page, which needs no full TLB flush.
   list.add({SYS_madvise, {all.start, kPageSize, MADV_DONTNEED_LOCKED}});

@@ -81,10 +81,13 @@ class Helper {
   // A lane can be written only from the one call to the other, or mlockall() would fill it with
   // real pages. It stays readable, for a program that reads all that its maps have listed. The
   // first unlocks it: the kernel would move locked pages into a locked mapping. The second empties
-  // it, and must not be called while it is registered.
-  Status begin_staging(size_t lane);
+  // it, and must not be called while it is registered. Pages move only between mappings that have
+  // the same protection key.
+  Status begin_staging(size_t lane, int key);
   Status end_staging(size_t lane);
   bool staging_is_locked(size_t lane);
+  // The protection keys that the process has allocated, but for the default key, which is zero.
+  std::vector<int> protection_keys();
   // Gives a lane this protection, and then this advice.
   Status protect_and_advise(Range lane, int protection, int advice, Patience patience);
 
@@ -139,6 +142,7 @@ class Helper {
   Status await_done(Patience patience = Patience::kEndless);
   bool has_answered(int within_milliseconds) const;
   Range spare_range() const;
+  SystemCall protect_lane(size_t lane, int protection, int key);
 
   ThreadHandle thread_;
   SeccompFilters inherited_filters_;
@@ -152,6 +156,7 @@ class Helper {
   mutable std::mutex answer_mutex_;  // Each process in this memory has a tracer of its own.
   std::recursive_mutex mutex_;
   int cpu_ = -1;
+  std::atomic<bool> lanes_have_had_keys_ = false;
   bool was_stopped_ = false;           // By job control, at the last list; so it probably still is.
   std::atomic<bool> overdue_ = false;  // Whether the answer to the last list has not been read.
 };

@@ -1,6 +1,9 @@
 #include "container/helper/helper_code.h"
 
+#include <cpuid.h>
+
 extern "C" const std::byte spillway_helper_start[];
+extern "C" const std::byte spillway_helper_keys_open[];
 extern "C" const std::byte spillway_helper_syscall[];
 extern "C" const std::byte spillway_helper_end[];
 
@@ -8,6 +11,11 @@ asm(R"(
   .pushsection .rodata
   .intel_syntax noprefix
 spillway_helper_start:
+  xor eax, eax                # No protection key keeps this thread out.
+  xor ecx, ecx
+  xor edx, edx
+  wrpkru
+spillway_helper_keys_open:
   lea rbx, [rip + spillway_helper_start + 4096]
 .Lnext_list:
   xor eax, eax                # read(0, list, 8192)
@@ -60,6 +68,20 @@ static_assert(kListOffset == 4096 && kListBytes == 8192 && sizeof(ListEntry) == 
 
 std::span<const std::byte> bytes() {
   return {spillway_helper_start, spillway_helper_end};
+}
+
+bool has_protection_keys() {
+  static const bool has = [] {
+    unsigned features = 0;
+    unsigned unused = 0;
+    __get_cpuid_count(7, 0, &unused, &unused, &features, &unused);
+    return (features & bit_OSPKE) != 0;
+  }();
+  return has;
+}
+
+size_t entry_offset() {
+  return has_protection_keys() ? 0 : spillway_helper_keys_open - spillway_helper_start;
 }
 
 size_t syscall_offset() {

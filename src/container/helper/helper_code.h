@@ -29,6 +29,10 @@ struct ListEntry {
 };
 
 std::span<const std::byte> bytes();
+// Whether this processor and kernel do.
+bool has_protection_keys();
+// Where in them a helper starts.
+size_t entry_offset();
 // Where in them a `syscall` instruction is.
 size_t syscall_offset();
 

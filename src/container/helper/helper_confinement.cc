@@ -45,13 +45,14 @@ auto seccomp_filter(pid_t own_id) {
   const size_t argument = offsetof(seccomp_data, args);
   // clang-format off
   return std::array{
-      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 34),
+      load(offsetof(seccomp_data, arch)), unless(AUDIT_ARCH_X86_64, 36),
       load(offsetof(seccomp_data, nr)),
       unless(SYS_read, 1), allow,
       unless(SYS_write, 1), allow,
       unless(SYS_madvise, 4), load(argument + 2 * sizeof(uint64_t)),
           sock_filter BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, MADV_HWPOISON, 1, 0), allow, deny,
       unless(SYS_mprotect, 1), allow,
+      unless(SYS_pkey_mprotect, 1), allow,
       unless(SYS_munlock, 1), allow,
       unless(SYS_munmap, 1), allow,
       unless(SYS_gettid, 1), allow,

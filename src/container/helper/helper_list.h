@@ -34,6 +34,9 @@ class Helper::List {
   bool empty() const { return entries_.empty(); }
   // Whether another call with a small attachment might not fit.
   bool full() const { return end_address() + 128 > address_ + helper_code::kListBytes; }
+  uintptr_t entries_address() const {
+    return address_ + sizeof(helper_code::ListHeader) + data_.size();
+  }
   uintptr_t last_result_address() const { return end_address() - sizeof(helper_code::ListEntry); }
 
   bool has_call_forbidden_by(const SeccompFilters& filters) const;
@@ -42,9 +45,6 @@ class Helper::List {
   Status run_in(Tracee& helper) const;
 
  private:
-  uintptr_t entries_address() const {
-    return address_ + sizeof(helper_code::ListHeader) + data_.size();
-  }
   uintptr_t end_address() const {
     return entries_address() + entries_.size() * sizeof(helper_code::ListEntry);
   }

@@ -192,7 +192,7 @@ Status Helper::start(Tracee& thread, bool shares_root) {
   for (uint64_t offset = 0; offset < helper_code::kListBytes; offset += kPageSize) {
     TRY(thread.write_code(list + offset, std::array<std::byte, 1>{}));
   }
-  TRY(thread.launch(own_range_.start));
+  TRY(thread.launch(own_range_.start + helper_code::entry_offset()));
 
   List first(*this);
   first.add({SYS_prctl, {PR_SET_NAME, first.attach(kThreadName)}});

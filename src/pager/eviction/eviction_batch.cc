@@ -85,7 +85,7 @@ PageSet EvictionBatch::exit_pages() const {
 // move can then put a page in, so it is looked at only afterwards. It is unregistered again before
 // it is emptied, since that would raise an event.
 bool EvictionBatch::open_staging() {
-  registered_ = injected_.helper->begin_staging(lane_) &&
+  registered_ = injected_.helper->begin_staging(lane_, protection_key_) &&
                 space_.process().uffd().register_missing_only(staging_);
   const bool empty = registered_ && look_at_staging() && moved_.empty();
   moved_ = {};

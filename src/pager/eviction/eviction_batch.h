@@ -31,12 +31,13 @@ class EvictionBatch {
   };
 
   EvictionBatch(const PageOutPath& path, PagedSpace& space, const InjectedContext& injected,
-                uintptr_t base, const Lane& lane)
+                uintptr_t base, const Lane& lane, int protection_key)
       : path_(path),
         space_(space),
         injected_(injected),
         base_(base),
         lane_(lane.number),
+        protection_key_(protection_key),
         step_aside_(lane.step_aside),
         staging_(injected.helper->staging(lane.number)),
         buffer_(lane.buffer.data()) {}
@@ -82,6 +83,7 @@ class EvictionBatch {
   const InjectedContext& injected_;
   const uintptr_t base_;
   const size_t lane_;
+  const int protection_key_;  // Only pages that have it will move.
   const std::function<void()>& step_aside_;
   const Range staging_;
   std::byte* const buffer_;

@@ -184,17 +184,29 @@ PageSet RegionReclaim::choose() {
                  : region->heat.evict(idle, region->out(), now);
 }
 
-PageSet RegionReclaim::evict(const PageSet& pages) {
-  const auto evict_batch = [&](const PageSet& some, EvictionBatch::Grain grain) {
-    EvictionBatch batch(path_, space_, injected_, base_, lane_);
+// Only /proc/PID/smaps tells a mapping's protection key, and that walks all the page tables.
+PageSet RegionReclaim::evict_with_each_key(const PageSet& pages, EvictionBatch::Grain grain) {
+  const auto evict_batch = [&](const PageSet& some, int key) {
+    EvictionBatch batch(path_, space_, injected_, base_, lane_, key);
     const PageSet evicted = batch.run(some, grain);
     std::ranges::move(batch.take_stops(), std::back_inserter(exit_stops_));
     locked_ |= batch.took_locked_pages() ? evicted : batch.taken_exit_pages();
     return evicted;
   };
+  PageSet left = pages - evict_batch(pages, 0);
+  if (!left.empty() && !protection_keys_) {
+    protection_keys_ = injected_.helper->protection_keys();
+  }
+  for (size_t next = 0; !left.empty() && next < protection_keys_->size(); ++next) {
+    left -= evict_batch(left, (*protection_keys_)[next]);
+  }
+  return pages - left;
+}
+
+PageSet RegionReclaim::evict(const PageSet& pages) {
   PageSet left = pages;
   if (!(left - shared_).empty()) {
-    left -= evict_batch(left - shared_, EvictionBatch::Grain::kRuns);
+    left -= evict_with_each_key(left - shared_, EvictionBatch::Grain::kRuns);
   }
   if (left.empty() || path_.budget.plentiful()) {
     return pages - left;
@@ -206,7 +218,7 @@ PageSet RegionReclaim::evict(const PageSet& pages) {
                                  Helper::Patience::kBrief);
   for (const auto grain : {EvictionBatch::Grain::kRuns, EvictionBatch::Grain::kSinglePages}) {
     if (!(left & unmoved).empty()) {
-      left -= evict_batch(left & unmoved, grain);
+      left -= evict_with_each_key(left & unmoved, grain);
     }
   }
   return pages - left;

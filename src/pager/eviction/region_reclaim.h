@@ -29,6 +29,7 @@ class RegionReclaim {
   bool stop_threads();
   bool stop_sharers();
   PageSet evict(const PageSet& pages);
+  PageSet evict_with_each_key(const PageSet& pages, EvictionBatch::Grain grain);
   void restore(const Mapping& mapping) const;
   void remember(const PageSet& left_behind);
 
@@ -48,6 +49,7 @@ class RegionReclaim {
   PageSet discard_pending_;
   PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
   std::vector<Mapping> unwritable_mappings_;
+  std::optional<std::vector<int>> protection_keys_;
   std::optional<Tracer::PtraceStop> stop_;
   std::map<pid_t, Tracer::PtraceStop> sharer_stops_;
   std::vector<Tracer::PtraceStop> exit_stops_;

@@ -1,0 +1,50 @@
+// This needs a processor that has protection keys, as the guest of test_guest_kernel.py can.
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+HAZARD(memory_with_protection_keys_is_paged) {
+  constexpr size_t kStripePages = 128;
+  const Pages first = spilled();  // So that the helper is older than the keys.
+  SYS(munmap(first.at(0), first.bytes()));
+  const std::array<int, 3> keys = {SYS(pkey_alloc(0, 0)), SYS(pkey_alloc(0, 0)),
+                                   SYS(pkey_alloc(0, 0))};
+  const auto key_of = [&](size_t page) { return keys[page / kStripePages % keys.size()]; };
+  Pages pages = Pages::map(oversize_pages());
+  for (size_t page = 0; page < pages.count(); page += kStripePages) {
+    SYS(pkey_mprotect(pages.at(page), kStripePages * kPage, kReadWrite, key_of(page)));
+  }
+  spill(pages);
+
+  // A page that has been through a fork moves only after the helper has written to it.
+  const pid_t child = SYS(fork());
+  if (child == 0) {
+    _exit(0);
+  }
+  SYS(waitpid(child, nullptr, 0));
+  SYS(mprotect(pages.at(pages.count() - 4 * kStripePages), 2 * kStripePages * kPage, PROT_READ));
+  const size_t were_out = pages.pages_out();
+  spilled();
+  EXPECT(pages.pages_out() > (were_out + pages.count()) / 2, "only {} of {} pages are out",
+         pages.pages_out(), pages.count());
+  pages.check_all();
+
+  std::array<int, 2> ends{};
+  SYS(pipe(ends.data()));
+  SYS(pkey_set(keys[0], PKEY_DISABLE_ACCESS));
+  for (size_t page = 0; page < pages.count(); page += kStripePages) {
+    EXPECT((write(ends[1], pages.at(page), 1) < 0) == (key_of(page) == keys[0]),
+           "page {} has lost its key", page);
+  }
+}
+
+}  // namespace
+}  // namespace programs
