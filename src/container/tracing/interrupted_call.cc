@@ -49,8 +49,8 @@ bool restart_if_interrupted(pid_t thread, Registers& stopped) {
   if (!means_interrupted(result) || call_number(stopped) == SYS_close) {
     return false;
   }
-  stopped.rax = result_if_timed_out(thread, stopped)
-                    .value_or(result == -EINTR ? kRestartUnlessHandled : result);
+  mark_if_timed(thread, stopped);
+  stopped.rax = result == -EINTR ? kRestartUnlessHandled : result;
   return true;
 }
 

@@ -16,8 +16,8 @@ constexpr long kRestartUnlessHandled = -514;  // Its ERESTARTNOHAND.
 constexpr long kRestartAlways = -513;         // Its ERESTARTNOINTR.
 constexpr long kRestartIfAsked = -512;        // Its ERESTARTSYS.
 
-// Makes a call start again that failed with EINTR, unless a signal handler is about to run or its
-// timeout has passed; or that failed for want of memory, which the stop may have been made to find.
+// Makes a call start again that failed with EINTR, unless a signal handler is about to run; or
+// that failed for want of memory, which the stop may have been made to find.
 // Returns whether it changed the registers.
 bool restart_if_interrupted(pid_t thread, Registers& stopped);
 

@@ -78,6 +78,8 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
     remainder.step_ = Step::kConnect;
   } else if (awaited_mutex(stopped) && call_result(stopped) == kRestartAlways) {
     remainder.step_ = Step::kTouchMutex;
+  } else if (means_interrupted(call_result(stopped)) && has_outlasted_timeout(thread, stopped)) {
+    remainder.step_ = Step::kRepeat;
   } else if (!remainder.begin_transfer()) {
     return std::nullopt;
   }
@@ -105,7 +107,7 @@ uint64_t Remainder::descriptor() const {
 
 void Remainder::start_timeout() {
   if (const auto timeout = timeout_of(thread_, outcome_)) {
-    deadline_ = monotonic_now() + timeout->after;
+    deadline_ = step_ == Step::kRepeat ? Instant() : monotonic_now() + timeout->after;
     result_at_deadline_ = timeout->result;
   }
 }
@@ -139,10 +141,8 @@ std::optional<Registers> Remainder::begin_step() {
     outcome_.rax = call_result(outcome_) > 1 ? call_result(outcome_) - 1 : -EFAULT;
     over_ = true;
   }
-  if (!over_ && deadline_ && monotonic_now() > *deadline_) {
-    over_ = true;
-    outcome_.rax = step_ == Step::kConnect ? result_at_deadline_ : outcome_.rax;
-  }
+  is_overdue_ = !over_ && deadline_ && monotonic_now() > *deadline_ &&
+                !is_splice_with_ready_socket(thread_, outcome_);
   const std::optional<SystemCall> call = over_ ? std::nullopt : choose_step();
   if (!call) {
     over_ = true;
@@ -158,8 +158,10 @@ std::optional<Registers> Remainder::begin_step() {
 }
 
 std::optional<SystemCall> Remainder::choose_step() {
-  if (step_ == Step::kConnect) {
-    return SystemCall{SYS_connect, {outcome_.rdi, outcome_.rsi, outcome_.rdx}};
+  if (step_ == Step::kConnect || step_ == Step::kRepeat) {
+    const Registers& call = outcome_;
+    return SystemCall{call_number(call),
+                      {call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9}};
   }
   // The wait starts again by itself, but fails if its page is out. This only reads the word.
   if (const auto word = step_ == Step::kTouchMutex ? awaited_mutex(outcome_) : std::nullopt) {
@@ -204,7 +206,7 @@ std::optional<SystemCall> Remainder::choose_step() {
         !(reads && file.has_bytes_to_read())) {
       return std::nullopt;
     }
-    const auto wait = (events & wanted) == 0 && !has_waited_ && file.is_blocking()
+    const auto wait = (events & wanted) == 0 && !has_waited_ && !is_overdue_ && file.is_blocking()
                           ? wait_for(wanted)
                           : std::nullopt;
     if (wait && allowed(*wait)) {
@@ -238,6 +240,9 @@ std::optional<SystemCall> Remainder::wait_for(int16_t event) const {
 
 // The call cannot be skipped, since a filter of the program's would see that as an unknown call.
 void Remainder::enter_step() const {
+  if (is_overdue_) {
+    trace(PTRACE_INTERRUPT, thread_);
+  }
   if (step_ != Step::kTransfer || !file_) {
     return;
   }
@@ -250,7 +255,12 @@ void Remainder::enter_step() const {
 }
 
 void Remainder::end_step(long result, bool stopped_again) {
-  if (keeps_looking_ && (step_ == Step::kWait || result == -EAGAIN)) {
+  if (is_overdue_ && means_interrupted(result)) {
+    outcome_.rax = step_ == Step::kTransfer ? outcome_.rax : result_at_deadline_;
+    over_ = true;
+    return;
+  }
+  if (keeps_looking_ && !is_overdue_ && (step_ == Step::kWait || result == -EAGAIN)) {
     has_waited_ = step_ == Step::kWait;
     return;
   }
@@ -266,6 +276,11 @@ void Remainder::end_step(long result, bool stopped_again) {
   } else if (step_ == Step::kConnect) {
     outcome_.rax = result == -EALREADY ? -EINPROGRESS : result;
     over_ = true;
+  } else if (step_ == Step::kRepeat) {
+    outcome_.rax = result;
+    step_ = Step::kTransfer;
+    over_ = !begin_transfer();
+    start_timeout();
   } else if (replaces_result_) {
     outcome_.rax = result > 0 ? result : outcome_.rax;
     // A signal that the program ignores cuts a traced thread's call short too.

@@ -39,7 +39,7 @@ class Remainder {
   void abandon() { over_ = true; }
 
  private:
-  enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex };
+  enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex, kRepeat };
 
   Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 
@@ -59,6 +59,9 @@ class Remainder {
 
   // Of the step under way.
   Step step_ = Step::kTransfer;
+  // Past the deadline. Linux looks once more, however late the thread runs. So the step is made all
+  // the same, but with an interruption pending, which ends it only if it would wait.
+  bool is_overdue_ = false;
   uintptr_t count_address_ = 0;
   bool replaces_result_ = false;
   bool timeout_is_per_wait_ = false;

@@ -58,6 +58,10 @@ std::optional<Timeout> timeout_of_ring(pid_t thread, const Registers& call) {
   return timeout_in_memory(thread, wait.ts, -ETIME);
 }
 
+uint32_t mark_for_now() {
+  return static_cast<uint32_t>(monotonic_now().time_since_epoch() / 1ms);
+}
+
 }  // namespace
 
 std::optional<Timeout> timeout_of(pid_t thread, const Registers& call) {
@@ -108,18 +112,31 @@ std::optional<Timeout> timeout_of(pid_t thread, const Registers& call) {
 
 // The mark is the time, in the unused half of the call's number. A restart carries that along, the
 // result overwrites it, and so the next call, however alike, starts without one.
-std::optional<long> result_if_timed_out(pid_t thread, Registers& interrupted) {
-  const auto timeout = timeout_of(thread, interrupted);
-  if (!timeout) {
-    return std::nullopt;
+void mark_if_timed(pid_t thread, Registers& interrupted) {
+  if (interrupted.orig_rax >> 32 == 0 && timeout_of(thread, interrupted)) {
+    interrupted.orig_rax |= uint64_t{mark_for_now()} << 32;
   }
-  const auto now = static_cast<uint32_t>(monotonic_now().time_since_epoch() / 1ms);
+}
+
+bool has_outlasted_timeout(pid_t thread, const Registers& interrupted) {
   const auto mark = static_cast<uint32_t>(interrupted.orig_rax >> 32);
-  if (mark == 0) {
-    interrupted.orig_rax |= uint64_t{now} << 32;
-    return std::nullopt;
+  const auto timeout = mark == 0 ? std::nullopt : timeout_of(thread, interrupted);
+  return timeout && milliseconds(mark_for_now() - mark) > timeout->after;
+}
+
+bool is_splice_with_ready_socket(pid_t thread, const Registers& call) {
+  const auto is_ready = [&](uint64_t descriptor, int event) {
+    const auto file = OpenFile::of(thread, descriptor);
+    return file && file->is_socket() && (file->events() & event) != 0;
+  };
+  switch (call_number(call)) {
+    case SYS_sendfile:
+      return is_ready(call.rsi, POLLIN) || is_ready(call.rdi, POLLOUT);
+    case SYS_splice:
+      return is_ready(call.rdi, POLLIN) || is_ready(call.rdx, POLLOUT);
+    default:
+      return false;
   }
-  return milliseconds(now - mark) > timeout->after ? std::optional(timeout->result) : std::nullopt;
 }
 
 }  // namespace spillway
