@@ -97,7 +97,8 @@ void ProcessScanner::take(const MemoryBudget::Reading& reading) {
   note_refusals();
   review_churn(reading);
   shared_registrar_.review(reading);
-  path_.budget.set_slack(slack_.review(reading, monotonic_now()));
+  path_.budget.set_slack(std::max(slack_.review(reading, monotonic_now()),
+                                  read_ahead_room_.review(reading, monotonic_now())));
   waits_for_a_call_ = waits_for_a_call;
   path_.budget.expect_victims_until(
       path_.shared.dumps_under_way > 0

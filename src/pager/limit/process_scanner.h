@@ -15,6 +15,7 @@
 #include "pager/limit/churn_exemptions.h"
 #include "pager/limit/last_exits.h"
 #include "pager/limit/mapping_slack.h"
+#include "pager/limit/read_ahead_room.h"
 #include "pager/shared/shared_registrar.h"
 
 namespace spillway::pager {
@@ -134,6 +135,7 @@ class ProcessScanner {
   std::map<pid_t, Member> members_;
   Instant shortage_met_{};
   MappingSlack slack_;
+  ReadAheadRoom read_ahead_room_;
   LastExits last_exits_;
   SharedRegistrar shared_registrar_{path_.cgroup, path_.shared, path_.spaces, path_.budget};
   bool pressing_ = false;

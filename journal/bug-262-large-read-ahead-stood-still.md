@@ -1,0 +1,22 @@
+# Bug 262: on a disk with a very large read-ahead, one read of a file stood still
+
+Status: partly fixed. Found by: an independent tester. It is what the fix of [bug 199](bug-199-child-read-thrashes.md) had left.
+
+**Cause.** The pager leaves about a reserve of page cache. With 32 or 64 MiB of read-ahead, each read-ahead dropped its own first pages, and the call gained a page at a time.
+
+**Fix.** While a container keeps reading the same file pages, and some disk of the host's reads more than 8 MiB ahead, the evictor keeps room for three such read-aheads, up to two thirds of the limit. No fault waits for that room.
+
+| one read of 70 MiB | read-ahead | limit | before | after (one run each) |
+|---|---|---|---|---|
+| by the paged process | 64 MiB | 256M | not done in 40 s | 1 s |
+| by the paged process | 32 MiB | 48M | 23 s | 1 s |
+| by a new child | 16 MiB | 48M | 5 s | 1 s |
+| by a new child | 32 MiB | 256M | not done in 40 s | 7 s |
+| by a new child | 32 MiB | 48M | 22 s or more | not done in 20 s |
+
+**What is left.** A child that begins such a call before it has a helper keeps all that it has inherited until the call ends, so no room can be made. Raising the hard limit by the read-ahead
+would end that, but would break the bound on how far a container can be over its limit. Left to try: locking the newest pages, as `StuckReads` does for rings.
+
+**Cost.** On such a host, more is paged out from a container that rereads files, whichever disk they are on. Unmeasured. Other hosts are as before.
+
+**Tests.** `test_read_ahead.py`; the second is an expected failure.
