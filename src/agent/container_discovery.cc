@@ -3,9 +3,13 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
+#include <sys/stat.h>
 
 #include "base/size.h"
+#include "base/text.h"
 #include "container/cgroups/cgroup.h"
+#include "container/cgroups/cgroup_walk.h"
+#include "container/cgroups/hierarchy.h"
 
 namespace spillway {
 namespace {
@@ -23,6 +27,26 @@ constexpr Duration kRecheckEvery = 10ms;
 bool is_telling(std::string_view file) {
   return file == "memory.max" || file == "memory.limit_in_bytes" || file == "cgroup.procs" ||
          file == "tasks" || file == "cgroup.events";
+}
+
+bool is_handed_to_a_user(const Path& cgroup) {
+  const auto is_roots = [](const Path& path) {
+    struct stat status {};
+    return ::stat(path.c_str(), &status) < 0 || status.st_uid == 0;
+  };
+  return !is_roots(cgroup) && is_roots(cgroup.parent_path());
+}
+
+bool has_limit(const Path& path) {
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  return cgroup && cgroup->limit();
+}
+
+// As when it got its limit late. No process may have two pagers.
+bool has_pager_only_beneath(const Path& top) {
+  bool has = false;
+  (void)for_each_cgroup(top, [&](const Path& cgroup) { has = has || Cgroup::is_claimed(cgroup); });
+  return has && !Cgroup::is_claimed(top);
 }
 
 }  // namespace
@@ -87,15 +111,33 @@ void ContainerDiscovery::consider(const Path& path) {
     containers_[watched] = path;
     return;
   }
-  const Result<Cgroup> cgroup = Cgroup::open(path);
-  if (cgroup && cgroup->limit() && !read_file(path / "cgroup.procs").value_or("").empty()) {
-    containers_[watched] = path;
-    if (const std::optional<AttachRequest> request = scope_.request_for(path)) {
-      loop_.post([this, request] { found_(*request); });
-    }
-  } else {
-    search_beneath(path);
+  const std::string members = has_limit(path) ? read_file(path / "cgroup.procs").value_or("") : "";
+  if (members.empty()) {
+    return search_beneath(path);
   }
+  containers_[watched] = path;
+  const Path container = container_of(path, static_cast<pid_t>(to_number(members)));
+  if (Cgroup::is_claimed(container)) {
+    return;
+  }
+  if (const std::optional<AttachRequest> request = scope_.request_for(container)) {
+    loop_.post([this, request] { found_(*request); });
+  }
+}
+
+// Or else a container could have any number of pagers, each with a borrow limit of its own.
+Path ContainerDiscovery::container_of(const Path& cgroup, pid_t member) const {
+  const size_t depth = depth_in_cgroup_namespace(member, "memory").value_or(0);
+  Path container = cgroup;
+  Path above = cgroup.parent_path();
+  for (size_t levels = 1; above.native().size() > root_.native().size(); ++levels) {
+    if ((levels == depth || is_handed_to_a_user(above)) && has_limit(above) &&
+        !has_pager_only_beneath(above)) {
+      container = above;
+    }
+    above = above.parent_path();
+  }
+  return container;
 }
 
 // Should that fail, the unprompted search still finds the container, only later.

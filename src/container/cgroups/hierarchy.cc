@@ -1,12 +1,14 @@
 #include "container/cgroups/hierarchy.h"
 
 #include <fcntl.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/text.h"
 #include "container/procfs.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -80,6 +82,22 @@ Result<Path> cgroup_of(pid_t process, std::string_view controller) {
                    member.controller.empty() ? "version 2" : controller);
   }
   return mounts.front().cgroup;
+}
+
+// The kernel gives a cgroup's path as it is in the namespace of the thread that asks.
+std::optional<size_t> depth_in_cgroup_namespace(pid_t process, std::string_view controller) {
+  std::optional<size_t> depth;
+  start_thread("cgroup-ns", [&] {
+    const Fd theirs = open_or_nothing(proc_path(process, "ns/cgroup"), O_RDONLY);
+    if (::setns(theirs.get(), CLONE_NEWCGROUP) < 0) {
+      return;
+    }
+    if (const auto member = membership_of(process, controller)) {
+      const auto levels = split(member->cgroup, '/');
+      depth = std::ranges::count(levels, "..") == 0 ? std::optional(levels.size()) : std::nullopt;
+    }
+  }).join();
+  return depth;
 }
 
 Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller) {
