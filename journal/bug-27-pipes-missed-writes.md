@@ -14,8 +14,8 @@ those only on hosts with NFS or FUSE, and shared pages only if they had been wri
    call names count as written, which takes them out of any eviction under way, and they stay until the call has ended.
    Bugs [117](bug-117-vmsplice-waited-for-a-pipes-lock.md) and [124](bug-124-enlarged-pipe-missed-writes.md) were flaws in this.
 2. A referred call fails with `ENOSYS` once its listener has gone. So the pagers that may let go, those of the hook and of `attach`, hear nothing, and check every
-   page, of both kinds. That alone brought [bug 44](bug-44-debugger-deadlock.md) back for them, so where only a pipe could hold the pages, a check is cut short
-   if the helper is held up.
+   page, of both kinds. That alone brought [bug 44](bug-44-debugger-deadlock.md) back for them, so a check no longer waits
+   for a helper that is held up: only its pages do.
 3. A pipe could still take a shared page between its check and its punch. The pager now asks `/proc/kpageflags`, after the punch, whether each frame has been freed. If not, the pipe holds
    an orphan. The page in its place can be read, but stays write-protected, and a writer waits until the orphan is freed (`OrphanedPages`). So the write comes after the
    pipe's read, and the reader is right not to see it. Until then `attach` does not let go, and the file cannot be opened.
@@ -26,7 +26,7 @@ those only on hosts with NFS or FUSE, and shared pages only if they had been wri
 |---|---|
 | The pipe is read only after the waiting write, as by the writer itself | A hang, of which the log warns after 2 s. It used to be wrong bytes. |
 | While the pipe holds an orphan, `mremap` makes a second mapping of that page, or extends one over it, and the program writes through that | Old bytes. Such a mapping has no protection, and extending one in place sends no event. Keeping readers out too would close this, but would hang programs that never write what they have spliced. |
-| A debugger or a freezer stops the helper during the check of private pages that a pipe holds | Old bytes. Only the helper can check a page or put it back. To keep the batch waiting for it would deadlock any tool that stops a process and then reads its memory. |
+| A freezer, or a debugger that cannot be made to let go, stops the helper during the check of private pages that a pipe holds, and a thread then waits 3 s for one | Old bytes. Only the helper can check a page or put it back, so [the batch waits for it](bug-44-debugger-deadlock.md). To wait longer would deadlock any tool that stops a process and then reads its memory. |
 
 ## Why no fix is possible that leaves other programs alone
 

@@ -12,32 +12,26 @@ If nothing else can be evicted, the container gets its reserve, which the debugg
 when it runs again. It is not killed as hopeless: the first
 version of this fix did that, and `test_a_container_that_waits_for_a_stopped_helper_is_not_killed_as_hopeless` now guards against it.
 
-**Under `attach` and the hook,** [the fix of bug 27](bug-27-pipes-missed-writes.md) gave every eviction a reference check, whose moves back still
-waited without end. They could not be abandoned: a page that the helper moved back late would be both in the process and on the map
-as out. Now such pages are pinned, which makes the kernel refuse a late move. They count as arriving, so faults on them wait. The evicting thread
-lets go of the helper and the layout, has a new thread take its place, and puts the very pages back when the helper runs again. By
-reading, a page that the program remaps during that wait can come back as a copy, whose later writes a pipe would miss.
+**In a reference check,** which every eviction has on [a host with NFS or the like](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), under `attach` and the hook, and after a `vmsplice`, the
+wait could not just be abandoned: a page that the helper moved back late would be both in the process and on the map as out. So it went on without end, or the pages were taken unchecked, which was part of
+[bug 27](bug-27-pipes-missed-writes.md). Now every step gives a tracer 200 ms. The pages that are left are then pinned, which makes the kernel refuse to drop or move them. They count as arriving, so faults on
+them wait, wherever `mremap` takes them, and a child that is forked meanwhile gets what they hold by then. The evicting thread lets go of the helper and the layout, has a new thread take its place, and puts the very pages
+back when the helper runs again.
 
-**What remains.** On [a host with NFS or the like](../docs/limits.md#hosts-with-nfs-ceph-or-fuse), and under `run` after a `vmsplice`, a debugger that stops the
-helper inside a reference check still holds up all eviction until it lets go. The same remedy was considered and not tried there: it covers only the
-moves back, and the kernel may write to a waiting page, so a child that is forked meanwhile would get an old copy.
-
-A second look found no remedy that is better than the bug, and built none:
+**The debugger itself can be made to wait** in three ways:
 
 | | |
 |---|---|
-| Give up the check at any step, and put all of the batch back later | Faults on up to 512 pages, hot ones too, would wait. A thread that faults inside a call cannot stop, so the debugger would wait for it, with the helper stopped. |
-| Trace the helper during each check, so that no debugger can | Checks take most of the time of eviction, so `gdb -p` would mostly be refused, from outside too. A debugger that is attached already would not be kept out. |
-| Check without the helper | The kernel takes `MADV_FREE` and `UFFDIO_MOVE` only from inside the process. |
+| It waits for a thread to stop, whose system call needs a page. `strace -f` stood for 13 s so. | The debugged process gets one transfer from the reserve every 20 ms. |
+| A call of the debugged process, such as `mlock`, has taken the reserve. This may have been the hang of `test_filled_lanes.py`, which did not come again in 72 runs. | After 3 s the debugger is made to call `PTRACE_DETACH` on the helper, as a leak checker is, and the log says so. |
+| It waits for a thread that needs one of the pinned pages. | Likewise. |
 
-Both cases of the test below once hung in a full run, each with an evicting thread waiting for the helper. By all signs another test's FUSE
-mount had turned reference checks on, so the test now hides such mounts from its pager.
+**What remains.** A debugger that reads a pinned page with `process_vm_readv` cannot be stopped in that call, and so cannot be made to let go. Nor can one in another PID namespace than the helper, or one that the kernel has put to sleep at the limit,
+and the pager makes no process outside the container do anything. If only a pipe could hold the page, by chance, it gets a copy after 3 s. Otherwise it hangs until it is killed, with the threads that need those pages.
+Left to try: to fail its read with poison, while all the program's threads are stopped. A real `gdb` was not tried after a forced detach.
 
-A tester later saw it with neither: a debugger that waits for a page, while it holds the helper of the only process that has any to spare. That has no test of its own.
+**Cost.** A thread and its buffer of 2 MiB for each process that is waited for. Under `attach` and the hook, faults on one batch now wait while a debugger or a freezer holds the helper.
 
-**Cost.** A thread and its buffer of 2 MiB for each process that is waited for.
-
-**Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, with an idle process and a busy one. Both hung
-with the old code. `test_the_check_does_not_wait_for_a_debugger` has a scene that stops the helper exactly at a move back, under `attach`;
-it hung before. With six stops a run, four runs at once on four cores and a busy disk, it twice took over 40 s; the cause was not established.
-`test_nor_does_a_debugger_that_comes_during_a_reference_check` shows what remains, and is expected to fail.
+**Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, `test_the_check_does_not_wait_for_a_debugger`, `test_nor_does_a_debugger_that_comes_during_a_reference_check` and
+`test_a_debugger_gets_room_though_its_process_has_taken_it_all` each hung without its part of the fix. `test_held_helpers.py` also has a page that is written, forked, moved and needed by a call while it waits, and the
+debugger that reads it, which is expected to fail. By hand, five visits of `gdb -p` to a thrashing program beside FUSE hung before, and now took 9 s; five of `strace -f` took 11 s. The trickle has no other test.

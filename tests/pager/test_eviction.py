@@ -75,7 +75,6 @@ def test_pages_that_have_come_back_give_up_their_room_on_donors(contain):
 
 
 @pytest.mark.idle
-@pytest.mark.xfail(reason="bug 44: a reference check waits for a stopped helper", strict=False)
 def test_nor_does_a_debugger_that_comes_during_a_reference_check(contain):
     container = contain(LIMIT_MIB * MIB, PROGRAMS / "beside_fuse", PROGRAMS / "scenes",
                         "debugger_comes_during_evictions", LIMIT_MIB)

@@ -35,7 +35,6 @@ def test_the_check_does_not_wait_for_a_debugger(run_attached, scene):
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
 
 
-@pytest.mark.xfail(reason="bug 27: the pages of that batch leave unchecked", strict=False)
 def test_a_pipe_misses_no_write_though_a_debugger_cuts_the_check_short(run_attached):
     command = (PROGRAMS / "scenes", "debugger_cuts_the_check_of_spliced_pages_short", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0

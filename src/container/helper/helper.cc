@@ -24,6 +24,7 @@ namespace {
 // Most lists take less than this, and going to sleep for one would double its time.
 constexpr Duration kYieldFor = 300us;
 constexpr Duration kBriefPatience = 1s;
+constexpr Duration kPatienceWithTracer = 200ms;
 constexpr int kStopCheckMilliseconds = 10;
 
 }  // namespace
@@ -119,11 +120,6 @@ bool Helper::is_held_up() const {
   return overdue_ && !has_answered(0) && thread_stat(id()).value_or(TaskStat{}).state != 'T';
 }
 
-bool Helper::catch_up() {
-  const std::lock_guard lock(mutex_);
-  return !overdue_ || await_done(Patience::kBrief) || !alive();
-}
-
 Status Helper::await_done(Patience patience) {
   const Instant start = monotonic_now();
   const bool was_stopped = std::exchange(was_stopped_, false);
@@ -134,9 +130,12 @@ Status Helper::await_done(Patience patience) {
        wait = kStopCheckMilliseconds) {
     const char state = thread_stat(id()).value_or(TaskStat{}).state;
     const auto late = [&] {
-      return patience == Patience::kBrief && monotonic_now() - start > kBriefPatience;
+      return patience != Patience::kEndless && monotonic_now() - start > kBriefPatience;
     };
-    if (late() || (patience == Patience::kBrief && state == 't')) {
+    const bool waits_for_tracer =
+        patience == Patience::kEndless ||
+        (patience == Patience::kModerate && monotonic_now() - start < kPatienceWithTracer);
+    if (late() || (state == 't' && !waits_for_tracer)) {
       overdue_ = true;
       return Error{ETIMEDOUT, fmt::format("the helper {} is held up", id())};
     }

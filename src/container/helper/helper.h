@@ -73,7 +73,8 @@ class Helper {
   // A debugger or a freezer can stop the helper for any length of time. With kBrief, a call then
   // fails with ETIMEDOUT, and the helper does the rest of its work when it next runs, before any
   // other. The calls on a lane are always brief.
-  enum class Patience : uint8_t { kBrief, kEndless };
+  // kModerate is the same, but gives a tracer such as strace the time to let it go on.
+  enum class Patience : uint8_t { kBrief, kModerate, kEndless };
 
   // These succeed if the helper was there to try; look at the memory to see what happened.
   Status move(std::span<const Move> moves, Patience patience = Patience::kEndless);
@@ -108,8 +109,6 @@ class Helper {
   bool is_impersonated() const;
   // Whether it has yet to finish something that nobody waits for any more.
   bool is_held_up() const;
-  // Waits briefly for it to finish that. False if it has not, and is still there.
-  bool catch_up();
   void kill_process() const;
   // Ends the thread and closes its userfaultfd. No page may be in the staging area.
   void dismiss();

@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kPagesReadAtOnce = 32;
 constexpr Duration kRetryPause = 1ms;
-constexpr Duration kHelperPause = 5ms;
-constexpr int kMostMovesBack = 2000;
 
 void warn_of_vanished_pages(pid_t process) {
   spdlog::error("process {} has tampered with its staging area, so the pages there are lost",
@@ -213,11 +211,7 @@ void EvictionBatch::end_move() {
 
 void EvictionBatch::check_references(const std::function<void()>& settle_layout) {
   end_move();
-  // A debugger that waits for memory must not be waited for on the mere chance of a vmsplice().
-  const bool by_chance = !path_.splices.hears_every_process() &&
-                         !may_be_held_by_plain_references(space_.process().pid());
-  reference_check_.emplace(space_.process(), injected_, base_, staging_, moved_, buffer_,
-                           by_chance ? Helper::Patience::kBrief : Helper::Patience::kEndless);
+  reference_check_.emplace(space_.process(), injected_, base_, staging_, moved_, buffer_);
   reference_check_->run(settle_layout);
 }
 
@@ -244,94 +238,6 @@ void EvictionBatch::record(Region& region) {
     evicted_.classify(page, buffer_ + page * kPageSize);
   });
   publish();
-}
-
-// They are on the map as out, so they have followed the layout, and a forked child has their copy.
-// But the kernel may yet write to them, so this process must get the very pages back. If their
-// mapping is no longer writable, it gets what they hold after about two seconds.
-void EvictionBatch::put_back_claimed_pages() {
-  const Userfaultfd& faults = space_.process().uffd();
-  const auto stranded = [this] { return reference_check_ && reference_check_->is_stranded(); };
-  PageSet& left = to_put_back_;
-  for (int tries = 0; !left.empty() && !stranded() && injected_.helper->alive(); ++tries) {
-    space_.reader().settle_layout();
-    const auto places = places_of(std::exchange(left, {}));
-    for (const auto& [page, address] : places) {
-      const Range from = Range::of_pages(staging_.start + page * kPageSize, 1);
-      const Range to = Range::of_pages(address, 1);
-      bool back = true;
-      if (stranded()) {
-        back = false;
-      } else if (tries < kMostMovesBack) {
-        faults.allow_writes(to);  // A move is refused where there is a marker.
-        reference_check_->move(std::array{Helper::Move{from, address}});
-        const auto note = [&](Range, Residence what) { back &= what == Residence::kZeroPage; };
-        while (!injected_.view.scan(from, note) && !space_.process().gone()) {
-        }
-      } else {
-        std::array<std::byte, kPageSize> latest;
-        back = read(PageSet::only(page), latest.data()) && faults.copy(to, latest.data()).pages > 0;
-      }
-      Region& region = *space_.map().find(address);
-      const PageSet one = PageSet::only(index_in_region(address));
-      if (back) {
-        region.note_arrived(one, false);
-        faults.wake(to);
-      } else {
-        mark(space_.map(), region_of(address), region, one, faults);
-        left |= tries < 2 * kMostMovesBack ? PageSet::only(page) : PageSet();
-      }
-    }
-    if (!left.empty() && !space_.process().layout_is_changing()) {
-      std::this_thread::sleep_for(kRetryPause);
-    }
-  }
-  for (const auto& [page, address] : stranded() ? places_of(left) : decltype(awaited_)()) {
-    space_.map().find(address)->claim(PageSet::only(index_in_region(address)));
-    awaited_[page] = address;
-  }
-}
-
-// A debugger that has stopped the helper may need memory before it lets go. So this waits without
-// the locks, while another thread evicts. Faults on the stranded pages wait too, as for a page-in.
-void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
-  spdlog::debug("{} pages of process {} wait for its helper", awaited_.size(),
-                space_.process().pid());
-  space_.has_stranded_pages = true;
-  reservation.unlock();
-  step_aside_();
-  while (injected_.helper->is_held_up() || !injected_.helper->catch_up()) {
-    std::this_thread::sleep_for(kHelperPause);
-  }
-  reference_check_->unpin();
-
-  reservation.lock();
-  const std::lock_guard lock(space_.layout_lock());
-  for (const auto& [page, address] : std::exchange(awaited_, {})) {
-    const size_t index = index_in_region(address);
-    if (Region* region = space_.map().find(address);
-        region != nullptr && region->source(index) == evicted_.slot_of(page)) {
-      region->unclaim(PageSet::only(index));
-      std::erase_if(region->waiters, [&](const auto& waiter) { return waiter.page == index; });
-    }
-    space_.process().uffd().wake(Range::of_pages(address, 1));
-  }
-  put_back_claimed_pages();
-}
-
-// The address of each of these pages of the batch that is still out.
-std::map<size_t, uintptr_t> EvictionBatch::places_of(const PageSet& pages) {
-  std::map<Slot, size_t> wanted;
-  pages.for_each([&](size_t page) { wanted[evicted_.slot_of(page)] = page; });
-  std::map<size_t, uintptr_t> places;
-  space_.map().for_each(kUserAddresses, [&](uintptr_t base, const Region& region) {
-    region.unclaimed().for_each([&](size_t index) {
-      if (const auto found = wanted.find(region.slot(index)); found != wanted.end()) {
-        places[found->second] = base + index * kPageSize;
-      }
-    });
-  });
-  return places;
 }
 
 // Reads a few pages at a time, over those in the buffer that need not be paged out, so that the

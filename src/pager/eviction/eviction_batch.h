@@ -70,7 +70,8 @@ class EvictionBatch {
   void record(Region& region);
   void put_back_claimed_pages();
   void wait_for_helper(std::unique_lock<Helper>& reservation);
-  std::map<size_t, uintptr_t> places_of(const PageSet& pages);
+  void break_deadlock();
+  std::map<Slot, uintptr_t> staging_places(const PageSet& pages) const;
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.
   void read_staging();
@@ -92,7 +93,6 @@ class EvictionBatch {
   PageSet asked_;            // Those that the helper was told to move. None of them was out.
   PageSet moved_;
   PageSet to_put_back_;
-  std::map<size_t, uintptr_t> awaited_;  // Where those count as arriving, if they are stranded.
   bool took_locked_pages_ = false;
   PageSet taken_exit_pages_;
   std::vector<Tracer::PtraceStop> stops_;

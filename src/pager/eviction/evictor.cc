@@ -1,10 +1,9 @@
 #include "pager/eviction/evictor.h"
 
-#include <sys/ptrace.h>
-
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/eviction/held_mutexes.h"
+#include "pager/eviction/helper_tracer.h"
 #include "pager/eviction/shared_reclaim.h"
 
 namespace spillway::pager {
@@ -12,28 +11,7 @@ namespace {
 
 // With nothing evicted for this long, it is not going to happen by trying harder.
 constexpr Duration kStarvedAfter = 200ms;
-
-// A leak checker stops every thread from a process that shares their memory, and then reads all of
-// that, for which nothing could make room. So it is made to let the helper go, which it takes for
-// that thread's end. A debugger has memory of its own, and is left alone.
-bool free_from_sharer(const ProcessHandle& process, const Helper& helper) {
-  const auto tracer = static_cast<pid_t>(status_number(helper.id(), "TracerPid"));
-  if (tracer == 0 || !share_memory(helper.id(), tracer)) {
-    return false;
-  }
-  const auto detach = [&](Tracee& thread) -> Status {
-    TRY(thread.call({SYS_ptrace, {PTRACE_DETACH, static_cast<uint64_t>(helper.inner_id())}}));
-    return {};
-  };
-  const auto stop = process.stop_sharer(static_cast<pid_t>(status_number(tracer, "Tgid")));
-  return static_cast<bool>(stop.with_thread(tracer, kStarvedAfter, [&](pid_t thread) {
-    // An exec may have put another program under this id before it stopped.
-    if (!share_memory(helper.id(), thread)) {
-      return Status(failure("thread {} no longer shares the memory", thread));
-    }
-    return Tracee::borrow(thread, Tracee::Filter::kSuspended, detach);
-  }));
-}
+constexpr Duration kDebuggerStarvedAfter = 3s;
 
 }  // namespace
 
@@ -143,6 +121,11 @@ void Evictor::work(const Lane& lane) {
 void Evictor::report_starvation(bool starved) {
   // The little that the debugger's own pages give is no reason to take the reserve back from it.
   const bool look = starved || reserve_is_lent_;
+  const Instant now = monotonic_now();
+  if (!reserve_is_lent_ || page_out_.budget.has(kMaxBatchPages)) {
+    reserve_lasted_until_ = now;
+  }
+  const bool is_used_up = now - reserve_lasted_until_ > kDebuggerStarvedAfter;
   bool held_up = false;
   bool debugged = false;
   for (const SpaceRegistry::Pointer& space : look ? spaces_.all() : decltype(spaces_.all())()) {
@@ -150,7 +133,8 @@ void Evictor::report_starvation(bool starved) {
     const bool stuck = injected && injected->helper->is_held_up();
     space->barred_from_reserve =
         stuck && thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't' &&
-        !free_from_sharer(space->process(), *injected->helper);
+        !free_from_sharer(space->process(), *injected->helper) &&
+        !(is_used_up && free_from_debugger(space->process(), *injected->helper));
     held_up |= stuck;
     debugged |= space->barred_from_reserve;
   }

@@ -45,7 +45,8 @@ class Evictor {
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
-  bool reserve_is_lent_ = false;  // To a debugger. Only for the first thread.
+  bool reserve_is_lent_ = false;    // To a debugger. Only for the first thread,
+  Instant reserve_lasted_until_{};  // and likewise.
   std::atomic<bool> closed_ = false;
   std::atomic<int> aside_ = 0;  // How many threads have stepped aside, and still wait.
   std::mutex threads_mutex_;

@@ -12,6 +12,11 @@ namespace {
 constexpr Duration kPause = 1ms;
 constexpr int kMostWaits = 2000;
 constexpr int kMovesPerWait = 16;
+constexpr Helper::Patience kPatience = Helper::Patience::kModerate;
+
+bool in_time(const Status& done) {
+  return done || done.error().code != ETIMEDOUT;
+}
 
 }  // namespace
 
@@ -52,38 +57,49 @@ void ReferenceCheck::take_unclaimed() {
     taken_ |= staged_ - left;
     staged_ &= left;
   };
-  Helper& helper = *injected_.helper;
-  bool answered =
-      give_up_and_copy() && in_time(helper.advise(std::array{staging_}, MADV_PAGEOUT, patience_));
+  if (!give_up_and_copy()) {
+    return;
+  }
+  const bool answered =
+      in_time(injected_.helper->advise(std::array{staging_}, MADV_PAGEOUT, kPatience));
   take_dropped();
-  // The rest must count as written again, or reclaim could still drop them.
-  if (const auto pinned = answered ? pin() : std::nullopt) {
+  if (auto pinned = pin()) {
     take_dropped();
-    answered = in_time(helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL,
-                                                 patience_)) &&
-               in_time(helper.advise(staged_.runs(staging_.start), MADV_POPULATE_WRITE, patience_));
+    if (!staged_.empty() && !(answered && mark_as_written(staged_))) {
+      stranded_.emplace(*std::move(pinned));
+    }
   }
-  if (!answered) {
-    taken_ |= std::exchange(staged_, {});
-  }
-}
-
-// This and give_up_and_copy() are false if the helper is held up, and is not waited for.
-bool ReferenceCheck::in_time(const Status& done) const {
-  return done || done.error().code != ETIMEDOUT || patience_ == Helper::Patience::kEndless;
 }
 
 // The staging area is read-only for as long as a page can be dropped. Or else mlockall() would fill
 // its place with zeros, which then seemed claimed, and went back in its stead.
 bool ReferenceCheck::give_up_and_copy() {
-  const auto pinned = pin();
+  auto pinned = pin();
   const PageSet before = look() & staged_;
-  const bool answered = !pinned || in_time(injected_.helper->protect_and_advise(
-                                       staging_, PROT_READ, MADV_FREE, patience_));
+  if (pinned &&
+      !in_time(injected_.helper->protect_and_advise(staging_, PROT_READ, MADV_FREE, kPatience))) {
+    stranded_.emplace(*std::move(pinned));
+    return false;
+  }
   copy(staged_);
   vanished_ |= before - look();  // None, unless a kernel should pin less than it reads.
   staged_ -= vanished_;
-  return answered;
+  return true;
+}
+
+// Undoes MADV_FREE for pages that are pinned. False if the helper is held up.
+bool ReferenceCheck::mark_as_written(const PageSet& pages) {
+  Helper& helper = *injected_.helper;
+  return in_time(
+             helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL, kPatience)) &&
+         in_time(helper.advise(pages.runs(staging_.start), MADV_POPULATE_WRITE, kPatience));
+}
+
+bool ReferenceCheck::try_to_resume() {
+  if (!injected_.helper->is_held_up() && mark_as_written(claimed_)) {
+    stranded_.reset();
+  }
+  return !is_stranded();
 }
 
 void ReferenceCheck::copy(PageSet pages) {
@@ -101,7 +117,7 @@ void ReferenceCheck::copy(PageSet pages) {
 }
 
 void ReferenceCheck::move(std::span<const Helper::Move> moves) {
-  if (in_time(injected_.helper->move(moves, patience_))) {
+  if (in_time(injected_.helper->move(moves, kPatience))) {
     return;
   }
   if (auto pinned = pin({moves.front().from.start, moves.back().from.end})) {

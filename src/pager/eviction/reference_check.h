@@ -18,17 +18,14 @@ namespace spillway::pager {
 class ReferenceCheck {
  public:
   // `staged` came from the region at `base`, and `staging` is no longer registered. Each page is
-  // copied to its own place in `buffer`, which is as large as a region. With kBrief, a helper that
-  // is held up has the rest taken unchecked, which is only for pages that the kernel does not write
-  // to.
+  // copied to its own place in `buffer`, which is as large as a region.
   ReferenceCheck(const ProcessHandle& process, const InjectedContext& injected, uintptr_t base,
-                 Range staging, const PageSet& staged, std::byte* buffer, Helper::Patience patience)
+                 Range staging, const PageSet& staged, std::byte* buffer)
       : process_(process),
         injected_(injected),
         base_(base),
         staging_(staging),
         buffer_(buffer),
-        patience_(patience),
         staged_(staged) {}
 
   // Takes what it can, and moves the rest back. An unread event prevents that, so it then calls
@@ -37,12 +34,14 @@ class ReferenceCheck {
   // For when pages can no longer go back to where they were: copies them as they are.
   void take_the_rest();
 
-  // Moves these pages out of the staging area. With kBrief, a helper that is held up is not waited
-  // for. What it has not moved is then pinned, so that the kernel refuses it if it tries later.
+  // Moves these pages out of the staging area.
   void move(std::span<const Helper::Move> moves);
+
+  // A helper that is held up is never waited for. The pages that are left then count as claimed,
+  // and are pinned, so that the kernel neither drops nor moves them when the helper goes on.
   bool is_stranded() const { return stranded_.has_value(); }
-  // Only once the helper has caught up.
-  void unpin() { stranded_.reset(); }
+  // Ends that, unless the helper is still held up.
+  bool try_to_resume();
 
   // These are in the buffer.
   const PageSet& taken() const { return taken_; }
@@ -55,7 +54,7 @@ class ReferenceCheck {
   bool undecided() const;
   void take_unclaimed();
   bool give_up_and_copy();
-  bool in_time(const Status& done) const;
+  bool mark_as_written(const PageSet& pages);
   void copy(PageSet pages);
   void move_back();
   void wait_and_try_again();
@@ -68,7 +67,6 @@ class ReferenceCheck {
   const uintptr_t base_;
   const Range staging_;
   std::byte* const buffer_;
-  const Helper::Patience patience_;
 
   PageSet staged_;
   PageSet taken_;

@@ -32,8 +32,15 @@ Admission find_room_before_attach(const PageInPath& path, const Transfer& transf
   return spare ? Admission::kGranted : Admission::kGrantedToEndTheCall;
 }
 
-bool is_barred(const PageInPath& path, const PagedSpace& space) {
+// A few faults get through, since the debugger may be waiting for a thread to end its call.
+bool is_barred(const PageInPath& path, const Transfer& transfer) {
+  constexpr Duration kTrickle = 20ms;
+  PagedSpace& space = *transfer.space;
   if (!space.barred_from_reserve) {
+    return false;
+  }
+  if (const Instant now = monotonic_now(); transfer.demand && now >= space.barred_until.load()) {
+    space.barred_until = now + kTrickle;
     return false;
   }
   const MemoryBudget::Reading reading = path.budget.measure();
@@ -76,7 +83,7 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
   const bool refused_before = refused_since.load() != Instant::max();
   const bool using_reserve = refused_before && transfer.demand && !has_helper(*transfer.space) &&
                              monotonic_now() - refused_since.load() > kUseReserveAfter;
-  if (is_barred(path, *transfer.space)) {
+  if (is_barred(path, transfer)) {
     std::this_thread::sleep_for(std::min<Duration>(patience, 1ms));
   } else if (take_room(path.budget, transfer, using_reserve ? 0s : patience)) {
     if (refused_before) {

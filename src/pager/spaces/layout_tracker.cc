@@ -314,6 +314,9 @@ bool LayoutTracker::try_to_apply(Round& round) {
   if (!round.children.empty()) {
     // They are about to share the slots of those pages, and the parent may exit at once.
     evictions_.wait_until_all_read();
+    for (ForkHandler::Child& child : round.children) {
+      stranded_.update(child);
+    }
     forks_.release(round.children);
   }
   apply(outcome);
@@ -324,6 +327,9 @@ void LayoutTracker::apply(const Outcome& outcome) {
   const Changes& changes = outcome.changes();
   for (const auto& [address, pages] : outcome.apply_to(map_)) {
     discards_.note(address, pages * kPageSize);
+  }
+  if (!changes.moves().empty()) {
+    stranded_.after_moves();
   }
   remove_outlived_markers(process_, map_);
   if (outcome.moves().size() > 1) {

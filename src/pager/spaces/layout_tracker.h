@@ -10,6 +10,7 @@
 #include "pager/spaces/hold.h"
 #include "pager/spaces/outcome.h"
 #include "pager/spaces/pending_evictions.h"
+#include "pager/spaces/stranded_pages.h"
 
 namespace spillway::pager {
 
@@ -51,6 +52,7 @@ class LayoutTracker {
   // For mappings that are about to be registered: a page still noted there would come back in them.
   void forget_unregistered(Range range);
 
+  StrandedPages& stranded() { return stranded_; }
   // To read it, the lock may be shared.
   Discards& discards() { return discards_; }
 
@@ -92,6 +94,7 @@ class LayoutTracker {
   const EarlyFaultServer& serve_early_;
   ForkHandler forks_;
 
+  StrandedPages stranded_{process_, map_};
   Discards discards_;
   bool audit_is_due_ = false;
   Instant wary_until_{};  // The program splits mappings while it discards them.

@@ -62,6 +62,7 @@ class PagedSpace {
   // The reserve has been given up for the sake of its debugger. Should it run again, it must not
   // fill that before the evictor has noticed.
   std::atomic<bool> barred_from_reserve = false;
+  std::atomic<Instant> barred_until{};  // When its next fault is let through all the same.
   // An eviction has pages in a staging area that it can put back only when the helper runs again.
   // No other may begin until that one has ended.
   std::atomic<bool> has_stranded_pages = false;

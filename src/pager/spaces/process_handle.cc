@@ -82,6 +82,10 @@ std::vector<pid_t> ProcessHandle::processes() {
   return thread ? processes_sharing(*thread) : std::vector<pid_t>();
 }
 
+bool ProcessHandle::container_has(pid_t process) const {
+  return std::ranges::count(cgroup_.processes(), process) > 0;
+}
+
 // They can make more of their kind until they have stopped.
 std::optional<std::vector<Tracer::PtraceStop>> ProcessHandle::stop_sharers() const {
   std::vector<Tracer::PtraceStop> stops;

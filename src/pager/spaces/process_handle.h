@@ -52,6 +52,7 @@ class ProcessHandle {
   std::vector<pid_t> processes_sharing(pid_t thread) const;
   // The same for this memory. None once the process has gone.
   std::vector<pid_t> processes();
+  bool container_has(pid_t process) const;
   // Whether another process has been seen in this memory, and may have died since the last audit.
   std::atomic<bool> may_have_sharer = false;
 

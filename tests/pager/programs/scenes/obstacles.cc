@@ -256,7 +256,7 @@ void debug_beside_a_pipe(Pages& pages, bool then_writes,
   symbols.write_all();
   symbols.check_all();
   SYS(munmap(symbols.at(0), symbols.bytes()));
-  SYS(ptrace(PTRACE_DETACH, helper, 0, 0));
+  ptrace(PTRACE_DETACH, helper, 0, 0);  // On a slow machine, it has been made to already.
   resumed.post();
   join_child(child);
 }

@@ -1,0 +1,171 @@
+// A debugger holds only the helper, and the other threads go on. See test_held_helpers.py.
+
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+namespace {
+
+constexpr size_t kLanePages = 2 * kPagesPerMiB;
+
+pid_t take_helper_of_parent() {
+  SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+  for (const auto& thread :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", getppid()))) {
+    if (std::string name;
+        std::ifstream(thread.path() / "comm") >> name && name == "spillway-helper") {
+      const pid_t helper = std::stoi(thread.path().filename());
+      while (ptrace(PTRACE_SEIZE, helper, 0, 0) < 0) {  // The pager may have it just now.
+        usleep(1000);
+      }
+      SYS(ptrace(PTRACE_INTERRUPT, helper, 0, 0));
+      SYS(waitpid(helper, nullptr, __WALL));
+      return helper;
+    }
+  }
+  fail("there is no helper");
+}
+
+// Lets the helper run until it begins to check a batch. Returns the staging area.
+uintptr_t run_to_reference_check(pid_t helper) {
+  for (user_regs_struct call{}; true;) {
+    SYS(ptrace(PTRACE_SYSCALL, helper, 0, 0));
+    SYS(waitpid(helper, nullptr, __WALL));
+    SYS(ptrace(PTRACE_GETREGS, helper, 0, &call));
+    if (call.orig_rax == SYS_madvise && call.rdx == MADV_FREE) {
+      return call.rdi;
+    }
+  }
+}
+
+// Stands in for a read from NFS: it writes to a page that is in the staging area, and returns
+// which. It takes none from a region that other mappings could share.
+size_t overwrite_a_leaving_page(pid_t helper, const Pages& pages, Tag tag) {
+  const int memory = SYS(open(fmt::format("/proc/{}/mem", getppid()).c_str(), O_RDWR));
+  alignas(kPage) static char page[kPage];
+  while (true) {
+    const uintptr_t lane = run_to_reference_check(helper);
+    for (size_t index = kLanePages; index < pages.count() - kLanePages; ++index) {
+      const off_t at = lane + reinterpret_cast<uintptr_t>(pages.at(index)) % (kLanePages * kPage);
+      if (Tag seen = 0; pread(memory, &seen, sizeof seen, at) > 0 && seen == pages.tag(index)) {
+        sleep(1);  // The pager has its copy by then.
+        write_page(page, tag);
+        SYS(pwrite(memory, page, kPage, at));
+        return index;
+      }
+    }
+  }
+}
+
+using Part = std::function<void(Pages&, size_t index)>;
+
+// Each side plays its part while a page that has been written to waits for the helper. The pressure
+// comes from a process of its own, whose end leaves room for that.
+void strand_a_page(const Part& of_debugger, const Part& of_program) {
+  const Pipe traced;
+  const pid_t pressure = in_child([&] {
+    SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
+    traced.await();
+    for (Pages more = Pages::map(oversize_pages()); true;) {
+      more.write_all();
+    }
+  });
+  Pages pages = spilled();
+  const Tag tag = fresh_tag();
+  const Pipe written;
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTFORK));
+  const pid_t debugger = in_child([&] {
+    const pid_t helper = take_helper_of_parent();
+    traced.post();
+    const size_t index = overwrite_a_leaving_page(helper, pages, tag);
+    SYS(kill(pressure, SIGKILL));
+    written.send(&index, sizeof index);
+    pages.now_holds(index, tag);
+    of_debugger(pages, index);
+    ptrace(PTRACE_DETACH, helper, 0, 0);  // It may have been made to already.
+  });
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DOFORK));
+  size_t index = 0;
+  written.receive(&index, sizeof index);
+  SYS(waitpid(pressure, nullptr, 0));
+  pages.now_holds(index, tag);
+  of_program(pages, index);
+  join_child(debugger);
+  pages.check_all();
+}
+
+HAZARD(page_is_written_forked_and_moved_while_it_waits_for_the_helper) {
+  const Pipe moved;
+  const auto wait = [&](Pages&, size_t) {
+    moved.await();
+    usleep(300'000);
+  };
+  strand_a_page(wait, [&](Pages& pages, size_t index) {
+    join_child(in_child([&] { pages.check(index); }));
+    void* const place = Pages::map(pages.count()).at(0);
+    pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(),
+                            MREMAP_MAYMOVE | MREMAP_FIXED, place)),
+                 pages.count());
+    moved.post();
+    pages.check(index);
+  });
+}
+
+Tag read_tag(pid_t process, char* page) {
+  Tag seen = 0;
+  const iovec into{&seen, sizeof seen};
+  const iovec from{page, sizeof seen};
+  SYS(process_vm_readv(process, &into, 1, &from, 1, 0));
+  return seen;
+}
+
+HAZARD(debugger_waits_for_a_call_whose_page_waits_for_the_helper) {
+  const Pipe ended;
+  strand_a_page([&](Pages&, size_t) { ended.await(); },
+                [&](Pages& pages, size_t index) {
+                  EXPECT(read_tag(getpid(), pages.at(index)) == pages.tag(index),
+                         "the call has read old bytes");
+                  ended.post();
+                });
+}
+
+HAZARD(debugger_reads_a_page_that_waits_for_the_helper) {
+  const auto read = [](Pages& pages, size_t index) {
+    EXPECT(read_tag(getppid(), pages.at(index)) == pages.tag(index), "it has read old bytes");
+  };
+  strand_a_page(read, [](Pages&, size_t) {});
+}
+
+// The pager's stops do not end that call, so it takes the reserve too.
+HAZARD(debugger_needs_cold_pages_once_a_call_has_filled_the_limit) {
+  const Pages pages = spilled();
+  const Pipe stopped;
+  const pid_t debugger = in_child([&] {
+    const pid_t helper = take_helper_of_parent();
+    stopped.post();
+    sleep(1);
+    for (size_t page = 0; page < pages.count(); page += 4) {
+      pages.check(page);
+    }
+    ptrace(PTRACE_DETACH, helper, 0, 0);  // It may have been made to already.
+  });
+  stopped.await();
+  Pages::map(limit_pages() / 2, kPrivate | MAP_POPULATE);
+  join_child(debugger);
+  pages.check_all();
+}
+
+}  // namespace
+}  // namespace programs
