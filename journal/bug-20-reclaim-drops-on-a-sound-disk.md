@@ -31,3 +31,17 @@ no disk, a reclaim can drop pages: those settings choose to acknowledge what onl
 **Tests.** Those of bug 21, and `test_a_reclaim_goes_before_the_hosts_other_work`. The review's three cases with a busy disk or
 stalls first demand that a donor has unsaved bytes, which it no longer has; with that demand taken out, they lost nothing.
 The last case of `test_a_reclaim_never_waits_for_the_disk` shows the loss with `unsaved_floor`, and counts as an expected failure.
+
+## Why no fix is possible
+
+With those settings a donor can hold acknowledged pages that only its memory has, and a disk that cannot take them in 2 s, or none. Two cases of `test_a_reclaim_never_waits_for_the_disk` are the experiment.
+In both the borrower is paused and the disk is slow; in one the other holder lives, and in the other it has crashed. The donor sees the same in both. B3 demands that it drop the pages in the first, and that loses them in the second.
+Asking the other holder would not help: if that is dead, the pages still have nowhere to go.
+
+| considered, and not built | why not |
+|---|---|
+| Never drop what may be a last copy | One paused borrower then keeps a diskless host's memory for an hour, where B1 and B3 both hold today. With a disk that works, `overtime_seconds` already offers that choice. |
+| Wait only for a volume that says "last copy" | Any hostile borrower can say so, and delay every reclaim (X3). It does not cover the paused one. |
+| Have the volume keep a copy on its own disk, or on a donor that writes through | Each page-out then waits for a disk, which is all that these settings are there to avoid. That is the default under another name. |
+
+So no fix is left to try but to remove the three settings.

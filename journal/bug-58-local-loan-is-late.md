@@ -22,8 +22,7 @@ loan, for up to 0.5 s, while the throttle holds the program. A program of 160 Mi
 that wait, once, where the agent has less to lend than is asked.
 
 **Still open.** A pager that is frozen, or held by a debugger, cannot be resumed. And with no donor, a disk that has just fallen to 32 MiB/s cannot take 128 MiB in
-2 s. No design keeps both promises there: if nothing is paged while a loan is enough, memory has the only copy, and no path out is quick enough. Writing ahead would have to
-page every lent page, and again after each write, which is what a loan is there to spare. It was not built. The only other way is to kill, which is worse. Freezing a cgroup
+2 s. Freezing a cgroup
 above the container's is not held, and memfds that grow within one count of 50 ms, or locked pages, can still fill a loan.
 
 **Tests.** In `tests/pager/test_local_loans.py`, `test_a_paused_container_has_no_loan_to_be_late_with` and
@@ -37,3 +36,11 @@ Two tests had been eased, in 64b2f85 and 7d6c9e5. Their troubles are back beside
 loan is timed, since the program cannot finish before.
 
 **Runs.** Under `runc pause` the loan was back in time in 5 runs of 5.
+
+## Why no fix is possible
+
+L1 says that nothing is paged while a loan is enough, so memory has the only copy of a loan's pages. In the promise check's `late_loans` every donor then stops lending and the disk falls to 20 MiB/s. All ways out together
+carry 40 MiB in 2 s, the loan is larger, and nothing that came before could have shown it: the disk may as well fall to nothing. The memory can then come back in time only by dropping pages or killing the job, which L2 forbids too.
+
+Copies made in advance would have to be current at every moment, so each write to a lent page would wait for a disk or a donor. That is slower than the paging which a loan is there to spare. Smaller loans only move the speed at which the
+check fails. No fix is left to try for a slow disk. Loans are off by default, and without them no reclaim depends on a disk's speed.

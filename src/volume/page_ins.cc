@@ -18,7 +18,7 @@ constexpr Duration kCheckStrandedAfter = 250ms;
 // Far above a round trip and a few time slices, so that busy processors seldom set it off.
 constexpr Duration kHedgeAfter = 10ms;
 // Repair is what fills the links, and a hedge of a coded page asks for five more.
-constexpr Duration kHedgeMovesAfter = 500ms;
+constexpr Duration kHedgeMovesAfter = 2s;
 // Added where a hedge could only ask more disks. If they are busy, it makes them all the slower.
 constexpr Duration kHedgeDisksAfter = 1s;
 // Bounds the memory for decoding, and with it how fast a code is repaired from busy disks.

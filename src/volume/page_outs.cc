@@ -12,8 +12,9 @@ namespace {
 constexpr size_t kMaxCallerBatches = 12;
 // A fault may be waiting for an eviction, and must not wait 100 ms.
 constexpr Duration kRerouteAfter = 30ms;
-// Nobody waits for a repair, and repair is what fills the links. Sending it twice would slow it.
-constexpr Duration kRerouteMovesAfter = 1s;
+// Nobody waits for a repair, and repair is what fills the links. Sending it twice would slow it, so
+// it gets as long as a donor does before that counts as silent.
+constexpr Duration kRerouteMovesAfter = 3s;
 // When a late write still beats its replacement, the delay is on this host's side, and more
 // replacements would only feed it. So for a while, writes get twice as long as that one took.
 constexpr Duration kLongestPatience = 4s;

@@ -48,7 +48,6 @@ def test_rerouted_writes_do_not_choke_a_saturated_uplink():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="bug 207: it rewrites nearly half of all stripes", strict=False)
 def test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim():
     figures = simulate("--hosts=100", "--racks=10", "--containers=125", "--protection=4+2",
                        events="herd reclaim-tenth")
