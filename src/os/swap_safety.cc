@@ -46,6 +46,9 @@ Status stay_out_of_swaps_way() {
   }
   TRY(lock_memory_without_limit());
   set_heap_aside();
+  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) != 0) {
+    return failure("--swap needs CAP_SYS_RESOURCE");
+  }
   // The kernel lets only real-time threads allocate below its lowest watermark.
   constexpr sched_param kLowestPriority{.sched_priority = 1};
   if (::sched_setscheduler(0, SCHED_RR, &kLowestPriority) != 0) {

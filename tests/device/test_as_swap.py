@@ -14,14 +14,16 @@ spillway device --size 600M --nbd /tmp/nbd --swap &
 until [ -S /tmp/nbd ]; do sleep 0.1; done
 nbd_attach /tmp/nbd /dev/nbd0
 until [ -e /sys/block/nbd0/pid ] && mkswap /dev/nbd0; do sleep 0.1; done
-swapon /dev/nbd0 && printf 'grow 200\\ncheck\\n' | puppet && grep pswp /proc/vmstat &&
-  ! grep -q 'pswpin 0' /proc/vmstat
+swapon /dev/nbd0 || exit
+for i in 1 2 3 4; do printf 'grow 70\\ncheck\\ncheck\\n' | puppet & programs="$programs $!"; done
+for each in $programs; do wait $each || exit; done
+! grep -q 'pswpin 0' /proc/vmstat
 """
 
 
 @pytest.mark.guest
 @pytest.mark.long
-def test_a_program_that_outgrows_its_host_is_swapped_to_it_and_back():
+def test_programs_that_outgrow_their_host_are_swapped_to_it_and_back():
     assert run_in_vm(SWAP_TO_IT, modules="nbd", kernel_options="mem=256M") == 0
 
 

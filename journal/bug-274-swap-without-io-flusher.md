@@ -1,0 +1,11 @@
+# Bug 274: `device --swap` still deadlocked its host
+
+Status: fixed. Found by: an independent tester. It came with the fix of [bug 169](bug-169-own-swap-on-the-device.md).
+
+**Cause.** The call that sets `PR_SET_IO_FLUSHER` was lost in an edit, and the test's one program did not need it.
+
+**Fix.** It is back.
+
+**Cost.** `--swap` needs `CAP_SYS_RESOURCE`.
+
+**Test.** `test_programs_that_outgrow_their_host_are_swapped_to_it_and_back` now has the tester's four programs, which hung without the fix.
