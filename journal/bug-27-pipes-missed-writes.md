@@ -48,8 +48,7 @@ The last three would work, so a fix is left in that sense. Each harms ordinary p
   Shared pages that were only read are migrated again, which [had cost](shared-memory.md#taking-a-page-away) about 40% more of the pager's processor time.
 - Under `run`, each `vmsplice` waits for the pager and can fail with `EINTR`, and on Linux 6.12 too a container can no longer have a
   seccomp listener of its own, unless `--trust-io-uring` is given. The wait was not measured.
-- One more read of `/proc/kpageflags` for each shared page that was checked. In five hazards under `attach` with no pipe, 41 of 403,437 pages passed for orphans, none for over 5 ms.
-  A frame that is reused at once for a hole of tmpfs, which is only read and is unmapped before the pager looks, would pass for one until that file goes. We have not seen that.
+- A look at the frame of each shared page that leaves under the hook or `attach`. At first a frame that had been reused could pass for an orphan: that was [bug 271](bug-271-reused-frame-passed-for-an-orphan.md).
 
 **Tests.** The hazards `a_pipe_sees_writes_after_vmsplice`, `cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten` and
 `..._that_takes_them_as_they_leave` failed on b583d3d, and pass under `run`. `test_splices.py` has the rest, under `attach`. Its

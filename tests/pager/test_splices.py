@@ -1,11 +1,31 @@
 """A pipe sees what is written after vmsplice(), also where the pager does not hear of that call."""
 
+import os
+import subprocess
+import sys
+
 import pytest
 
 from harness import MIB
 from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
+READS_HOLES = """
+import mmap, os, time
+file = os.memfd_create("sparse")
+os.ftruncate(file, 256 << 20)
+for offset in range(0, 256 << 20, 8 << 10):
+    with mmap.mmap(file, 8 << 10, prot=mmap.PROT_READ, offset=offset) as window:
+        window[::4096]
+    time.sleep(0.0002)
+time.sleep(300)
+"""
+WRITES_SHARED = """
+import mmap
+memory = mmap.mmap(-1, 96 << 20)
+for round in range(1, 5):
+    memory[::4096] = bytes([round]) * (96 << 8)
+"""
 
 
 @pytest.mark.parametrize("hazard", ["a_pipe_sees_writes_after_vmsplice",
@@ -21,6 +41,13 @@ def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attach
     trigger = f"STALL_TRIGGER={tmp_path / 'trigger'}"
     command = ("env", trigger, PROGRAMS / "scenes", f"a_pipe_that_took_leaving_pages_misses_no_write{how}", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger)) == 0
+
+
+def test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe(cleanup, run_attached):
+    on_one_processor = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
+    neighbour = cleanup.enter_context(subprocess.Popen([*on_one_processor, sys.executable, "-c", READS_HOLES]))
+    cleanup.callback(neighbour.kill)
+    assert run_attached(LIMIT_MIB * MIB, (sys.executable, "-c", WRITES_SHARED), wrapper=on_one_processor) == 0
 
 
 @pytest.mark.xfail(reason="bug 27: the write waits for the pipe to be read", strict=False)

@@ -79,16 +79,15 @@ Status SharedReclaim::evict() {
     const PageSet leaving = chosen_ - needed - staying_ - awaited.next;
     // Write protection does not keep a pipe or a device from taking a page only to read it.
     const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
-    suspects_ = all_suspect ? leaving : leaving & writable_;
-    held = file.find_free_to_go(leaving, suspects_);
+    held = file.find_free_to_go(leaving, all_suspect ? leaving : leaving & writable_);
+    watched_ = path_.splices.hears_every_process() ? held & awaited.named : held;
     left_behind_ |= chosen_ - held;
     // So that arming them all, once they have left, needs no memory.
     TRY(detector_->arm(base_ - SharedObject::kOrigin, held.first(1)));
     return file.hold(held);
   }();
   commit(file, ready ? held : PageSet());
-  const Status read = punched_.empty() ? ready : file.read(buffer_);
-  orphans_.lift_bars_when_freed(owner_, base_, punched_ & suspects_, file.held_frames());
+  const Status read = punched_.empty() ? ready : read_punched(file);
   path_.budget.measure();
   publish(static_cast<bool>(read));
   unprotect(chosen_ - punched_);
@@ -261,9 +260,22 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
   }
   left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
   object_.note_writable(base_, (chosen_ - punched_) | named_by_splices_);
-  object_.bar(base_, punched_ & suspects_);
+  object_.bar(base_, punched_ & watched_);
   object_.end_eviction(base_);
   evicted_.record(punched_, [&](auto& slots) { region_.note_evicted(punched_, slots); });
+}
+
+Status SharedReclaim::read_punched(FileRegion& file) {
+  PageSet freed = punched_ & watched_;
+  const auto orphans = file.read(buffer_, freed);
+  if (orphans) {
+    for (const auto& [page, frame] : *orphans) {
+      orphans_.add(owner_, base_ + page * kPageSize, frame);
+      freed.remove(page);
+    }
+  }
+  object_.lift_bar(base_, freed);
+  return orphans ? Status() : orphans.error();
 }
 
 void SharedReclaim::publish(bool readable) {

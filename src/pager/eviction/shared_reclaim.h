@@ -35,6 +35,7 @@ class SharedReclaim {
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;
   void commit(FileRegion& file, const PageSet& held);
+  Status read_punched(FileRegion& file);
   void publish(bool readable);
 
   const PageOutPath path_;
@@ -51,7 +52,7 @@ class SharedReclaim {
 
   PageSet chosen_;
   PageSet writable_;          // Those of them that were not read-only.
-  PageSet suspects_;          // Those that were checked for references.
+  PageSet watched_;           // Those that a pipe could take unheard, after their check.
   PageSet staying_;           // Those that are protected, but must stay after all.
   PageSet named_by_splices_;  // They count as written even once they are out.
   bool some_process_pins_ = false;

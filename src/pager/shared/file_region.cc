@@ -7,7 +7,9 @@
 #include <sys/syscall.h>
 
 #include "base/bytes.h"
+#include "container/memory/plain_references.h"
 #include "os/file.h"
+#include "os/threads.h"
 #include "pager/shared/punch_detector.h"
 
 namespace spillway::pager {
@@ -42,6 +44,14 @@ const Result<Fd>& flags_of_frames() {
   return file;
 }
 
+// The inode of the memory cgroup that the frame is charged to.
+uint64_t cgroup_of_frame(uint64_t frame) {
+  static const Result<Fd> file = open_file("/proc/kpagecgroup", O_RDONLY);
+  std::array<uint64_t, 1> inode{};
+  read_words(file, frame, inode);
+  return inode[0];
+}
+
 Status try_every_step() {
   TRY(flags_of_frames());
   const Fd file(::memfd_create("spillway-probe", MFD_CLOEXEC));
@@ -62,11 +72,15 @@ Status try_every_step() {
         "with CONFIG_NUMA");
   }
   TRY(region.hold(pages));
+  TRY_ASSIGN(FileRegion other_holder, FileRegion::map(file, 0));
+  TRY(other_holder.hold(other_holder.find_free_to_go(pages, {})));
   TRY_ASSIGN(const auto detector, PunchDetector::create(file, kRegionBytes));
   TRY(detector->arm(0, ~PageSet()));
   region.punch(pages);
   TRY_ASSIGN(const PageSet punched, detector->unarmed(0, ~PageSet()));
-  if (punched != pages || !FileRegion::may_be_orphan(region.held_frames()[pages.next(0)])) {
+  Buffer buffer(kRegionBytes);
+  TRY_ASSIGN(const auto orphans, region.read(buffer.data(), punched));
+  if (punched != pages || orphans.empty()) {
     return failure("this kernel does not show what is removed from it");
   }
   return {};
@@ -231,22 +245,44 @@ PageSet FileRegion::punch(const PageSet& pages) {
   return punched;
 }
 
-Status FileRegion::read(std::byte* buffer) {
-  for (size_t pipe = 0; pipe < kPipes; ++pipe) {
-    for (const Range run : held_runs(pipe)) {
-      if (::read(pipes_[pipe].get(), buffer + run.start, run.bytes()) !=
-          static_cast<ssize_t>(run.bytes())) {
-        return failure("cannot read shared memory from a pipe");
-      }
-    }
+// A freed frame is the next that its processor gives out. So each is looked at as soon as its folio
+// has been read, before another thread can run here. And no processor's batch may be left to free
+// it at some other moment.
+Result<FileRegion::Orphans> FileRegion::read(std::byte* buffer, const PageSet& watched) {
+  if (watched.empty()) {
+    return read_and_look(buffer, watched);
   }
-  return {};
+  drain_page_batches();
+  run_first(::pthread_self());
+  auto orphans = read_and_look(buffer, watched);
+  run_promptly(0, 0);
+  return orphans;
 }
 
-bool FileRegion::may_be_orphan(uint64_t frame) {
+Result<FileRegion::Orphans> FileRegion::read_and_look(std::byte* buffer, const PageSet& watched) {
+  Orphans orphans;
+  Orphans of_this_folio;
+  for (size_t page = held_.next(0); page < kRegionPages; page = held_.next(page + 1)) {
+    if (watched.has(page)) {
+      of_this_folio[page] = {frames_[page], cgroup_of_frame(frames_[page])};
+    }
+    const Fd& pipe = pipes_[page * kPageSize / kPipeBytes];
+    if (::read(pipe.get(), buffer + page * kPageSize, kPageSize) != kPageSize) {
+      return failure("cannot read shared memory from a pipe");
+    }
+    if (page + 1 == kRegionPages || !tails_.has(page + 1)) {
+      std::erase_if(of_this_folio, [](const auto& each) { return !each.second.is_still_held(); });
+      orphans.merge(of_this_folio);
+    }
+  }
+  return orphans;
+}
+
+bool FileRegion::PunchedFrame::is_still_held() const {
   std::array<uint64_t, 1> flags{};
-  return !read_words(flags_of_frames(), frame, flags) ||
-         (flags[0] & (kFlagsOfOrphans | kFlagsOfOthers)) == kFlagsOfOrphans;
+  return !read_words(flags_of_frames(), number, flags) ||
+         ((flags[0] & (kFlagsOfOrphans | kFlagsOfOthers)) == kFlagsOfOrphans &&
+          cgroup_of_frame(number) == cgroup);
 }
 
 }  // namespace spillway::pager

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 
 #include "base/result.h"
@@ -16,7 +17,16 @@ namespace spillway::pager {
 // may be able to begin I/O into the pages.
 class FileRegion {
  public:
-  using Frames = std::array<uint64_t, kRegionPages>;  // Zero for a page that is not mapped.
+  // The frame that a page had when it was punched out.
+  struct PunchedFrame {
+    uint64_t number;
+    uint64_t cgroup;
+
+    // False once it has been freed. It can be true again if that cgroup has been given the frame
+    // for a hole of tmpfs, and has only read and unmapped that.
+    bool is_still_held() const;
+  };
+  using Orphans = std::map<size_t, PunchedFrame>;  // By page.
 
   // Whether this kernel and these privileges allow all of the steps. It tries them until they work.
   static Status check_support();
@@ -36,18 +46,17 @@ class FileRegion {
   // share a large folio with one that is not. Returns those. Every mapping loses them, so the pipes
   // have their last state.
   PageSet punch(const PageSet& pages);
-  // Copies each held page to its own place in `buffer`, which is as large as a region.
-  Status read(std::byte* buffer);
-  // Where the held pages were.
-  const Frames& held_frames() const { return frames_; }
-  // False once a page that was punched out of this frame has been freed.
-  static bool may_be_orphan(uint64_t frame);
+  // Copies each held page to its own place in `buffer`, which is as large as a region, and lets go
+  // of it. Returns those of `watched`, which were punched out, that something else still holds. The
+  // caller must be a thread that runs promptly.
+  Result<Orphans> read(std::byte* buffer, const PageSet& watched);
 
  private:
   // Without CAP_SYS_RESOURCE, a pipe takes half a region.
   static constexpr size_t kPipes = 2;
   static constexpr uint64_t kPipeBytes = kRegionBytes / kPipes;
 
+  using Frames = std::array<uint64_t, kRegionPages>;  // Zero for a page that is not mapped.
   struct Unmap {
     void operator()(std::byte* start) const;
   };
@@ -61,6 +70,7 @@ class FileRegion {
   PageSet unchanged() const;
   PageSet whole_folios(const PageSet& pages) const;
   std::vector<Range> held_runs(size_t pipe) const;
+  Result<Orphans> read_and_look(std::byte* buffer, const PageSet& watched);
 
   const Fd& file_;
   const uint64_t base_;

@@ -23,23 +23,15 @@ OrphanedPages::~OrphanedPages() {
   }
 }
 
-void OrphanedPages::lift_bars_when_freed(const std::shared_ptr<SharedObject>& object,
-                                         uintptr_t base, const PageSet& pages,
-                                         const FileRegion::Frames& frames) {
-  PageSet freed = pages;
-  pages.for_each([&](size_t page) {
-    if (FileRegion::may_be_orphan(frames[page])) {
-      freed.remove(page);
-      const std::lock_guard lock(mutex_);
-      orphans_.push_back({object, base + page * kPageSize, frames[page], monotonic_now()});
-      has_new_ = true;
-      if (!thread_.joinable()) {
-        thread_ = start_thread("orphaned-pages", [this] { work(); });
-      }
-      changed_.notify_all();
-    }
-  });
-  object->lift_bar(base, freed);
+void OrphanedPages::add(const std::shared_ptr<SharedObject>& object, uint64_t position,
+                        FileRegion::PunchedFrame frame) {
+  const std::lock_guard lock(mutex_);
+  orphans_.push_back({object, position, frame, monotonic_now()});
+  has_new_ = true;
+  if (!thread_.joinable()) {
+    thread_ = start_thread("orphaned-pages", [this] { work(); });
+  }
+  changed_.notify_all();
 }
 
 bool OrphanedPages::wait_until_none(Duration patience) {
@@ -56,7 +48,7 @@ void OrphanedPages::work() {
       changed_.wait(lock);
       continue;
     }
-    // Most are held only by a processor's batch, which may last for ever unless it is drained.
+    // One may be held only by a processor's batch, which may last for ever unless it is drained.
     if (std::exchange(has_new_, false)) {
       lock.unlock();
       drain_page_batches();
@@ -73,7 +65,7 @@ bool OrphanedPages::look_at(Orphan& orphan) {
   if (!object) {
     return true;
   }
-  if (!FileRegion::may_be_orphan(orphan.frame)) {
+  if (!orphan.frame.is_still_held()) {
     object->lift_bar(region_of(orphan.position), PageSet::only(index_in_region(orphan.position)));
     return true;
   }

@@ -17,10 +17,9 @@ class OrphanedPages {
  public:
   ~OrphanedPages();
 
-  // For pages that have been barred and punched out, once the pager's own references are gone.
-  // Lifts the bar from each, now or when its frame has been freed.
-  void lift_bars_when_freed(const std::shared_ptr<SharedObject>& object, uintptr_t base,
-                            const PageSet& pages, const FileRegion::Frames& frames);
+  // Lifts the bar from this page when its frame has been freed.
+  void add(const std::shared_ptr<SharedObject>& object, uint64_t position,
+           FileRegion::PunchedFrame frame);
   // False if some are left after `patience`.
   bool wait_until_none(Duration patience);
 
@@ -28,7 +27,7 @@ class OrphanedPages {
   struct Orphan {
     std::weak_ptr<SharedObject> object;
     uint64_t position;
-    uint64_t frame;
+    FileRegion::PunchedFrame frame;
     Instant since;
     bool reported = false;
   };
