@@ -11,7 +11,14 @@ value written again and again, the pager once took the resident size for the tot
 
 **Cost.** The limit stays at the total for 50 ms after each write. A cgroup has no compare-and-swap, so a lone write that lands in the microseconds between that look and the
 pager's write is still lost, as is the order of one whose writer stalls for 50 ms before its event is sent. The first has been seen only with the pager made to stall there.
-Holding every writer at its `open` would not close the window, since a writer may keep the file open.
+
+## Why no fix is possible
+
+The file is the only place where the owner's value ever is. `FAN_MODIFY` comes after the write and does not carry the value, and fanotify has no permission event for a write to a cgroup's file. So a write that the pager's own has covered cannot be recovered.
+The pager must write, or the container would have its whole total resident.
+
+Two things would narrow it further. Holding every `open` of the file around the pager's write leaves out a writer that has it open already, and makes all readers wait if the pager is stopped just then.
+Lifting the total whenever a write may have been lost would let a container past a limit that its owner has set. Neither was built.
 
 **Test.** `test_the_later_of_two_quick_writes_is_the_total` in `tests/pager/test_written_limit.py`; it fails on 233727e. The container also lived through 15 s of each of the tester's two loads.
 `test_so_is_a_write_that_lands_just_before_the_pagers_own` is an expected failure that shows what is left.

@@ -9,7 +9,10 @@ reached the command twice in 3 of 12 runs.
 
 **Fix.** It passes on the kernel's `SIGALRM`, and its `SIGHUP` and `SIGCONT` if it leads the session.
 
-**What remains.** A signal does not say whether it was sent to the group. Another process in the group could tell, at the price of a task for every job; that was not built.
+**What remains.** `kill()` gives a signal the same `siginfo` whether it names a process or a group, and `run` must stay in the command's group for the shell's job control.
+
+One fix is left to try: another process in the group, which shows whether it has had the signal too. It was weighed, and not built. Whatever picks processes by name or by parent, as `pkill` and `pidof` do, can reach that process
+and `run` but not the command. `run` would then swallow a `SIGTERM`, which is worse than doubling one.
 
 **Cost.** None.
 

@@ -21,7 +21,12 @@ So it is after 30 s if the pager runs and the loan has not left. At first such a
 container in a crowded guest was killed, most likely by that.
 A writer that has kept the file open since before the loan is not held.
 
+## Why no fix is possible
+
+That is, for those. The kernel takes a lower limit only if the pages have left, and only the pager can send them; a signal does not end a debugger's hold, and a frozen pager is its freezer's to thaw. So the write can only wait, fail or kill.
+And fanotify can hold an `open` or a read of a cgroup's file, but not a write. No fix is left to try.
+
 **Tests.** In `tests/pager/test_written_limit.py`, `test_a_limit_can_be_written_during_a_loan` fails on b583d3d; its variants with one of the two paused, and
-`test_a_dead_watchdog_holds_nobody[paused pager]`, fail on 233727e. The one with a debugger is expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
+`test_a_dead_watchdog_holds_nobody[paused pager]`, fail on 233727e. The one with a debugger and the one with a file that is open already are expected to fail. Under qemu: `test_a_limit_can_be_rewritten_during_a_loan`.
 
 **Runs.** `runc update` during a loan succeeded in 10 runs of 10, on three crowded cores.

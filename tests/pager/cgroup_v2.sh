@@ -90,7 +90,9 @@ owner_pauses_meanwhile() {
   eventually "the container stops growing" is_frozen_or_killed
   sleep 1
   "$@"
-  echo 1 >"$container/cgroup.freeze"
+  if [ -z "${only_if_running:-}" ] || grep -qx 0 "$container/cgroup.freeze"; then
+    echo 1 >"$container/cgroup.freeze"
+  fi
   sleep 1
   kill -CONT "$started"
   sleep 5

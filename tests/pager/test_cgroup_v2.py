@@ -103,9 +103,14 @@ def test_a_resumed_pager_leaves_its_owners_pause_alone():
 
 
 @slow
-@pytest.mark.xfail(reason="bug 217: only a running watchdog sees the owner's write", strict=False)
 def test_it_does_so_though_its_watchdog_is_stopped_too():
     assert run_in_vm(CHECKS + "owner_pauses_meanwhile stop_the_watchdog") == 0
+
+
+@slow
+@pytest.mark.xfail(reason="bug 217: an owner who finds it frozen writes nothing", strict=False)
+def test_it_does_so_though_the_owner_has_found_it_paused():
+    assert run_in_vm(CHECKS + "only_if_running=1; owner_pauses_meanwhile") == 0
 
 
 @slow

@@ -36,16 +36,24 @@ def limit_of(puppet):
 
 
 @pytest.fixture
-def on_loan(cluster, attach):
+def may_borrow(cluster, attach):
     cluster[0].configure(lend_locally="256M", loan_return_rate="560M")
     cluster[0].restart()
-    pager, puppet = attach(LIMIT)
+    return attach(LIMIT)
+
+
+def use_a_loan(puppet):
     puppet.do("grow 80")
     wait_until(lambda: limit_of(puppet) > LIMIT, "it has a loan")
     puppet.do("grow 160")
     wait_until(lambda: puppet.ask("check") == "ok" and puppet.cgroup.uncached_bytes() > 200 * MIB,
                "it uses the loan")
-    return pager, puppet
+
+
+@pytest.fixture
+def on_loan(may_borrow):
+    use_a_loan(may_borrow[1])
+    return may_borrow
 
 
 @pytest.mark.parametrize("limit", [LIMIT, LIMIT + 32 * MIB], ids=["the same", "a higher one"])
@@ -76,6 +84,15 @@ def write_while_held(pager, puppet):
 @pytest.mark.xfail(reason="bug 54: only a running pager can give a loan back", strict=False)
 def test_a_limit_can_be_written_during_a_loan_while_a_debugger_holds_the_pager(on_loan):
     assert write_while_held(*on_loan).returncode == 0
+
+
+@pytest.mark.xfail(reason="bug 54: only the opening of the file can be held", strict=False)
+def test_a_limit_can_be_written_during_a_loan_to_a_file_that_is_open_already(may_borrow):
+    _, puppet = may_borrow
+    with puppet.cgroup.limit_file.open("wb", buffering=0) as file:
+        use_a_loan(puppet)
+        file.write(str(LIMIT).encode())
+    puppet.do("check")
 
 
 def test_a_held_pager_holds_no_writer_for_long_and_loses_nothing_by_it(on_loan):

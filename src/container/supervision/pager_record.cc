@@ -1,6 +1,7 @@
 #include "container/supervision/pager_record.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/mman.h>
@@ -179,6 +180,14 @@ bool PagerRecord::clean_up() const {
   spdlog::warn("cleaned up {}, whose pager died together with its watchdog",
                cgroup->path().string());
   return !had_strays;
+}
+
+void PagerRecord::leave_owners_pause() const {
+  pollfd written{contents_->freeze_writes, POLLIN};
+  if (contents_->frozen == Frozen::kYes && ::poll(&written, 1, 0) > 0 &&
+      written.revents == POLLIN) {
+    contents_->frozen = Frozen::kNo;
+  }
 }
 
 void PagerRecord::thaw(const Cgroup& cgroup) const {

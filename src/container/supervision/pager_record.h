@@ -38,6 +38,9 @@ class PagerRecord {
     std::atomic<uint64_t> ring = 0;
     std::atomic<Frozen> frozen = Frozen::kNo;
     std::atomic<bool> shielded = false;  // Whether the watchdog has an OomShield to take down.
+    // While it is frozen on cgroup v2: a descriptor of the pager's and the watchdog's that is
+    // readable once somebody else has written cgroup.freeze.
+    std::atomic<int> freeze_writes = -1;
     // See LimitGate.
     std::atomic<Instant> limit_wanted_back_until{};
   };
@@ -59,6 +62,10 @@ class PagerRecord {
 
   // One thread at a time.
   void note_members(std::span<const pid_t> processes) const;
+
+  // For the pager and the watchdog. If the container's owner has paused it since the watchdog froze
+  // it, that freeze is the owner's to end.
+  void leave_owners_pause() const;
 
   // Each may be repeated.
   void thaw(const Cgroup& cgroup) const;

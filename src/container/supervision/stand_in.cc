@@ -75,9 +75,7 @@ void StandIn::serve(const Fd& pager_handle) {
     if (waits[2].revents != 0) {
       changes_->clear();
     }
-    if (waits[3].revents != 0) {
-      record_->frozen = Frozen::kNo;  // Whoever has paused the container will resume it.
-    }
+    record_.leave_owners_pause();
   }
   thaw();
 }
@@ -105,6 +103,7 @@ void StandIn::review(bool stopped, Instant now) {
 }
 
 void StandIn::thaw() {
+  record_.leave_owners_pause();
   if (record_->frozen != Frozen::kNo) {
     freezer_.thaw();
     record_->frozen = Frozen::kNo;
@@ -132,6 +131,7 @@ void StandIn::freeze() {
     // Closing takes milliseconds, so the shield goes up first.
     const Fd earlier =
         std::exchange(freeze_writes_, watch_writes_to(cgroup_.path() / "cgroup.freeze"));
+    record_->freeze_writes = freeze_writes_.get();
     record_->shielded = true;
     shield_ ? shield_->extend() : (void)shield_.emplace(cgroup_);
   }

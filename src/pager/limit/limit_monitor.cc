@@ -176,6 +176,7 @@ std::vector<Tracer::PtraceStop> LimitMonitor::take_over_from_watchdog() {
     stops.back().wait_until_begun();
     stops.back().interrupt_calls();  // Another stop may have taken them to be asleep in those.
   }
+  record.leave_owners_pause();  // The watchdog may be stopped too.
   record.thaw(cgroup_);
   had_room_at_ = pageable_at_ = monotonic_now();
   return stops;
