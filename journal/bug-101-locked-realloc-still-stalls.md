@@ -10,8 +10,14 @@ throttled at `memory.high`: the tester saw 63 s for 31 MiB under a limit of 64.
 Now, when half of the reserve is gone, the pager ends the filling. It poisons the page that the thread waits for, at which the kernel gives up, and puts the real page
 in the poison's place before it reads the event, and so before the thread can go on. The other threads are stopped meanwhile.
 
-**Cost.** The rest of the new part is not in memory when the call returns. It comes when it is touched, and is locked from then on. `mremap(2)` promises no more than a best
-effort there, and on cgroup v1 the same happened already, at the limit.
+When the call has ended, and pages can leave again, its thread is made to fill the rest with `MADV_POPULATE_WRITE` before it returns to the program.
 
-**Tests.** `sharer_moves_and_extends_a_locked_mapping`. `test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves` gives the call 20 s on cgroup v2. It asks that no page
-leaves once it has been touched. `test_all_that_locked_memory_has_grown_by_is_resident_at_once` is expected to fail.
+**What is left.** It does not under a debugger, if its seccomp filter forbids that advice, if the mapping is read-only, or if a signal comes first. The rest then comes when it is touched, and is locked from
+then on; `mremap(2)` promises no more than a best effort. Left to try is that the pager fills it, with the thread frozen as for [bug 64](bug-64-discard-leaves-old-bytes.md).
+
+Under qemu, `locked_mapping_grows_by_more_than_the_reserve_as_it_moves` also stood still under the throttle for 12 to 15 s in four runs of five, one of them of 7fd321d. The cause was not found.
+
+**Cost.** The call lasts until all is in, and locked growth that does not fit the limit ends the container there, not when it is touched. Not timed.
+
+**Tests.** `sharer_moves_and_extends_a_locked_mapping`. `test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves` gives the call 20 s on cgroup v2.
+Both scenes of `test_all_that_locked_memory_has_grown_by_is_resident_at_once` fail without the filling. `test_so_it_is_under_a_debugger` is expected to fail.

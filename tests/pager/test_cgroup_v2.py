@@ -86,10 +86,17 @@ def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():
                      "hazards locked_mapping_grows_by_more_than_the_reserve_as_it_moves 64") == 0
 
 
-@pytest.mark.xfail(reason="bug 101: nothing can be evicted until the call has ended", strict=False)
+LOCKED_GROWTH = "GROWTH_MIB=32 timeout -s KILL 60 spillway run --memory 64M -- hazards {} 64"
+
+
 def test_all_that_locked_memory_has_grown_by_is_resident_at_once():
-    assert run_in_vm("GROWTH_MIB=32 timeout -s KILL 20 spillway run --memory 64M -- "
-                     "hazards move_and_extend_a_locked_mapping 64") == 0
+    hazards = ["move_and_extend_a_locked_mapping", "sharer_moves_and_extends_a_locked_mapping"]
+    assert run_in_vm(" && ".join(map(LOCKED_GROWTH.format, hazards))) == 0
+
+
+@pytest.mark.xfail(reason="bug 101: a thread that a debugger has cannot be made to fill the rest", strict=False)
+def test_so_it_is_under_a_debugger():
+    assert run_in_vm("DEBUGGED=1 " + LOCKED_GROWTH.format("move_and_extend_a_locked_mapping")) == 0
 
 
 @slow

@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -87,6 +88,15 @@ std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
   return remainder;
 }
 
+std::optional<Remainder> Remainder::of_filling(pid_t thread, const Registers& stopped) {
+  if (!in_system_call(stopped) || call_number(stopped) != SYS_mremap || call_result(stopped) < 0) {
+    return of(thread, stopped);
+  }
+  Remainder remainder(thread, stopped);
+  remainder.step_ = Step::kFill;
+  return remainder;
+}
+
 // False if there is nothing to do.
 bool Remainder::begin_transfer() {
   const auto next = next_transfer(thread_, outcome_);
@@ -162,6 +172,11 @@ std::optional<SystemCall> Remainder::choose_step() {
     const Registers& call = outcome_;
     return SystemCall{call_number(call),
                       {call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9}};
+  }
+  if (step_ == Step::kFill) {
+    const SystemCall fill{SYS_madvise, {outcome_.rax, outcome_.rdx, MADV_POPULATE_WRITE}};
+    return SeccompFilters::of(thread_).forbid(fill, outcome_.rip) ? std::nullopt
+                                                                  : std::optional(fill);
   }
   // The wait starts again by itself, but fails if its page is out. This only reads the word.
   if (const auto word = step_ == Step::kTouchMutex ? awaited_mutex(outcome_) : std::nullopt) {
@@ -271,6 +286,8 @@ void Remainder::end_step(long result, bool stopped_again) {
   has_waited_ = step_ == Step::kWait;
   if (step_ == Step::kWait) {
     over_ = result == 0;
+  } else if (step_ == Step::kFill) {
+    over_ = true;
   } else if (step_ == Step::kTouchMutex) {
     over_ = !stopped_again;
   } else if (step_ == Step::kConnect) {

@@ -17,6 +17,8 @@ namespace spillway {
 class Remainder {
  public:
   static std::optional<Remainder> of(pid_t thread, const Registers& stopped);
+  // For an mremap() that was kept from filling all that it has added to a locked mapping.
+  static std::optional<Remainder> of_filling(pid_t thread, const Registers& stopped);
 
   // The thread's registers for when it leaves the call now. It has these between steps.
   const Registers& outcome() const { return outcome_; }
@@ -39,7 +41,7 @@ class Remainder {
   void abandon() { over_ = true; }
 
  private:
-  enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex, kRepeat };
+  enum class Step : uint8_t { kWait, kTransfer, kConnect, kTouchMutex, kRepeat, kFill };
 
   Remainder(pid_t thread, const Registers& stopped) : thread_(thread), outcome_(stopped) {}
 

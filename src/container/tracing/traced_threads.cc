@@ -51,6 +51,12 @@ void TracedThreads::repeat_advice(pid_t id) {
   }
 }
 
+void TracedThreads::finish_filling(pid_t id) {
+  if (has(id)) {
+    threads_[id].finishes_filling = true;
+  }
+}
+
 void TracedThreads::abandon() {
   threads_.clear();
   abandoned_ = true;
@@ -128,7 +134,9 @@ void TracedThreads::reap_killed() const {
 }
 
 void TracedThreads::note_remainder(pid_t id, Thread& thread, const Registers& stopped) const {
-  if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
+  if (std::exchange(thread.finishes_filling, false)) {
+    thread.remainder = Remainder::of_filling(id, stopped);
+  } else if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
     const bool may_go_on = thread.interrupted && !thread.file_was_replaced;
     thread.remainder = may_go_on ? Remainder::of(id, stopped) : std::nullopt;
   }

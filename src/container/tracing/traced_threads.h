@@ -41,6 +41,8 @@ class TracedThreads {
   void note_no_stop_is_wanted();
   // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
   void repeat_advice(pid_t id);
+  // If it stops after an mremap(), it will fill the whole mapping before it goes on.
+  void finish_filling(pid_t id);
   // Takes note of the threads that have stopped or died. Does not wait.
   void collect();
   // Clears away threads that have died. Any thread may call this.
@@ -87,6 +89,7 @@ class TracedThreads {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
     bool repeats_advice = false;
+    bool finishes_filling = false;
     bool file_was_replaced = false;     // That of the call in which it was interrupted.
     bool may_have_trap_signal = false;  // Pending.
     std::optional<SafeStop> safe_stop;  // While it is stopping, but has not been interrupted.

@@ -418,6 +418,14 @@ void Tracer::PtraceStop::repeat_advice(pid_t thread) const {
   });
 }
 
+void Tracer::PtraceStop::finish_filling(pid_t thread) const {
+  const std::lock_guard lock(session_->tracer.mutex_);
+  session_->queue([&threads = session_->threads, thread] {
+    threads.finish_filling(thread);
+    return Status();
+  });
+}
+
 void Tracer::PtraceStop::linger(Duration duration) const {
   const std::lock_guard lock(session_->tracer.mutex_);
   session_->linger_until = monotonic_now() + duration;

@@ -61,6 +61,8 @@ class Tracer {
     std::optional<long> result_of_call(pid_t thread) const;
     // See TracedThreads::repeat_advice().
     void repeat_advice(pid_t thread) const;
+    // See TracedThreads::finish_filling().
+    void finish_filling(pid_t thread) const;
     // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.
     void linger(Duration duration) const;
     // Leaves a thread out of this stop and all later ones, until forget().

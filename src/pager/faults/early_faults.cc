@@ -25,6 +25,11 @@ bool end_filling_at(ProcessHandle& process, pid_t thread, Range page, const std:
   if (!is_in_call || uffd.poison(page.start).pages == 0) {
     return false;
   }
+  stop.finish_filling(thread);
+  for (const Tracer::PtraceStop& sharer :
+       sharers ? *sharers : std::span<const Tracer::PtraceStop>()) {
+    sharer.finish_filling(thread);
+  }
   process.uffd().wake(page);
   for (const Instant until = monotonic_now() + kTimeToMeetPoison;
        !sleeping_call(thread) && monotonic_now() < until;) {

@@ -14,8 +14,8 @@ class EarlyFaults {
   explicit EarlyFaults(const PageInPath& path) : path_(path) {}
 
   // Fills the page that `thread` waits for, if it is shared or `is_empty`, and wakes the thread. If
-  // room is short, the call fills no further pages, as when Linux itself has no memory for them:
-  // they come when they are touched. Needs the LayoutLock exclusively.
+  // room is short, the call fills no further pages, and its thread fills them once its event has
+  // been read. Needs the LayoutLock exclusively.
   bool serve(ProcessHandle& process, pid_t thread, uintptr_t page, bool is_empty);
 
  private:

@@ -236,6 +236,9 @@ void move_and_extend_locked_pages(
   const char* const growth = getenv("GROWTH_MIB");
   const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
   void* const place = Pages::map(count).at(0);
+  if (getenv("DEBUGGED") != nullptr) {
+    get_a_debugger();
+  }
   alarm(30);
   have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kMoveTo, place)); });
   pages.now_at(place, count);
