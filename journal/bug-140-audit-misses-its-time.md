@@ -7,7 +7,7 @@ On b583d3d it broke 3, with 183 to 229 s. No page was lost or wrong.
 
 **Cause,** probably: four clusters share one disk, and page-outs go at its pace, the more so now that donors write through.
 
-**Not tried.** Neither this, nor the run of `tests/machines` on one machine, nor the repair of 4+2 and three copies in the simulated fleet, which both missed
-their times before and were not run again.
+**Not tried.** No fix. The first trial alone, on four cores of a machine with a load of about 100, broke it too: `sort` took 213 and 215 s, and nothing else was wrong.
+The run of `tests/machines` on one machine, which missed its times before, was not run again.
 
-**Test.** That command. It takes too long for CI, and has no expected failure there.
+**Test.** `test_programs_keep_their_time_while_four_trials_share_a_disk` is that command. It is in `make test-long`, is expected to fail, and has not itself been run.

@@ -472,13 +472,22 @@ def test_a_program_that_outgrows_its_limit_before_the_loan_comes_waits_for_it(ho
 
 
 @pytest.mark.xfail(reason="bug 58: a loan holds the only copy of its pages", strict=False)
-@pytest.mark.parametrize("trouble", ["held pager", "disk that slows just then"])
+@pytest.mark.parametrize("trouble", ["held pager", "disk that slows just then",
+                                     pytest.param("crowded cores (bug 272)", marks=pytest.mark.long)])
 def test_a_loan_is_back_in_time_whatever_happens(cleanup, cluster, host, borrow, trouble):
     for donor in cluster[1:]:
         donor.lend(0)
     container, puppet = borrow(256)
     if trouble == "held pager":
         cleanup.enter_context(process.held(container.pager.pid))
+    elif trouble.startswith("crowded"):
+        core = str(min(os.sched_getaffinity(0)))
+        subprocess.run(["taskset", "--all-tasks", "-pc", core, str(container.pager.pid)], check=True)
+        for _ in range(60):
+            loop = cleanup.enter_context(subprocess.Popen(
+                ["taskset", "-c", core, "bash", "-c", "while ((SECONDS < 20)); do :; done"],
+                start_new_session=True))
+            cleanup.callback(loop.kill)
     else:
         cleanup.enter_context(throttled([container.pager.pid], host.directory, 32 * MIB))
     reclaim = cleanup.enter_context(subprocess.Popen([SPILLWAY, "reclaim", "--agent", host.socket, "1T"]))

@@ -1,0 +1,12 @@
+# Bug 272: a local loan is late on crowded cores
+
+Status: open. Found by: a check of the promises. It is a further part of [bug 58](bug-58-local-loan-is-late.md). No page is lost.
+
+**How it shows.** Four clusters on four cores each ran the check's `loans`: 9 of 16 loans took 2.1 to 3.8 s. One cluster alone took under 1 s.
+
+**Cause,** inferred: a loan is sized by a rate that was measured earlier, and paging it out needs processor time from the pager and the helpers.
+
+**Tried.** Real-time priority for the pager's threads while it owes. Then 5 of 16 were late, by as much (up to 4.5 s), in one run on a machine with a load of about 100. That is no fix, and threads that poll
+at that priority could starve the helpers that they wait for, so it was not kept. Raising the helpers too is left to try, but they are threads of the container's own processes.
+
+**Test.** The last case of `test_a_loan_is_back_in_time_whatever_happens`, in `make test-long`, is expected to fail.
