@@ -9,7 +9,7 @@ import pytest
 
 from harness import MIB, SPILLWAY
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet
+from harness.puppet import PROGRAMS, PUPPET, Puppet
 
 LOOK_UP_MISSING_NAMES = """
 import os, sys
@@ -39,3 +39,9 @@ def test_a_process_that_outgrows_a_nested_limit_does_not_hang(cluster, cleanup):
     cleanup.callback(process.kill)
     Puppet(process).send("grow 64")
     assert process.wait(20) == -signal.SIGKILL
+
+
+@pytest.mark.xfail(reason="bug 281: all are held while shared pages leave one by one", strict=False)
+def test_a_job_goes_on_though_page_tables_take_most_of_its_limit(contain):
+    container = contain(64 * MIB, PROGRAMS / "scenes", "children_share_scattered_pages", 64)
+    assert container.finish(10).status == 0
