@@ -1,5 +1,6 @@
 """Eviction copes with whatever the program does to its own process. See programs/scenes."""
 
+import contextlib
 import ctypes
 import os
 import time
@@ -56,6 +57,27 @@ def test_memory_stays_if_its_protection_could_not_be_put_back(contain):
 
 def test_a_process_with_no_mapping_to_spare_is_paged(contain):
     play(contain, "no_mapping_is_left")
+
+
+def name_of(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "comm").read_text().strip()
+
+
+def test_many_mappings_do_not_keep_a_real_time_thread_busy(contain):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", "many_mappings_stay_as_they_are", LIMIT_MIB)
+    container.pager.stdout.readline()
+    scanner = next(thread for thread in Path(f"/proc/{container.pager.pid}/task").iterdir()
+                   if name_of(thread) == "process-scanner")
+
+    def seconds_used():
+        return sum(map(int, (scanner / "stat").read_text().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+
+    time.sleep(1)
+    used, began = seconds_used(), time.monotonic()
+    time.sleep(3)
+    assert seconds_used() - used < (time.monotonic() - began) / 4
+    assert container.finish().status == 0
 
 
 @pytest.mark.parametrize("call", ["brk", "mmap_with_few_mappings_left"])

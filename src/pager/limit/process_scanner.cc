@@ -17,6 +17,8 @@ constexpr Duration kAttachPatience = 10s;
 constexpr Duration kLongCall = 10ms;
 // A mapping can be replaced by another of the same size, so size alone is not trusted for long.
 constexpr Duration kRegistrationLifetime = 50ms;
+constexpr Duration kCostlyRegistration = 10ms;
+constexpr int kRestPerCost = 10;
 constexpr Duration kTimeToEvictNewMemory = 500ms;
 constexpr Duration kLongestRest = 100ms;
 // The time between routine scans is that for which nothing has changed, divided by this.
@@ -231,12 +233,14 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
     }
   } else if (!attached) {
     consider_attaching(process, member, *stat, reading);
-  } else if (pressing_ || registration_is_due(member, *stat, reading, now)) {
+  } else if (registration_is_due(member, *stat, reading, now)) {
+    const Duration used_before = thread_cpu_time();
     const int64_t negligible =
         reading.free < reading.watermarks.admit ? 0 : reading.watermarks.reserve / 8;
     member.registered_size =
         register_new_mappings(*space, negligible, member.churn) ? stat->virtual_bytes : 0;
     member.registered_at = now;
+    member.registration_cost = thread_cpu_time() - used_before;
     if (std::exchange(member.seen_size, stat->virtual_bytes) != stat->virtual_bytes ||
         monotonic_now() - now > kRegistrationLifetime) {
       last_activity_ = new_memory_at_ = monotonic_now();
@@ -271,8 +275,18 @@ void ProcessScanner::dismiss_if_alone(pid_t process, Member& member, Helper& hel
 }
 
 bool ProcessScanner::registration_is_due(const Member& member, const TaskStat& stat,
-                                         const MemoryBudget::Reading& reading, Instant now) {
+                                         const MemoryBudget::Reading& reading, Instant now) const {
   const Duration age = now - member.registered_at;
+  // Tens of thousands of mappings would else keep this thread, which runs first, always busy.
+  if (member.registration_cost > kCostlyRegistration &&
+      age < kRestPerCost * member.registration_cost &&
+      stat.virtual_bytes == member.registered_size &&
+      reading.free > reading.usual_watermarks.throttle) {
+    return false;
+  }
+  if (pressing_) {
+    return true;
+  }
   if (reading.free < reading.watermarks.registration) {
     return stat.virtual_bytes != member.registered_size || age > kRegistrationLifetime;
   }

@@ -95,6 +95,7 @@ class ProcessScanner {
     std::string refusal;           // Why attaching fails, if that is known.
     uint64_t registered_size = 0;  // Its virtual size when all its mappings were last registered.
     Instant registered_at{};
+    Duration registration_cost{};  // In processor time.
     uint64_t seen_size = 0;
     uint64_t last_size = 0;  // At the last scan, whether or not that registered anything.
     ChurnExemptions churn;
@@ -108,8 +109,8 @@ class ProcessScanner {
   void review_churn(const MemoryBudget::Reading& reading);
   void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
   void dismiss_if_alone(pid_t process, Member& member, Helper& helper);
-  static bool registration_is_due(const Member& member, const TaskStat& stat,
-                                  const MemoryBudget::Reading& reading, Instant now);
+  bool registration_is_due(const Member& member, const TaskStat& stat,
+                           const MemoryBudget::Reading& reading, Instant now) const;
   void consider_attaching(pid_t process, Member& member, const TaskStat& stat,
                           const MemoryBudget::Reading& reading);
   void finish_attaching(pid_t process, Member& member);

@@ -108,6 +108,17 @@ HAZARD(no_mapping_is_left) {
   sealed.check_all();
 }
 
+// It says when it has them all, and then pages slowly until its input ends.
+HAZARD(many_mappings_stay_as_they_are) {
+  const Pages pages = spilled();
+  use_mappings_but(1000);
+  SYS(write(STDOUT_FILENO, "\n", 1));
+  size_t page = 0;
+  for (pollfd input{STDIN_FILENO, POLLIN}; poll(&input, 1, 1) == 0;) {
+    pages.check(page++ % pages.count());
+  }
+}
+
 void grow_in_steps(const std::function<void*(size_t bytes)>& grow) {
   constexpr size_t kStep = 64;
   constexpr size_t kTolerated = 8;
