@@ -115,6 +115,7 @@ def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contai
     wait_until(lambda: not any(map(is_being_completed, tmp_path.glob("core*"))),
                "the core is complete", 60)
     puppet.do("check")
+    assert "stays resident: trace thread" not in container.log()
 
 
 def crash_during_a_pause(container, puppet, folder, paused):

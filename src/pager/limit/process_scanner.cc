@@ -29,6 +29,12 @@ constexpr int64_t kLimitOverMostExempt = 16;
 // From when a thread has gone until the kernel has surely told of its status.
 constexpr Duration kTimeForExitNotice = 200ms;
 
+// One that is dumping core is traced for that, and so refuses the pager.
+bool is_ending(pid_t process) {
+  const auto stat = thread_stat(live_thread_of(process).value_or(0));
+  return !stat || stat->is_dying();
+}
+
 }  // namespace
 
 ProcessScanner::ProcessScanner(const AttachPath& path, std::function<void()> engage,
@@ -383,7 +389,7 @@ void ProcessScanner::finish_attaching(pid_t process, Member& member) {
   }
   const bool passing = code == ESRCH || code == ENOMEM || code == ETIMEDOUT || code == EPIPE ||
                        code == EFAULT || code == EIO || code == kSignalCameFirst ||
-                       !live_thread_of(process);
+                       is_ending(process);
   member.attach_after = monotonic_now() + (passing ? 2 * kAttachDelay : kRetryAfter);
   member.helper_due = passing ? member.helper_due : Instant();
   if (!passing) {
