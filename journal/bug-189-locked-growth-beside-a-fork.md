@@ -7,11 +7,12 @@ barrier until the layout is at rest, which it is not until the pages have been f
 
 This may be the hang that a tester saw once in 30 runs, with a thread that toggled `mlockall(MCL_ONFAULT)` beside forks and moves. There is no record to prove it.
 
-**Fix.** A process gets a third userfaultfd, which has nothing registered, so that no event ever concerns it.
+**Fix.** A process gets a third userfaultfd, which has nothing registered, so that no event ever concerns it. A forked child does not inherit that one, so its helper makes another.
 
-**What is left.** A forked child does not inherit that one, and still uses its barrier. It inherits no locks either, so it would have to lock memory anew, have several threads, and fork.
-Its helper could make one, but only under the program's own seccomp filter, which may [kill for that](../docs/limits.md#kills) where the pager cannot suspend it.
+**What is left.** A child has no helper for its first milliseconds, and uses its barrier until then. It inherits no locks, so in that time it would have to lock memory anew, start a thread, and fork.
+The call then keeps it from ever getting one. Left to try: to unregister each page that the call waits for, which no event hinders, and let the kernel fill it. Nothing could then end the filling when room is short.
 
-**Cost.** One more descriptor for each program that the pager attaches to.
+**Cost.** One more descriptor for each process that has a helper, and three more exchanges with a child's. That was not measured.
 
-**Tests.** `locked_mappings_grow_and_move_while_another_thread_forks` hung on 233727e, and now passed nine times. `test_locked_memory_can_grow_beside_a_fork_in_a_forked_child` is expected to fail.
+**Tests.** `locked_mappings_grow_and_move_while_another_thread_forks` hung on 233727e, and now passed nine times. `test_locked_memory_can_grow_beside_a_fork_in_a_child_that_has_its_helper` hung before children
+got their own. `test_locked_memory_can_grow_beside_a_fork_in_a_forked_child` begins at once, and is expected to fail.

@@ -13,7 +13,7 @@ descriptors, but had kept the low soft limit.
 **Fix.** `DescriptorBudget` shares them out.
 
 - The watchdog raises its own limit, and the pager stays eight below it.
-- A helper, which takes six, is given only while half of all are free, or when nothing can be evicted without it.
+- A helper, which takes seven, is given only while half of all are free, or when nothing can be evicted without it.
 - A new address space waits until 32 are spare beside its own two. Any call that finds none waits too, while a thread closes
   those of processes that have ended.
 - After ten seconds at its limit, the pager logs the remedy and exits, and the watchdog kills the container.

@@ -36,7 +36,13 @@ def test_the_first_threads_on_stacks_in_the_heap_can_be_joined(contain, tmp_path
     assert container.finish().status == 0
 
 
-@pytest.mark.xfail(reason="bug 189: a child has no userfaultfd that a fork leaves alone", strict=False)
+def test_locked_memory_can_grow_beside_a_fork_in_a_child_that_has_its_helper(contain):
+    container = contain(LIMIT_MIB * MIB, "env", "IN_A_CHILD=attached", PROGRAMS / "hazards",
+                        "locked_mappings_grow_and_move_while_another_thread_forks", LIMIT_MIB)
+    assert container.finish(60).status == 0
+
+
+@pytest.mark.xfail(reason="bug 189: a new child has no userfaultfd that a fork leaves alone", strict=False)
 def test_locked_memory_can_grow_beside_a_fork_in_a_forked_child(contain):
     container = contain(LIMIT_MIB * MIB, "env", "IN_A_CHILD=1", PROGRAMS / "hazards",
                         "locked_mappings_grow_and_move_while_another_thread_forks", LIMIT_MIB)

@@ -174,7 +174,7 @@ void EvictionBatch::move(std::span<const Range> runs, Grain grain) {
 // first, by taking them: the kernel puts the zero page only where no page has moved, and then none
 // can.
 void EvictionBatch::refuse_late_moves() {
-  const Userfaultfd& uffd = space_.process().handles().unhindered();
+  const Userfaultfd& uffd = space_.process().unhindered();
   PageSet(asked_).for_each([&](size_t page) {
     if (uffd.map_zero_page(Range::of_pages(staging_.start + page * kPageSize, 1))) {
       asked_.remove(page);

@@ -17,7 +17,7 @@ constexpr Duration kPauseBetweenTries = 100us;
 // read. So `contents` take the poison's place before it runs any code. False if the page has a
 // marker, and so cannot be poisoned.
 bool end_filling_at(ProcessHandle& process, pid_t thread, Range page, const std::byte* contents) {
-  const Userfaultfd& uffd = process.handles().unhindered();
+  const Userfaultfd& uffd = process.unhindered();
   const Tracer::PtraceStop stop = process.stop_threads();
   const auto sharers = process.stop_sharers();
   // A call that has not moved its mapping has no event to wait for, and may have ended.
@@ -59,7 +59,7 @@ bool EarlyFaults::serve(ProcessHandle& process, pid_t thread, uintptr_t page, bo
   } else if (is_empty && room_is_short()) {
     filled = end_filling_at(process, thread, one, kZeros.data());
   } else if (is_empty) {
-    filled = static_cast<bool>(process.handles().unhindered().map_zero_page(one));
+    filled = static_cast<bool>(process.unhindered().map_zero_page(one));
   }
   if (filled) {
     process.uffd().wake(one);
@@ -91,7 +91,7 @@ bool EarlyFaults::fill_shared_page(ProcessHandle& process, pid_t thread, uintptr
   object.note_writable(base, PageSet::only(index));
   lock.unlock();
 
-  const Userfaultfd& uffd = process.handles().unhindered();
+  const Userfaultfd& uffd = process.unhindered();
   const Range one = Range::of_pages(page, 1);
   alignas(kPageSize) std::array<std::byte, kPageSize> contents{};
   bool filled = false;

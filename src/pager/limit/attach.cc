@@ -76,9 +76,6 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   if (has_inherited_handles(faults, spaces)) {
     return Error{EBUSY, "it has inherited a userfaultfd, but bears no known name"};
   }
-  TRY_ASSIGN(Fd third, helper.new_userfaultfd());
-  TRY_ASSIGN(Userfaultfd bystander,
-             Userfaultfd::enable(std::move(third), Userfaultfd::Events::kForksOnly));
   TRY_ASSIGN(const MemoryView view, MemoryView::open(helper.id()));
   if (has_registered_mapping(faults, view)) {
     return obstacles::own_userfaultfd();
@@ -97,8 +94,15 @@ Result<UffdHandles> make_handles(Helper& helper, SpaceRegistry& spaces, CallList
   TRY(fork_barrier.register_range(Range::of_pages(name_page + kPageSize, 1)));
   keep_alive->add(faults.fd());
   keep_alive->add(fork_barrier.fd());
-  return UffdHandles{std::move(faults), std::move(fork_barrier), name_page, std::move(keep_alive),
-                     std::move(bystander)};
+  return UffdHandles{std::move(faults), std::move(fork_barrier), name_page, std::move(keep_alive)};
+}
+
+Status give_bystander(ProcessHandle& process, Helper& helper) {
+  TRY_ASSIGN(Fd fresh, helper.new_userfaultfd());
+  TRY_ASSIGN(Userfaultfd bystander,
+             Userfaultfd::enable(std::move(fresh), Userfaultfd::Events::kForksOnly));
+  process.set_bystander(std::move(bystander));
+  return {};
 }
 
 // A forked child can run before its space is listed, or before there is memory for its name. It
@@ -142,6 +146,9 @@ Result<SpaceRegistry::Pointer> attach_helper(pid_t process, std::unique_ptr<Help
   }
   space->process().set_pid(process);
   TRY(helper->keep(space->process().uffd().fd()));
+  if (!space->process().has_bystander()) {
+    (void)give_bystander(space->process(), *helper);  // A child's own filter may refuse it.
+  }
   TRY(helper->confine());
   space->process().set_injected(
       std::make_shared<InjectedContext>(InjectedContext{std::move(helper), std::move(view)}));
@@ -244,8 +251,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
   if (!space && filtered && (space.error().code == ESRCH || space.error().code == EPIPE)) {
     spdlog::warn(
         "process {} died while the pager was attaching; if of SIGSYS, its seccomp filter kills on "
-        "a "
-        "call that paging needs (see docs/limits.md)",
+        "a call that paging needs (see docs/limits.md)",
         process);
   }
   return space;

@@ -125,11 +125,10 @@ void LayoutTracker::read_until_settled(const std::function<void(const FaultTaker
 bool LayoutTracker::serve_early(pid_t thread, uintptr_t page, const Changes& changes) {
   const Range one = Range::of_pages(page, 1);
   const auto injected = process_.injected();
-  const bool is_empty =
-      ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() ||
-       waits_for_a_page_in_mremap(thread)) &&
-      !(injected && injected->helper->own_range().contains(page)) &&
-      process_.handles().unhindered().state_of(one) == Userfaultfd::State::kRegistered;
+  const bool is_empty = ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() ||
+                         waits_for_a_page_in_mremap(thread)) &&
+                        !(injected && injected->helper->own_range().contains(page)) &&
+                        process_.unhindered().state_of(one) == Userfaultfd::State::kRegistered;
   const bool filled = serve_early_(process_, thread, page, is_empty);
   if (filled && is_empty) {
     map_.note_mapped(one);

@@ -37,6 +37,13 @@ std::optional<Userfaultfd::Message> ProcessHandle::read_message() {
   return message;
 }
 
+void ProcessHandle::set_bystander(Userfaultfd bystander) {
+  std::call_once(bystander_set_, [&] {
+    bystander_.emplace(std::move(bystander));
+    has_bystander_ = true;
+  });
+}
+
 void ProcessHandle::write_name() {
   std::array<std::byte, kPageSize> page{};
   std::ranges::copy(name_, page.begin());

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <bit>
 #include <memory>
+#include <mutex>
 
 #include "base/guarded.h"
 #include "container/cgroups/cgroup.h"
@@ -28,6 +29,15 @@ class ProcessHandle {
 
   const UffdHandles& handles() const { return handles_; }
   const Userfaultfd& uffd() const { return handles_.faults; }
+  // For filling a page while an event is on its way. The bystander is a userfaultfd that has
+  // nothing registered, so that no event hinders it. A forked child does not inherit it, and until
+  // it has one this gives the fork barrier, which fails during a fork.
+  const Userfaultfd& unhindered() const {
+    return has_bystander_ ? *bystander_ : handles_.fork_barrier;
+  }
+  bool has_bystander() const { return has_bystander_; }
+  // Only the first counts.
+  void set_bystander(Userfaultfd bystander);
   std::optional<Userfaultfd::Message> read_message();
   // How many of those told of an mremap().
   uint64_t moves_read() const { return moves_read_; }
@@ -98,6 +108,9 @@ class ProcessHandle {
   const MessageReader reader_;
   const UffdHandles handles_;
   const Instant made_at_ = monotonic_now();
+  std::once_flag bystander_set_;
+  std::optional<Userfaultfd> bystander_;
+  std::atomic<bool> has_bystander_ = false;
   Name name_{};
   std::atomic<bool> named_ = false;
   std::atomic<pid_t> pid_ = 0;

@@ -19,11 +19,7 @@ struct UffdHandles {
   uintptr_t name_page = 0;
   // Keeps both userfaultfds open, and those of all other spaces.
   std::shared_ptr<FdKeepAlive> keep_alive;
-  // Has nothing registered, so no event hinders it, and a forked child does not inherit it.
-  std::optional<Userfaultfd> bystander;
 
-  // For filling a page while an event is on its way. The fork barrier fails during a fork.
-  const Userfaultfd& unhindered() const { return bystander ? *bystander : fork_barrier; }
   Range fork_barrier_page() const { return Range::of_pages(name_page + kPageSize, 1); }
   // Registered only while ForkHandler tells children apart.
   Range tag_page() const { return Range::of_pages(name_page + 2 * kPageSize, 1); }

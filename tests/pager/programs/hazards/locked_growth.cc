@@ -144,8 +144,13 @@ void grow_beside_forks(const Pages& pressure) {
 
 HAZARD(locked_mappings_grow_and_move_while_another_thread_forks) {
   const Pages pressure = spilled();
-  if (getenv("IN_A_CHILD") != nullptr) {
-    join_child(in_child([&] { grow_beside_forks(pressure); }));
+  if (const char* const when = getenv("IN_A_CHILD")) {
+    join_child(in_child([&] {
+      if (std::string_view(when) == "attached") {  // Its own pages leave only once it has a helper.
+        SYS(munmap(spilled().at(0), pressure.bytes()));
+      }
+      grow_beside_forks(pressure);
+    }));
   } else {
     grow_beside_forks(pressure);
   }
