@@ -6,7 +6,7 @@ Status: fixed. Found by: reading the fix of [bug 192](bug-192-another-hosts-welc
 
 **Cause.** Any donor confirms a release, also of a token that it has never seen.
 
-**Fix.** The agent's message makes the check of [bug 214](bug-214-leased-while-misrouted.md): if the call was taken at another peer's address, it has failed and is made again.
+**Fix.** The agent's message makes the check of [bug 214](bug-214-leased-while-misrouted.md): if the call was taken at another peer's address, it is repeated later, ever more seldom, and its record stays.
 A donor that is nobody's peer, and yet has the secret, cannot be told from the right one behind a NAT. [Reminders](bug-198-rolled-back-disk-keeps-the-dead.md) cover that.
 
 **Cost.** None known.

@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent tester.
 
 **Fix.** It gives such a file a higher number, and makes its own. The next agent reads both.
 
-**Cost.** Until then that file takes room which `park_limit` does not count. An earlier build passes over it.
+**Cost.** Until then that file takes room which `park_limit` does not count. [An earlier build passes over it](bug-277-rollback-hides-moved-files.md).
 
 **Test.** `test_files_that_are_restored_after_the_start_keep_no_donor_from_lending`, which fails on 7fd321d. The tester's case held, once.

@@ -28,14 +28,20 @@ bool add_donors(std::vector<Address>& donors, const std::vector<Address>& more) 
   return donors.size() != before;
 }
 
-// Whoever has connected may be a relay, whose exit says nothing of the borrower.
-bool is_from_the_caller(const Enrolment& enrolment, pid_t callers_own_pid, uint64_t started) {
-  return enrolment.own_pid == 0 ||
-         (enrolment.own_pid == callers_own_pid &&
-          (enrolment.own_start == started || enrolment.own_start == 0 || started == 0));
-}
-
 }  // namespace
+
+// Whoever has connected may be a relay, whose exit says nothing of the borrower.
+bool Roster::Member::caller_is_the_borrower() const {
+  const Enrolment& said = record.enrolment;
+  const ProcessIdentity& caller = record.process;
+  const bool namespaces_are_known = !said.own_namespace.empty() && !callers_namespace.empty();
+  const bool is_same_namespace =
+      namespaces_are_known ? said.own_namespace == callers_namespace : said.own_pid == caller.pid;
+  const bool starts_differ =
+      said.own_start != 0 && caller.started != 0 && said.own_start != caller.started;
+  return said.own_pid == 0 ||
+         (said.own_pid == callers_own_pid && is_same_namespace && !starts_differ);
+}
 
 Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& records)
     : clock_(env.clock),
@@ -103,6 +109,7 @@ void Roster::admit(std::unique_ptr<ControlChannel> channel, pid_t pid) {
                        .id = LocalLoans::Id{admitted_++},
                        .terms_version = terms_version_});
   member->callers_own_pid = member->record.process.own_pid();
+  member->callers_namespace = member->record.process.pid_namespace();
   // With the terms it can page out, whether or not this agent lives to hear its enrolment.
   if (member->record.process.is_in_sight()) {
     records_.save_until_reboot(member->key, member->record);
@@ -136,7 +143,7 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
   record.enrolment = std::move(enrolment);
   if (is_new) {
     record.disk_lock = records_.disk_lock_of(record.enrolment);
-    if (!is_from_the_caller(record.enrolment, member->callers_own_pid, record.process.started)) {
+    if (!member->caller_is_the_borrower()) {
       record.process.pid = 0;  // It is out of sight, so only its locks can tell of its death.
     }
   }

@@ -46,6 +46,7 @@ class Roster {
     BorrowerRecord record;
     LocalLoans::Id id;
     pid_t callers_own_pid = 0;
+    std::string callers_namespace;
     uint64_t terms_version = 0;
     bool inherited = false;  // It may have found donors since its record was written.
     uint64_t granted = 0;
@@ -55,6 +56,7 @@ class Roster {
     bool missed_survey = false;  // It was not asked this time, so whatever it says may be old.
     uint64_t repair_share = 0;
 
+    bool caller_is_the_borrower() const;
     bool is_listed() const { return record.enrolled || !channel; }
   };
   using Members = std::list<Member>;

@@ -123,8 +123,10 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
     enrolment_.name = options_.name;
     enrolment_.pod = options_.pod;
-    enrolment_.own_pid = ::getpid();
-    enrolment_.own_start = ProcessIdentity::of(::getpid()).started;
+    const ProcessIdentity self = ProcessIdentity::of(::getpid());
+    enrolment_.own_pid = self.pid;
+    enrolment_.own_start = self.started;
+    enrolment_.own_namespace = self.pid_namespace();
     enrolment_.protection = options_.protection.value_or(terms.protection);
     VolumeOptions volume{.name = options_.name,
                          .site = terms.system.site,

@@ -31,7 +31,8 @@ void ControlChannel::send_line(std::string_view encoded) {
 void ControlChannel::flush() {
   if (!outbox_.empty()) {
     const iovec part{outbox_.data(), outbox_.size()};
-    outbox_.erase(0, stream_->send({&part, 1}).bytes);
+    const StreamProgress sent = stream_->send({&part, 1});
+    outbox_.erase(0, sent.state == StreamState::kOpen ? sent.bytes : outbox_.size());
   }
   stream_->want(/*to_receive=*/true, /*to_send=*/!outbox_.empty());
 }

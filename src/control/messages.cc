@@ -185,6 +185,7 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("lock_offset", enrolment.life_lock.offset);
   field("own_pid", enrolment.own_pid);
   field("own_start", enrolment.own_start);
+  field("own_namespace", enrolment.own_namespace);
   field("closed", enrolment.closed);
 }
 

@@ -140,6 +140,7 @@ struct Enrolment {
   // Its process, as it sees itself. An older borrower leaves them zero.
   pid_t own_pid = 0;
   uint64_t own_start = 0;
+  std::string own_namespace;
   bool closed = false;  // Its volume is no more.
 };
 

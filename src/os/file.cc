@@ -135,10 +135,18 @@ std::vector<Path> files_in_private_directory(const Path& path) {
 }
 
 Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {
-  TRY_ASSIGN(const Fd file, open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW, 0600));
   // In a place such as /dev/shm, any user can have come first.
-  if (struct stat found{}; ::fstat(file.get(), &found) != 0 || found.st_nlink != 1 ||
-                           (found.st_uid != 0 && found.st_uid != ::geteuid())) {
+  const auto is_ours = [](const struct stat& entry) {
+    return entry.st_nlink == 1 && (entry.st_uid == 0 || entry.st_uid == ::geteuid());
+  };
+  struct stat found {};
+  Path target = path;
+  if (::lstat(path.c_str(), &found) == 0 && S_ISLNK(found.st_mode) && is_ours(found)) {
+    std::error_code gone;
+    target = path.parent_path() / std::filesystem::read_symlink(path, gone);
+  }
+  TRY_ASSIGN(const Fd file, open_file(target, O_RDWR | O_CREAT | O_NOFOLLOW, 0600));
+  if (::fstat(file.get(), &found) != 0 || !is_ours(found)) {
     return failure("another user owns {}, or it has a second name; remove it", path.string());
   }
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0) {

@@ -94,6 +94,13 @@ pid_t ProcessIdentity::own_pid() const {
   return static_cast<pid_t>(std::strtol(&status[last], nullptr, 10));
 }
 
+std::string ProcessIdentity::pid_namespace() const {
+  if (pid == ::getpid()) {
+    return link_target("/proc/self/ns/pid");
+  }
+  return proc_is_another_namespaces() ? "" : link_target(fmt::format("/proc/{}/ns/pid", pid));
+}
+
 bool ProcessIdentity::resume_if_stopped() const {
   const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
   if (!is_in_sight() || !stat.substr(stat.rfind(')') + 1).starts_with(" T")) {

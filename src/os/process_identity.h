@@ -29,6 +29,8 @@ struct ProcessIdentity {
   bool has_exited() const;
   // The id by which it knows itself, in its own PID namespace. Ask while it lives.
   pid_t own_pid() const;
+  // The same of that namespace. Empty if this process may not know.
+  std::string pid_namespace() const;
   // Whether it was in sight, was stopped by a signal, and now runs again.
   bool resume_if_stopped() const;
 

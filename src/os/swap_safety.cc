@@ -10,6 +10,7 @@
 
 #include "base/drop_pages.h"
 #include "base/size.h"
+#include "os/file.h"
 
 namespace spillway {
 namespace {
@@ -49,6 +50,8 @@ Status stay_out_of_swaps_way() {
   if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) != 0) {
     return failure("--swap needs CAP_SYS_RESOURCE");
   }
+  // With its heap it may be the largest process, and all of the swap would die with it.
+  TRY(write_file("/proc/self/oom_score_adj", "-1000"));
   // The kernel lets only real-time threads allocate below its lowest watermark.
   constexpr sched_param kLowestPriority{.sched_priority = 1};
   if (::sched_setscheduler(0, SCHED_RR, &kLowestPriority) != 0) {

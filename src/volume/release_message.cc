@@ -38,9 +38,8 @@ class Messenger final : private Call::Caller {
   }
 
   Status on_welcome(Site /*donor*/, std::span<const SlabReport> /*slabs*/) override {
-    if (report_.peers != nullptr) {
-      TRY(check_route(*call_, donor_, *report_.peers));
-    }
+    // It may be the right donor all the same, behind a NAT, and no other comes to harm by it.
+    is_wanted_again_ = report_.peers != nullptr && !check_route(*call_, donor_, *report_.peers);
     call_->channel().send({.kind = Kind::kFarewell,
                            .flags = report_.death == Death::kAttested ? kFlagAttested : uint16_t{0},
                            .request = report_.id});
@@ -48,7 +47,7 @@ class Messenger final : private Call::Caller {
   }
 
   Status on_reply(const Header& reply, Bytes /*body*/) override {
-    is_wanted_again_ = (reply.flags & kFlagAskAgain) != 0;
+    is_wanted_again_ |= (reply.flags & kFlagAskAgain) != 0;
     finish();
     return {};
   }

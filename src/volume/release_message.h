@@ -21,7 +21,7 @@ struct DeathReport {
   Death death = Death::kKnown;
   // The same each time that it is repeated. A volume that refutes one report refutes no other.
   uint32_t id = 0;
-  // If one of these answers in another's place, the call has failed. It must outlast the message.
+  // If one of these answers in another's place, it is wanted again. It must outlast the message.
   const std::vector<Candidate>* peers = nullptr;
 };
 

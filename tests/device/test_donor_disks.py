@@ -311,3 +311,11 @@ def test_files_that_are_restored_after_the_start_keep_no_donor_from_lending(clus
         host.kill()
     cluster[1].restart(keep_slabs=True)
     assert_same(device.read(), data)
+
+
+@pytest.mark.xfail(reason="bug 277: an earlier build reads only the files numbered 0 to 7", strict=False)
+def test_an_earlier_build_would_find_files_that_came_late(cluster, start_device):
+    for number in range(8):
+        (slab_folder(cluster[1]) / f"{4 * MIB}.{number}").touch()
+    start_device(cluster[0], SIZE).fill()
+    assert all(int(path.suffix[1:]) < 8 for path in slab_folder(cluster[1]).iterdir())

@@ -71,3 +71,22 @@ def test_a_release_message_that_reaches_another_peer_is_sent_again(cleanup, star
     assert list((cluster[0].directory / "agent.sock.enrolments").glob(f"{device.process.pid}-*"))
     route[0] = holder
     wait_until(lambda: cluster[1].lent_bytes() == 0, "the holder has been told")
+
+
+def test_the_dead_are_freed_behind_an_address_that_is_listed_no_more(cleanup, start_cluster, start_device):
+    def list_peers(addresses):
+        cluster[0].configure(peers=None)
+        peers = ", ".join(f'{{ address = "{each}" }}' for each in addresses)
+        cluster[0].config.write_text(cluster[0].config.read_text() + f"peers = [{peers}]\n")
+        cluster[0].command("reload")
+
+    cluster = start_cluster(hosts=3, slab="1M")
+    donors = [host.status()["listen"] for host in cluster[1:]]
+    list_peers([relay(cleanup, [donor], []) for donor in donors])
+    devices = [start_device(cluster[0], MIB) for _ in range(3)]
+    for device in devices:
+        device.fill()
+    list_peers(donors)
+    for device in devices:
+        device.kill()
+    wait_until(lambda: not any(host.status()["tenants"] for host in cluster[1:]), "the slabs are free")

@@ -73,3 +73,9 @@ def test_an_idle_volume_keeps_the_shortest_lease(start_cluster, start_device):
     start_device(cluster[0], 4 * MIB).fill()
     time.sleep(7)
     assert [host.status()["leases_expired"] for host in cluster.hosts] == [0, 0, 0]
+
+
+def test_a_local_cluster_shares_its_board_and_its_links(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="1M", host_link="100M")
+    start_device(cluster[0], 4 * MIB).fill()
+    assert "doing without" not in cluster.logs()

@@ -260,6 +260,21 @@ def test_memory_is_freed_after_a_reboot_once_the_network_is_up(cleanup, start_cl
     wait_until(lambda: is_all_abandoned(cluster), "the slabs are abandoned", seconds=SOON)
 
 
+def test_a_dead_borrowers_last_words_are_read_though_it_has_been_asked_something(cleanup, cluster,
+                                                                                 start_device):
+    device = start_device(cluster[0], SIZE)
+    asker = cleanup.enter_context(socket.socket(socket.AF_UNIX))
+    asker.connect(str(cluster[0].socket))
+    cluster[0].status()
+    cluster[0].pause()
+    asker.sendall(b'{"type":"status"}\n')
+    device.fill()
+    time.sleep(0.2)  # For it to name its donors.
+    device.kill()
+    cluster[0].resume()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
 def test_a_release_message_outlives_the_agent_that_began_it(cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()

@@ -32,12 +32,23 @@ def cluster(start_cluster):
 
 @pytest.mark.idle
 def test_the_end_of_a_relay_is_not_its_borrowers(cleanup, cluster):
+    outlive_a_relay(cleanup, cluster, wrapper=[])
+
+
+@needs_root
+@pytest.mark.idle
+def test_nor_is_it_if_each_is_the_first_process_of_its_namespace(cleanup, cluster):
+    outlive_a_relay(cleanup, cluster, wrapper=["unshare", "--pid", "--fork", "--kill-child"])
+
+
+def outlive_a_relay(cleanup, cluster, wrapper):
     path = cluster[0].directory / "relay.sock"
     relay = cleanup.enter_context(subprocess.Popen(
-        [sys.executable, "-c", RELAY, path, cluster[0].socket], stdout=subprocess.PIPE))
+        [*wrapper, sys.executable, "-c", RELAY, path, cluster[0].socket], stdout=subprocess.PIPE))
     cleanup.callback(relay.kill)
     relay.stdout.readline()
-    device = cleanup.enter_context(Device(cluster[0], SIZE, agent=path))
+    device = cleanup.enter_context(Device(cluster[0], SIZE, wrapper=wrapper, agent=path))
+    cleanup.callback(device.kill)
     data = device.fill()
     assert cluster[0].status()["borrowers"][0]["remote_bytes"] == SIZE
     relay.kill()
