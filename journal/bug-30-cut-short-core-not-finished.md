@@ -16,24 +16,26 @@ child's core once had zeros.
 - *The pager could not hold a thread that it was tracing already.* That was so in all four of those failures. A running thread can be let go only by its tracer's exit, so the
   `Tracer` now ends that thread of its own. Real-time priority for the repair, an earlier guess, was not the cause.
 - *A paused pager heard of the dump too late.* The watchdog now listens too, and holds the dying thread until the pager has completed the core.
+- *The watchdog could not hold a thread that a paused pager was tracing.* A thread that takes a crash's signal under a stop is now let go with it, and is not seized again.
+  `PTRACE_O_TRACEEXIT` on every stop would have done too, but then each `exec` would wait for the pager to let the threads that it kills go on.
 - *A child runs before its address space is listed,* and its core was then passed over without a word. The repair now waits for that.
 - *A core could pass for whole that was not* (by reading; not seen). A resident page that could not be read through the process was taken for zeros, and
   shared mappings were skipped if the process could not be found. Shared pages are now read from their file, and any other failure leaves the warning in.
 
-**What remains.** If neither the pager nor the watchdog runs during the dump, the core has zeros, and a warning that gdb shows. So it has if the pager is paused in the moment between passing the
-fatal signal on to a thread that it traces, and letting that thread go.
+**What remains.** If neither the pager nor the watchdog runs during the dump, the core has zeros, and a warning that gdb shows. By reading, so it has if a stop seizes the thread in the
+moment after it has taken the signal and before the watchdog does, and the pager is paused before it notices. That was not seen, and has no test.
 
 ## Why no fix is possible
 
 `handle_userfault()` gives up at once for a thread that dumps core, and the kernel waits for no listener. Only a tracer can hold the dying thread, and must have begun before the dump ends. Tracing for good would shut out debuggers, and have every exit and `exec` wait for the pager. So
-for the first case no fix is left to try. In the second the watchdog cannot take over, since a thread has one tracer. There one is left: every stop could ask for `PTRACE_O_TRACEEXIT`, and complete the core itself.
+for the first case no fix is left to try. In the second the watchdog cannot take over, since a thread has one tracer. There one is left: every stop could ask for `PTRACE_O_TRACEEXIT`, at the price above.
 
 **The cost.** While its pager is paused, the parent of a process that has dumped core waits. Each stop of a thread reads its `stat` first. The watchdog has one more
 thread and, once there is paging, a subscription to the host's crashes. None was measured.
 
 **Tests.** In `tests/pager/test_core_dumps.py`, those of a core that the kernel cut short, of a dump that the pager slept through, of a process that it is tracing, and of
 a child that it has not listed (its shared form; the private one passed on the old code too). `TracedThreads.StoppingAProcessDoesNotEndItsCoreDump` fails 49 of its 100 crashes without
-its fix. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` and `test_it_does_though_the_pager_is_paused_as_the_dump_begins` show what remains, and are expected to fail.
+its fix. `test_it_does_though_the_pager_is_paused_as_the_dump_begins` was an expected failure, and now passes. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` shows what remains, and is expected to fail.
 
 **Runs.** With seven copies at once on two cores, `test_cold_pages_are_in_the_core_before_the_parent_hears[shared]` failed 3 of 98 runs before, 2 of 210 with every fix but
 that of the interrupt, and none of 140 with all.

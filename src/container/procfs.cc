@@ -184,6 +184,14 @@ bool ignores_signal(pid_t thread, int signal) {
   return listed("SigIgn:") || (by_default && !listed("SigCgt:"));
 }
 
+// The first process of a namespace ignores these, if they come while it is traced.
+bool is_crashed_by(pid_t process, int signal) {
+  constexpr std::array kDumpCore = {SIGQUIT, SIGILL,  SIGTRAP, SIGABRT, SIGBUS,
+                                    SIGFPE,  SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS};
+  return std::ranges::count(kDumpCore, signal) > 0 && !ignores_signal(process, signal) &&
+         !lists_signal(process, "SigCgt:", signal) && inner_id_of(process) != 1;
+}
+
 bool SleepingCall::maps_over() const {
   return number == SYS_mmap && (arguments[3] & MAP_FIXED) != 0;
 }

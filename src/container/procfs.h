@@ -79,6 +79,8 @@ bool is_pending_for_thread(pid_t thread, int signal);
 bool is_pending_for_process(pid_t thread, int signal);
 bool blocks_signal(pid_t thread, int signal);
 bool ignores_signal(pid_t thread, int signal);
+// Whether the signal, which a thread of it has just taken, ends the process as a crash does.
+bool is_crashed_by(pid_t process, int signal);
 
 struct SleepingCall {
   long number = -1;  // So for a thread that sleeps outside any.

@@ -186,7 +186,6 @@ def test_a_process_that_the_pager_is_tracing_gets_a_whole_core(doom, contain, tm
     crash_while_traced(contain, tmp_path)
 
 
-@pytest.mark.xfail(reason="bug 30: the watchdog cannot hold a thread that the pager traces", strict=False)
 def test_it_does_though_the_pager_is_paused_as_the_dump_begins(doom, contain, tmp_path):
     def resume_after_the_dump(container, victim):
         try:

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
@@ -15,6 +16,8 @@
 
 namespace spillway {
 namespace {
+
+constexpr Duration kTimeToCrash = 1s;
 
 // Its word holds a thread's id or none, and comes first, or under musl second.
 bool may_be_mutex(pid_t thread, uintptr_t address) {
@@ -62,6 +65,20 @@ void TracedThreads::abandon() {
   abandoned_ = true;
 }
 
+// Whoever completes its core must trace it, and may have to while the pager stands still. So it is
+// not seized again, and the stop does not end before the next could see that it is dying.
+void TracedThreads::await_crash(pid_t id, int signal) {
+  const auto has_crashed = [&] {
+    const auto stat = thread_stat(id);
+    return !stat || stat->is_dying() || stat->exited();
+  };
+  for (const Instant deadline = monotonic_now() + kTimeToCrash;
+       !has_crashed() && is_crashed_by(process_, signal) && monotonic_now() < deadline;) {
+    std::this_thread::sleep_for(50us);
+  }
+  crashed_.insert(id);
+}
+
 // Returns whether the thread is still ours.
 bool TracedThreads::advance(pid_t id, Thread& thread) {
   const Stop stop = poll_stop(id);
@@ -104,6 +121,11 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
   // ended the call.
   if (thread.remainder && stop.kind == Stop::kSignal && !ignores_signal(id, stop.signal)) {
     thread.remainder->abandon();
+  }
+  if (stop.kind == Stop::kSignal && is_crashed_by(process_, stop.signal) &&
+      trace(PTRACE_DETACH, id, 0, static_cast<long>(stop.signal))) {
+    await_crash(id, stop.signal);
+    return false;
   }
   if (stop.kind == Stop::kSignal && !(thread.may_have_trap_signal && StopTrap::has_stopped(id))) {
     trace(PTRACE_INTERRUPT, id);

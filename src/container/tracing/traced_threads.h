@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -102,12 +103,14 @@ class TracedThreads {
   void await_safe_stops(Instant began, Duration patience);
   void cut_call_short(pid_t id, Thread& thread);
   void release_those_in_calls();
+  void await_crash(pid_t id, int signal);
   bool advance(pid_t id, Thread& thread);
   void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
   bool carry_on(pid_t id, Thread& thread, Registers& stopped) const;
 
   pid_t process_;
   std::map<pid_t, Thread> threads_;
+  std::set<pid_t> crashed_;  // Unless an exec or a new handler came first.
   std::atomic<pid_t> being_seized_ = 0;
   std::atomic<bool> is_wanted_ = false;
   std::atomic<StopUrgency> urgency_ = StopUrgency::kPatient;

@@ -21,7 +21,7 @@ constexpr Duration kWatchFirstThreadFor = 100ms;
 
 // The thread runs on, in the state kOnlyTraced.
 Status TracedThreads::seize(pid_t id) {
-  if (abandoned_) {
+  if (abandoned_ || (crashed_.contains(id) && thread_stat(id).value_or(TaskStat{}).is_dying())) {
     return Error{ESRCH, "it is dumping core"};
   }
   being_seized_ = id;

@@ -12,7 +12,9 @@ extern "C" long intercept(long number, long a, long b, long c, long d, long e,
 long intercept(long number, long a, long b, long c, long d, long e, long f) {
   static const auto real = reinterpret_cast<decltype(&intercept)>(dlsym(RTLD_NEXT, "syscall"));
   const long result = real(number, a, b, c, d, e, f);
-  if (number == SYS_ptrace && static_cast<int>(a) == PTRACE_CONT && d == SIGABRT) {
+  const int request = static_cast<int>(a);
+  if (number == SYS_ptrace && (request == PTRACE_CONT || request == PTRACE_DETACH) &&
+      d == SIGABRT) {
     raise(SIGSTOP);
   }
   return result;
