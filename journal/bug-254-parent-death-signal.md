@@ -8,10 +8,22 @@ parent was root: a child that takes the first for a mere thread's exit then neve
 **Cause.** The kernel gives a dying thread's children to any other that has not begun to exit, here the helper, and signals them at each such step, with that thread's credentials. So it does in any
 program of several threads. But a helper that was made by root is another user, and may signal nobody.
 
+**What was tried.** It is a race between two exits. A program with an idle second thread, and without Spillway, died 100 times in each of these ways, on Linux 7.3:
+
+| The second thread is | Signalled twice |
+|---|---|
+| an ordinary one | 44 |
+| on the first one's processor | 81 |
+| real-time | 3 |
+| both | 0 |
+| a process of its own that shares the memory | 0 |
+
+Real-time priority only makes it rarer, unless the program is pinned too, and a program can take its helper over, so it would gain that priority. `CAP_KILL` would bring the lost second signal, but
+`drop_privileges_while_paging` forbids the helper any capability. The pager could send that signal, but cannot tell whether the helper had inherited the child, so it would come twice every time.
+
 ## Why no fix is possible
 
-`exit_group` kills both threads at once, and `find_new_reaper()` has no way to leave one out, so the signal can come twice for as long as there is a helper. The lost second one has a fix left: the helper could keep
-`CAP_KILL`, for which its filter leaves no other use. That was not done, since a program that gives up root would then share its memory with a thread that has a capability, which
-`drop_privileges_while_paging` forbids.
+Not while the helper is a thread: `exit_group` kills both at once, does not wait for the other, and `find_new_reaper()` has no way to leave one out. Left to try is the last row, which would mend
+[bug 255](bug-255-priority-of-a-group.md) too. But such a helper would be somebody's child, and would outlive an exit or `exec`, on which much of the pager relies. It was not built.
 
 **Test.** `child_hears_of_its_parents_death` in `test_open_bugs.py` is expected to fail.

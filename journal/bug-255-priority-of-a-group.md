@@ -9,6 +9,6 @@ Status: open. Found by: an independent tester.
 ## Why no fix is possible
 
 `set_one_prio_perm()` wants the helper's real or effective user to be the caller's. Which user the program will become is not known when the helper is made, and a helper that could follow it would have to
-keep `CAP_SETUID`. No fix is left to try.
+keep `CAP_SETUID`. No fix is left to try while it is a thread of the program; see [bug 254](bug-254-parent-death-signal.md) for the alternative.
 
 **Test.** `group_is_made_nicer_after_root_has_been_given_up` in `test_open_bugs.py` is expected to fail.
