@@ -15,7 +15,9 @@ When the call has ended, and pages can leave again, its thread is made to fill t
 **What is left.** It does not under a debugger, if its seccomp filter forbids that advice, if the mapping is read-only, or if a signal comes first. The rest then comes when it is touched, and is locked from
 then on; `mremap(2)` promises no more than a best effort. Left to try is that the pager fills it, with the thread frozen as for [bug 64](bug-64-discard-leaves-old-bytes.md).
 
-Under qemu, `locked_mapping_grows_by_more_than_the_reserve_as_it_moves` also stood still under the throttle for 12 to 15 s in four runs of five, one of them of 7fd321d. The cause was not found.
+Under qemu, `locked_mapping_grows_by_more_than_the_reserve_as_it_moves` also stood still under the throttle for 12 to 15 s in four runs of five, one of them of 7fd321d.
+A mapping as small as that one's is often not registered yet, so the kernel fills it without asking. The call met the limit, the pager raised `memory.max` to get on, and left `memory.high` where it was, above which
+the kernel made the call sleep. Now that is raised too. In four runs the limit was raised in two, for 0.1 and 0.3 s. The test now also fails if `memory.high` stays behind.
 
 **Cost.** The call lasts until all is in, and locked growth that does not fit the limit ends the container there, not when it is touched. Not timed.
 

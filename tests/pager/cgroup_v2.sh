@@ -25,6 +25,28 @@ hazard() {
   spillway run --memory 32M -- hazards "$1" 32 || fail "$1 gave status $?"
 }
 
+# leaves_raised_limit_usable LIMIT COMMAND...: the kernel must not be left to throttle at LIMIT while
+# the pager has raised that for a call to end.
+leaves_raised_limit_usable() {
+  local limit=$1 looks=0 high max folder
+  shift
+  "$@" &
+  started=$!
+  while kill -0 "$started" 2>/dev/null; do
+    sleep 0.5
+    looks=$((looks + 1))
+    for folder in "$cgroups"/spillway*/ "$cgroups"/spillway*/*/; do
+      if { read -r high <"$folder/memory.high" && read -r max <"$folder/memory.max"; } 2>/dev/null &&
+        [ "$high" = "$limit" ] && [ "$max" != "$limit" ]; then
+        [ "$looks" -lt 6 ] || fail "memory.high has stayed below the raised limit"
+        continue 2
+      fi
+    done
+    looks=0
+  done
+  wait "$started"
+}
+
 # start_puppet COMMAND...: sets $started, and talks to the puppet on descriptors 3 and 4.
 start_puppet() {
   rm -f /tmp/to /tmp/from

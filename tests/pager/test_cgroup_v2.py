@@ -82,7 +82,7 @@ def test_so_is_every_discard(scene, hazard):
 
 
 def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():
-    assert run_in_vm("spillway run --memory 64M -- "
+    assert run_in_vm(CHECKS + f"leaves_raised_limit_usable {64 << 20} spillway run --memory 64M -- "
                      "hazards locked_mapping_grows_by_more_than_the_reserve_as_it_moves 64") == 0
 
 

@@ -245,8 +245,9 @@ void LimitMonitor::keep_memory_high(const MemoryBudget::Reading& reading, Instan
     replaced = !cgroup_.is_throttled_from(memory_high_);
   }
   // While processes are being stopped, memory.high would only keep system calls from ending.
+  // So it would if it lay below a limit that has been raised for them.
   const bool throttled = !scanner_.starved() && !throttle_.applied();
-  const int64_t from = reading.limit - (throttled ? reading.watermarks.alarm : 0);
+  const int64_t from = reading.limit + (throttled ? -reading.watermarks.alarm : limit_raised_by_);
   if (std::exchange(memory_high_, from) != from || replaced) {
     (void)cgroup_.throttle(from);
   }
