@@ -14,6 +14,9 @@ That also ends the common form of [170](bug-170-recvmmsg-left-a-gap.md), [171](b
 - A sleeping thread cannot be detached. The tracing thread's exit lets go of it without waking it.
 - An ignored signal that comes just then cuts the call short, unseen. `ignored_signals_do_not_shorten_writes` showed that. So a first thread that is left in its call is watched for 100 ms more.
 
+At first the throttle lost its race more often beside a thousand threads in `read`: three others that called `mmap(MAP_POPULATE)` saw it fail in 10 runs of 20, against 1 before. A stop had to wait until the last one's
+breakpoints were removed. That now gives way, and running threads come first; it then failed in none of 20. No test holds this, since it is a race that the pager may lose.
+
 `run` no longer passes a `SIGCONT` on to a command whose first thread sleeps, and for which it would do nothing else.
 
 **What is left.** [Some stops](../docs/limits.md#stops) still interrupt the call, and it is then completed by number as before. It returns its true count instead if there is evidence that the file is another: the

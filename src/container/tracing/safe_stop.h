@@ -40,6 +40,7 @@ class SafeStop {
   // Call this until the thread has stopped. The first look is quick at a thread that sleeps.
   Verdict look(StopUrgency urgency);
   bool stops_on_return() const { return stops_on_return_; }
+  bool was_seen_running() const { return timer_ != nullptr; }
   bool has_set_a_trap() const { return may_set_traps_.value_or(false); }
   // Of one that stops on return: whether, as a rule, a Remainder could make up for an interruption.
   bool call_can_be_completed() const;

@@ -49,6 +49,31 @@ bool signals_come_at_once() {
   return kAtOnce;
 }
 
+perf_event_attr breakpoint(uintptr_t instruction) {
+  perf_event_attr event{.type = PERF_TYPE_BREAKPOINT};
+  event.bp_type = HW_BREAKPOINT_X;
+  event.bp_addr = instruction;
+  event.bp_len = sizeof(long);
+  event.sample_period = 1;
+  event.exclude_kernel = 1;
+  return event;
+}
+
+// A hypervisor can accept a breakpoint and never act on it.
+bool breakpoints_work() {
+  static const bool kWork = [] {
+    void (*const volatile target)() = [] {};
+    const Fd event = open_disabled(breakpoint(reinterpret_cast<uintptr_t>(target)), 0);
+    uint64_t hits = 0;
+    if (enable_once(event)) {
+      target();
+      (void)!::read(event.get(), &hits, sizeof hits);
+    }
+    return hits > 0;
+  }();
+  return kWork;
+}
+
 }  // namespace
 
 StopTrap::StopTrap(Fd event) : event_(std::move(event)) {
@@ -72,13 +97,7 @@ std::unique_ptr<StopTrap> StopTrap::set(pid_t thread, Fd event) {
 }
 
 std::unique_ptr<StopTrap> StopTrap::at(pid_t thread, uintptr_t instruction) {
-  perf_event_attr event{.type = PERF_TYPE_BREAKPOINT};
-  event.bp_type = HW_BREAKPOINT_X;
-  event.bp_addr = instruction;
-  event.bp_len = sizeof(long);
-  event.sample_period = 1;
-  event.exclude_kernel = 1;
-  return set(thread, open_disabled(event, thread));
+  return breakpoints_work() ? set(thread, open_disabled(breakpoint(instruction), thread)) : nullptr;
 }
 
 std::unique_ptr<StopTrap> StopTrap::in_user_mode(pid_t thread) {
@@ -95,7 +114,9 @@ bool StopTrap::has_stopped(pid_t thread) {
 }
 
 Fd StopTrap::keep_ready() {
-  return open_disabled({.type = PERF_TYPE_SOFTWARE, .config = PERF_COUNT_SW_DUMMY}, 0);
+  Fd first = open_disabled({.type = PERF_TYPE_SOFTWARE, .config = PERF_COUNT_SW_DUMMY}, 0);
+  breakpoints_work();
+  return first;
 }
 
 Duration StopTrap::time_run() const {

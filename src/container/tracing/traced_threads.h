@@ -100,6 +100,7 @@ class TracedThreads {
   Status seize(pid_t id);
   void begin_safe_stop(pid_t id, Thread& thread);
   void look_at(pid_t id, Thread& thread);
+  void keep_an_eye_on_running();
   void await_safe_stops(Instant began, Duration patience);
   void cut_call_short(pid_t id, Thread& thread);
   void release_those_in_calls();
@@ -114,6 +115,7 @@ class TracedThreads {
   std::atomic<pid_t> being_seized_ = 0;
   std::atomic<bool> is_wanted_ = false;
   std::atomic<StopUrgency> urgency_ = StopUrgency::kPatient;
+  Instant next_look_at_running_{};
   std::optional<Instant> released_at_;
   bool has_busy_worker_ = false;
   bool cut_short_ = false;

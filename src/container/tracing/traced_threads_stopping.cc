@@ -15,6 +15,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kPauseWhileItRuns = 20us;
+constexpr Duration kLookAtRunningEvery = 200us;
 constexpr Duration kWatchFirstThreadFor = 100ms;
 
 }  // namespace
@@ -44,16 +45,17 @@ Status TracedThreads::stop_all(pid_t spared, Duration patience) {
   const Instant began = monotonic_now();
   released_at_.reset();
   for (auto& [id, thread] : threads_) {
-    if (thread.state == State::kOnlyTraced) {
-      begin_safe_stop(id, thread);
-    } else if (!thread.interrupted && thread.state != State::kStopped) {
+    if (!thread.interrupted && thread.state != State::kStopped) {
       thread.interrupted = interrupt_running(id);
     }
   }
+  const auto is_free = [&](pid_t id) {
+    return !has(id) || threads_.at(id).state == State::kOnlyTraced;
+  };
   Status outcome;
   for (bool found_more = true; std::exchange(found_more, false);) {
     const auto take = [&](pid_t id) {
-      const Status seized = seize(id);
+      const Status seized = has(id) ? Status() : seize(id);
       if (!seized && !has_exited(id)) {
         outcome = seized;
       }
@@ -61,16 +63,30 @@ Status TracedThreads::stop_all(pid_t spared, Duration patience) {
       return seized && has(id) && threads_.at(id).state == State::kOnlyTraced;
     };
     std::vector<pid_t> workers;
-    for (const pid_t id : threads_of(process_)) {
-      if (id == spared || has(id)) {
-        continue;
+    const auto begin_with = [&](pid_t id) {
+      if (!is_free(id)) {
+        return;  // The first thread's id, after an exec.
       }
       if (is_io_worker(id)) {
         workers.push_back(id);
       } else if (take(id)) {
         begin_safe_stop(id, threads_.at(id));
       }
+      keep_an_eye_on_running();
+    };
+    // When memory is short these can wait, since they are not taking any just now.
+    std::vector<pid_t> sleepers;
+    for (const pid_t id : threads_of(process_)) {
+      if (id == spared || !is_free(id)) {
+        continue;
+      }
+      if (urgency_ != StopUrgency::kPatient && thread_stat(id).value_or(TaskStat{}).state == 'S') {
+        sleepers.push_back(id);
+      } else {
+        begin_with(id);
+      }
     }
+    std::ranges::for_each(sleepers, begin_with);
     await_safe_stops(began, patience);
     // These come last, when no thread can begin to give them work.
     has_busy_worker_ = false;
@@ -116,6 +132,19 @@ void TracedThreads::look_at(pid_t id, Thread& thread) {
   }
 }
 
+// One round over a thousand sleepers takes longer than a running thread needs to reach the limit.
+void TracedThreads::keep_an_eye_on_running() {
+  if (urgency_ == StopUrgency::kPatient || monotonic_now() < next_look_at_running_) {
+    return;
+  }
+  for (auto& [id, thread] : threads_) {
+    if (thread.safe_stop && thread.safe_stop->was_seen_running()) {
+      look_at(id, thread);
+    }
+  }
+  next_look_at_running_ = monotonic_now() + kLookAtRunningEvery;
+}
+
 void TracedThreads::await_safe_stops(Instant began, Duration patience) {
   const auto is_loose = [](const auto& entry) {
     return entry.second.safe_stop && !entry.second.safe_stop->stops_on_return();
@@ -134,6 +163,7 @@ void TracedThreads::await_safe_stops(Instant began, Duration patience) {
         cut_call_short(id, thread);
       }
       next = is_ours ? std::next(next) : threads_.erase(next);
+      keep_an_eye_on_running();
     }
   }
 }
@@ -194,7 +224,9 @@ void TracedThreads::release_those_in_calls() {
   const auto is_in_call = [](const auto& entry) {
     return entry.second.safe_stop || entry.second.state == State::kOnlyTraced;
   };
-  const auto sleeps = [](const auto& entry) { return sleeping_call(entry.first).has_value(); };
+  const auto sleeps = [this](const auto& entry) {
+    return !is_wanted_ && sleeping_call(entry.first).has_value();
+  };
   const auto first = threads_.find(process_);
   const bool is_worth_watching = first != threads_.end() && first->second.safe_stop &&
                                  first->second.safe_stop->call_can_be_completed();
@@ -204,6 +236,9 @@ void TracedThreads::release_those_in_calls() {
     return;
   }
   for (auto& [id, thread] : threads_) {
+    if (is_wanted_) {
+      return;  // The next stop must not wait for this.
+    }
     thread.safe_stop.reset();
     // Its trap may have gone off just now.
     thread.state = is_pending_for_thread(id, SIGSTOP) ? State::kStopping : State::kOnlyTraced;
