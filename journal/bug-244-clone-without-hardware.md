@@ -7,7 +7,8 @@ attested the death of a paused borrower, and the donors deleted its slabs.
 
 **Cause.** Two empty descriptions of hardware counted as equal.
 
-**Fix.** A death is attested only if the agent sees some hardware, the same as in the record, or if the kernel's own boot id is still that of the record. Otherwise it is presumed, which deletes nothing.
+**Fix.** A death is attested only if the agent sees some hardware, the same as in the record, or if the kernel's own boot id is still that of the record. Otherwise it is presumed, which deletes nothing, and its record is left as it is:
+written again with this host's hardware, it would convince the next agent (`test_a_presumed_death_is_not_attested_by_the_next_agent`).
 
 **Cost.** After a real reboot of such a host its slabs stay on donors' disks, like those of [a host that never returns](bug-57-missed-release-message.md), though they hold up no drain.
 

@@ -267,7 +267,9 @@ void Roster::reap(Members::iterator dead, Death death) {
       std::ranges::transform(terms_.candidates, peers.begin(), &Candidate::address);
       add_donors(record.enrolment.donors, peers);
     }
-    records_.save_until_reboot(dead->key, record);
+    if (death == Death::kKnown) {  // Or this host's identity would pass for evidence next time.
+      records_.save_until_reboot(dead->key, record);
+    }
   }
   reaper_.release(dead->key, record.enrolment, death);
   remove(dead);

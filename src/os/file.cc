@@ -145,7 +145,7 @@ Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {
     std::error_code gone;
     target = path.parent_path() / std::filesystem::read_symlink(path, gone);
   }
-  TRY_ASSIGN(const Fd file, open_file(target, O_RDWR | O_CREAT | O_NOFOLLOW, 0600));
+  TRY_ASSIGN(const Fd file, open_file(target, O_RDWR | O_CREAT | O_NOFOLLOW | O_NONBLOCK, 0600));
   if (::fstat(file.get(), &found) != 0 || !is_ours(found)) {
     return failure("another user owns {}, or it has a second name; remove it", path.string());
   }

@@ -243,6 +243,24 @@ def test_a_clone_that_sees_no_hardware_attests_nothing(cleanup, start_cluster, s
 
 
 @needs_root
+def test_a_presumed_death_is_not_attested_by_the_next_agent(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards()
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    card = cluster[0].directory / "cards/eth0"
+    (card / "device").mkdir(parents=True)
+    (card / "address").write_text("02:00:00:00:00:01\n")
+    cluster[0].restart()
+    wait_until(lambda: "; telling its" in cluster[0].log.read_text(), "it presumes the death")
+    cluster[0].restart()
+    time.sleep(BEYOND_DELETION)
+    assert held_bytes(cluster) > 0
+
+
+@needs_root
 def test_freed_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster, start_device, tmp_path):
     disk, image = cluster[1].directory / "disk", tmp_path / "image"
     cluster[1].kill()

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -241,6 +242,17 @@ def test_the_agent_does_without_a_disk_board_that_they_have_made(cluster, tmp_pa
     cluster[0].configure(disk_board=str(board))
     cluster[0].restart()
     assert board.read_bytes() == b"as it was"
+
+
+def test_nor_does_it_wait_for_their_lease_on_one(cluster, tmp_path):
+    board = tmp_path / "board"
+    board.touch()
+    os.chown(board, NOBODY, NOBODY)
+    with board.open() as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Which is ignored.
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        cluster[0].configure(disk_board=str(board))
+        cluster[0].restart()
 
 
 def test_top_waits_its_turn_behind_their_calls(cleanup, cluster):
