@@ -1,21 +1,30 @@
 # Bug 62: what cannot be paged is killed at the limit, and some calls are banned
 
-Status: open. Found by: an outside review of b583d3d.
+Status: partly fixed. Found by: an outside review of b583d3d.
 
 Memfds, tmpfs, System V segments and written pages of private file mappings stay resident. So does a process that the pager cannot enter: one
-with an io_uring under `attach`, one that has unshared its PID namespace, or one that may have no more threads. If that fills the limit, the
+with an io_uring under `attach`, or one that may have no more threads. If that fills the limit, the
 container is killed with a message, as it would be killed with no pager. Guards, `SHM_REMAP`, `remap_file_pages` and a program's own userfaultfd
 are refused with an error. [The limits](../docs/limits.md#kills) list them all.
 
-**Whether a fix is left to try,** by reading. None of these was built.
+**What is fixed.** Two kinds of process that the kernel gives no thread now get their helper.
+
+- *One that has changed the PID namespace of its children.* The borrowed thread steps back into its own for the `clone`, and then returns. A pidfd's ioctl holds the other
+  namespace meanwhile, even one that has no process yet. If the way back should fail, as it could for 5 s without a byte of memory, the process is killed with a message, since its children would escape.
+- *One at its `RLIMIT_NPROC`.* If the `clone` fails with `EAGAIN`, the pager waits until every thread has stopped, so that no child can inherit the change, and raises the limit for a second try.
+
+It costs other processes nothing. The hazards `children_are_to_start_a_pid_namespace` and `children_are_to_join_a_pid_namespace` and, in the guest, `test_a_process_that_may_make_no_thread_is_paged` show it.
+The hazards fail on b0dacdb, and passed ten times running on crowded cores. The last was run only with the fix; without it, the same process is refused in `test_attach.py`.
+
+**What is left.** The rows on the two kinds of process were seen; the others are by reading.
 
 | part | |
 |---|---|
 | Memfds, tmpfs, System V | None that is safe. Their pages can be read or mapped through a name or a descriptor, also from outside, with no fault that a pager hears of, and would read as zeros. |
 | Written pages of private file mappings | None. The kernel moves no page out of such a mapping, and tells of no fault on one. |
 | A ring under `attach` | None but `--trust-io-uring`. A ring that is running cannot be restricted. |
-| An unshared PID namespace | Yes, in part: the pager could have the thread step back into its own namespace for the helper's `clone`. That needs `CAP_SYS_ADMIN` over that one, and a namespace that has no process yet could only be made anew. |
-| No more threads | Yes, for `RLIMIT_NPROC`: it could be raised for a moment, as `RLIMIT_AS` now is ([bug 152](bug-152-own-rlimit-hung.md)), by a pager that has `CAP_SYS_RESOURCE`. `pids.max` is not the pager's to change. |
+| An unshared PID namespace | None, without `CAP_SYS_ADMIN` over its own, as after `unshare -Up`: `setns` gives `EPERM`. Under `run`, the call could be referred and the helper made before it. That would give one to every `unshare --fork`, and was not built. |
+| No more threads | None for a hard `RLIMIT_NPROC`, if the pager lacks `CAP_SYS_RESOURCE`. `pids.max` is not the pager's to change. |
 | Guards, `SHM_REMAP`, `remap_file_pages` | Under `run` they could be referred, and the range brought in first. That would be a second way for the layout to change, for calls whose users cope with the error. |
 | A userfaultfd of its own | None. A mapping can have only one. |
 

@@ -2,6 +2,7 @@
 
 #include <elf.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/stat.h>
 
 #include <map>
@@ -102,7 +103,8 @@ Status check_process(pid_t thread) {
   if (has_differing_filters(thread)) {
     return obstacles::differing_filters();
   }
-  if (is_at_pids_max(thread) || is_at_thread_limit(thread)) {
+  if (is_at_pids_max(thread) ||
+      (is_at_thread_limit(thread) && !has_capability(::gettid(), CAP_SYS_RESOURCE))) {
     return obstacles::no_room_for_a_thread();
   }
   return {};

@@ -77,6 +77,13 @@ expect_paging_within() {
   grep -qx "oom_kill 0" "$container/memory.events" || fail "something was OOM-killed"
 }
 
+thread_limit_is_lifted() {
+  start_puppet spillway run --memory 32M -- puppet
+  tell no-threads
+  expect_paging_within $((32 << 20))
+  grep -Eq "^Max processes +0 +0 " "/proc/$(ask pid)/limits" || fail "its limit has changed"
+}
+
 killed_pager() {
   start_puppet spillway run --memory 32M -- puppet
   expect_paging_within $((32 << 20))

@@ -8,7 +8,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PROGRAMS, PUPPET, Puppet, kernel_has_guards, preloading
+from harness.puppet import PROGRAMS, PUPPET, WITHOUT_SYS_RESOURCE, Puppet, kernel_has_guards, preloading
 
 LIMIT = 96 * MIB
 WITHOUT_SYS_ADMIN = ("setpriv", "--bounding-set=-sys_admin")  # As Docker starts a program.
@@ -125,7 +125,7 @@ def test_a_process_that_paging_could_deceive_is_not_paged(puppet, attach, tmp_pa
     pytest.param("ring", "annotation spillway.trust-io-uring", marks=with_guards)])
 def test_a_process_that_cannot_be_entered_is_told_the_remedy(puppet, attach, tmp_path, way, remedy):
     puppet.do(way)
-    attach()
+    attach(wrapper=WITHOUT_SYS_RESOURCE)
     puppet.do("grow 32")
     wait_until(lambda: remedy in (tmp_path / "pager.log").read_text(), "the pager explains",
                seconds=10)
@@ -134,7 +134,7 @@ def test_a_process_that_cannot_be_entered_is_told_the_remedy(puppet, attach, tmp
 @pytest.mark.lengthy
 def test_if_such_a_process_fills_the_limit_the_last_message_has_the_remedy(puppet, attach, tmp_path):
     puppet.do("no-threads")
-    pager = attach()
+    pager = attach(wrapper=WITHOUT_SYS_RESOURCE)
     puppet.send("grow 96")
     assert pager.wait(timeout=90) == 0
     last = [line for line in (tmp_path / "pager.log").read_text().splitlines()

@@ -4,6 +4,7 @@ import array
 import os
 import re
 import resource
+import shutil
 import signal
 import struct
 import subprocess
@@ -268,6 +269,29 @@ def test_a_core_on_tmpfs_cannot_outgrow_the_limit(contain, tmpfs):
     assert (tmpfs / "kept").stat().st_blocks * 512 < limit
     assert (tmpfs / "kept").read_bytes().startswith(b"PART")
     wait_until(lambda: "have cores written to a disk" in container.log(), "the log says why")
+
+
+@pytest.fixture
+def overlay(cleanup, tmpfs):
+    for layer in ("lower", "upper", "work", "merged"):
+        (tmpfs / layer).mkdir()
+    subprocess.run(["mount", "-t", "overlay", "-o", "lowerdir=lower,upperdir=upper,workdir=work", "overlay", "merged"],
+                   cwd=tmpfs, check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", tmpfs / "merged"], check=True)
+    return tmpfs / "merged"
+
+
+def test_nor_can_one_on_an_overlay_of_tmpfs(contain, overlay):
+    container = crash_with_pages_out(contain, overlay, 192, 128 * MIB, options=["--total", "2G"])
+    assert (overlay / "kept").stat().st_blocks * 512 < 128 * MIB
+    wait_until(lambda: "have cores written to a disk" in container.log(), "the log says why")
+
+
+def test_a_core_on_an_overlay_of_tmpfs_is_freed_when_it_is_deleted(contain, tmpfs, overlay):
+    crash_with_pages_out(contain, overlay, 96, 256 * MIB)
+    assert (overlay / "kept").read_bytes().count(b"x" * MIB) == 96
+    (overlay / "kept").unlink()
+    wait_until(lambda: shutil.disk_usage(tmpfs).used < MIB, "its memory is free")
 
 
 def test_without_a_total_a_core_on_tmpfs_is_whole(contain, tmpfs):

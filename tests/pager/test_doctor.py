@@ -10,7 +10,7 @@ import pytest
 
 from harness import MIB, SPILLWAY
 from harness.cgroup import Cgroup
-from harness.puppet import PROGRAMS, PUPPET, Puppet, kernel_has_guards
+from harness.puppet import PROGRAMS, PUPPET, WITHOUT_SYS_RESOURCE, Puppet, kernel_has_guards
 
 
 def examine(host, *options, wrapper=(), program=SPILLWAY):
@@ -155,7 +155,7 @@ def test_a_container_that_cannot_be_paged(cluster, start_puppet, way, reason):
     puppet = start_puppet("grow 8")
     assert "FAIL" not in examine(cluster[0], "--cgroup", puppet.cgroup.path)
     puppet.do(way)
-    report = examine(cluster[0], "--cgroup", puppet.cgroup.path)
+    report = examine(cluster[0], "--cgroup", puppet.cgroup.path, wrapper=WITHOUT_SYS_RESOURCE)
     assert says(report, "FAIL", "container", f"process {puppet.pid}") and reason in report
 
 

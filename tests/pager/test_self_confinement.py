@@ -7,7 +7,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PROGRAMS, kernel_has_guards
+from harness.puppet import PROGRAMS, WITHOUT_SYS_RESOURCE, kernel_has_guards
 
 PREAMBLE = """
 import ctypes, mmap, os, resource, sys
@@ -58,7 +58,6 @@ os.chdir("/")
 os.write(confined[1], b".")
 os._exit(os.wait()[1] != 0)
 """
-WITHOUT_SYS_RESOURCE = ("setpriv", "--bounding-set=-sys_resource")
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
-from harness.puppet import PUPPET, Puppet, kernel_has_guards
+from harness.puppet import PUPPET, WITHOUT_SYS_RESOURCE, Puppet, kernel_has_guards
 
 PREAMBLE = """
 import ctypes, mmap, os, tempfile
@@ -65,7 +65,7 @@ def test_a_process_may_use_up_a_hard_limit_on_its_address_space(contain):
     program = "import resource; held = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE); " \
               "resource.setrlimit(resource.RLIMIT_AS, (SIZE, SIZE)); fill(held)"
     container = contain(64 * MIB, sys.executable, "-c", PREAMBLE + program,
-                        wrapper=("setpriv", "--bounding-set=-sys_resource"))
+                        wrapper=WITHOUT_SYS_RESOURCE)
     assert container.finish(seconds=4).status == 0
 
 
@@ -78,6 +78,6 @@ def test_any_process_is_paged(cleanup, cluster, way):
     puppet = Puppet(pipes)
     puppet.do(way, "grow 56")
     pager = cleanup.enter_context(subprocess.Popen(
-        [SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path]))
+        [*WITHOUT_SYS_RESOURCE, SPILLWAY, "attach", "--agent", cluster[0].socket, "--cgroup", cgroup.path]))
     cleanup.callback(pager.kill)
     wait_until(lambda: cluster.lent_bytes() > 0, "pages have left", 3)

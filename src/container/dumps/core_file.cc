@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/procfs.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -14,6 +15,7 @@
 #include "base/text.h"
 #include "container/dumps/core_search.h"
 #include "container/dumps/core_warning.h"
+#include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
 #include "os/threads.h"
 
@@ -25,6 +27,20 @@ constexpr uint64_t kNoteBytesAtOnce = 64 * kKiB;
 // The container can forge cores, and its process cannot even be killed while they are read.
 constexpr uint64_t kMostHeaders = 1 << 21;
 constexpr Duration kMostProcessorTimeToSearch = 5s;
+
+// statfs() does not tell what lies under an overlay. But a mapping is of the file underneath, and a
+// userfaultfd takes no other file's than one in memory.
+bool maps_shared_memory(const Fd& file) {
+  const auto faults = Userfaultfd::for_own_faults();
+  void* const start = ::mmap(nullptr, kPageSize, PROT_NONE, MAP_PRIVATE, file.get(), 0);
+  if (start == MAP_FAILED) {
+    return false;
+  }
+  const Range page = Range::of_pages(reinterpret_cast<uintptr_t>(start), 1);
+  const bool registered = faults && faults->register_missing_only(page);
+  ::munmap(start, kPageSize);
+  return registered;
+}
 
 // prlimit() is refused for another user's process without CAP_SYS_RESOURCE.
 uint64_t soft_limit(pid_t thread, std::string_view name) {
@@ -250,7 +266,8 @@ bool CoreFile::is_in_memory() const {
   if (::fstatfs(file_.get(), &system) < 0) {
     return false;
   }
-  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
+  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC ||
+         (system.f_type == OVERLAYFS_SUPER_MAGIC && maps_shared_memory(file_));
 }
 
 void CoreFile::discard_memory() const {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "container/helper/own_pid_namespace.h"
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 
@@ -29,13 +30,15 @@ Status check_page_tables_unread(pid_t thread) {
   return {};
 }
 
-Status check_pid_namespace(pid_t thread) {
+bool has_changed_pid_namespace(pid_t thread) {
   std::error_code none;  // A new namespace has no link until it has a process.
   const auto space = [&](const char* name) { return read_symlink(proc_path(thread, name), none); };
-  if (space("ns/pid") != space("ns/pid_for_children")) {
-    return failure(
-        "it has changed the PID namespace of its children, with unshare or setns, so the kernel "
-        "lets it have no helper thread; have it do its work in a child, as `unshare --fork` does");
+  return space("ns/pid") != space("ns/pid_for_children");
+}
+
+Status check_pid_namespace(pid_t thread) {
+  if (has_changed_pid_namespace(thread) && !may_enter_own_pid_namespace(thread)) {
+    return changed_pid_namespace();
   }
   return {};
 }
@@ -73,6 +76,13 @@ Status check_not_strict(pid_t thread) {
   return {};
 }
 
+Error changed_pid_namespace() {
+  return failure(
+      "it has changed the PID namespace of its children, with unshare or setns, and cannot change "
+      "it back, so the kernel lets it have no helper thread; have it do its work in a child, as "
+      "`unshare --fork` does");
+}
+
 Error own_userfaultfd() {
   return failure("it has a userfaultfd of its own (see docs/limits.md)");
 }
@@ -88,7 +98,7 @@ Error ring_in_the_way(std::string_view how) {
 Error no_room_for_a_thread() {
   return failure(
       "it may not have one more thread, and paging needs one; raise its RLIMIT_NPROC (ulimit -u) "
-      "or its cgroup's pids.max");
+      "or give the pager CAP_SYS_RESOURCE, or raise its cgroup's pids.max");
 }
 
 Error differing_filters() {

@@ -9,6 +9,7 @@
 #include "container/dumps/core_warning.h"
 #include "container/helper/address_limit_lift.h"
 #include "container/helper/obstacles.h"
+#include "container/helper/thread_limit_lift.h"
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/limit/growing_edge.h"
@@ -124,6 +125,20 @@ Result<SpaceRegistry::Pointer> find_or_make_space(Helper& helper, SpaceRegistry&
   }
 }
 
+// Runs `inject` on a stopped thread, and once more if only RLIMIT_NPROC may have been in its way.
+Status inject_despite_thread_limit(pid_t process, const Tracer::PtraceStop& stop,
+                                   const std::function<Status(pid_t)>& inject) {
+  Status injected = stop.with_stopped_thread(kStopPatience, inject);
+  if (injected || injected.error().code != EAGAIN ||
+      !stop.with_each_thread(kStopPatience, [](pid_t) { return Status(); })) {
+    return injected;
+  }
+  return stop.with_stopped_thread(kStopPatience, [&](pid_t thread) {
+    const ThreadLimitLift lift(process);
+    return lift.has_lifted() ? inject(thread) : injected;
+  });
+}
+
 Status ban_calls(pid_t process, Helper& helper, call_ban::Rings rings) {
   TRY_ASSIGN(const Helper::Ban ban, helper.ban_calls(rings));
   if (ban == Helper::Ban::kImposedWithNoNewPrivileges) {
@@ -236,7 +251,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     return {};
   };
   const Status injected =
-      needs_ban ? stop.with_stopped_thread(kStopPatience, inject) : needs_ban.error();
+      needs_ban ? inject_despite_thread_limit(process, stop, inject) : needs_ban.error();
   const Status banned = injected && *needs_ban ? ban_calls(process, *helper, rings) : injected;
   auto space = banned ? attach_helper(process, helper, spaces, listener) : banned.error();
   if (space && extent == AttachExtent::kHelperAndMappings) {
