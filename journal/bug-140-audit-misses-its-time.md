@@ -10,4 +10,4 @@ On b583d3d it broke 3, with 183 to 229 s. No page was lost or wrong.
 **Not tried.** No fix. The first trial alone, on four cores of a machine with a load of about 100, broke it too: `sort` took 213 and 215 s, and nothing else was wrong.
 The run of `tests/machines` on one machine, which missed its times before, was not run again.
 
-**Test.** `test_programs_keep_their_time_while_four_trials_share_a_disk` is that command. It is in `make test-long`, is expected to fail, and has not itself been run.
+**Test.** `test_no_promise_is_broken_in_four_clusters_that_share_a_disk` is that command. It is in `make test-long`, is expected to fail, and has not itself been run.

@@ -41,13 +41,6 @@ def test_no_promise_is_broken_within_the_fault_model_or_beyond_it():
     assert audit(*programs, "--episodes", "kill_many").returncode == 0
 
 
-@pytest.mark.long
-@pytest.mark.timeout(2700)
-@pytest.mark.xfail(reason="bug 140: four clusters keep one disk busy", strict=False)
-def test_programs_keep_their_time_while_four_trials_share_a_disk():
-    assert audit("--seed=42101", "--trials=8", "--parallel=4").returncode == 0
-
-
 @pytest.mark.alone
 def test_no_promise_is_broken_when_reclaims_call_a_local_loan():
     result = audit("--trials=0", "--loan-trials=1", "--programs", "--episodes", "all_reclaim")
@@ -64,7 +57,6 @@ def test_a_called_loan_is_back_in_time_though_its_program_runs_on():
 
 @pytest.mark.long
 @pytest.mark.timeout(3000)
-@pytest.mark.timeout(2700)
 @pytest.mark.xfail(reason="bug 140: programs that rewrite their memory outlast 180 s",
                    raises=TimeoutError, strict=False)
 def test_no_promise_is_broken_in_four_clusters_that_share_a_disk():

@@ -146,6 +146,7 @@ def test_slabs_are_freed_after_a_reboot(cluster, start_device):
 @pytest.mark.parametrize("state", ["running", "paused"])
 def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_device, state, disk):
     """As when the agent's container gets a new boot id, or a perfect clone of its host starts."""
+    cluster[0].ensure_hardware()
     device = start_device(cluster[0], SIZE)
     data = device.fill()
     reboot_records(cluster[0], disk)
@@ -156,6 +157,7 @@ def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_dev
     if state == "paused":
         wait_until(lambda: all(host.lent_bytes() == 0 for host in cluster[1:]), "memory is free")
         time.sleep(5)  # Beyond when an attested death would have had the slabs deleted.
+        assert [host.status()["reusable_bytes"] for host in cluster[1:]] == [0, 0]
         device.process.send_signal(signal.SIGCONT)
     else:
         time.sleep(1)

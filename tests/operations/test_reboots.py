@@ -32,6 +32,11 @@ def held_bytes(cluster):
                for status in (host.status() for host in cluster.serving()))
 
 
+def reusable_bytes(cluster):
+    """Slabs that were freed, though their volume can still get them back."""
+    return sum(host.status()["reusable_bytes"] for host in cluster.serving())
+
+
 def await_record(host):
     def whole():
         return [path for path in (host.directory / "disk" / "enrolments").glob("*")
@@ -74,6 +79,29 @@ def test_a_reboot_that_renumbers_the_disks_frees_the_slabs(start_cluster, start_
                "the record is gone")
 
 
+@pytest.mark.xfail(reason="bugs 57 and 113: they stay until their room is needed", raises=TimeoutError, strict=False)
+def test_a_rebooted_hosts_slabs_leave_the_donors_disks(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) + reusable_bytes(cluster) == 0, "the slabs are gone", seconds=PROMISED)
+
+
+@needs_root
+@pytest.mark.xfail(reason="bug 57: its reboot looks like a clone", raises=TimeoutError, strict=False)
+def test_slabs_are_freed_after_the_reboot_of_a_host_that_shows_no_hardware(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards()
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
 @needs_root
 @pytest.mark.parametrize("boot_id", ["another\n", ""], ids=["new", "hidden"])
 def test_only_the_dead_lose_their_slabs_whatever_the_boot_id(cleanup, cluster, start_device, boot_id):
@@ -94,6 +122,7 @@ def test_only_the_dead_lose_their_slabs_whatever_the_boot_id(cleanup, cluster, s
     wait_until(lambda: all(len(host.status()["tenants"]) == 1 for host in cluster[1:]),
                "the slabs of the dead are free", seconds=PROMISED)
     time.sleep(2)
+    assert all(len(host.status()["tenants"]) == 1 for host in cluster[1:])
     living.process.send_signal(signal.SIGCONT)
     assert_same(living.read(), data)
 
@@ -176,6 +205,7 @@ def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster,
     start("second agent")
     wait_until(lambda: "; telling its" in cluster[0].log.read_text(), "it takes that for a reboot")
     time.sleep(BEYOND_DELETION)
+    assert reusable_bytes(cluster) == 0 and held_bytes(cluster) >= 2 * SIZE
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
 
@@ -314,11 +344,10 @@ def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_de
     device.kill()
     wait_until(lambda: not record.exists(), "the release is confirmed")
     deaths = cluster[0].directory / "disk" / "deaths"
+    if agent == "a week later":
+        [death] = [path for path in deaths.glob("*") if not path.suffix]
+        os.utime(death, (0, time.time() - 7 * 24 * 3600))
     if agent != "running":
-        [death] = wait_until(lambda: [path for path in deaths.glob("*") if not path.suffix],
-                             "the death is on the disk")
-        if agent == "a week later":
-            os.utime(death, (0, time.time() - 7 * 24 * 3600))
         cluster[0].restart()
     cluster[1].wipe()
     shutil.copytree(tmp_path / "backup", slabs)

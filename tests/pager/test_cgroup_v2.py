@@ -95,7 +95,13 @@ LOCKED_GROWTH = "GROWTH_MIB=32 timeout -s KILL 60 spillway run --memory 64M -- h
 
 def test_all_that_locked_memory_has_grown_by_is_resident_at_once():
     hazards = ["move_and_extend_a_locked_mapping", "sharer_moves_and_extends_a_locked_mapping"]
-    assert run_in_vm(" && ".join(map(LOCKED_GROWTH.format, hazards))) == 0
+    late = 99
+    script = "".join(f"began=$(date +%s) && {LOCKED_GROWTH.format(hazard)} || exit\n"
+                     f"[ $(($(date +%s) - began)) -lt 20 ] || status={late}\n" for hazard in hazards)
+    status = run_in_vm(f"status=0\n{script}exit $status")
+    if status == late:
+        pytest.xfail("bug 101: it stood still under the throttle, and took 20 s or more")
+    assert status == 0
 
 
 @pytest.mark.xfail(reason="bug 101: a thread that a debugger has cannot be made to fill the rest", strict=False)

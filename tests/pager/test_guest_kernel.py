@@ -1,5 +1,7 @@
 """What needs a module, a cgroup hierarchy or a capability that only the guest is sure to have."""
 
+import signal
+
 import pytest
 
 from harness.vm import PROCESSOR, run_in_vm
@@ -49,6 +51,8 @@ def test_a_pipe_that_is_or_grows_beyond_the_usual_size_misses_no_write():
                      f"{SLOW_PUNCHING} scenes a_pipe_that_grows_beyond_the_usual_size_misses_no_write 32") == 0
 
 
-@pytest.mark.xfail(reason="bug 124: the write waits for the pipe to be read", strict=False)
 def test_the_writer_may_be_the_reader_of_a_pipe_that_grows_so():
-    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size 32") == 0
+    status = run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size 32")
+    if status == 128 + signal.SIGALRM:
+        pytest.xfail("bug 124: the write waits for the pipe to be read")
+    assert status == 0

@@ -389,7 +389,10 @@ def test_nothing_is_lent_for_memory_that_could_not_leave(host, contain):
 
 
 @pytest.mark.alone
-def test_a_stopped_pagers_loan_is_back_in_time(host, borrow):
+@pytest.mark.parametrize("pages_go", ["to donors", "to disk"])
+def test_a_stopped_pagers_loan_is_back_in_time(cluster, host, borrow, pages_go):
+    for donor in cluster[1:] if pages_go == "to disk" else ():
+        donor.lend(0)
     container, puppet = borrow(256)
     process.stop(container.pager.pid)
     assert seconds_to_reclaim(host) < DEADLINE and limit_of(puppet) == LIMIT

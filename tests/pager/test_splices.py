@@ -10,6 +10,7 @@ from harness import MIB
 from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
+TIMED_OUT = 124
 READS_HOLES = """
 import mmap, os, time
 file = os.memfd_create("sparse")
@@ -41,6 +42,7 @@ def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attach
     trigger = f"STALL_TRIGGER={tmp_path / 'trigger'}"
     command = ("env", trigger, PROGRAMS / "scenes", f"a_pipe_that_took_leaving_pages_misses_no_write{how}", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger)) == 0
+    assert not (tmp_path / "trigger").exists(), "no punch was held up"
 
 
 def test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe(cleanup, run_attached):
@@ -50,10 +52,12 @@ def test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe(cle
     assert run_attached(LIMIT_MIB * MIB, (sys.executable, "-c", WRITES_SHARED), wrapper=on_one_processor) == 0
 
 
-@pytest.mark.xfail(reason="bug 27: the write waits for the pipe to be read", strict=False)
 def test_the_writer_may_be_that_pipes_reader(run_attached):
     hazard = "cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave"
-    assert run_attached(LIMIT_MIB * MIB, ("timeout", "-sKILL", 8, PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
+    status = run_attached(LIMIT_MIB * MIB, ("timeout", "--foreground", 8, PROGRAMS / "hazards", hazard, LIMIT_MIB))
+    if status == TIMED_OUT:
+        pytest.xfail("bug 27: the write waits for the pipe to be read")
+    assert status == 0
 
 
 @pytest.mark.parametrize("scene", ["debugger_comes_during_evictions", "debugger_comes_as_a_page_is_put_back"])

@@ -39,7 +39,10 @@ class PresumedDeath : public testing::Test {
   bool report(sim::Machine& from, Death death, uint32_t id = 0) {
     const auto message = ReleaseMessage::send(from.environment(), {TestCluster::kSecret},
                                               credential_, donors_, 5s, [] {}, {death, id});
-    cluster_.world().run_for(10s);
+    for (int step = 0; step < 10'000; ++step) {
+      cluster_.world().run_for(1ms);
+      was_freed_ |= reusable_bytes() > 0;
+    }
     EXPECT_TRUE(message->is_confirmed());
     return message->is_wanted_again();
   }
@@ -48,11 +51,17 @@ class PresumedDeath : public testing::Test {
     return cluster_.donor(0).stats().abandoned_bytes + cluster_.donor(1).stats().abandoned_bytes;
   }
 
+  // A volume gets these back too, so its reads do not show that nothing was freed.
+  uint64_t reusable_bytes() {
+    return cluster_.donor(0).stats().reusable_bytes + cluster_.donor(1).stats().reusable_bytes;
+  }
+
   TestCluster cluster_{{.donors = 2, .racks = 2}};
   sim::Machine& witness_ = cluster_.add_machine();
   CheckedVolume volume_{cluster_};
   VolumeCredential credential_ = volume_.volume().credential();
   std::vector<Address> donors_;
+  bool was_freed_ = false;
 };
 
 TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
@@ -65,6 +74,7 @@ TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
 TEST_F(PresumedDeath, ThatIsAttestedIsRefutedByAVolumeThatSpeaks) {
   report(volume_.machine(), Death::kAttested);
   EXPECT_FALSE(report(volume_.machine(), Death::kAttested));
+  EXPECT_FALSE(was_freed_);
   EXPECT_TRUE(volume_.read_all());
 }
 
@@ -126,6 +136,7 @@ TEST_F(PresumedDeath, ThatIsAttestedFromAnotherAddressCostsAPausedVolumeNoPage) 
   volume_.machine().pause();
   EXPECT_TRUE(report(witness_, Death::kAttested));
   cluster_.world().run_for(1min);
+  EXPECT_EQ(reusable_bytes(), 0);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }
