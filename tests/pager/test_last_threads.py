@@ -12,6 +12,7 @@ LIMIT_MIB = 32
     "only_thread_is_killed_by_its_filter",
     "only_thread_is_killed_by_a_filter_that_it_had_before_it_was_paged",
     "first_thread_is_killed_by_its_filter_and_another_ends_well",
+    "first_thread_makes_a_bare_exit_once_it_has_joined_the_other",
     "last_thread_is_killed_by_its_filter_after_the_first_has_left",
     "last_thread_makes_a_bare_exit_after_the_first_has_left"])
 def test_a_process_that_its_filter_kills_reports_that(contain, scene):

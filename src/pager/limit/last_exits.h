@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "container/process_events.h"
+#include "container/exit_notices.h"
 
 namespace spillway::pager {
 
@@ -20,12 +20,12 @@ class LastExits {
   // Takes in what has come. Call it often: the kernel keeps only some thousands.
   void collect();
 
-  // The wait status of the thread that has exited last. Its notice comes a moment after it has
-  // gone. Nothing if the pager hears of none, as outside the host's namespaces, or has missed some.
+  // The wait status of the thread that has exited last. Nothing if the pager hears of none, as
+  // outside the host's namespaces, or has missed some.
   std::optional<int> status_of(pid_t process) const;
 
  private:
-  std::optional<ProcessEvents> events_;  // From the first watch().
+  Result<ExitNotices> notices_ = failure("no process is watched yet");
   std::map<pid_t, std::optional<int>> statuses_;
 };
 

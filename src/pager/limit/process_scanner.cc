@@ -26,8 +26,6 @@ constexpr int kScansPerInactivity = 20;
 constexpr int kSignalCameFirst = 513;  // The kernel's ERESTARTNOINTR, which only a tracer sees.
 constexpr size_t kMostAttachesAtOnce = 16;
 constexpr int64_t kLimitOverMostExempt = 16;
-// From when a thread has gone until the kernel has surely told of its status.
-constexpr Duration kTimeForExitNotice = 200ms;
 
 // One that is dumping core is traced for that, and so refuses the pager.
 bool is_ending(pid_t process) {
@@ -263,21 +261,15 @@ void ProcessScanner::dismiss_if_alone(pid_t process, Member& member, Helper& hel
   const auto first = thread_stat(process);
   if (!first || !first->exited()) {
     member.first_was_outlived = false;
-    member.alone_since.reset();
     return;
   }
   if (const uint32_t threads = thread_stat(process).value_or(TaskStat{}).threads; threads != 2) {
     member.first_was_outlived |= threads > 2;
     return;
   }
-  const Instant now = monotonic_now();
-  member.alone_since = member.alone_since.value_or(now);
-  if (now - *member.alone_since >= kTimeForExitNotice) {
-    last_exits_.collect();
-    const bool died_early = member.first_was_outlived && WIFSIGNALED(first->wait_status);
-    helper.end_process(
-        last_exits_.status_of(process).value_or(died_early ? 0 : first->wait_status));
-  }
+  last_exits_.collect();
+  const bool died_early = member.first_was_outlived && WIFSIGNALED(first->wait_status);
+  helper.end_process(last_exits_.status_of(process).value_or(died_early ? 0 : first->wait_status));
 }
 
 bool ProcessScanner::registration_is_due(const Member& member, const TaskStat& stat,

@@ -82,8 +82,7 @@ class ProcessScanner {
 
  private:
   struct Member {
-    bool first_was_outlived = false;     // Other threads were seen after the first had exited.
-    std::optional<Instant> alone_since;  // Its helper is its only thread.
+    bool first_was_outlived = false;  // Other threads were seen after the first had exited.
     std::weak_ptr<PagedSpace> space;
     std::future<Result<SpaceRegistry::Pointer>> attaching;
     std::optional<Instant> helper_due;  // From the first attempt to attach until one succeeds.

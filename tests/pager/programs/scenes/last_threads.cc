@@ -1,6 +1,7 @@
 // Processes whose last thread is killed alone, while the pager's own lives on.
 
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -79,6 +80,34 @@ void expect_the_last_to_count(int code) {
 HAZARD(last_thread_makes_a_bare_exit_after_the_first_has_left) {
   expect_the_last_to_count(7);
   expect_the_last_to_count(0);
+}
+
+// On one processor, the thread that is woken gets through its exit before the one that woke it.
+void expect_the_joiner_to_count(int joined_code, int code) {
+  const pid_t child = in_child([=] {
+    spilled();
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    SYS(sched_setaffinity(0, sizeof one, &one));
+    std::thread([=] {
+      const sched_param none{};
+      SYS(sched_setscheduler(0, SCHED_BATCH, &none));
+      SYS(setpriority(PRIO_PROCESS, 0, 10));
+      usleep(20'000);
+      syscall(SYS_exit, joined_code);
+    }).join();
+    syscall(SYS_exit, code);
+  });
+  int status = 0;
+  SYS(waitpid(child, &status, 0));
+  EXPECT(WIFEXITED(status) && WEXITSTATUS(status) == code, "its status is {:#x}", status);
+}
+
+HAZARD(first_thread_makes_a_bare_exit_once_it_has_joined_the_other) {
+  for (int round = 0; round < 2; ++round) {
+    expect_the_joiner_to_count(0, 7);
+    expect_the_joiner_to_count(3, 0);
+  }
 }
 
 }  // namespace
