@@ -32,8 +32,7 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 ## Leads that nobody has followed
 
 - Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s, in some 30 runs. It may have been bug 189.
-- A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. Crashes often log a false "stays resident", and an `exec` a false "died while the pager was attaching".
+- A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. An `exec` can log a false "died while the pager was attaching".
 - In `disturb`, a forked child once waited 13 s for room for one page while its parent ran on. It may have been [bug 257](bug-257-first-touch-starved.md).
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
-- `test_a_process_with_no_mapping_to_spare_is_paged` failed once under load, and its output was lost.
 - KVM's and AF_XDP's memory are untested.

@@ -8,10 +8,14 @@ Only a pager without `CAP_SYS_RESOURCE` is affected.
 
 **Fix.** The limit is then read from `/proc`, so the log names the cause, and a container that fills its limit is killed with that message. A soft limit is raised to the hard one if that is enough.
 
-**What is left.** Another user's process is still not paged. Its own thread could be made to raise a soft limit; that was not tried.
-A forked child whose hard limit has no room for a helper waits for good at its first cold page that needs room, since nothing judges a process that has inherited pages and can get no helper. No fix for that was tried either.
+Another user's process is made to raise its soft limit itself, and to put it back.
+
+**What is left** is the hard limit of [bug 152](bug-152-own-rlimit-hung.md), in a forked child too. That child does not hang for good, as was first thought: in our run it was killed with the message after some 20 s.
+By reading, if the top of its stack leaves between the two calls, another user's process keeps the raised limit.
+
+The kernel refuses every new mapping beyond `RLIMIT_AS`, and only `CAP_SYS_RESOURCE` raises a hard one. A helper needs a mapping to move pages into. Left to try: to map that in every process as it starts, which would take from the limit of those that never page.
 
 **Cost.** None known.
 
-**Tests.** In `test_self_confinement.py`, the two of a forked child and of the log failed without the fix, and pass. `test_any_address_limit_may_be_used_up` is expected to fail.
-Of the tester's cases, run once each, the child now finishes, and the other user's process is killed with the message.
+**Tests.** In `test_self_confinement.py`, the two of a forked child and of the log failed without the fix, and pass. `test_another_users_soft_address_limit_may_be_used_up` was an expected failure, and passes.
+`test_any_address_limit_may_be_used_up` has the child, and is expected to fail.

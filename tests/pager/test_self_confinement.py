@@ -28,9 +28,11 @@ os.write(1, b"alive\\n")
 libc.syscall(60, 0)
 """
 AS_ANOTHER_USER = """
-resource.setrlimit(resource.RLIMIT_AS, (mapped_bytes() + (1 << 20), -1))
+soft = mapped_bytes() + (1 << 20)
+resource.setrlimit(resource.RLIMIT_AS, (soft, {hard}))
 os.setuid(54321)
 fill(held)
+assert resource.getrlimit(resource.RLIMIT_AS) == (soft, {hard})
 """
 FORKS_AT_ITS_LIMIT = """
 fill(held)
@@ -92,13 +94,17 @@ def test_a_forked_child_is_paged_if_its_hard_limit_just_holds_a_helper(python):
 
 
 def test_the_log_tells_when_another_users_address_limit_is_in_the_way(python):
-    container = python(AS_ANOTHER_USER, wrapper=WITHOUT_SYS_RESOURCE)
+    container = python(AS_ANOTHER_USER.format(hard="soft"), wrapper=WITHOUT_SYS_RESOURCE)
     wait_until(lambda: "RLIMIT_AS" in container.log(), "the cause is named")
 
 
+def test_another_users_soft_address_limit_may_be_used_up(python):
+    assert python(AS_ANOTHER_USER.format(hard=-1), wrapper=WITHOUT_SYS_RESOURCE).finish(60).status == 0
+
+
 @pytest.mark.xfail(reason="bug 224: the pager may not raise that limit for its helper", strict=False)
-@pytest.mark.parametrize("program", [AS_ANOTHER_USER, FORKS_AT_ITS_LIMIT.format("- (20 << 20)")], ids=["user", "child"])
-def test_any_address_limit_may_be_used_up(python, program):
+def test_any_address_limit_may_be_used_up(python):
+    program = FORKS_AT_ITS_LIMIT.format("- (20 << 20)")
     assert python(program, wrapper=WITHOUT_SYS_RESOURCE).finish(seconds=4).status == 0
 
 

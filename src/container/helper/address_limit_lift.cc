@@ -1,10 +1,14 @@
 #include "container/helper/address_limit_lift.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <sstream>
 
 #include "container/helper/helper.h"
+#include "container/memory/memory_view.h"
 #include "container/procfs.h"
+#include "container/tracing/ptrace_calls.h"
 
 namespace spillway {
 namespace {
@@ -16,17 +20,51 @@ rlimit address_limit_of(pid_t process) {
     constexpr std::string_view kName = "Max address space";
     const std::string all = read_file(proc_path(process, "limits")).value_or("");
     if (const size_t line = all.find(kName); line != std::string::npos) {
-      if (uint64_t soft = 0; std::istringstream(all.substr(line + kName.size())) >> soft) {
-        limit.rlim_cur = soft;
+      std::istringstream numbers(all.substr(line + kName.size()));
+      for (rlim_t* const part : {&limit.rlim_cur, &limit.rlim_max}) {
+        if (uint64_t bytes = 0; numbers >> bytes) {  // Or else it says "unlimited".
+          *part = bytes;
+        }
       }
     }
   }
   return limit;
 }
 
+// The argument lies for a moment at the top of its stack. This fails if that is cold.
+Status set_own_limit(Tracee& thread, const rlimit& limit) {
+  Registers registers{};
+  if (!trace(PTRACE_GETREGS, thread.id(), 0, &registers)) {
+    return errno_failure("read the registers of thread {}", thread.id());
+  }
+  std::array<std::byte, sizeof limit> saved;
+  TRY(peek_memory(thread.id(), registers.rsp, saved));
+  TRY(thread.write_code(registers.rsp, std::as_bytes(std::span(&limit, 1))));
+  const auto set = thread.call({SYS_prlimit64, {0, RLIMIT_AS, registers.rsp, 0}});
+  TRY(thread.write_code(registers.rsp, saved));
+  TRY(set);
+  return {};
+}
+
 }  // namespace
 
-AddressLimitLift::AddressLimitLift(pid_t process) : process_(process) {
+// Another user's process has to do it itself, and can then change only its soft limit.
+Status AddressLimitLift::set(const rlimit& limit) const {
+  constexpr Duration kStopsWithin = 1s;
+  if (::prlimit(process_, RLIMIT_AS, &limit, nullptr) == 0) {
+    return {};
+  }
+  if (limit.rlim_max != address_limit_of(process_).rlim_max) {
+    return Error{EPERM, "its hard limit cannot be raised"};
+  }
+  return stop_.with_stopped_thread(kStopsWithin, [&](pid_t thread) {
+    return Tracee::borrow(thread, Tracee::Filter::kSuspended,
+                          [&](Tracee& borrowed) { return set_own_limit(borrowed, limit); });
+  });
+}
+
+AddressLimitLift::AddressLimitLift(pid_t process, const Tracer::PtraceStop& stop)
+    : process_(process), stop_(stop) {
   const rlimit limit = address_limit_of(process);
   if (limit.rlim_cur == RLIM_INFINITY) {
     return;
@@ -40,7 +78,7 @@ AddressLimitLift::AddressLimitLift(pid_t process) : process_(process) {
   }
   const auto lift_to = [&](uint64_t bytes) {
     const rlimit lifted{bytes, std::max<uint64_t>(bytes, limit.rlim_max)};
-    return ::prlimit(process, RLIMIT_AS, &lifted, nullptr) == 0;
+    return static_cast<bool>(set(lifted));
   };
   // A forked child has inherited the other mappings.
   const uint64_t least = needed - kOtherMappings;
@@ -57,7 +95,7 @@ AddressLimitLift::AddressLimitLift(pid_t process) : process_(process) {
 
 AddressLimitLift::~AddressLimitLift() {
   if (original_) {
-    ::prlimit(process_, RLIMIT_AS, &*original_, nullptr);
+    (void)set(*original_);
   }
 }
 

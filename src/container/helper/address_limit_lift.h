@@ -6,14 +6,15 @@
 #include <optional>
 
 #include "base/result.h"
+#include "container/tracing/tracer.h"
 
 namespace spillway {
 
 // A helper's mappings count against the program's RLIMIT_AS, and the program may have used that up.
-// This raises it for as long as it exists, if need be. The process must be stopped meanwhile.
+// This raises it for as long as it exists, if need be. `stop` must outlast it.
 class AddressLimitLift {
  public:
-  explicit AddressLimitLift(pid_t process);
+  AddressLimitLift(pid_t process, const Tracer::PtraceStop& stop);
   AddressLimitLift(const AddressLimitLift&) = delete;
   ~AddressLimitLift();
 
@@ -21,7 +22,10 @@ class AddressLimitLift {
   const Status& room() const { return room_; }
 
  private:
+  Status set(const rlimit& limit) const;
+
   const pid_t process_;
+  const Tracer::PtraceStop& stop_;
   std::optional<rlimit> original_;
   Status room_;
 };

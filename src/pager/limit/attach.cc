@@ -239,7 +239,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     }
     return has_handles ? Status() : obstacles::check_page_tables_unread(thread);
   }));
-  const AddressLimitLift lift(process);
+  const AddressLimitLift lift(process, stop);
   TRY(lift.room());
   const auto needs_ban = call_ban::examine(stop, rings);
   if (needs_ban && *needs_ban) {
