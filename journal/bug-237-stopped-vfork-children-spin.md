@@ -21,3 +21,4 @@ events can be read whatever makes a sharer repeat its fault:
 
 **Tests.** `test_a_spawned_child_does_not_hold_up_the_events_of_threads` hung without the first part, and `test_nor_do_children_that_flood_the_queue_with_faults` without the second. That one uses a signal:
 children that were stopped for a priority-inheriting mutex or for read-only pages did not make the old code hang in our runs.
+Both scenes also ended on 6.12, in one run each.

@@ -35,3 +35,6 @@ Left to try: to fail its read with poison, while all the program's threads are s
 **Tests.** `test_a_debugger_that_stops_the_helper_holds_up_no_other_process`, `test_the_check_does_not_wait_for_a_debugger`, `test_nor_does_a_debugger_that_comes_during_a_reference_check` and
 `test_a_debugger_gets_room_though_its_process_has_taken_it_all` each hung without its part of the fix. `test_held_helpers.py` also has a page that is written, forked, moved and needed by a call while it waits, and the
 debugger that reads it, which is expected to fail. By hand, five visits of `gdb -p` to a thrashing program beside FUSE hung before, and now took 9 s; five of `strace -f` took 11 s. The trickle has no other test.
+
+All that was on cgroup v1. Under emulation on 6.12 with cgroup v2, two of the debugger's scenes did not end in 35 s, before this change or after. The scene whose call fills the limit did not end in 35 s before it, and after it was
+killed by the kernel for lack of memory, as in [bug 49](bug-49-paused-pager-fails-calls.md). Neither was followed up.

@@ -10,6 +10,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <filesystem>
 #include <fstream>
 
@@ -57,12 +58,16 @@ size_t overwrite_a_leaving_page(pid_t helper, const Pages& pages, Tag tag) {
   alignas(kPage) static char page[kPage];
   while (true) {
     const uintptr_t lane = run_to_reference_check(helper);
+    std::array<Tag, kLanePages> seen{};
+    for (size_t place = 0; place < kLanePages; ++place) {
+      (void)!pread(memory, &seen[place], sizeof(Tag), lane + place * kPage);
+    }
     for (size_t index = kLanePages; index < pages.count() - kLanePages; ++index) {
-      const off_t at = lane + reinterpret_cast<uintptr_t>(pages.at(index)) % (kLanePages * kPage);
-      if (Tag seen = 0; pread(memory, &seen, sizeof seen, at) > 0 && seen == pages.tag(index)) {
+      const size_t place = reinterpret_cast<uintptr_t>(pages.at(index)) / kPage % kLanePages;
+      if (seen[place] == pages.tag(index)) {
         sleep(1);  // The pager has its copy by then.
         write_page(page, tag);
-        SYS(pwrite(memory, page, kPage, at));
+        SYS(pwrite(memory, page, kPage, lane + place * kPage));
         return index;
       }
     }
