@@ -14,7 +14,12 @@ is fixed when it is taken on, so a fault beyond that was taken for one on nothin
 That alone hung the pager in one run of ten: an eviction took added pages from the object's last region, and could never arm them. It now chooses only the object's own. The second hazard was sharpened for this: it hung 3 runs of 3 before, and passed 20 of 20 after.
 
 **What remains.** In the first case the open fails with `EPERM`, and the log says so: pages come back only through a process's mapping, and there is none.
-The pager could write them into the file, but they would then be charged to it, outside the container's limit, as often as the program liked. That is worse than the error, and was not built. In the second, the added part stays resident.
+In the second, the added part stays resident.
+
+**Tried, and not kept.** The pager wrote the pages into the file itself, and counted them against the limit as it does a core on tmpfs. The open then worked, with the right contents.
+But `truncate` needs no open, and the detector that would notice it must go with the last mapping, or it would keep the file for ever. A file that had been emptied and extended again got its old pages back.
+Wrong bytes are worse than the error. `cold_shared_pages_that_nobody_maps_are_gone_once_their_file_is_emptied` failed on that attempt, and stays to guard against it.
+The file's time of change would show an earlier `truncate`, but not keep out one that comes during the writes, so we know of no safe fix.
 
 **The cost.** None besides those.
 

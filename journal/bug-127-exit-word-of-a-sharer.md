@@ -13,6 +13,8 @@ The new test also found that two sharers, asked at the same moment, wrote their 
 
 **What is left.** The container's first such sharer, if it exits before it has been asked, which takes up to 200 ms. And words in anonymous shared memory are
 known only of the sharers that were listed while private pages left.
+We tried stopping and asking all sharers for every batch from the start. The test below still failed: its word is cold when `clone` names it, for which
+[no fix is possible](bug-50-dead-owners-mutex-stayed-locked.md#why-no-fix-is-possible-for-a-word-that-is-cold-when-clone-names-it).
 
 **Cost.** One `kcmp` for each process of the container in each listing, and one stop for each sharer; after the first such word, both for each batch. Unmeasured.
 

@@ -15,9 +15,13 @@ call `seccomp`. An unprivileged service that forbids only privileged calls then 
 
 **What is left.** The kernel neither shows nor suspends a filter for a pager that is under one itself. There a process still dies if its filter kills for a call
 that the helper cannot do without, such as `prctl`, `recvmsg` or `mprotect`. Leaving every such process resident would get all those killed at their limits whose filters are harmless, as Docker's is.
-Trying the calls in a forked copy first needs memory just when there is none; it was not built. A filter that forbids `read` or `write` leaves the process resident.
+A filter that forbids `read` or `write` leaves the process resident.
 
-`check_ptrace_options()` and `seccomp_get_filter()` both refuse any caller that has a filter, so the pager cannot learn what a call would do except by making it. The forked copy is the one fix left to try.
+`check_ptrace_options()` and `seccomp_get_filter()` both refuse any caller that has a filter, so the pager cannot learn what a call would do except by making it.
+
+**Tried: making the calls in a copy first,** in a small program of its own and not in the pager. A copy made with `CLONE_VM` needs little memory, and died alone of a filter that kills for `recvmsg`. But the copy's own `clone` is under the filter too.
+One that allows threads and kills for new processes, as sandboxes have, killed the program itself. That same program is paged today by a filtered pager. So this would only choose other victims, and those
+that it spared would stay resident and be killed at their limits. No fix is left to try.
 
 **Tests.** The hazards `seccomp_kills_on_privileged_calls` and `seccomp_kills_on_nearly_all_that_the_helper_calls`; both fail on b583d3d.
 `test_a_hardened_service_outlives_a_pager_that_is_under_a_filter` runs them under a filtered pager. The first fails on 233727e and now passes; the second is expected to fail.

@@ -33,4 +33,4 @@ nothing, and the call has returned `EFAULT`. Any writable address can be named a
 | `SIGSYS`, by seccomp or user dispatch | It kills a thread that blocks that signal, and takes the handler from the program. |
 | A tracer for every thread's whole life | No debugger could attach, and signals that the program ignores would interrupt its calls. |
 
-Each breaks programs that work today, so for this part no fix is left to try. For the container's first waits one is: to stop every process for every batch from the start. It would slow all programs for the sake of a few, and was not built.
+Each breaks programs that work today, so for this part no fix is left to try. For the container's first waits we [tried stopping every process for every batch](bug-50-dead-owners-mutex-stayed-locked.md#two-more-attempts), and did not keep it.

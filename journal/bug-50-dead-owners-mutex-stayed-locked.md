@@ -18,7 +18,7 @@ write protection did the same. And the exit word of a thread that glibc had not 
 **What is left.** The container's first robust mutex, if it is locked and its owner dies within one move. A word that is named by
 `set_tid_address` after the thread has been asked, or in a thread of glibc's; or that is cold when it is named, if no page leaves afterwards.
 
-**Ways to end it all, and why we took none.** These were reasoned about, not built.
+**Ways to end it all, and why we took none.** Two were built: see [below](#two-more-attempts). The others were reasoned about.
 
 | | |
 |---|---|
@@ -37,9 +37,20 @@ A runtime such as Go's is stopped once for each thread that it starts while it i
 They fail on b583d3d, the one for shared memory in 1 of 4 runs. `exit_words_of_brief_bare_threads_are_cleared` failed on 233727e, and now passed 25 times on crowded cores.
 `thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.
 
+## Two more attempts
+
+Each was a change of a few lines, run on four crowded cores. Neither was kept.
+
+**Stopping every process for every batch, from the start.** The test of [bug 97](bug-97-join-of-a-brief-thread-hung.md) then passed. The three with a word that is cold when it is named, or that is named late, failed as before.
+Of the first 177 hazards and scenes, two failed, since the page of a futex that they need cold was kept in. A program with 200 sleeping threads took 4.7 s for 2.0 (one run each). An ordinary one with two threads was found traced in 84 of 400 looks while
+it paged, and in none before. A debugger cannot attach then, and [all else that a stop can do](../docs/limits.md#stops) would come to every program, to spare a few their first milliseconds of such use.
+
+**Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests of `test_undisturbed_calls.py`
+failed that pass without it. One of them is `a_waiting_call_takes_nothing_from_the_next_file`: ordinary programs could get another file's bytes.
+
 ## Why no fix is possible for a word that is cold when `clone` names it
 
 `clone` and `set_tid_address` only store the word's address, so nothing faults, and the thread can exit in its next call. `handle_userfault` then fails the write before it queues a message,
 since the thread is `PF_EXITING`, and `mm_release` ignores that and forgets the address. Only holding the call could bring the page in first, and
 [every way to hold one](bug-43-priority-inheriting-mutex-aborted.md#why-no-fix-is-possible-for-a-word-that-its-caller-has-not-touched) breaks other programs. No filter sees the flags of `clone3`, so every thread's start could then
-fail with `EINTR`. Only `set_tid_address` could be referred, under `run`, at the price that every `exec` waits for the pager. That and the last three rows above are the fixes that are left to try, for parts of the bug.
+fail with `EINTR`. Only `set_tid_address` could be referred, under `run`, at the price that every `exec` waits for the pager. That and the eBPF iterator are the fixes that are left to try, for a word that is named late.

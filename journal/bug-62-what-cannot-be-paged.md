@@ -14,7 +14,7 @@ are refused with an error. [The limits](../docs/limits.md#kills) list them all.
 - *One at its `RLIMIT_NPROC`.* If the `clone` fails with `EAGAIN`, the pager waits until every thread has stopped, so that no child can inherit the change, and raises the limit for a second try.
 
 It costs other processes nothing. The hazards `children_are_to_start_a_pid_namespace` and `children_are_to_join_a_pid_namespace` and, in the guest, `test_a_process_that_may_make_no_thread_is_paged` show it.
-The hazards fail on b0dacdb, and passed ten times running on crowded cores. The last was run only with the fix; without it, the same process is refused in `test_attach.py`.
+All three fail on b0dacdb. The hazards passed ten times running on crowded cores, and the last once.
 
 **What is left.** The rows on the two kinds of process were seen; the others are by reading.
 

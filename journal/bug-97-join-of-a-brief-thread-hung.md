@@ -10,7 +10,7 @@ the top of a guarded stack, each move is made with the process stopped. A thread
 needs a seccomp listener, so it holds under `attach` too.
 
 **What is left.** The container's first such thread, if its whole life falls within one move; and a `clone` that the stop waits 2 ms for in vain.
-Bug 50 lists the ways to close that which we weighed.
+Stopping every process from the start closes that, but [harms all programs](bug-50-dead-owners-mutex-stayed-locked.md#two-more-attempts).
 
 **Cost.** For such containers, a ptrace stop for each batch; unmeasured.
 

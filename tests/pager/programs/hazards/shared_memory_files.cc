@@ -82,6 +82,20 @@ HAZARD(cold_shared_pages_that_nobody_maps_are_no_zeros_in_their_file) {
   }
 }
 
+HAZARD(cold_shared_pages_that_nobody_maps_are_gone_once_their_file_is_emptied) {
+  Pages pages = Pages::map(limit_pages() / 4, kAnonymousShared);
+  pages.write_all();
+  press_until_some_are_out(pages);
+  const std::string path = fmt::format("/proc/self/fd/{}", SYS(open_file_of(pages, O_PATH)));
+  SYS(munmap(pages.at(0), pages.bytes()));
+  press_on_memory();
+  sleep(1);
+  SYS(truncate(path.c_str(), 0));
+  SYS(truncate(path.c_str(), static_cast<off_t>(pages.bytes())));
+  const int file = open(path.c_str(), O_RDONLY);
+  EXPECT(file < 0 ? errno == EPERM : lseek(file, 0, SEEK_DATA) < 0, "old pages have come back");
+}
+
 HAZARD(cold_shared_pages_get_neighbours_when_their_file_is_enlarged) {
   constexpr size_t kAdded = 700;
   Pages pages = Pages::map(limit_pages() / 4 + 3, kAnonymousShared);
