@@ -51,8 +51,8 @@ bool poll_until(Duration patience, Condition condition) {
   return true;
 }
 
-std::string lasting_file_name(uint64_t slab_size, size_t number) {
-  return fmt::format("{}.{}", slab_size, number);
+std::string lasting_file_name(uint64_t slab_size, size_t lane) {
+  return fmt::format("{}.{}", slab_size, lane);
 }
 
 }  // namespace
@@ -86,12 +86,14 @@ class DirectDisk::Slab final : public DiskSlab {
 
   // For a place that has just been set aside.
   void prepare() {
-    lane_.worker.add_task([&disk = disk_, &file = file_, header = header_, ready = readiness_] {
-      *ready = disk.prepare(file, header.position);
-      if (*ready && !header.label.empty()) {
-        *ready = file.write_header(header);
-      }
-    });
+    lane_.worker.add_task(
+        [&disk = disk_, &file = file_, area = area_, header = header_, ready = readiness_] {
+          *ready = disk.prepare(file, header.position);
+          area->move_to(file.offset_of(header.position));
+          if (*ready && !header.label.empty()) {
+            *ready = file.write_header(header);
+          }
+        });
   }
 
   void erase() override {
@@ -143,7 +145,7 @@ class DirectDisk::Slab final : public DiskSlab {
       header_.spare_position = *spare;
       lane_.worker.add_task([&disk = disk_, &file = file_, area = area_, position = *spare] {
         if (disk.prepare(file, position)) {
-          area->gather_into(position);
+          area->gather_into(file.offset_of(position));
         }
       });
     }
@@ -239,16 +241,16 @@ Status DirectDisk::keep_in(const Path& folder) {
   lasting_folder_ = folder;
   for (const Path& path : files_in_private_directory(folder)) {
     uint32_t size = 0;
-    size_t number = 0;
+    size_t lane = 0;
     char dot = 0;
-    std::istringstream(path.filename()) >> size >> dot >> number;
-    if (size != 0 && size % kPageSize == 0 && path.filename() == lasting_file_name(size, number)) {
-      const size_t lane = number % lanes_.size();
+    std::istringstream(path.filename()) >> size >> dot >> lane;
+    if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
+        path.filename() == lasting_file_name(size, lane)) {
       std::error_code unknown;
       const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
       const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);
       loading_ += bytes;
-      SlabFile& file = file_for(number, size, /*lasting=*/true);
+      SlabFile& file = file_for(lane, size, /*lasting=*/true);
       lanes_[lane].worker.add_task([this, lane, &file, bytes] {
         load(lanes_[lane], file);
         loading_ -= bytes;
@@ -288,11 +290,11 @@ std::vector<KeptSlab> DirectDisk::take_kept() {
   return kept;
 }
 
-SlabFile& DirectDisk::file_for(size_t number, uint64_t size, bool lasting) {
-  return lanes_[number % lanes_.size()]
+SlabFile& DirectDisk::file_for(size_t lane, uint64_t size, bool lasting) {
+  return lanes_[lane]
       .files
-      .try_emplace({size, lasting, number / lanes_.size()}, lasting ? lasting_folder_ : directory_,
-                   lasting ? lasting_file_name(size, number) : "", size)
+      .try_emplace({size, lasting}, lasting ? lasting_folder_ : directory_,
+                   lasting ? lasting_file_name(size, lane) : "", size)
       .first->second;
 }
 
@@ -358,30 +360,11 @@ Status DirectDisk::check_for_open_failure(Lane& lane, SlabFile& file) {
   return open_status_;
 }
 
-// A file in this one's place has come late, or could not be loaded. The next process will try it.
-Status DirectDisk::move_aside(const SlabFile& file) const {
-  Path aside;
-  for (size_t number = std::stoul(file.path().extension().string().substr(1));
-       aside.empty() || ::access(aside.c_str(), F_OK) == 0;) {
-    number += lanes_.size();
-    aside = lasting_folder_ / lasting_file_name(file.slab_size(), number);
-  }
-  if (::rename(file.path().c_str(), aside.c_str()) != 0) {
-    return errno_failure("rename {}", file.path().string());
-  }
-  spdlog::warn("the slabs in {} were not read at the start, and will be after a restart",
-               aside.string());
-  return {};
-}
-
 Status DirectDisk::open(SlabFile& file) {
   if (file.is_open()) {
     return {};
   }
-  Status opened = file.open();
-  if (!opened && opened.error().code == EEXIST && file.is_named() && move_aside(file)) {
-    opened = file.open();
-  }
+  const Status opened = file.open();
   const std::lock_guard lock(mutex_);
   return open_status_ = opened;
 }

@@ -51,8 +51,7 @@ class DirectDisk final : public Disk {
   // A worker and its files. Reserving or freeing space locks a file and waits for all its I/O, so
   // in a shared one every lease and release would stop every worker.
   struct Lane {
-    // By slab size, whether they last, and generation. New slabs go only to generation zero.
-    std::map<std::tuple<uint64_t, bool, size_t>, SlabFile> files;
+    std::map<std::pair<uint64_t, bool>, SlabFile> files;  // By slab size, and whether they last.
     Worker worker{"disk"};
   };
 
@@ -63,9 +62,8 @@ class DirectDisk final : public Disk {
   };
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
-  SlabFile& file_for(size_t number, uint64_t size, bool lasting);
-  Status move_aside(const SlabFile& file) const;  // On its worker.
-  void load(Lane& lane, SlabFile& file);          // On its worker.
+  SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
+  void load(Lane& lane, SlabFile& file);  // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
   uint64_t room_for(const SlabFile& file) const;  // In its file system.

@@ -16,6 +16,9 @@ class SlabArea {
 
   SlabArea(FilePlace place, uint64_t size) : place_(place), size_(size) {}
 
+  // Before anything is read or written.
+  void move_to(uint64_t position) { place_.position = position; }
+
   static bool can_gather(uint64_t size);
   // From now on pages lie wherever a SlotMap puts them, here or in as much room again there.
   // `slots` is empty, or what slots() gave in an earlier process.

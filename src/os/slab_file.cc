@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <set>
 
@@ -49,6 +50,15 @@ void avoid_copy_on_write(const Fd& empty_file) {
   }
 }
 
+bool is_open_elsewhere(const Fd& file) {
+  ::fcntl(file.get(), F_SETSIG, SIGURG);  // Which is ignored, should the lease be broken.
+  if (::fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0) {
+    return errno == EAGAIN;
+  }
+  ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return false;
+}
+
 uint64_t header_size_for(uint64_t slots) {
   return kPageSize + round_up(slots * sizeof(uint16_t), kPageSize);
 }
@@ -81,7 +91,8 @@ Result<uint64_t> SlabFile::take_position() {
     free_.pop_back();
     return position;
   }
-  if (rlimit most{}; ::getrlimit(RLIMIT_FSIZE, &most) == 0 && end_ + stride() > most.rlim_cur) {
+  if (rlimit most{};
+      ::getrlimit(RLIMIT_FSIZE, &most) == 0 && offset_of(end_) + stride() > most.rlim_cur) {
     return Error{ENOSPC, fmt::format("the files in {} have reached `ulimit -f`, which is {}",
                                      directory_.string(), format_size(most.rlim_cur))};
   }
@@ -95,10 +106,12 @@ Status SlabFile::open() {
   }
   if (!name_.empty()) {
     TRY(make_private_directory(directory_));
-    // One that is there already could not be loaded, and may yet be wanted.
-    TRY_ASSIGN(Fd file, open_file(directory_ / name_, O_RDWR | O_CREAT | O_EXCL, 0600));
-    avoid_copy_on_write(file);
-    return adopt(std::move(file));
+    Result<Fd> file = open_file(directory_ / name_, O_RDWR | O_CREAT | O_EXCL, 0600);
+    if (!file) {
+      return file.error().code == EEXIST ? open_behind_unread_places() : file.error();
+    }
+    avoid_copy_on_write(*file);
+    return adopt(*std::move(file));
   }
   TRY(make_directories(directory_));
   std::string name = directory_ / "pages-XXXXXX";
@@ -108,6 +121,24 @@ Status SlabFile::open() {
   }
   ::unlink(name.c_str());
   avoid_copy_on_write(file);
+  return adopt(std::move(file));
+}
+
+// The file has come late, or could not be loaded.
+Status SlabFile::open_behind_unread_places() {
+  const Path path = directory_ / name_;
+  TRY_ASSIGN(Fd file, open_file(path, O_RDWR | O_NOFOLLOW));
+  if (is_open_elsewhere(file)) {
+    return failure("{} is in use, and may be only half restored", path.string());
+  }
+  const off_t size = ::lseek(file.get(), 0, SEEK_END);
+  if (size < 0) {
+    return errno_failure("look at {}", path.string());
+  }
+  file_size_ = size;
+  start_ = round_up(file_size_, stride());
+  spdlog::warn("the slabs in {} were not read at the start, and will be after a restart",
+               path.string());
   return adopt(std::move(file));
 }
 
@@ -136,47 +167,48 @@ Status SlabFile::make_writable() {
 
 Status SlabFile::prepare(uint64_t position) {
   TRY(make_writable());
-  if (const uint64_t end = position + slab_size_; end > file_size_) {
+  if (const uint64_t end = offset_of(position) + slab_size_; end > file_size_) {
     if (::ftruncate(file_.get(), static_cast<off_t>(end)) != 0) {
       return errno_failure("grow a file in {}", directory_.string());
     }
     file_size_ = end;
   }
   // Where the file system can't do this, or has filled up in the last moment, a write may fail.
-  ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(position - header_size_),
-              static_cast<off_t>(stride()));
+  ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(offset_of(position) - header_size_), static_cast<off_t>(stride()));
   return {};
 }
 
 Status SlabFile::write_header(const Header& header) const {
   CHECK(header.label.size() <= kMaxLabelSize &&
         header_size_for(header.slots.size()) <= header_size_);
-  FirstPage page{.magic = kHeaderMagic,
-                 .position = header.position,
-                 .spare_position = header.spare_position,
-                 .slot_count = static_cast<uint32_t>(header.slots.size()),
-                 .label_size = static_cast<uint32_t>(header.label.size())};
+  FirstPage page{
+      .magic = kHeaderMagic,
+      .position = offset_of(header.position),
+      .spare_position = header.spare_position == 0 ? 0 : offset_of(header.spare_position),
+      .slot_count = static_cast<uint32_t>(header.slots.size()),
+      .label_size = static_cast<uint32_t>(header.label.size())};
   std::ranges::copy(header.label, page.label.begin());
   page.checksum = checksum_of(page, header.slots);
   const MutableBytes all = disk_buffer().first(header_size_for(header.slots.size()));
   std::ranges::fill(all, std::byte{0});
   std::ranges::copy(bytes_of(page), all.begin());
   std::ranges::copy(std::as_bytes(std::span(header.slots)), all.subspan(kPageSize).begin());
-  return write_at(file_.get(), header.position - header_size_, all);
+  return write_at(file_.get(), page.position - header_size_, all);
 }
 
 Status SlabFile::erase_header(uint64_t position) {
   TRY(make_writable());
   const MutableBytes zeros = disk_buffer().first(kPageSize);
   std::ranges::fill(zeros, std::byte{0});
-  return is_open_ ? write_at(file_.get(), position - header_size_, zeros) : Status();
+  return is_open_ ? write_at(file_.get(), offset_of(position) - header_size_, zeros) : Status();
 }
 
 void SlabFile::give_back(uint64_t position) {
   // A place that cannot be cleared is never given to another tenant.
-  if (!is_open_ ||
-      ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(position - header_size_), static_cast<off_t>(stride())) == 0) {
+  if (!is_open_ || ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                               static_cast<off_t>(offset_of(position) - header_size_),
+                               static_cast<off_t>(stride())) == 0) {
     const std::lock_guard lock(mutex_);
     free_.push_back(position);
   }

@@ -37,11 +37,12 @@ class SlabFile {
   // The same for as long as this object lasts. It is of use once a place has been prepared.
   int descriptor() const { return file_.get(); }
   bool is_open() const { return is_open_; }
-  bool is_named() const { return !name_.empty(); }
-  Path path() const { return directory_ / name_; }
   uint64_t slab_size() const { return slab_size_; }
 
+  // A named file that is there already keeps its places, unread, for the next process.
   Status open();
+  // Where a position is in the open file. They differ only behind such places.
+  uint64_t offset_of(uint64_t position) const { return start_ + position; }
   // These need it open. The first makes the place read as zeros, and takes its room from the file
   // system if that can be done.
   Status prepare(uint64_t position);
@@ -55,6 +56,7 @@ class SlabFile {
   Result<std::vector<Header>> load(std::vector<uint64_t>& unused);
 
  private:
+  Status open_behind_unread_places();
   Status adopt(Fd file);
   Status make_writable();
   Result<std::optional<Header>> read_header(uint64_t position) const;
@@ -66,6 +68,7 @@ class SlabFile {
   const uint64_t header_size_;
   Fd file_;
   std::atomic<bool> is_open_ = false;
+  std::atomic<uint64_t> start_ = 0;
   uint64_t end_ = 0;           // Of the places that have ever been taken.
   uint64_t file_size_ = 0;     // The worker's.
   bool is_read_only_ = false;  // The same.

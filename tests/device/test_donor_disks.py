@@ -313,9 +313,51 @@ def test_files_that_are_restored_after_the_start_keep_no_donor_from_lending(clus
     assert_same(device.read(), data)
 
 
-@pytest.mark.xfail(reason="bug 277: an earlier build reads only the files numbered 0 to 7", strict=False)
-def test_an_earlier_build_would_find_files_that_came_late(cluster, start_device):
-    for number in range(8):
-        (slab_folder(cluster[1]) / f"{4 * MIB}.{number}").touch()
-    start_device(cluster[0], SIZE).fill()
-    assert all(int(path.suffix[1:]) < 8 for path in slab_folder(cluster[1]).iterdir())
+@pytest.mark.parametrize("write_behind", [False, True], ids=["through", "behind"])
+def test_an_earlier_build_would_find_files_that_came_late(start_cluster, start_device, tmp_path, write_behind):
+    def wait_until_saved(device):
+        wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
+        wait_until(lambda: cluster[1].status()["unsaved_bytes"] == 0, "all is saved")
+
+    cluster = start_cluster(hosts=3, lend="64M", slab="1M", write_behind=write_behind)
+    first = start_device(cluster[0], SIZE)
+    first_data = first.fill()
+    wait_until_saved(first)
+    first.process.send_signal(signal.SIGSTOP)
+    folder = slab_folder(cluster[1])
+    cluster[1].kill()
+    cluster[2].wipe()
+    shutil.copytree(folder, tmp_path / "backup")
+    for host in cluster[1:]:
+        host.restart()
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    gone = start_device(cluster[0], SIZE)
+    gone.fill()
+    gone.kill()
+    wait_until(lambda: cluster[1].lent_bytes() == 0, "places have been taken and cleared")
+    second = start_device(cluster[0], SIZE)
+    for _ in range(3):
+        second_data = second.fill()
+        wait_until_saved(second)
+    assert all(int(path.suffix[1:]) < 8 for path in folder.iterdir())  # It reads no others.
+    second.process.send_signal(signal.SIGSTOP)
+    cluster[2].kill()
+    cluster[1].reclaim()
+    os.kill(cluster[1].pid, signal.SIGTERM)
+    wait_until(lambda: not cluster[1].serving, "it has stopped")
+    cluster[1].restart(keep_slabs=True)
+    for device, data in (first, first_data), (second, second_data):
+        device.process.send_signal(signal.SIGCONT)
+        assert_same(device.read(), data)
+
+
+def test_nothing_is_added_to_a_file_that_is_still_being_restored(cleanup, cluster, start_device):
+    files = [cleanup.enter_context(open(slab_folder(cluster[1]) / f"{4 * MIB}.{number}", "wb"))
+             for number in range(8)]
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    for file in files:
+        assert os.fstat(file.fileno()).st_size == 0
+        file.close()
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors", seconds=60)
+    assert_same(device.read(), data)
