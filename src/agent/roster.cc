@@ -71,9 +71,10 @@ void Roster::review_records() {
     if (records_.is_foreign(record)) {
       return clock_.now() > started_ + kLongestWaitForNetwork;
     }
-    const auto member = members_.insert(
-        members_.end(),
-        {.key = key, .record = record, .id = LocalLoans::Id{admitted_++}, .inherited = true});
+    const auto member = members_.insert(members_.end(), {.key = key,
+                                                         .record = record,
+                                                         .id = LocalLoans::Id{admitted_++},
+                                                         .may_have_more_donors = true});
     if (record.loan_bytes != 0 && !records_.death_of(record)) {
       note_loan(member, {.held = record.loan_bytes, .used = record.loan_bytes});
     }
@@ -233,6 +234,7 @@ void Roster::dismiss(Members::iterator member, const Error& why) {
     records_.remove(member->key);
     return remove(member);
   }
+  member->may_have_more_donors = member->channel->has_fallen_behind();
   member->channel.reset();
   if (const uint64_t held = member->record.loan_bytes; member->loan != LocalLoan() || held != 0) {
     member->granted = 0;
@@ -262,7 +264,7 @@ void Roster::check_absent() {
 void Roster::reap(Members::iterator dead, Death death) {
   BorrowerRecord& record = dead->record;
   if (record.enrolled && !std::exchange(record.exited, true)) {
-    if (dead->inherited) {
+    if (dead->may_have_more_donors) {
       std::vector<Address> peers(terms_.candidates.size());
       std::ranges::transform(terms_.candidates, peers.begin(), &Candidate::address);
       add_donors(record.enrolment.donors, peers);

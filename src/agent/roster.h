@@ -48,7 +48,7 @@ class Roster {
     pid_t callers_own_pid = 0;
     std::string callers_namespace;
     uint64_t terms_version = 0;
-    bool inherited = false;  // It may have found donors since its record was written.
+    bool may_have_more_donors = false;  // Than its record names.
     uint64_t granted = 0;
     VolumeStats stats;
     LocalLoan loan;

@@ -4,6 +4,8 @@ namespace spillway {
 namespace {
 
 constexpr size_t kReadSize = 16 * kKiB;
+// A local socket is full after some 270 messages, however short.
+constexpr size_t kLongBacklog = 4 * kKiB;
 
 }  // namespace
 
@@ -42,6 +44,7 @@ Status ControlChannel::receive() {
   const iovec part{buffer.data(), buffer.size()};
   const StreamProgress progress = stream_->receive({&part, 1});
   inbox_.append(buffer.data(), progress.bytes);
+  has_fallen_behind_ |= progress.bytes >= kLongBacklog;
   if (progress.state != StreamState::kOpen) {
     return Error{ECONNRESET, "the connection closed"};
   }

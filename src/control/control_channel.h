@@ -25,6 +25,8 @@ class ControlChannel {
   void set_receiver(Receiver receiver);
   void send(const Message& message) { send_line(encode_message(message)); }
   void send_line(std::string_view encoded);
+  // Whether so much has ever waited to be read that the other end may have had to hold some back.
+  bool has_fallen_behind() const { return has_fallen_behind_; }
 
  private:
   void on_ready();
@@ -39,6 +41,7 @@ class ControlChannel {
   std::string inbox_;
   std::string outbox_;
   bool overflowed_ = false;
+  bool has_fallen_behind_ = false;
 };
 
 }  // namespace spillway

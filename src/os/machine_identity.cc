@@ -13,7 +13,9 @@ std::string hardware_identity() {
   std::error_code problem;
   for (std::filesystem::directory_iterator card("/sys/class/net", problem);
        !problem && card != std::filesystem::directory_iterator(); card.increment(problem)) {
-    if (::access((card->path() / "device").c_str(), F_OK) == 0) {
+    // The kernel would draw another at the next boot.
+    const bool is_random = read_file(card->path() / "addr_assign_type").value_or("") == "1\n";
+    if (::access((card->path() / "device").c_str(), F_OK) == 0 && !is_random) {
       parts.insert(read_file(card->path() / "address").value_or(""));
     }
   }

@@ -314,7 +314,8 @@ def test_files_that_are_restored_after_the_start_keep_no_donor_from_lending(clus
 
 
 @pytest.mark.parametrize("write_behind", [False, True], ids=["through", "behind"])
-def test_an_earlier_build_would_find_files_that_came_late(start_cluster, start_device, tmp_path, write_behind):
+def test_an_earlier_build_would_find_files_that_came_late(cleanup, start_cluster, start_device, tmp_path,
+                                                          write_behind):
     def wait_until_saved(device):
         wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
         wait_until(lambda: cluster[1].status()["unsaved_bytes"] == 0, "all is saved")
@@ -324,6 +325,7 @@ def test_an_earlier_build_would_find_files_that_came_late(start_cluster, start_d
     first_data = first.fill()
     wait_until_saved(first)
     first.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(first.process.send_signal, signal.SIGCONT)
     folder = slab_folder(cluster[1])
     cluster[1].kill()
     cluster[2].wipe()
@@ -341,6 +343,7 @@ def test_an_earlier_build_would_find_files_that_came_late(start_cluster, start_d
         wait_until_saved(second)
     assert all(int(path.suffix[1:]) < 8 for path in folder.iterdir())  # It reads no others.
     second.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(second.process.send_signal, signal.SIGCONT)
     cluster[2].kill()
     cluster[1].reclaim()
     os.kill(cluster[1].pid, signal.SIGTERM)

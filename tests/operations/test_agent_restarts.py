@@ -1,11 +1,15 @@
 """A restarted agent knows all that the last one did about its host's borrowers."""
 
+import contextlib
+import ctypes
 import json
+import os
 import shutil
 import signal
 import socket
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -272,6 +276,35 @@ def test_a_dead_borrowers_last_words_are_read_though_it_has_been_asked_something
     asker.sendall(b'{"type":"status"}\n')
     device.fill()
     time.sleep(0.2)  # For it to name its donors.
+    device.kill()
+    cluster[0].resume()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
+def connection_to_agent(device, host):
+    """A second descriptor of the device's own."""
+    pidfd_getfd = 438
+    with open(os.pidfd_open(device.process.pid), "rb", buffering=0) as pidfd:
+        for link in Path(f"/proc/{device.process.pid}/fd").iterdir():
+            with contextlib.suppress(OSError, ValueError):  # It may have been closed.
+                if link.is_socket():
+                    copy = ctypes.CDLL(None).syscall(pidfd_getfd, pidfd.fileno(), int(link.name), 0)
+                    with socket.socket(fileno=copy) as found:
+                        if found.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED) == host.pid:
+                            return socket.socket(fileno=os.dup(copy))
+    raise AssertionError("it has none")
+
+
+@needs_root
+def test_slabs_are_freed_though_a_stalled_agents_socket_had_no_room_for_their_donors(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    cluster[0].status()
+    cluster[0].pause()
+    with connection_to_agent(device, cluster[0]) as connection, pytest.raises(BlockingIOError):
+        for _ in range(100_000):  # As a pager does whose needs keep changing.
+            connection.send(b'{"type":"loan","loan_wanted_bytes":0,"loan_bytes":0,"loan_used_bytes":0}\n',
+                            socket.MSG_DONTWAIT)
+    device.fill()
     device.kill()
     cluster[0].resume()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)

@@ -173,6 +173,22 @@ def test_slabs_are_freed_though_a_card_was_in_a_container_before_the_reboot(star
 
 
 @needs_root
+def test_slabs_are_freed_though_a_card_gets_a_random_address_at_each_boot(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards("02:00:00:00:00:01", "02:00:00:00:00:02")
+    card = cluster[0].directory / "cards/eth1"
+    (card / "addr_assign_type").write_text("1\n")
+    cluster[0].restart()
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    (card / "address").write_text("02:00:00:00:00:03\n")
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@needs_root
 @pytest.mark.parametrize("misled", ["first agent", "second agent"])
 def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
                                                                tmp_path, misled):
