@@ -8,6 +8,7 @@ Status: open. Found by: an independent tester.
 Each of those counts as progress.
 
 **What was tried.** Giving up the reserve as soon as it could not be had even if every page left. The tester's case then took 9 to 14 s in 8 runs, against 7 to 34 s. But with a little less of the kernel's memory it
-still took 32 s against 36, so that was not kept. Left to try: a reserve that shrinks with the kernel's memory, which would make a kill in a burst more likely; or evicting a shared page from all its processes at once.
+still took 32 s against 36, so that was not kept. Nor was a reserve that shrinks with the kernel's memory, which would also make a kill in a burst more likely: on crowded cores it took 12 to 38 s in four runs,
+against 15 to 38 s. Left to try is evicting a shared page from all its processes at once.
 
 **Test.** `test_a_job_goes_on_though_page_tables_take_most_of_its_limit`, an expected failure.
