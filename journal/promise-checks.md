@@ -329,7 +329,7 @@ They have the triggers of bugs 141 to 243, the hook under runc, a replayed call,
 | 85305 to 85307, `stopped_jobs_loan` | Held, in 0.7 to 0.9 s, with the cores nearly free |
 | 85305 to 85308, `lost_programs` | In the first, three of 36 reports had no lost page after `SIGBUS` or `EFAULT` (243). The others held |
 
-Two of them were wrong in their first run, and were changed by their author; nobody else has checked that. `swamped_links` broke F5 with a last check of 10 to 12 s on links that three devices
+Two of them were wrong in their first run, and were changed by their author. [Somebody else](test-changes.md#a-fourth-reading) has since given the first its load back. `swamped_links` broke F5 with a last check of 10 to 12 s on links that three devices
 still filled: those now finish first. In `lost_programs` one program died of `SIGSEGV`, presumably since the stack for its handler of `SIGBUS` was lost too: those now have no handler, and `SIGSEGV` is still a breach.
 
 ### Would the checker notice?

@@ -129,3 +129,34 @@ No planted bug and no rule of the referee has changed.
 
 **The documents.** No promise in [the list](../docs/promises.md) has new wording. Each new exception elsewhere belongs to an open bug. One of them is new
 harm: to free slabs after a reboot, a suspended machine now loses its pages to a perfect double ([bug 113](bug-113-new-boot-id-is-no-proof.md)), which it did not at 233727e.
+
+## A fourth reading
+
+Someone who wrote none of it read every change to an existing test since f181815, and the third reader's own. The simulator's referee, its planted bugs and the scripts of CI are unchanged.
+All that was put back was run, and found no new bug.
+
+| looser | now |
+|---|---|
+| Since bug 113's third fix a volume gets freed slabs back. So the tests that a copied disk, a new boot id or a living volume frees nothing would have passed though it did. Their text was the same. | Five of them also demand that nothing was freed. |
+| For the same reason the tests of freeing after a reboot pass with the bytes still on the disk. | That is the fix's price. `test_a_rebooted_hosts_slabs_leave_the_donors_disks` asks what they did, and is expected to fail. |
+| They also give a host that has no card a false one. | The case without is an expected failure (bug 57). |
+| Bug 198's test waited for the death's file before it restarted the agent. | It does not wait. |
+| Bug 101's test had 60 s instead of 20. | It must pass in 60, and from 20 on it is an expected failure. It took 8. |
+| The stopped pager's loan was no longer tried with donors that lend nothing. | It is, and must pass. |
+| The expected hangs of bugs 27 and 124 would have hidden wrong bytes. | Only the hang is expected. |
+| A second test of bug 140 expected any failure of the audit, even a lost page. | It is gone. The first runs the same command, and expects only lateness. |
+| `swamped_links` had its devices finish before the program's last check. | They share the links again. The program reports its progress in that check, and may not be silent for 10 s. It held with the seed 85303. |
+| The soak resumed the pager of four hazards without `SIGCONT`. | Two get it again, and passed 185 runs of 185. With it the other two fail 7 of 24, which is bugs 59 and 77: they are still spared. |
+
+| left so | why |
+|---|---|
+| The soak spares the later hazards its `SIGSTOP`. | Each of nine passed without a pager, and failed without one under that signal. |
+| Four tests run alone. | Their limits are the same, and they bring their own load. |
+| The tests of bugs 176 and 177 wait 30 s, not 10 and 5. | Looser, but no time is promised, and without the fixes the wait never ends. |
+| `lost_programs` has no handler for `SIGBUS`. | A handler needs a stack, which was lost too. `SIGSEGV` is still a breach, and the report is now held against the death. |
+| `coded_rest_goes_on` | It does assume a layout that rerouted writes can change, and may then blame F4 wrongly. It accepts no wrong answer. |
+| `test_a_reclaim_never_waits_for_the_disk` | Its expected failure comes after all its old checks. |
+| The second case of `test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing` | The first is as it was. |
+| `slow_punching.cc`, `slow_reading.cc` | They hit the races that they had come to miss. The tests of bug 27 now fail if no punch was held up. |
+| A scene's debugger no longer checks that it has detached. | The pager may have made it. The scene now also writes and reads its pipe. |
+| The rest | Expected failures that must now pass with the same limits, moved code, and added cases. |
