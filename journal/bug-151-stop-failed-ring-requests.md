@@ -6,13 +6,11 @@ Status: partly fixed. Found by: an independent tester.
 
 **Cause.** A stop interrupted the ring's worker threads like any other. The kernel does not start a worker's request again.
 
-**Fix.** A stop takes only the workers that are idle, however many threads there are. Little is lost by that, since a worker stops only when it has run out of requests. On a trusted ring one can discard memory,
-so whoever needs the process quiet waits until none is running.
+**Fix.** A stop leaves out a worker that is asleep in a request. Workers that are idle or running are stopped as before, since on a trusted ring one can discard memory.
 
-**What is left.** The watchdog's freeze interrupts a worker as a signal does, and the request has failed before the pager runs again. No fix for that is left to try. And an idle worker can be given a request in the microseconds between the look and the interruption,
-though the threads that submit have stopped by then.
+**What is left.** A worker that is running when the stop comes, as when it is about to block or is between two parts of a long splice, is still interrupted. So is every worker of a process with over 128 threads, whose
+threads there is [no time to look at](bug-77-rest-of-a-write-went-to-another-file.md), and any that the watchdog freezes.
 
-**Cost.** Three reads of `/proc` in each stop for each worker; unmeasured. A worker that is left out can go on to other requests during the stop.
+**Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's. A worker that is left out can wake during the stop, and go on to other requests.
 
-**Tests.** In `test_undisturbed_calls.py`, `a_rings_worker_is_busy_during_stops` failed 7 runs of 8 on 7fd321d and none of 32 now. `request_waits_in_a_ring_among_many_threads` was an expected failure, and passed 100 of 100.
-The tester's case held three times. `test_a_rings_request_outlasts_a_freeze` is expected to fail.
+**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` is expected to fail.

@@ -43,7 +43,7 @@ Each was a change of a few lines, run on four crowded cores. Neither was kept.
 
 **Stopping every process for every batch, from the start.** The test of [bug 97](bug-97-join-of-a-brief-thread-hung.md) then passed. The three with a word that is cold when it is named, or that is named late, failed as before.
 Of the first 177 hazards and scenes, two failed, since the page of a futex that they need cold was kept in. A program with 200 sleeping threads took 4.7 s for 2.0 (one run each). An ordinary one with two threads was found traced in 84 of 400 looks while
-it paged, and in none before. A debugger cannot attach then, and [all else that a stop can do](../docs/limits.md#stops) would come to every program, to spare a few their first milliseconds of such use.
+it paged, and in none before. A debugger cannot attach then, and [all else that a stop can do](../docs/limits.md#small-things) would come to every program, to spare a few their first milliseconds of such use.
 
 **Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests of `test_undisturbed_calls.py`
 failed that pass without it. One of them is `a_waiting_call_takes_nothing_from_the_next_file`: ordinary programs could get another file's bytes.

@@ -70,7 +70,6 @@ std::optional<TaskStat> read_stat(const Fd& file) {
                   .major_faults = field(12),
                   .user_ticks = field(14),
                   .system_ticks = field(15),
-                  .guest_ticks = field(43),
                   .threads = static_cast<uint32_t>(field(20)),
                   .virtual_bytes = field(23),
                   .resident_bytes = field(24) * kPageSize,
@@ -165,18 +164,6 @@ bool has_pending_signal(pid_t thread) {
   return ((set("SigPnd:") | set("ShdPnd:")) & ~set("SigBlk:")) != 0;
 }
 
-bool is_pending_for_thread(pid_t thread, int signal) {
-  return lists_signal(thread, "SigPnd:", signal);
-}
-
-bool is_pending_for_process(pid_t thread, int signal) {
-  return lists_signal(thread, "ShdPnd:", signal);
-}
-
-bool blocks_signal(pid_t thread, int signal) {
-  return lists_signal(thread, "SigBlk:", signal);
-}
-
 bool ignores_signal(pid_t thread, int signal) {
   const auto listed = [&](std::string_view label) { return lists_signal(thread, label, signal); };
   const bool by_default =
@@ -218,7 +205,6 @@ std::optional<SleepingCall> read_sleeping_call(const Fd& file) {
     argument = std::strtoull(rest, &rest, 16);
   }
   call.stack = std::strtoull(rest, &rest, 16);
-  call.return_address = std::strtoull(rest, &rest, 16);
   return call;
 }
 

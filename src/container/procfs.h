@@ -28,7 +28,6 @@ struct TaskStat {
   uint64_t major_faults = 0;  // Not among those. One that had to wait for a pager is such.
   uint64_t user_ticks = 0;
   uint64_t system_ticks = 0;
-  uint64_t guest_ticks = 0;
   uint32_t threads = 0;
   uint64_t virtual_bytes = 0;
   uint64_t resident_bytes = 0;
@@ -74,10 +73,6 @@ bool has_capability(pid_t thread, int capability);
 bool has_seccomp_filter(pid_t thread);
 // One that it does not block.
 bool has_pending_signal(pid_t thread);
-// Whether this one is pending for that very thread, or else for its process.
-bool is_pending_for_thread(pid_t thread, int signal);
-bool is_pending_for_process(pid_t thread, int signal);
-bool blocks_signal(pid_t thread, int signal);
 bool ignores_signal(pid_t thread, int signal);
 // Whether the signal, which a thread of it has just taken, ends the process as a crash does.
 bool is_crashed_by(pid_t process, int signal);
@@ -86,7 +81,6 @@ struct SleepingCall {
   long number = -1;  // So for a thread that sleeps outside any.
   std::array<uint64_t, 6> arguments{};
   uintptr_t stack = 0;
-  uintptr_t return_address = 0;
   bool gone = false;
 
   // For a call whose first arguments are an address and a length.

@@ -27,8 +27,10 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
-# `run` passes that signal on to its command. These then meet bugs 59 and 77: see test_undisturbed_calls.py.
-DISTURBED_BY_SIGCONT = ("a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop",
+# `run` passes that signal on to its command. These then meet bugs 59 and 77: see test_open_bugs.py.
+DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_despite_stops",
+                        "a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
+                        "a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop",
                         "a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops")
 # These count on the clock, or on the signals that they get, so stopping them is no fair test.
 DISTURBED_BY_STOPS = ("waits_are_not_interrupted", "blocking_writes_are_whole", "timed_waits_end",

@@ -164,7 +164,3 @@ def test_no_program_keeps_its_immunity_from_the_oom_killer():
         echo "its score ends as $score"
         [ "$score" -ge 0 ]
         """) == 0
-
-
-def test_a_stop_leaves_threads_in_their_calls():
-    assert run_in_vm("spillway run --memory 32M -- scenes a_waiting_call_takes_nothing_from_the_next_file 32") == 0

@@ -1,5 +1,8 @@
 """The known issues of what a program's calls can notice. See programs/scenes/open_bugs.cc."""
 
+import signal
+import time
+
 import pytest
 
 from harness import MIB
@@ -12,8 +15,11 @@ OPEN = {
     "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
-    "descriptor_is_replaced_before_its_reader_is_asked": "bug 77: only a thread that has left its call can answer",
+    "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the writer may not be asleep yet",
+    "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
+    "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
+    "request_waits_in_a_ring_among_many_threads": "bug 151: a stop interrupts the ring's worker",
     "child_hears_of_its_parents_death": "bug 254: the helper inherits the child, and may not signal it",
     "group_is_made_nicer_after_root_has_been_given_up": "bug 255: the helper is another user",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
@@ -25,6 +31,18 @@ OPEN = {
     for scene, reason in OPEN.items()])
 def test_a_call_ends_as_without_a_pager(contain, scene):
     assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0
+
+
+@pytest.mark.xfail(reason="bugs 59 and 77: an ignored signal wakes a traced thread", strict=False)
+@pytest.mark.parametrize("hazard", ["a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
+                                    "a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops"])
+def test_sigcont_does_nothing_to_a_running_program(contain, hazard):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    deadline = time.monotonic() + 15
+    while container.running and time.monotonic() < deadline:
+        container.pager.send_signal(signal.SIGCONT)  # Which `run` passes on.
+        time.sleep(0.05)
+    assert container.finish(1).status == 0
 
 
 @pytest.mark.xfail(reason="bug 97: nothing tells of a container's first such thread", strict=False)

@@ -3,7 +3,6 @@
 import os
 import signal
 import sys
-import time
 
 import pytest
 
@@ -55,21 +54,4 @@ def test_a_signal_to_the_group_arrives_once(contain):
     container.pager.stdout.readline()
     os.killpg(container.pager.pid, signal.SIGRTMIN)
     wait_until(lambda: not container.running, "it has counted")
-    assert container.finish().status == 0
-
-
-@pytest.mark.parametrize("wait", ["pthread_sigmask(SIG_BLOCK, [SIGCONT]); print(flush=True); sigwait([SIGCONT])",
-                                  "signal(SIGCONT, lambda *_: exit()); print(flush=True); time.sleep(60)",
-                                  "print(flush=True); raise_signal(SIGSTOP)"],
-                         ids=["waits for it", "handles it", "is stopped"])
-def test_sigcont_reaches_a_command_that_can_tell(contain, wait):
-    container = contain(LIMIT, sys.executable, "-c", "from signal import *; import time; " + wait)
-    container.pager.stdout.readline()
-
-    def has_ended_by_it():
-        time.sleep(0.2)
-        container.pager.send_signal(signal.SIGCONT)
-        return not container.running
-
-    wait_until(has_ended_by_it, "it has had the signal")
     assert container.finish().status == 0

@@ -32,7 +32,7 @@ int status_of_crash_stopped_after(Duration delay, const Path& folder) {
     for (const Instant until = monotonic_now() + delay; monotonic_now() < until;) {
     }
     TracedThreads threads(child);
-    for ((void)threads.stop_all(0); !threads.empty(); std::this_thread::sleep_for(100us)) {
+    for ((void)threads.interrupt_all(0); !threads.empty(); std::this_thread::sleep_for(100us)) {
       threads.collect();
       threads.release();
     }

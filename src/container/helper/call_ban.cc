@@ -283,10 +283,7 @@ Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {
     return lacking && rings == Rings::kDenied ? obstacles::check_no_visible_ring(thread) : Status();
   }));
   if (lacking) {
-    if (rings == Rings::kDenied) {
-      stop.interrupt_calls();  // Each thread must be asked.
-    }
-    // After this, none is in the middle of a call that the filter would have refused.
+    // Once all have stopped, none is in the middle of a call that the filter would have refused.
     TRY(stop.with_each_thread(kStopPatience, [&](pid_t thread) {
       return rings == Rings::kDenied ? check_never_used_ring(thread) : Status();
     }));

@@ -8,7 +8,6 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <functional>
 
 #include "base/clock.h"
@@ -35,37 +34,6 @@ void resume_children_left_stopped(const Cgroup& cgroup) {
       }
     }
   }
-}
-
-// A SIGCONT that would do nothing to an untraced process cuts the calls of a traced one short.
-enum class Resuming : uint8_t { kDoIt, kOnlyHarms, kCannotTellYet };
-
-// A wait for a signal shows it as unblocked, so only the sleep in another call tells.
-bool would_drop_sigcont(pid_t process) {
-  const auto before = sleeping_call(process);
-  const bool seems_so = ignores_signal(process, SIGCONT) && !blocks_signal(process, SIGCONT);
-  const auto after = sleeping_call(process);
-  return seems_so && before && after && before->number == after->number &&
-         after->number != SYS_rt_sigtimedwait;
-}
-
-Resuming judge_resuming(pid_t process) {
-  const auto is_pending = [&](int signal) {
-    return is_pending_for_process(process, signal) || is_pending_for_thread(process, signal);
-  };
-  if (!would_drop_sigcont(process) ||
-      std::ranges::any_of(std::array{SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU}, is_pending)) {
-    return Resuming::kDoIt;
-  }
-  std::string states;
-  for (const pid_t id : threads_of(process)) {
-    states += thread_stat(id).value_or(TaskStat{}).state;
-  }
-  if (states.find('T') != states.npos || states.find_first_of("RSD") == states.npos) {
-    return Resuming::kDoIt;
-  }
-  // A thread that its tracer holds may have taken a stop signal.
-  return states.find('t') == states.npos ? Resuming::kOnlyHarms : Resuming::kCannotTellYet;
 }
 
 // All but those that are about this process itself, and those of job control.
@@ -187,22 +155,12 @@ Job::Outcome Job::wait(const Remains& remains) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
   LoanInterlude interlude(cgroup_);
-  bool owes_sigcont = false;
   for (Instant wary_until{}; waits[0].revents == 0;) {
     const bool wary = monotonic_now() < wary_until;
-    ::poll(waits.data(), waits.size(),
-           wary || owes_sigcont || interlude.is_on() ? kForkCheckMilliseconds : -1);
+    ::poll(waits.data(), waits.size(), wary || interlude.is_on() ? kForkCheckMilliseconds : -1);
     const int signal = next_signal(interlude).number;
     interlude.review();
-    owes_sigcont |= signal == SIGCONT;
-    if (owes_sigcont) {
-      const Resuming resuming = judge_resuming(process_);
-      owes_sigcont = resuming == Resuming::kCannotTellYet && (wary || signal == SIGCONT);
-      if (!owes_sigcont && resuming != Resuming::kOnlyHarms) {
-        (void)send_signal(handle_, SIGCONT);
-      }
-    }
-    (void)send_signal(handle_, signal == SIGCONT ? 0 : signal);
+    (void)send_signal(handle_, signal);
     if (signal == SIGCONT) {
       wary_until = monotonic_now() + kForksFinishWithin;
     } else if (wary && !interlude.is_on()) {

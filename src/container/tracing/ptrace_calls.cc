@@ -11,32 +11,6 @@
 
 namespace spillway {
 
-Status seize_from_former_tracer(pid_t thread) {
-  const auto seize = [&] {
-    return trace(PTRACE_SEIZE, thread, 0, kStopOptions) ? Status()
-                                                        : errno_failure("trace thread {}", thread);
-  };
-  const auto has_former_tracer = [&] {
-    const auto tracer = static_cast<pid_t>(status_number(thread, "TracerPid"));
-    return tracer != 0 && tracer != ::gettid() && ::tgkill(::getpid(), tracer, 0) == 0 &&
-           read_file(proc_path(tracer, "comm")).value_or("") == "tracer\n";
-  };
-  if (seize()) {
-    return {};
-  }
-  for (const Instant deadline = monotonic_now() + 1s;
-       has_former_tracer() && monotonic_now() < deadline;) {
-    std::this_thread::sleep_for(20us);
-  }
-  return seize();
-}
-
-bool is_our_tracee(pid_t thread) {
-  constexpr int kOurs = __WALL | __WNOTHREAD | WNOHANG;
-  siginfo_t info{};
-  return ::waitid(P_PID, thread, &info, WSTOPPED | WEXITED | WNOWAIT | kOurs) == 0;
-}
-
 bool interrupt_running(pid_t thread) {
   return thread_stat(thread).value_or(TaskStat{}).is_dying() || trace(PTRACE_INTERRUPT, thread);
 }

@@ -6,8 +6,6 @@
 
 #include <cstdint>
 
-#include "base/result.h"
-
 // ptrace and waitid, for the thread that is the tracer.
 namespace spillway {
 
@@ -19,12 +17,6 @@ template <typename A = long, typename D = long>
 bool trace(int request, pid_t thread, A address = 0, D data = 0) {
   return ::syscall(SYS_ptrace, request, thread, address, data) == 0;
 }
-
-// PTRACE_SEIZE. If another thread of this process traces it, that is taken to be exiting, and is
-// waited for.
-Status seize_from_former_tracer(pid_t thread);
-// The first thread's id can pass to another, or to one that nobody traces, in an exec.
-bool is_our_tracee(pid_t thread);
 
 // PTRACE_INTERRUPT for a thread that may be running. One that is dying is left to do that, since
 // the kernel would give up on its core dump.

@@ -68,6 +68,10 @@ bool would_end(Wait wait, const OpenFile& file) {
 
 }  // namespace
 
+bool may_wait_for_room(pid_t thread) {
+  return wait_of(thread) != Wait::kOther;
+}
+
 bool waits_for_room_in_replaced_file(pid_t thread) {
   const auto call = sleeping_call(thread);
   const auto file = call ? file_written_by(thread, *call) : std::nullopt;

@@ -12,12 +12,46 @@
 #include "container/procfs.h"
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
-#include "container/tracing/thread_states.h"
+#include "container/tracing/replaced_file.h"
 
 namespace spillway {
 namespace {
 
 constexpr Duration kTimeToCrash = 1s;
+
+// A look at a thread takes longer than interrupting it, and the throttle's stops race the process.
+constexpr size_t kMostThreadsToLookAt = 128;
+
+bool may_change_layout(long call) {
+  constexpr std::array kCalls = {SYS_mmap,           SYS_munmap,  SYS_mremap, SYS_mprotect,
+                                 SYS_pkey_mprotect,  SYS_madvise, SYS_brk,    SYS_shmat,
+                                 SYS_clone,          SYS_clone3,  SYS_fork,   SYS_vfork,
+                                 SYS_process_madvise};
+  return std::ranges::find(kCalls, call) != kCalls.end();
+}
+
+// Through any ABI. A thread that clone() makes is not stopped, so it could call exec.
+bool may_lead_to_exec(long call) {
+  constexpr std::array kNative = {SYS_execve, SYS_execveat, SYS_clone, SYS_clone3};
+  constexpr std::array kOnX32OrI386 = {520, 545, 11, 358, 120};
+  const int number = static_cast<int>(call) & ~__X32_SYSCALL_BIT;
+  return std::ranges::count(kNative, number) + std::ranges::count(kOnX32OrI386, number) > 0;
+}
+
+bool sleeps_outside(bool (*is_awaited)(long call), pid_t id) {
+  const auto call = sleeping_call(id);
+  return call && !is_awaited(call->number);
+}
+
+// An io_uring's worker that is interrupted in a request fails that with EINTR, for good.
+bool is_worker_asleep_in_a_request(pid_t id) {
+  const auto stat = thread_record_of(id) ? std::nullopt : thread_stat(id);
+  if (!stat || !stat->is_io_worker() || stat->state != 'S') {
+    return false;
+  }
+  const std::string channel = wait_channel(id);
+  return !channel.starts_with("io_wq_worker") && !channel.starts_with("io_sq_thread");
+}
 
 // Its word holds a thread's id or none, and comes first, or under musl second.
 bool may_be_mutex(pid_t thread, uintptr_t address) {
@@ -47,6 +81,47 @@ Status seize_that_very(const ThreadHandle& thread) {
 }
 
 }  // namespace
+
+Status TracedThreads::interrupt_all(pid_t spared) {
+  for (auto& [id, thread] : threads_) {
+    if (!thread.interrupted && thread.state != State::kStopped) {
+      thread.interrupted = interrupt_running(id);
+    }
+  }
+  Status outcome;
+  for (bool found_more = true; std::exchange(found_more, false);) {
+    const auto take = [&](pid_t id, bool file_was_replaced) {
+      if (const Status seized = seize(id, file_was_replaced)) {
+        found_more = true;
+      } else if (!has_exited(id)) {
+        outcome = seized;
+      }
+    };
+    // These come last, when no other thread can begin to replace their files.
+    std::vector<pid_t> writers;
+    const std::vector<pid_t> all = threads_of(process_);
+    const bool looks = all.size() <= kMostThreadsToLookAt;
+    for (const pid_t id : all) {
+      if (id == spared || has(id) || (looks && is_worker_asleep_in_a_request(id))) {
+        continue;
+      }
+      if (looks && may_wait_for_room(id)) {
+        writers.push_back(id);
+      } else {
+        take(id, false);
+      }
+    }
+    for (const pid_t id : writers) {
+      take(id, waits_for_room_in_replaced_file(id));
+    }
+  }
+  return outcome;
+}
+
+Status TracedThreads::interrupt(pid_t id) {
+  const bool is_member = ::syscall(SYS_tgkill, process_, id, 0) == 0;
+  return has(id) || !is_member ? Status() : seize(id);
+}
 
 void TracedThreads::repeat_advice(pid_t id) {
   if (has(id)) {
@@ -79,25 +154,40 @@ void TracedThreads::await_crash(pid_t id, int signal) {
   crashed_.insert(id);
 }
 
+Status TracedThreads::seize(pid_t id, bool file_was_replaced) {
+  if (abandoned_ || (crashed_.contains(id) && thread_stat(id).value_or(TaskStat{}).is_dying())) {
+    return Error{ESRCH, "it is dumping core"};
+  }
+  being_seized_ = id;
+  const Status seized =
+      trace(PTRACE_SEIZE, id, 0, kStopOptions) ? Status() : errno_failure("trace thread {}", id);
+  // The first thread's id is ours already if one of our threads has called exec.
+  const bool interrupted = seized
+                               ? interrupt_running(id)
+                               : id == process_ && !has_exited(id) && trace(PTRACE_INTERRUPT, id);
+  being_seized_ = 0;
+  if (interrupted) {
+    threads_[id] = {.file_was_replaced = file_was_replaced};
+  } else if (seized) {
+    // Nobody else can have reaped it, so it has lost its id in an exec, which may never be
+    // reported. What was known of the first thread must not be applied to the new program.
+    trace(PTRACE_INTERRUPT, process_);
+    threads_[process_] = {};
+  }
+  return interrupted ? Status() : seized;
+}
+
 // Returns whether the thread is still ours.
 bool TracedThreads::advance(pid_t id, Thread& thread) {
   const Stop stop = poll_stop(id);
   if (stop.kind == Stop::kNone) {
-    if (thread.safe_stop) {
-      look_at(id, thread);
-    }
     return id != process_ || thread.state == State::kStopped || !has_exited(id);
   }
   if (stop.kind == Stop::kGone) {
     return false;
   }
-  if (thread.safe_stop) {
-    thread.file_was_replaced = thread.safe_stop->file_was_replaced();
-    thread.safe_stop->show_call_if_just_returned();
-    thread.safe_stop.reset();
-  }
   if (stop.kind == Stop::kExec) {  // What was known is of another program, or another thread.
-    thread = {.may_have_trap_signal = true};
+    thread = {};
     trace(PTRACE_INTERRUPT, id);
     trace(PTRACE_CONT, id);
     return true;
@@ -127,15 +217,11 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     await_crash(id, stop.signal);
     return false;
   }
-  if (stop.kind == Stop::kSignal && !(thread.may_have_trap_signal && StopTrap::has_stopped(id))) {
+  if (stop.kind == Stop::kSignal) {
     trace(PTRACE_INTERRUPT, id);
     trace(PTRACE_CONT, id, 0, static_cast<long>(stop.signal));
     thread.state = State::kStopping;
-  } else if (thread.may_have_trap_signal && is_pending_for_thread(id, SIGSTOP)) {
-    trace(PTRACE_CONT, id);  // It runs no code before it has stopped for that.
-    thread.state = State::kStopping;
   } else {
-    thread.may_have_trap_signal = false;
     thread.state = State::kStopped;
   }
   return true;
@@ -205,7 +291,6 @@ void TracedThreads::release() {
       threads_.erase(id);
     }
   }
-  release_those_in_calls();
 }
 
 void TracedThreads::cut_remainders_short() {
@@ -219,13 +304,14 @@ void TracedThreads::cut_remainders_short() {
 
 bool TracedThreads::quiet() const {
   return std::ranges::all_of(threads_, [](const auto& entry) {
-    return entry.second.state == State::kStopped || sleeps_outside_layout_change(entry.first);
+    return entry.second.state == State::kStopped || sleeps_outside(may_change_layout, entry.first);
   });
 }
 
 bool TracedThreads::none_can_exec() const {
   return std::ranges::all_of(threads_, [](const auto& entry) {
-    return entry.second.state == State::kStopped || sleeps_outside_exec(entry.first);
+    return entry.second.state == State::kStopped || sleeps_outside(may_lead_to_exec, entry.first) ||
+           is_wait_for_vfork_child(wait_channel(entry.first));
   });
 }
 
@@ -256,11 +342,10 @@ std::vector<uintptr_t> TracedThreads::possible_futex_words() const {
 std::optional<std::vector<pid_t>> TracedThreads::all_stopped() const {
   std::vector<pid_t> stopped;
   for (const auto& [id, thread] : threads_) {
-    if (thread.state == State::kStopped) {
-      stopped.push_back(id);
-    } else if (!thread.safe_stop) {
+    if (thread.state != State::kStopped) {
       return std::nullopt;
     }
+    stopped.push_back(id);
   }
   return stopped;
 }
@@ -270,13 +355,12 @@ std::optional<pid_t> TracedThreads::stopped_thread(bool any_will_do) const {
     if (first->second.state == State::kStopped) {
       return process_;
     }
-    if (!any_will_do && !first->second.safe_stop) {
+    if (!any_will_do) {
       return std::nullopt;
     }
   }
   for (const auto& [id, thread] : threads_) {
-    if (thread.state == State::kStopped && !thread_stat(id).value_or(TaskStat{}).is_worker() &&
-        (any_will_do || !has(process_) || are_alike(id, process_))) {
+    if (thread.state == State::kStopped && !thread_stat(id).value_or(TaskStat{}).is_worker()) {
       return id;
     }
   }

@@ -14,7 +14,6 @@
 #include "container/procfs.h"
 #include "container/thread_handle.h"
 #include "container/tracing/remainder.h"
-#include "container/tracing/safe_stop.h"
 
 namespace spillway {
 
@@ -25,34 +24,21 @@ class TracedThreads {
   explicit TracedThreads(pid_t process) : process_(process) {}
 
   // Once this returns, no thread but `spared` will begin another system call. Those in the middle
-  // of one stop when it ends, and that may be never: see SafeStop. Fails if a thread cannot be
-  // traced, as under a debugger. An io_uring's worker that is in a request is left alone.
-  // Threads that get no processor for as long as `patience` are interrupted wherever they are.
-  Status stop_all(pid_t spared, Duration patience = 1s);
+  // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger. An
+  // io_uring's worker that sleeps in a request is left alone.
+  Status interrupt_all(pid_t spared);
   // The same for one thread.
-  Status stop_one(pid_t id, Duration patience = 1s);
-  // Makes one thread stop soon, though that may cut its call short.
   Status interrupt(pid_t id);
-  // For when some thread is needed. Interrupts one of those that have been left in their calls.
-  // Unless `must`, only if no other will stop, and only one whose call can be completed.
-  void interrupt_one(bool must);
-  // Any thread may call these two. The highest urgency holds until no stop is wanted, and then
-  // stop_all() waits no longer.
-  void note_stop_is_wanted(StopUrgency urgency);
-  void note_no_stop_is_wanted();
   // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
   void repeat_advice(pid_t id);
   // If it stops after an mremap(), it will fill the whole mapping before it goes on.
   void finish_filling(pid_t id);
   // Takes note of the threads that have stopped or died. Does not wait.
   void collect();
-  // Clears away threads that have died. Any thread may call this.
+  // Clears away threads that have died. The one call that any thread may make.
   void reap_killed() const;
-  bool is_seizing() const { return being_seized_ != 0; }
-  // Lets go of those that have stopped. Repeat, with collect(), until all_are_released().
+  // Lets go of those that have stopped. Repeat, with collect(), until empty().
   void release();
-  // Those that have stayed in their calls all along are still traced, until the tracer exits.
-  bool all_are_released() const;
   // Ends the transfers that release() is seeing through, so that it need not wait for them.
   void cut_remainders_short();
   // For a new tracing thread, after the old one has exited: no thread is traced, or ever will be.
@@ -64,46 +50,29 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
-  // Whether the last stop_all() has left an io_uring's worker running. It may be discarding memory.
-  bool has_busy_worker() const { return has_busy_worker_; }
   // Whether no thread is running, or in the middle of an exec or of making a thread.
   bool none_can_exec() const;
   // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was
   // stopped on its way to that call has the address in a register, so it gives all of those.
   std::vector<uintptr_t> possible_futex_words() const;
-  // The threads that have stopped, if all have but those that are left in their calls.
+  // All the threads, if all have stopped.
   std::optional<std::vector<pid_t>> all_stopped() const;
-  // The first thread if it has stopped; another only if `any_will_do`, or the first has exited or
-  // is left in its call. Never one of the kernel's workers, which cannot be made to run a system
-  // call.
+  // The first thread if it has stopped; another only if `any_will_do`, or the first has exited.
+  // Never one of the kernel's workers, which cannot be made to run a system call.
   std::optional<pid_t> stopped_thread(bool any_will_do) const;
 
  private:
-  enum class State : uint8_t {
-    kStopping,
-    kStopped,
-    kEnteringRemainder,
-    kInRemainder,
-    kOnlyTraced,  // Nothing is going to stop it.
-  };
+  enum class State : uint8_t { kStopping, kStopped, kEnteringRemainder, kInRemainder };
   struct Thread {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
     bool repeats_advice = false;
     bool finishes_filling = false;
-    bool file_was_replaced = false;     // That of the call in which it was interrupted.
-    bool may_have_trap_signal = false;  // Pending.
-    std::optional<SafeStop> safe_stop;  // While it is stopping, but has not been interrupted.
+    bool file_was_replaced = false;  // That of the call in which it was interrupted.
     std::optional<Remainder> remainder;
   };
 
-  Status seize(pid_t id);
-  void begin_safe_stop(pid_t id, Thread& thread);
-  void look_at(pid_t id, Thread& thread);
-  void keep_an_eye_on_running();
-  void await_safe_stops(Instant began, Duration patience);
-  void cut_call_short(pid_t id, Thread& thread);
-  void release_those_in_calls();
+  Status seize(pid_t id, bool file_was_replaced = false);
   void await_crash(pid_t id, int signal);
   bool advance(pid_t id, Thread& thread);
   void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
@@ -113,11 +82,6 @@ class TracedThreads {
   std::map<pid_t, Thread> threads_;
   std::set<pid_t> crashed_;  // Unless an exec or a new handler came first.
   std::atomic<pid_t> being_seized_ = 0;
-  std::atomic<bool> is_wanted_ = false;
-  std::atomic<StopUrgency> urgency_ = StopUrgency::kPatient;
-  Instant next_look_at_running_{};
-  std::optional<Instant> released_at_;
-  bool has_busy_worker_ = false;
   bool cut_short_ = false;
   bool abandoned_ = false;
 };

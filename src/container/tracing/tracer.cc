@@ -17,8 +17,6 @@ namespace {
 constexpr Duration kShortestPause = 20us;
 constexpr Duration kLongestPause = 5ms;
 constexpr Duration kFirstThreadPatience = 500ms;
-// For one that is left in its call to return, when no other thread can be had.
-constexpr Duration kCallPatience = 200ms;
 constexpr Duration kNewcomerPatience = 100ms;
 // A thread shows its registers only once it has had a processor to stop on.
 constexpr Duration kRegistersPatience = 50ms;
@@ -40,10 +38,13 @@ class Tracer::Session {
     return outcome.get();
   }
 
-  // Needs the lock.
+  // These two need the lock.
   std::future<Status> queue(std::function<Status()> job) {
     changed.notify_one();
     return jobs.emplace_back(std::move(job)).get_future();
+  }
+  std::future<Status> queue_interruption() {
+    return queue([this] { return threads.interrupt_all(spared); });
   }
 
   // Seizing a thread waits for an exec to end, and an exec waits for the tracer to reap the threads
@@ -73,7 +74,7 @@ class Tracer::Session {
   // been let go, or at once if they are to be abandoned.
   void serve(std::unique_lock<std::mutex>& lock) {
     Duration pause = kShortestPause;
-    while ((stops > 0 || !threads.all_are_released()) && !must_abandon) {
+    while ((stops > 0 || !threads.empty()) && !must_abandon) {
       auto due = std::exchange(jobs, {});
       const bool unwanted = stops == 0;
       const bool releasing = unwanted && monotonic_now() >= linger_until;
@@ -91,7 +92,7 @@ class Tracer::Session {
       lock.lock();
       const bool news = changed.wait_for(lock, pause, [&] {
         return !jobs.empty() || must_abandon || unwanted != (stops == 0) ||
-               (releasing && threads.all_are_released());
+               (releasing && threads.empty());
       });
       pause = news ? kShortestPause : std::min(pause * 3 / 2, kLongestPause);
       if (tracer_closing && !threads.empty()) {
@@ -120,25 +121,7 @@ Tracer::~Tracer() {
   for (const auto& [process, session] : sessions_) {
     session->tracer_closing = true;
   }
-  while (!session_ended_.wait_for(lock, kLongestPause, [&] { return sessions_.empty(); })) {
-    lock.unlock();
-    let_execs_finish();
-    lock.lock();
-  }
-}
-
-void Tracer::let_execs_finish() {
-  std::vector<std::shared_ptr<Session>> seizing;
-  std::unique_lock lock(mutex_);
-  for (const auto& [process, session] : sessions_) {
-    if (session->threads.is_seizing()) {
-      seizing.push_back(session);
-    }
-  }
-  lock.unlock();
-  for (const auto& session : seizing) {
-    session->threads.reap_killed();
-  }
+  session_ended_.wait(lock, [&] { return sessions_.empty(); });
 }
 
 // A thread that is running can be let go only by the exit of its tracer.
@@ -184,16 +167,12 @@ Tracer::PtraceStop Tracer::join_session(pid_t process, std::string_view purpose)
   return {session, purpose};
 }
 
-Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose,
-                                      StopUrgency urgency) {
+Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
   const std::lock_guard lock(mutex_);
   PtraceStop stop = join_session(process, purpose);
-  stop.session_->threads.note_stop_is_wanted(urgency);
   // Only the first PtraceStop queues a job: a later one must not wait behind a job that takes long.
   if (!stop.session_->interrupted.valid()) {
-    Session& session = *stop.session_;
-    session.interrupted =
-        session.queue([&session] { return session.threads.stop_all(session.spared); });
+    stop.session_->interrupted = stop.session_->queue_interruption();
   }
   return stop;
 }
@@ -202,11 +181,10 @@ Tracer::PtraceStop Tracer::stop_thread(pid_t process, pid_t thread) {
   std::unique_lock lock(mutex_);
   PtraceStop stop = join_session(process, "while one of its threads discards memory");
   Session& session = *stop.session_;
-  session.threads.note_stop_is_wanted(StopUrgency::kPatient);
   const std::shared_future<Status> done =
       session.interrupted.valid()
           ? session.interrupted
-          : session.queue([&session, thread] { return session.threads.stop_one(thread); }).share();
+          : session.queue([&session, thread] { return session.threads.interrupt(thread); }).share();
   lock.unlock();
   session.await(done);
   return stop;
@@ -243,9 +221,7 @@ void Tracer::forget(pid_t process) {
 Tracer::PtraceStop::~PtraceStop() {
   if (session_) {
     const std::lock_guard lock(session_->tracer.mutex_);
-    if (--session_->stops == 0) {
-      session_->threads.note_no_stop_is_wanted();
-    }
+    --session_->stops;
     session_->purposes.erase(std::ranges::find(session_->purposes, purpose_));
     session_->changed.notify_one();
   }
@@ -261,28 +237,7 @@ bool Tracer::PtraceStop::wait_until_begun() const {
 
 void Tracer::PtraceStop::include_newcomers() const {
   std::unique_lock lock(session_->tracer.mutex_);
-  Session& session = *session_;
-  const std::future<Status> done =
-      session.queue([&session] { return session.threads.stop_all(session.spared, 0s); });
-  lock.unlock();
-  done.wait_for(kNewcomerPatience);  // An earlier job may be waiting for our caller.
-}
-
-void Tracer::PtraceStop::hurry(StopUrgency urgency) const {
-  const std::lock_guard lock(session_->tracer.mutex_);
-  session_->threads.note_stop_is_wanted(urgency);
-  if (session_->jobs.empty()) {
-    session_->queue([] { return Status(); });  // Each round looks at the threads.
-  }
-}
-
-void Tracer::PtraceStop::interrupt_calls() const {
-  session_->threads.note_stop_is_wanted(StopUrgency::kAtOnce);
-  std::unique_lock lock(session_->tracer.mutex_);
-  const std::future<Status> done = session_->queue([&threads = session_->threads] {
-    threads.collect();
-    return Status();
-  });
+  const std::future<Status> done = session_->queue_interruption();
   lock.unlock();
   done.wait_for(kNewcomerPatience);  // An earlier job may be waiting for our caller.
 }
@@ -294,9 +249,8 @@ bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
       return std::nullopt;
     }
     // A thread that was inside clone() has made one that nobody interrupted.
-    const Status complete = threads.stop_all(session_->spared);
-    const bool is_quiet = threads.quiet() && !threads.has_busy_worker();
-    return !complete || is_quiet ? std::optional(complete) : std::nullopt;
+    const Status complete = threads.interrupt_all(session_->spared);
+    return !complete || threads.quiet() ? std::optional(complete) : std::nullopt;
   }));
 }
 
@@ -315,18 +269,14 @@ Status Tracer::PtraceStop::with_stopped_thread(Duration patience,
                                                const std::function<Status(pid_t)>& job) const {
   TracedThreads& threads = session_->threads;
   const Instant choosy_until = monotonic_now() + kFirstThreadPatience;
-  Instant insist_at = monotonic_now() + kCallPatience;
   return session_->call_until(patience, [&]() -> std::optional<Status> {
     if (const auto thread = threads.stopped_thread(monotonic_now() > choosy_until)) {
       return job(*thread);
     }
     if (!threads.empty()) {
-      const bool must = monotonic_now() > insist_at;
-      insist_at = must ? monotonic_now() + kCallPatience : insist_at;
-      threads.interrupt_one(must);
       return std::nullopt;
     }
-    const Status traced = threads.stop_all(session_->spared);
+    const Status traced = threads.interrupt_all(session_->spared);
     return traced ? Error{ESRCH, "it has exited"} : traced.error();
   });
 }
@@ -336,12 +286,11 @@ Status Tracer::PtraceStop::with_thread(pid_t thread, Duration patience,
   TracedThreads& threads = session_->threads;
   return session_->call_until(patience, [&]() -> std::optional<Status> {
     if (!threads.has(thread)) {
-      (void)threads.stop_all(session_->spared);  // It may be newer than the stop.
+      (void)threads.interrupt_all(session_->spared);  // It may be newer than the stop.
     }
     if (!threads.has(thread)) {
       return Error{ESRCH, fmt::format("thread {} cannot be traced", thread)};
     }
-    (void)threads.interrupt(thread);
     return threads.is_stopped(thread) ? std::optional(job(thread)) : std::nullopt;
   });
 }
@@ -357,11 +306,10 @@ Status Tracer::PtraceStop::with_lasting_thread(pid_t thread, Duration patience,
       return std::nullopt;
     }
     const size_t known = threads.size();
-    TRY(threads.stop_all(session_->spared));  // For those just cloned, which may clone more.
+    TRY(threads.interrupt_all(session_->spared));  // For those just cloned, which may clone more.
     if (!threads.has(thread)) {
       return Error{ESRCH, fmt::format("thread {} cannot be traced", thread)};
     }
-    (void)threads.interrupt(thread);
     const bool ready =
         threads.size() == known && threads.is_stopped(thread) && threads.none_can_exec();
     return ready ? std::optional(job(thread)) : std::nullopt;
@@ -375,7 +323,7 @@ Status Tracer::PtraceStop::with_each_thread(Duration patience,
     if (!threads.all_stopped()) {
       return std::nullopt;
     }
-    Status outcome = threads.stop_all(session_->spared);  // For those just cloned.
+    Status outcome = threads.interrupt_all(session_->spared);  // For those just cloned.
     const auto all = threads.all_stopped();
     if (outcome && !all) {
       return std::nullopt;

@@ -2,14 +2,12 @@
 
 #include <condition_variable>
 #include <functional>
-#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <string_view>
 
 #include "container/tracing/traced_threads.h"
-#include "os/threads.h"
 
 namespace spillway {
 
@@ -21,7 +19,7 @@ class Tracer {
 
  public:
   // While any PtraceStop on a process exists, none of its threads begins a system call or runs
-  // code. One that is in a call which a stop would spoil is left in it: see SafeStop.
+  // code.
   class PtraceStop {
    public:
     PtraceStop(PtraceStop&&) = default;
@@ -33,19 +31,14 @@ class Tracer {
     // A thread that was inside clone() when the stop began has made one that is still running. This
     // stops that too.
     void include_newcomers() const;
-    // From now on, calls of that kind are cut short. It does not wait.
-    void hurry(StopUrgency urgency) const;
-    // Cuts short the calls in which threads have been left, to be completed when the stop ends.
-    void interrupt_calls() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
     // Waits briefly for the threads to be quiet, and gives TracedThreads::possible_futex_words().
     std::vector<uintptr_t> possible_futex_words() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
-    // it. If all are left in their calls, one of those is cut short.
+    // it.
     Status with_stopped_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
-    // The same for one particular thread, whatever call it is in. ESRCH if it has exited or cannot
-    // be traced.
+    // The same for one particular thread. ESRCH if it has exited or cannot be traced.
     Status with_thread(pid_t thread, Duration patience,
                        const std::function<Status(pid_t)>& job) const;
     // The same, for a caller that goes on using the id afterwards. An exec that is under way in
@@ -54,8 +47,7 @@ class Tracer {
     // Fails if another thread cannot be traced.
     Status with_lasting_thread(pid_t thread, Duration patience,
                                const std::function<Status(pid_t)>& job) const;
-    // Waits for all the threads to stop but those that are left in their calls, and runs `job` on
-    // each until it fails.
+    // Waits for all the threads to stop, and runs `job` on each until it fails.
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // What the call has returned at whose end the thread stops. Nothing unless that is soon known.
     std::optional<long> result_of_call(pid_t thread) const;
@@ -86,18 +78,14 @@ class Tracer {
   // Waits until every process has been let go. No PtraceStop may be left.
   ~Tracer();
 
-  // Does not wait at all. The holder must soon call wait_until_begun(), or else keep calling
-  // let_execs_finish(). The purpose, a literal, tells in the log why the process is stopped.
-  PtraceStop begin_stop(pid_t process, std::string_view purpose,
-                        StopUrgency urgency = StopUrgency::kPatient);
+  // Does not wait at all. The holder must soon call wait_until_begun(). The purpose, a
+  // literal, tells in the log why the process is stopped.
+  PtraceStop begin_stop(pid_t process, std::string_view purpose);
   // Both at once.
   PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
   // Stops only this thread of the process, at the end of its call. The result is good for nothing
   // but repeat_advice().
   PtraceStop stop_thread(pid_t process, pid_t thread);
-  // Seizing a thread waits for an exec to end, and that for the threads which it kills to be
-  // reaped.
-  void let_execs_finish();
   // The processes that are stopped. It waits for none of them.
   std::vector<StoppedProcess> stopped_processes();
   // Whether a PtraceStop on it exists.
@@ -117,7 +105,6 @@ class Tracer {
   std::condition_variable session_ended_;
   std::map<pid_t, std::shared_ptr<Session>> sessions_;
   std::map<pid_t, pid_t> spared_;
-  std::future<Fd> traps_ready_ = start_task("tracer-setup", StopTrap::keep_ready);
 };
 
 }  // namespace spillway

@@ -147,9 +147,6 @@ void ExitPages::ask_for_exit_words(const ProcessHandle& process, const InjectedC
     const Tracer::PtraceStop stop = process.stop_sharer(member);
     const Instant began = monotonic_now();
     for (const auto& [id, within] : unasked) {
-      if (thread_record_of(id)) {
-        continue;  // It has got one meanwhile, and asking would cut its call short.
-      }
       uintptr_t word = 0;
       const Duration patience = std::max<Duration>(began + within - monotonic_now(), 100us);
       const Status asked = stop.with_thread(id, patience, [&](pid_t stopped) -> Status {

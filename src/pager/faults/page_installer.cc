@@ -150,12 +150,7 @@ void PageInstaller::fail_call_and_copy_in(const Transfer& transfer, const PageSe
   }
   const Tracer::PtraceStop stop = space.process().stop_threads();
   const auto sharers = stop.wait_until_begun() ? space.process().stop_sharers() : std::nullopt;
-  if (!sharers) {
-    return;
-  }
-  stop.interrupt_calls();
-  std::ranges::for_each(*sharers, &Tracer::PtraceStop::interrupt_calls);
-  if (!poison_if_still_wanted(transfer)) {
+  if (!sharers || !poison_if_still_wanted(transfer)) {
     return;
   }
   space.process().uffd().wake(Range::of_pages(page, 1));

@@ -171,10 +171,7 @@ std::vector<Tracer::PtraceStop> LimitMonitor::take_over_from_watchdog() {
     std::this_thread::sleep_for(1ms);
   }
   for (const pid_t process : cgroup_.processes()) {
-    stops.push_back(
-        tracer_.begin_stop(process, "until there is room under the limit", StopUrgency::kAtOnce));
-    stops.back().wait_until_begun();
-    stops.back().interrupt_calls();  // Another stop may have taken them to be asleep in those.
+    stops.push_back(tracer_.stop(process, "until there is room under the limit"));
   }
   record.leave_owners_pause();  // The watchdog may be stopped too.
   record.thaw(cgroup_);

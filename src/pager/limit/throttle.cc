@@ -19,7 +19,6 @@ bool is_about_to_exec(pid_t process, const TaskStat& stat) {
 }  // namespace
 
 void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
-  tracer_.let_execs_finish();
   note_growth(reading, now);
   if (scanner_.starved()) {
     release();
@@ -80,12 +79,6 @@ bool Throttle::growth_outruns_scans(const MemoryBudget::Reading& reading) const 
 
 void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
   const std::map<pid_t, uint64_t> before = std::exchange(page_faults_, {});
-  const StopUrgency urgency = reading.free <= reading.watermarks.exhausted
-                                  ? StopUrgency::kAtOnce
-                                  : StopUrgency::kMemoryIsShort;
-  for (const auto& [process, stop] : stops_) {
-    stop.hurry(urgency);
-  }
   for (const pid_t process : cgroup_.processes()) {
     const auto stat = stops_.contains(process) ? std::nullopt : process_stat(process);
     if (!stat || is_about_to_exec(process, *stat)) {
@@ -97,8 +90,7 @@ void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
     // that it could get.
     if (known == before.end() || known->second != stat->page_faults ||
         reading.free <= reading.watermarks.exhausted) {
-      stops_.emplace(process,
-                     tracer_.begin_stop(process, "until there is room under the limit", urgency));
+      stops_.emplace(process, tracer_.begin_stop(process, "until there is room under the limit"));
       awaited_scan_ = scanner_.begun() + 1;
       ++counters_.throttle_stops;
     }
@@ -108,6 +100,9 @@ void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
     shield_->extend();
   } else if (applied() && cgroup_.version() == 2) {
     shield_.emplace(cgroup_);
+  }
+  for (const auto& [process, stop] : stops_) {
+    stop.wait_until_begun();
   }
 }
 

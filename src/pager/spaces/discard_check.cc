@@ -93,10 +93,7 @@ void DiscardCheck::await_calls() const {
   for (const pid_t thread : threads) {
     const auto is_busy = [&] {
       const char state = thread_stat(thread).value_or(TaskStat{}).state;
-      // No stop takes a worker that is in a request, and its next may wait for a page.
-      return (state == 'R' || state == 'D') &&
-             (workers_.contains(thread) ? wait_channel(thread) != "handle_userfault"
-                                        : status_number(thread, "TracerPid") != 0);
+      return (state == 'R' || state == 'D') && status_number(thread, "TracerPid") != 0;
     };
     while (is_busy() && !process_.layout_is_changing() && ++waits < kMostWaitsForCalls) {
       std::this_thread::sleep_for(kPauseBetweenQuestions);

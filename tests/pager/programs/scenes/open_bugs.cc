@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "hazards/hazard.h"
-#include "scenes/stopping.h"
+#include "kit/ring.h"
 
 namespace programs {
 namespace {
@@ -112,24 +112,72 @@ HAZARD(block_is_moved_after_its_head_was_unmapped_and_mapped_again) {
   SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
 }
 
-// Like a thread of musl's or Go's, it has no robust list, and so must be asked for its exit word.
-HAZARD(descriptor_is_replaced_before_its_reader_is_asked) {
-  const Pipe first;
+// The reader of the first pipe must get all that the call says it has written.
+HAZARD(descriptor_goes_to_another_pipe_during_a_write) {
+  const Pages pages = spilled();
+  std::array<int, 2> first{};
+  SYS(pipe(first.data()));
   const Pipe second;
-  const int source = SYS(dup(first.reading_end()));
-  std::atomic<pid_t> id = 0;
-  const std::jthread reader([&] {
-    SYS(syscall(SYS_set_robust_list, nullptr, sizeof(robust_list_head)));
-    char got = 0;
-    id = gettid();
-    SYS(read(source, &got, 1));
-    EXPECT(got == '1', "it has read the next file");
+  const std::vector<char> bytes(96 << 10);
+  size_t written = 0;
+  std::jthread writer([&] { written = SYS(write(first[1], bytes.data(), bytes.size())); });
+  pollfd begun{first[0], POLLIN};
+  SYS(poll(&begun, 1, -1));
+  SYS(dup2(second.writing_end(), first[1]));
+  // Moving cold pages makes a pager stop every thread.
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  usleep(100'000);
+  size_t arrived = 0;
+  std::array<char, kPage> some{};
+  while (const size_t got = SYS(read(first[0], some.data(), some.size()))) {
+    arrived += got;
+  }
+  writer.join();
+  EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
+}
+
+HAZARD(descriptor_goes_to_a_full_pipe_during_a_write) {
+  const Pages pages = spilled();
+  std::array<int, 2> first{};
+  SYS(pipe(first.data()));
+  const Pipe second;
+  const std::vector<char> bytes(96 << 10);
+  std::vector<char> filling(SYS(fcntl(second.writing_end(), F_GETPIPE_SZ)));
+  second.send(filling.data(), filling.size());
+  size_t written = 0;
+  std::jthread writer([&] { written = SYS(write(first[1], bytes.data(), bytes.size())); });
+  pollfd begun{first[0], POLLIN};
+  SYS(poll(&begun, 1, -1));
+  SYS(dup2(second.writing_end(), first[1]));
+  // Moving cold pages makes a pager stop every thread.
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  usleep(100'000);
+  second.receive(filling.data(), filling.size());
+  size_t arrived = 0;
+  std::array<char, kPage> some{};
+  while (const size_t got = SYS(read(first[0], some.data(), some.size()))) {
+    arrived += got;
+  }
+  writer.join();
+  EXPECT(arrived == written, "{} bytes were written, but the pipe got {}", written, arrived);
+}
+
+HAZARD(recvmsg_with_room_for_descriptors_waits_for_all) {
+  std::array<int, 2> ends{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  SYS(write(ends[0], "a", 1));
+  const std::jthread sender([&] {
+    usleep(100'000);
+    spilled();
+    SYS(write(ends[0], "b", 1));
   });
-  await_sleep_in(id, "pipe_read");
-  SYS(dup2(second.reading_end(), source));
-  second.send("2", 1);
-  spilled();
-  first.send("1", 1);
+  std::array<char, 2> bytes{};
+  std::array<char, 64> control{};
+  iovec part{bytes.data(), bytes.size()};
+  msghdr message{nullptr, 0, &part, 1, control.data(), control.size()};
+  EXPECT(SYS(recvmsg(ends[1], &message, MSG_WAITALL)) == 2, "it was short");
 }
 
 // The first thread stays traced until its write is whole, and so the signals are not dropped.
@@ -163,6 +211,26 @@ HAZARD(ignored_signals_come_while_the_first_thread_writes) {
   });
   EXPECT(SYS(write(pipe.writing_end(), bytes.data(), bytes.size())) == std::ssize(bytes),
          "the write was short");
+}
+
+HAZARD(request_waits_in_a_ring_among_many_threads) {
+  for (int threads = 0; threads < 130; ++threads) {
+    std::thread(pause).detach();
+  }
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const std::jthread sender([&] {
+    usleep(100'000);
+    spilled();
+    SYS(write(sockets[1], "a", 1));
+  });
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = pipe.writing_end()};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = sockets[0];
+  request.len = 1;
+  const int result = Ring().perform(request);
+  EXPECT(result == 1, "the request gave {}", result);
 }
 
 HAZARD(proc_mem_reads_a_cold_page) {

@@ -9,16 +9,21 @@
 #include <array>
 #include <atomic>
 #include <chrono>
-#include <csignal>
 #include <thread>
 #include <vector>
 
 #include "hazards/hazard.h"
 #include "kit/ring.h"
-#include "scenes/stopping.h"
 
 namespace programs {
 namespace {
+
+// Moving cold pages makes a pager stop every thread.
+void cause_a_stop(Pages& pages) {
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  pages.now_at(to, pages.count());
+}
 
 constexpr size_t kHalf = 1 << 20;
 
@@ -69,6 +74,15 @@ io_uring_sqe timeout_after(const __kernel_timespec& delay) {
   return request;
 }
 
+std::jthread keep_causing_stops(Pages& pages) {
+  return std::jthread([&](const std::stop_token& stop) {
+    for (int pause = 0; !stop.stop_requested(); pause = (pause + 1700) % 8000) {
+      cause_a_stop(pages);
+      usleep(pause);
+    }
+  });
+}
+
 HAZARD(another_thread_takes_a_rings_completions) {
   Pages pages = spilled();
   const std::jthread mover = keep_causing_stops(pages);
@@ -91,7 +105,7 @@ HAZARD(another_thread_takes_a_rings_completions) {
 }
 
 // With bytes coming all the time, the kernel goes on to the next record though a stop is pending.
-void receive_records_from_a_busy_stream() {
+HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream) {
   constexpr size_t kRecords = 8;
   constexpr size_t kRecordBytes = 251 * 400;
   Pages pages = spilled();
@@ -129,39 +143,11 @@ void receive_records_from_a_busy_stream() {
   join_child(sender);
 }
 
-HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream) {
-  receive_records_from_a_busy_stream();
-}
-
-// They interrupt a thread while it is traced.
-void get_ignored_signals() {
-  in_child([parent = getpid()] {
-    while (getppid() == parent) {
-      kill(parent, SIGWINCH);
-      usleep(200);
-    }
-  });
-}
-
-HAZARD(recvmmsg_leaves_no_gap_amid_ignored_signals) {
-  get_ignored_signals();
-  receive_records_from_a_busy_stream();
-}
-
-void wait_for_a_ring() {
+HAZARD(ring_is_waited_for_beside_another_thread) {
   Pages pages = spilled();
   const std::jthread mover = keep_causing_stops(pages);
   const __kernel_timespec delay{.tv_nsec = 300'000'000};
   Ring().perform_in_one_call(timeout_after(delay));
-}
-
-HAZARD(ring_is_waited_for_beside_another_thread) {
-  wait_for_a_ring();
-}
-
-HAZARD(ring_is_waited_for_amid_ignored_signals) {
-  get_ignored_signals();
-  wait_for_a_ring();
 }
 
 }  // namespace
