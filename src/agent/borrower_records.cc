@@ -179,7 +179,9 @@ bool BorrowerRecords::follow_hardware() {
 
 void BorrowerRecords::claim(BorrowerRecord& record) const {
   record.host = host_with(hardware_);
-  record.own_address = own_address_for(record);
+  if (std::string address = own_address_for(record); !address.empty()) {
+    record.own_address = std::move(address);
+  }
 }
 
 std::string BorrowerRecords::encode(BorrowerRecord record) const {

@@ -39,7 +39,7 @@ class BorrowerRecords {
   bool is_foreign(const BorrowerRecord& record) const;
   // Cards come and go. If it says that one has, the records of the living must be saved again.
   bool follow_hardware();
-  // Gives it this host's name, hardware and address.
+  // Gives it this host's name, hardware and address. While the network is down, the last stays.
   void claim(BorrowerRecord& record) const;
   // None while its volume seems to live. Only this kernel or the borrower itself can make a death
   // known. A reboot can at best be attested, since the disk may be a copy that is exact to the bit.

@@ -60,7 +60,8 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
 void Roster::review_records() {
   if (records_.follow_hardware()) {
     for (Member& member : members_) {
-      if (member.record.enrolled) {
+      // What an earlier boot has written is evidence, and stays as it is.
+      if (member.record.enrolled && (member.channel || member.record.process.is_from_this_boot())) {
         records_.claim(member.record);
         records_.save(member.key, member.record);
       }

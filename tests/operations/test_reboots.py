@@ -349,6 +349,39 @@ def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cl
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
+@needs_root
+@pytest.mark.parametrize("when", ["before the reboot", "after the reboot"])
+def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup, start_cluster,
+                                                                         start_device, when):
+    def add_card():
+        (card / "device").mkdir(parents=True)
+        (card / "address").write_text("02:00:00:00:00:02\n")
+
+    cleanup.enter_context(network.private_network())
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards("02:00:00:00:00:01")
+    card = cluster[0].directory / "cards/eth1"
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    record = await_record(cluster[0])
+    donor = json.loads(record.read_text())["donors"][0].split(":")[0]
+    route = f"table local unreachable {donor}/32"
+    network.ip(f"route add {route}")
+    if when == "before the reboot":
+        add_card()
+        wait_until(lambda: "02:00:00:00:00:02" in record.read_text(), "the record names the card")
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    evidence = record.read_text()
+    cluster[0].restart()
+    if when == "after the reboot":
+        add_card()
+        time.sleep(2)  # It looks once a second.
+    assert record.read_text() == evidence
+    network.ip(f"route del {route}")
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
 @pytest.mark.parametrize("agent", ["running", "restarted", pytest.param(
     "a week later", marks=pytest.mark.xfail(reason="bug 198: reminders end", strict=False))])
 def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path, agent):
