@@ -1,5 +1,7 @@
 """A debugger holds only the helper. See programs/scenes/held_helpers.cc."""
 
+import subprocess
+
 import pytest
 
 from harness import MIB
@@ -23,7 +25,8 @@ def test_a_debugger_can_wait_for_a_call_that_needs_such_a_page(contain):
 
 
 @pytest.mark.idle
-@pytest.mark.xfail(reason="bug 44: in that call it cannot be made to let the helper go", strict=False)
+@pytest.mark.xfail(reason="bug 44: in that call it cannot be made to let the helper go",
+                   raises=subprocess.TimeoutExpired, strict=False)
 def test_a_debugger_can_read_such_a_page_itself(contain):
     play(contain, "debugger_reads_a_page_that_waits_for_the_helper", BESIDE_FUSE, seconds=10)
 
