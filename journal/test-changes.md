@@ -143,18 +143,20 @@ All that was put back was run, and found no new bug.
 | Bug 198's test waited for the death's file before it restarted the agent. | It does not wait. |
 | Bug 101's test had 60 s instead of 20. | It must pass in 60, and from 20 on it is an expected failure. It took 8. |
 | The stopped pager's loan was no longer tried with donors that lend nothing. | It is, and must pass. |
-| The expected hangs of bugs 27 and 124 would have hidden wrong bytes. | Only the hang is expected. |
+| The expected hangs of bugs 27, 44 and 124 would have hidden wrong bytes. | Only the hang is expected. |
 | A second test of bug 140 expected any failure of the audit, even a lost page. | It is gone. The first runs the same command, and expects only lateness. |
 | `swamped_links` had its devices finish before the program's last check. | They share the links again. The program reports its progress in that check, and may not be silent for 10 s. It held with the seed 85303. |
-| The soak resumed the pager of four hazards without `SIGCONT`. | Two get it again, and passed 185 runs of 185. With it the other two fail 7 of 24, which is bugs 59 and 77: they are still spared. |
 
 | left so | why |
 |---|---|
 | The soak spares the later hazards its `SIGSTOP`. | Each of nine passed without a pager, and failed without one under that signal. |
-| Four tests run alone. | Their limits are the same, and they bring their own load. |
-| The tests of bugs 176 and 177 wait 30 s, not 10 and 5. | Looser, but no time is promised, and without the fixes the wait never ends. |
+| The soak resumes the pager of four hazards without `SIGCONT`. | Looser, for bugs 59 and 77, which `test_sigcont_does_nothing_to_a_running_program` shows. With that signal two of them failed 29 runs of 138. The other two failed even with the new stops. |
+| The stops that left threads in their calls were undone, with their tests. | The older tests are as they were at 7fd321d, and expected to fail again. No test now shows bug 151 under a freezer, or bug 77 for a `read`. |
+| Four tests run alone. | Their limits and their own load are the same. |
+| The tests of bugs 176 and 177 wait 30 s, not 10 and 5. | Looser, but no time is promised, and both bugs were of something that never came. |
 | `lost_programs` has no handler for `SIGBUS`. | A handler needs a stack, which was lost too. `SIGSEGV` is still a breach, and the report is now held against the death. |
 | `coded_rest_goes_on` | It does assume a layout that rerouted writes can change, and may then blame F4 wrongly. It accepts no wrong answer. |
+| `new-pids` also gives up root, and the tests of processes that cannot be paged drop `CAP_SYS_RESOURCE`. The test of the log's word on `RLIMIT_AS` has a hard limit. | The old cases are paged now, and new tests demand that. |
 | `test_a_reclaim_never_waits_for_the_disk` | Its expected failure comes after all its old checks. |
 | The second case of `test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing` | The first is as it was. |
 | `slow_punching.cc`, `slow_reading.cc` | They hit the races that they had come to miss. The tests of bug 27 now fail if no punch was held up. |
