@@ -11,6 +11,10 @@ Status: partly fixed. Found by: an independent tester.
 **What is left.** A worker that is running when the stop comes, as when it is about to block or is between two parts of a long splice, is still interrupted. So is every worker of a process with over 128 threads, whose
 threads there is [no time to look at](bug-77-rest-of-a-write-went-to-another-file.md), and any that the watchdog freezes.
 
+[Stops that took only idle workers](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended the first two, as part of a design that made worse bugs and was undone. This part was not tried alone.
+For the freeze no fix is left to try: it interrupts a worker as a signal does, and the request has failed before the pager runs again.
+
 **Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's. A worker that is left out can wake during the stop, and go on to other requests.
 
-**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` is expected to fail.
+**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` and
+`test_a_rings_request_outlasts_a_freeze` are expected to fail.

@@ -9,4 +9,6 @@ Status: open. Found by: an independent tester.
 **Tried, and undone.** A thread of the pager's moved the bytes down through the program's buffers. That passed the test and the tester's case. But it [went on after an `exec`](bug-215-mending-went-on-after-exec.md), and once
 bound to the helper it [lost bytes when that left](bug-233-mending-lost-bytes.md). Both are worse than this bug. Keeping all threads stopped until the bytes are moved was not tried.
 
+[Stops that left the thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) took the test from 48 failures in 48 runs to none, though not amid ignored signals. They made worse bugs too, and were undone. Mending them is left to try.
+
 **Test.** `recvmmsg_leaves_no_gap_in_a_busy_stream` in `test_racing_calls.py` is expected to fail.

@@ -9,4 +9,6 @@ Status: partly fixed. Found by: an independent tester.
 **What is left.** The ring's call still returns early. Following it with one that only waits was tried, and undone: it hung if [another thread](bug-216-ring-wait-never-ended.md) or
 [process](bug-232-ring-wait-hung-beside-a-process.md) had taken the completion. Nothing tells whether the first wait had already ended.
 
+[Stops that left the thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended it, except amid ignored signals. They made worse bugs, and were undone. Mending them is left to try.
+
 **Tests.** The hazard `a_peek_waits_for_all_that_it_asks_despite_stops` fails on 233727e, and passes. `ring_is_waited_for_beside_another_thread` in `test_racing_calls.py` is expected to fail.

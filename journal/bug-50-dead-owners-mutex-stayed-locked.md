@@ -45,8 +45,9 @@ Each was a change of a few lines, run on four crowded cores. Neither was kept.
 Of the first 177 hazards and scenes, two failed, since the page of a futex that they need cold was kept in. A program with 200 sleeping threads took 4.7 s for 2.0 (one run each). An ordinary one with two threads was found traced in 84 of 400 looks while
 it paged, and in none before. A debugger cannot attach then, and [all else that a stop can do](../docs/limits.md#small-things) would come to every program, to spare a few their first milliseconds of such use.
 
-**Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests of `test_undisturbed_calls.py`
-failed that pass without it. One of them is `a_waiting_call_takes_nothing_from_the_next_file`: ordinary programs could get another file's bytes.
+**Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests
+failed that passed without it; in one, a waiting `read` or `epoll_wait` went on with the file that had got its descriptor's number. That was with [stops that left threads in their calls](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone), which have since been undone,
+with those tests. Now every stop does that, and asking would bring two a second to every paged program. It was not tried again.
 
 ## Why no fix is possible for a word that is cold when `clone` names it
 

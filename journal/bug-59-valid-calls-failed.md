@@ -15,7 +15,8 @@ Status: partly fixed. Found by: an outside review of b583d3d.
 For `/proc/PID/mem`: `handle_userfault()` returns `VM_FAULT_SIGBUS` unless the fault has `FAULT_FLAG_ALLOW_RETRY`, before it queues a message, and that file's reads ask for pages without it. `proc` has
 `FS_DISALLOW_NOTIFY_PERM`, so no pager can hold an `open` or a read of it either. Nor could it keep a whole process resident for whoever has the file open.
 
-For the calls that a stop must interrupt, see [bug 77](bug-77-rest-of-a-write-went-to-another-file.md#why-no-fix-is-possible).
+For the short counts a fix is left to try: [stops that left a thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended most of them, but made worse bugs and were undone.
+For the calls that any stop must interrupt, see [bug 77](bug-77-rest-of-a-write-went-to-another-file.md#why-no-fix-is-possible).
 
 **Cost.** Each referred call waits for the pager and for the evictions under way, and leaves the process without a helper for 50 ms. It can fail with `EINTR`
 if a signal without `SA_RESTART` comes just then. Each dismissed helper leaves three pages behind. Each unmapping costs one more question about the layout. All unmeasured.

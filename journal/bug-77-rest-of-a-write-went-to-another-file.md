@@ -24,10 +24,6 @@ connection that has come far enough, if:
 
 A call that had moved nothing starts again by its number, as after `SIGSTOP`.
 
-**Tried: not interrupting a sleeping thread.** In a trial program, a hardware breakpoint at the call's return, set with `perf_event_open`, did stop the
-thread on its way out, for about 0.15 ms each. It was not built into the pager. It leaves out a thread that is copying, and one that blocks `SIGTRAP`, and a tracer
-cannot let go of a thread without stopping it.
-
 **Weighed, and not built.** Completing only with proof would mean a short count in nearly every process with several threads, which is
 [bug 59](bug-59-valid-calls-failed.md) for all of them. A BPF iterator could search the thread's kernel stack for the file's address, but stale words
 there make that a guess too. A record of each call's file as it begins needs a hook on every system call of the host.
@@ -39,3 +35,37 @@ has a short count; that was not seen.
 **Tests.** The hazards `a_write_stays_with_its_file_despite_stops`, which fails on b583d3d, and `a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops`, which fails on 233727e.
 `writers_that_share_a_pipe_write_all_despite_stops` guards against false alarms. No test aims at the two comparisons after the stop. `descriptor_goes_to_a_full_pipe_during_a_write` in
 `test_open_bugs.py` is expected to fail.
+
+## The attempt that was undone
+
+**What it was.** A stop left a thread asleep in any call that it would spoil, and a hardware breakpoint caught the thread if it returned. A running thread was stopped in user mode, by a timer. Both were perf events that
+sent `SIGSTOP`, which no thread can block. A sleeping thread cannot be detached, so its tracer's exit let go of it. Since an ignored signal wakes a traced thread, the first thread was watched for 100 ms more, and `run` withheld a
+`SIGCONT` that seemed to have nothing to do. The code is in 5ed291d, with 2553698 and f46b0dd; d37760e took it out.
+
+**What it gained.** `descriptor_goes_to_a_full_pipe_during_a_write` passed, and a waiting `read` or `epoll_wait` took nothing from the next file. The test of [bug 170](bug-170-recvmmsg-left-a-gap.md) went from 48 failures in 48 runs to none in 48.
+The expected failures of [171](bug-171-waits-ended-early.md) and [151](bug-151-stop-failed-ring-requests.md) each passed 100 runs of 100, and a `recvmsg` of [bug 59](bug-59-valid-calls-failed.md) was whole. All five bugs remained in rarer forms.
+A stop beside 100 threads in `read` took 20 ms for 9, in single runs.
+
+**What it broke.** An independent tester found five regressions:
+
+| bug | what the program saw |
+|---|---|
+| [287](bug-287-recv-wrote-to-read-only-memory.md) | `recv` wrote to read-only memory |
+| [291](bug-291-sigchld-failed-another-threads-wait.md) | `EINTR` with no handler, after about half of all stops, if the first thread was reading from a child |
+| [288](bug-288-a-stop-discarded-sigcont.md) | A `SIGCONT` was lost |
+| [292](bug-292-run-dropped-sigcont.md) | It stayed stopped after a `SIGCONT` to `run` |
+| [289](bug-289-debugger-could-not-attach.md) | A debugger could seldom attach |
+
+**Why it was undone.** The first is a wrong byte, and the second comes to ordinary programs, whereas this bug takes one that reuses a descriptor in use. The tester thought all five mendable, and each file has the idea. None of those was tried.
+**So a fix is left to try:** that design with those mends. `test_stops.py` holds what it must not break.
+
+## Why no fix is possible
+
+That is, for what even that design left, with what the kernel offers a tracer.
+
+- A helper can be started, and an exit word asked for, only by a thread of the process, which must leave its call for that. If all wait for ever, not attaching gets the container killed.
+- `sig_ignored()` returns false for a traced thread, so an ignored signal wakes it. And a thread that is not traced cannot be held: a trap's `SIGSTOP` would stop the whole process for its parent to see.
+- Both freezers end a call as a signal does, and the watchdog has nothing else.
+- Once the call has ended, nothing tells which file it had. Never going on with it would give a short count or `EINTR` to every program with threads, to guard the few that reuse a descriptor in use.
+
+For those, a BPF program could still read the named file's reference count before and after the interruption. That would turn the wrong file into a short count, not into the right one.

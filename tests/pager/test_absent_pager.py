@@ -5,6 +5,7 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -87,6 +88,27 @@ def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(conta
             container.pager.send_signal(signal.SIGCONT)
             grower.kill()
     print(file=container.pager.stdin, flush=True)
+    assert container.finish(30).status == 0
+
+
+@pytest.mark.xfail(reason="bug 151: a freezer interrupts a ring's worker", strict=False)
+def test_a_rings_request_outlasts_a_freeze(contain):
+    container = contain(32 * MIB, PROGRAMS / "scenes", "request_waits_in_a_ring_for_a_line", 32)
+    waiter = SimpleNamespace(pid=int(container.pager.stdout.readline()))
+    waiter.cgroup = Cgroup.of(waiter.pid)
+    wait_until(lambda: any("pipe" in file.read_text() for file in Path(f"/proc/{waiter.pid}/task").glob("*/wchan")),
+               "the worker waits")
+    process.stop(container.pager.pid)
+    with subprocess.Popen(waiter.cgroup.wrap([PUPPET]), text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.DEVNULL) as grower:
+        try:
+            print("grow 32", file=grower.stdin, flush=True)
+            wait_until(lambda: is_frozen(waiter), "the watchdog freezes it", 10)
+            time.sleep(0.2)
+            print(file=container.pager.stdin, flush=True)
+        finally:
+            container.pager.send_signal(signal.SIGCONT)
+            grower.kill()
     assert container.finish(30).status == 0
 
 

@@ -34,6 +34,17 @@ if os.fork() == 0:
 sys.exit(os.wait()[1] != 0)
 """
 
+FALLOCATE = """
+import mmap, os
+held = mmap.mmap(-1, 80 << 20, mmap.MAP_PRIVATE)
+for _ in range(3):
+    for at in range(0, len(held), 4096):
+        held[at] = 1
+    file = os.memfd_create("large")
+    os.posix_fallocate(file, 0, 40 << 20)
+    os.close(file)
+"""
+
 
 def test_a_young_child_can_populate_more_than_the_limit(contain):
     assert contain(64 * MIB, sys.executable, "-c", POPULATE_IN_A_YOUNG_CHILD).finish().status == 0
@@ -42,6 +53,11 @@ def test_a_young_child_can_populate_more_than_the_limit(contain):
 @pytest.mark.xfail(reason="bug 49: it is cut short so that the child can be given its helper", strict=False)
 def test_a_young_child_can_copy_more_than_the_limit_in_one_call(contain):
     assert contain(64 * MIB, sys.executable, "-c", COPY_IN_A_YOUNG_CHILD).finish().status == 0
+
+
+@pytest.mark.xfail(reason="bug 298: it runs on to the limit, and is not made again", strict=False)
+def test_a_memfd_can_be_given_more_than_the_reserve_in_one_call(contain):
+    assert contain(64 * MIB, sys.executable, "-c", FALLOCATE).finish().status == 0
 
 
 @pytest.mark.alone

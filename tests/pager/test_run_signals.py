@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 
 import pytest
 
@@ -54,4 +55,40 @@ def test_a_signal_to_the_group_arrives_once(contain):
     container.pager.stdout.readline()
     os.killpg(container.pager.pid, signal.SIGRTMIN)
     wait_until(lambda: not container.running, "it has counted")
+    assert container.finish().status == 0
+
+
+@pytest.mark.parametrize("wait", ["pthread_sigmask(SIG_BLOCK, [SIGCONT]); print(flush=True); sigwait([SIGCONT])",
+                                  "signal(SIGCONT, lambda *_: exit()); print(flush=True); time.sleep(60)",
+                                  "print(flush=True); raise_signal(SIGSTOP)"],
+                         ids=["waits for it", "handles it", "is stopped"])
+def test_sigcont_reaches_a_command_that_can_tell(contain, wait):
+    container = contain(LIMIT, sys.executable, "-c", "from signal import *; import time; " + wait)
+    container.pager.stdout.readline()
+
+    def has_ended_by_it():
+        time.sleep(0.2)
+        container.pager.send_signal(signal.SIGCONT)
+        return not container.running
+
+    wait_until(has_ended_by_it, "it has had the signal")
+    assert container.finish().status == 0
+
+
+def test_sigcont_cancels_a_stop_signal_that_run_cannot_see(contain):
+    program = """if True:
+        from signal import *; import threading, time
+        def hold_a_stop_signal():
+            pthread_sigmask(SIG_BLOCK, [SIGTSTP])
+            raise_signal(SIGTSTP)
+            time.sleep(0.2)
+            print(flush=True)
+            while SIGTSTP in sigpending():
+                time.sleep(0.01)
+        threading.Thread(target=hold_a_stop_signal).start()
+        """
+    container = contain(LIMIT, sys.executable, "-c", program)
+    container.pager.stdout.readline()
+    container.pager.send_signal(signal.SIGCONT)
+    wait_until(lambda: not container.running, "it has had the signal")
     assert container.finish().status == 0

@@ -9,6 +9,7 @@
 #include <array>
 
 #include "hazards/hazard.h"
+#include "kit/ring.h"
 
 namespace programs {
 namespace {
@@ -33,6 +34,21 @@ HAZARD(cgroup_namespace_is_made_while_the_pager_is_paused) {
   SYS(read(STDIN_FILENO, &line, 1));
   thawed.post();
   join_child(static_cast<pid_t>(child));
+}
+
+// The test has the container frozen, and then writes a line.
+HAZARD(request_waits_in_a_ring_for_a_line) {
+  const Pages pages = spilled();
+  const Pipe pipe;
+  const Ring ring;
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = pipe.writing_end()};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = STDIN_FILENO;
+  request.len = 1;
+  fmt::print("{}\n", getpid());
+  std::fflush(stdout);
+  const int result = ring.perform(request);
+  EXPECT(result == 1, "the request gave {}", result);
 }
 
 }  // namespace

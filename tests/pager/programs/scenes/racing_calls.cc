@@ -14,16 +14,10 @@
 
 #include "hazards/hazard.h"
 #include "kit/ring.h"
+#include "scenes/stopping.h"
 
 namespace programs {
 namespace {
-
-// Moving cold pages makes a pager stop every thread.
-void cause_a_stop(Pages& pages) {
-  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
-  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
-  pages.now_at(to, pages.count());
-}
 
 constexpr size_t kHalf = 1 << 20;
 
@@ -72,15 +66,6 @@ io_uring_sqe timeout_after(const __kernel_timespec& delay) {
   request.addr = reinterpret_cast<uintptr_t>(&delay);
   request.len = 1;
   return request;
-}
-
-std::jthread keep_causing_stops(Pages& pages) {
-  return std::jthread([&](const std::stop_token& stop) {
-    for (int pause = 0; !stop.stop_requested(); pause = (pause + 1700) % 8000) {
-      cause_a_stop(pages);
-      usleep(pause);
-    }
-  });
 }
 
 HAZARD(another_thread_takes_a_rings_completions) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <fstream>
+#include <string>
+#include <thread>
+
+#include "hazards/hazard.h"
+
+namespace programs {
+
+// Moving cold pages makes a pager stop every thread.
+inline void cause_a_stop(Pages& pages) {
+  void* const to = SYS(mmap(nullptr, pages.bytes(), PROT_NONE, kPrivate, -1, 0));
+  SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), MREMAP_MAYMOVE | MREMAP_FIXED, to));
+  pages.now_at(to, pages.count());
+}
+
+inline std::jthread keep_causing_stops(Pages& pages) {
+  return std::jthread([&](const std::stop_token& stop) {
+    for (int pause = 0; !stop.stop_requested(); pause = (pause + 1700) % 8000) {
+      cause_a_stop(pages);
+      usleep(pause);
+    }
+  });
+}
+
+// Until the thread sleeps in a function of the kernel's whose name has that in it.
+inline void await_sleep_in(const std::atomic<pid_t>& thread, std::string_view name) {
+  for (std::string channel; channel.find(name) == channel.npos; usleep(1000)) {
+    std::ifstream(fmt::format("/proc/self/task/{}/wchan", thread.load())) >> channel;
+  }
+}
+
+}  // namespace programs
