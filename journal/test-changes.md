@@ -151,7 +151,7 @@ All that was put back was run, and found no new bug.
 |---|---|
 | The soak spares the later hazards its `SIGSTOP`. | Each of nine passed without a pager, and failed without one under that signal. |
 | The soak resumes the pager of four hazards without `SIGCONT`. | Looser, for bugs 59 and 77, which `test_sigcont_does_nothing_to_a_running_program` shows. With that signal two of them failed 29 runs of 138. The other two failed even with the new stops. |
-| The stops that left threads in their calls were undone, with their tests. | The older tests are as they were at 7fd321d, and expected to fail again. No test now shows bug 151 under a freezer, or bug 77 for a `read`. |
+| The stops that left threads in their calls were undone, with their tests. | The older tests are as they were at 7fd321d, and expected to fail again. The two that show bug 151 under a freezer and bug 77 for a `read` have since been put back, as expected failures. |
 | Four tests run alone. | Their limits and their own load are the same. |
 | The tests of bugs 176 and 177 wait 30 s, not 10 and 5. | Looser, but no time is promised, and both bugs were of something that never came. |
 | `lost_programs` has no handler for `SIGBUS`. | A handler needs a stack, which was lost too. `SIGSEGV` is still a breach, and the report is now held against the death. |

@@ -145,5 +145,42 @@ HAZARD(children_end_during_stops) {
   });
 }
 
+// As in a server that has closed a connection, and got the same number for the next.
+HAZARD(a_waiting_call_takes_nothing_from_the_next_file) {
+  Pages pages = spilled();
+  const Pipe first;
+  const Pipe second;
+  const int source = SYS(dup(first.reading_end()));
+  const auto poller_of = [](const Pipe& pipe, uint32_t name) {
+    const int poller = SYS(epoll_create1(0));
+    epoll_event event{.events = EPOLLIN, .data = {.u32 = name}};
+    SYS(epoll_ctl(poller, EPOLL_CTL_ADD, pipe.reading_end(), &event));
+    return poller;
+  };
+  const int poller = poller_of(first, 1);
+  std::atomic<pid_t> reader_id = 0;
+  std::atomic<pid_t> waiter_id = 0;
+  const std::jthread reader([&] {
+    char got = 0;
+    reader_id = gettid();
+    SYS(read(source, &got, 1));
+    EXPECT(got == '1', "it has read the next file");
+  });
+  const std::jthread waiter([&] {
+    epoll_event got{};
+    waiter_id = gettid();
+    SYS(epoll_wait(poller, &got, 1, -1));
+    EXPECT(got.data.u32 == 1, "it has taken the next poller's event");
+  });
+  await_sleep_in(reader_id, "pipe_read");
+  await_sleep_in(waiter_id, "poll");
+  SYS(dup2(second.reading_end(), source));
+  SYS(dup2(poller_of(second, 2), poller));
+  second.send("22", 2);
+  cause_a_stop(pages);
+  usleep(100'000);
+  first.send("11", 2);
+}
+
 }  // namespace
 }  // namespace programs
