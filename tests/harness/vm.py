@@ -30,6 +30,9 @@ MODULE_FOLDER = KERNEL.with_name("modules")
 INIT = Path(__file__).with_name("vm_init.sh")
 # Without RDRAND the kernel seeds its generator, and so patches itself, in the middle of a test.
 PROCESSOR = "Westmere,+rdrand"
+# With kernel.sched_autogroup_enabled, cores are shared out by session. All guests together would
+# otherwise get no more than any one agent or pager that another test has started.
+OWN_SESSION = ["setsid", "setpriv", "--pdeathsig", "KILL"]
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 
 
@@ -104,7 +107,7 @@ def _boot(qemu):
 def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
     qemu = [
-        "timeout", "--foreground", str(seconds), "qemu-system-x86_64",
+        "timeout", "--foreground", str(seconds), *OWN_SESSION, "qemu-system-x86_64",
         "-accel", "tcg,thread=multi", "-cpu", processor, "-m", memory,
         "-smp", str(min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
         "-serial", "stdio", "-no-reboot", "-kernel", kernel,
