@@ -228,3 +228,14 @@ commits, shared memory changed how the userfaultfd is read and asked, and first 
 
 In the same run, `test_no_page_leaves_after_a_slow_page_out_if_the_limit_rose_meanwhile` saw 16 more pages leave, and it did so again in the next. It passed 64 runs by itself, 16 at a time.
 A reclaim could still evict after waiting for a slow page-out, in its second batch or behind the lock for thorough reclaim. Both now look at the budget first. That this was the cause is not proved.
+
+## Six guests that ran out of time
+
+With a load of 110 to 180 on 32 cores, five guests had not finished after 240 s, and one scene not after its 60. All were still making progress.
+
+The pager had not become slower. Side by side on the same six cores, four hazards and two checks took 217 s of processor time on 7fd321d and 219 s on b1196ef.
+
+The guests were starved. With `kernel.sched_autogroup_enabled` the kernel shares cores out by session. Every agent and pager that a test starts has its own, while all eight guests shared one.
+Each guest now has its own too. Beside four busy sessions, three guests booted in 14 s that way and in 19 to 26 s before; the machine's other load was not steady. Starved enough, they still run out of time.
+
+One of the six was marked for `make test-long`, and ran in `make test` by mistake.
