@@ -132,7 +132,7 @@ harm: to free slabs after a reboot, a suspended machine now loses its pages to a
 
 ## A fourth reading
 
-Someone who wrote none of it read every change to an existing test since f181815, and the third reader's own. The simulator's referee, its planted bugs and the scripts of CI are unchanged.
+Someone who wrote none of it read every change to an existing test since f181815, and the third reader's own. The simulator's referee and its planted bugs are unchanged.
 All that was put back was run, and found no new bug.
 
 | looser | now |
@@ -157,6 +157,9 @@ All that was put back was run, and found no new bug.
 | `lost_programs` has no handler for `SIGBUS`. | A handler needs a stack, which was lost too. `SIGSEGV` is still a breach, and the report is now held against the death. |
 | `coded_rest_goes_on` | It does assume a layout that rerouted writes can change, and may then blame F4 wrongly. It accepts no wrong answer. |
 | `new-pids` also gives up root, and the tests of processes that cannot be paged drop `CAP_SYS_RESOURCE`. The test of the log's word on `RLIMIT_AS` has a hard limit. | The old cases are paged now, and new tests demand that. |
+| `test_strangers_are_turned_away` no longer waits for exactly one stripe if writes were rerouted. | That wait was wrong then, since two stripes hold data. It only sets the scene, and the checks are the same. |
+| Each guest has a session of its own, and `make test` leaves out the one long guest. | A guest gets more of the cores, with the same limits. That test is new, and was marked for `make test-long`. |
+| The test of bug 277 was rewritten. | Stricter: it has real late files, reads the data back, and must pass. |
 | `test_a_reclaim_never_waits_for_the_disk` | Its expected failure comes after all its old checks. |
 | The second case of `test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing` | The first is as it was. |
 | `slow_punching.cc`, `slow_reading.cc` | They hit the races that they had come to miss. The tests of bug 27 now fail if no punch was held up. |
