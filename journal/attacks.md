@@ -25,14 +25,33 @@ Three more testers then looked at 233727e, one of them mostly on 6.12 with cgrou
 | 113, 217, 221, 226 | A real 6.12 guest that is reset, suspended and cloned, on four file systems; cores with 70,000 mappings. | 238, 239, 241 |
 | 191 to 193, 196, 202, 209, 210, 219, 223 | A random model with sharers, spawns and a debugger, on 7.3 only. | 237, 240 |
 
-**Only read:** 13, 14, 16, 28, 31 to 35, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 198, 200, 203 to 206, 208, 211, 214, 220, 222, 230, 234.
+Three more looked at 7fd321d: at the promises, at the pager with real runtimes, and at the operator's tools. Five others attacked the fixes that followed.
 
-**Not attacked:** 183, 185, 199, 225, and the last fixes: 232, 233 and 235 to 242.
+| fixes | tried | found |
+|---|---|---|
+| 48, 183, 185, 199, 225, 233, 235, 236 | Allocators, runtimes and databases; sealed mappings, large read-ahead and a helper that steps aside. That on 185 was weak. | 248, 254, 255, 257, 261, 262, 265, 270 |
+| 31 to 35, 113, 238, 239, 241, 242 | Relays, false Serfs, hostile borrowers, late disks, spoiled codes, and a 6.12 guest that is reset. | 249 to 253, 256, 258 to 260, 263, 264, 266 to 268 |
+| 27, 44, 64, 98, 124, 237, 240, 243, 257, 261, 271 | Self-checking loads with splices, spawns and stopped helpers, and real gdb. | 271, 284, 286 |
+| 113, 169, 198, 246, 249, 263, 266, 267 | Doubles, NAT, swap in a guest, 4,095 deaths, and old and new builds mixed. | 274 to 278, 282, 283, 285 |
+| 59, 77, 151, 170, 171; lightly 101, 248, 265, 270 | Signals, debuggers and runtimes under forced stops. The new way of stopping was undone for what this found. | 287 to 289, 291, 292 |
+| 44, 101, 178, 189, 224, 273, 290 | Joins and exits, delegated cgroups, and a stopped helper on 6.12. | 290, 296, 299, 300 |
+| 30, 62, 266, 277, 295 | Two generations of late slab files with rollbacks; threads, filters and shared descriptors beside a changed PID namespace; 227 crashes. | 301, 302 |
+
+**Only read, or only their first case run again:** 13, 14, 16, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
+220, 222, 229, 230, 232, 234, 244, 245, 250 to 253, 256, 258 to 260, 264, 268, 269, 274 to 276, 278 to 280, 282, 283, 293, 294.
+
+**Not attacked:** 247, 262, 285, and the fixes from 296 on.
 
 ## Leads that nobody has followed
 
 - Under `attach`, with a thread that toggles `mlockall(MCL_ONFAULT)`: one hang of 30 s, and one stall of over 20 s, in some 30 runs. It may have been bug 189.
-- A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. An `exec` can log a false "died while the pager was attaching".
-- In `disturb`, a forked child once waited 13 s for room for one page while its parent ran on. It may have been [bug 257](bug-257-first-touch-starved.md).
+- A crash just as `attach` let go gave a whole core that says it is incomplete, once in 21. An `exec` has logged a false "died while the pager was attaching", which could not be provoked again.
+- In `disturb`, a forked child once waited 13 s for room, and in `losses` some workers stood still for 10 to 19 s. Both were before the fix of bug 257, which may explain them.
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
+- With about 1,500 threads, eviction fell to 1 MiB/s. Forty sleeping children of a 90 MiB parent under 64 MiB had not ended after 25 s, on a loaded machine.
+- Under a pager that has a seccomp filter, a forked child whose own filter traps `ioctl` died of `SIGSYS`, which it did not on 7fd321d. That is of the kind of bug 38.
+- By reading: completing a `recvmmsg` can swallow a UDP socket's pending error.
+- By reading: a send that races a borrower's exit might fail with `ECONNRESET` rather than `EPIPE`, and leak its slabs as in bug 282.
+- By reading: `set_own_limit()` passes its argument on the program's stack while the filter is suspended, and a stack in shared memory could be rewritten meanwhile.
+- By reading: since the fix of bug 294, a clone that differs only in a card address that its kernel drew passes for a reboot, as in bug 113. And an older build's record that names such a card no longer matches its host.
 - KVM's and AF_XDP's memory are untested.
