@@ -170,7 +170,13 @@ void Roster::take_over(Members::iterator member, Members::iterator absent) {
   if (absent->loan.held != 0) {
     note_loan(member, absent->loan);
   }
-  if (add_donors(member->record.enrolment.donors, absent->record.enrolment.donors)) {
+  // While the network is down, only the earlier record knows this host's address.
+  const bool lacks_address = member->record.own_address.empty();
+  if (lacks_address) {
+    member->record.own_address = absent->record.own_address;
+  }
+  if (add_donors(member->record.enrolment.donors, absent->record.enrolment.donors) ||
+      lacks_address) {
     records_.claim(member->record);
     records_.save(member->key, member->record);
   }

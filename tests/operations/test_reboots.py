@@ -382,6 +382,27 @@ def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
+@needs_root
+def test_slabs_are_freed_though_the_agent_restarted_while_the_network_was_down(cleanup, start_cluster,
+                                                                               start_device):
+    cleanup.enter_context(network.private_network())
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards("02:00:00:00:00:01")
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    donor = json.loads(await_record(cluster[0]).read_text())["donors"][0].split(":")[0]
+    route = f"table local unreachable {donor}/32"
+    network.ip(f"route add {route}")
+    cluster[0].restart()
+    device.status()
+    network.ip(f"route del {route}")
+    device.read()
+    cut_power(cluster[0], boot="earlier")
+    device.kill()
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
 @pytest.mark.parametrize("agent", ["running", "restarted", pytest.param(
     "a week later", marks=pytest.mark.xfail(reason="bug 198: reminders end", strict=False))])
 def test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead(cluster, start_device, tmp_path, agent):
