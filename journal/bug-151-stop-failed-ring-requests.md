@@ -17,4 +17,5 @@ For the freeze no fix is left to try: it interrupts a worker as a signal does, a
 **Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's. A worker that is left out can wake during the stop, and go on to other requests.
 
 **Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` and
-`test_a_rings_request_outlasts_a_freeze` are expected to fail.
+`test_a_rings_request_outlasts_a_freeze` are expected to fail, as is `a_rings_worker_is_busy_during_stops` in `test_stops.py`.
+The hazard itself got `EINTR` in 2 runs of 113 on crowded cores. By reading, its bytes came during a stop, which then found the worker running.

@@ -14,6 +14,8 @@ LIMIT_MIB = 32
     pytest.param("children_end_during_stops", marks=pytest.mark.xfail(
         reason="bug 297: an ignored signal wakes a thread that the stop does not hold", strict=False)),
     pytest.param("a_waiting_call_takes_nothing_from_the_next_file", marks=pytest.mark.xfail(
-        reason="bug 77: it starts again by its descriptor's number", strict=False))])
+        reason="bug 77: it starts again by its descriptor's number", strict=False)),
+    pytest.param("a_rings_worker_is_busy_during_stops", marks=pytest.mark.xfail(
+        reason="bug 151: a stop interrupts a worker that is running", strict=False))])
 def test_a_stop_goes_unnoticed(contain, scene):
     assert contain(LIMIT_MIB * MIB, PROGRAMS / "scenes", scene, LIMIT_MIB).finish().status == 0

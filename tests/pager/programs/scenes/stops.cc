@@ -1,5 +1,6 @@
 // A stop holds every thread, takes no signal away, and leaves no thread traced.
 
+#include <fcntl.h>
 #include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -11,8 +12,10 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include <vector>
 
 #include "hazards/hazard.h"
+#include "kit/ring.h"
 #include "scenes/stopping.h"
 
 namespace programs {
@@ -180,6 +183,36 @@ HAZARD(a_waiting_call_takes_nothing_from_the_next_file) {
   cause_a_stop(pages);
   usleep(100'000);
   first.send("11", 2);
+}
+
+// The worker is running at one stop or another, on its way to wait.
+HAZARD(a_rings_worker_is_busy_during_stops) {
+  Pages pages = spilled();
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const int plenty = 1 << 20;
+  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, plenty));
+  std::vector<char> bytes(plenty);
+  const pid_t reader = in_child([&] {
+    SYS(close(sockets[0]));
+    while (SYS(read(sockets[1], bytes.data(), bytes.size())) > 0) {
+    }
+  });
+  const std::jthread mover = keep_causing_stops(pages);
+  const Ring ring;
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = sockets[0]};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = pipe.reading_end();
+  request.len = plenty;
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+       std::chrono::steady_clock::now() < end;) {
+    pipe.send(bytes.data(), plenty);
+    const int result = ring.perform(request);
+    EXPECT(result == plenty, "the request gave {}", result);
+  }
+  SYS(close(sockets[0]));
+  join_child(reader);
 }
 
 }  // namespace
