@@ -378,3 +378,27 @@ A copy that pauses donors during the writes met the same figures once in 22 runs
 **Bug 272.** With four clusters on four cores, 15 of 32 called loans took 2.03 to 3.12 s, whether or not their donors were cut off. With one cluster, twelve took at most 1.3 s, four of them beside 16 busy loops.
 
 `lost_programs` held in four more runs, with seeds 85331 to 85334, after the fix of bug 243.
+
+## d37760e, seed 96401, all 100 scenarios
+
+54 commits later, just after the new stops were undone, by someone who wrote none of the code. Five at a time, and `storm` afterwards, on six cores, at loads of 27 to 139.
+The judge caught its 26 planted errors. **Of 72 promises 66 held, 6 were broken, and none was left out.** No page was lost, no read was wrong, and no breach is new.
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.71 s (58). One whose donors were cut off took 2.31 s, on crowded cores (272) |
+| B5 | A host that never returns (57) |
+| B7 | A bare futex call (43), an exit word (50), `/proc/PID/mem` (59), a memfd, and a ring under `attach` (62); a short record (170), the last thread's status (178), forks at a task limit (180) |
+| B7, G3 | A ring's wait (171) |
+| G5 | A signal to the group came twice (179) |
+
+F4 and F5, which were broken on 57db2d1, held. The cores were less crowded this time, so that does not explain the gaps in `losses` there.
+
+| further runs | result |
+|---|---|
+| `last_thread_gives_the_status` by hand, in the host's network namespace | Held three times of three. Every scenario has a namespace of its own, where the pager hears of no exit: the checker meets what is left of 178, and cannot see its fix |
+| `loans` alone on those cores, three times with the same seed | Held. The twelve loans took 0.31 to 0.90 s |
+| The simulator, 4,000 seeds from 9640000 | All passed |
+| e839730, which changes the agent's records, seed 96402: `smoke`, `freed`, `old_disks`, `dead_on_an_old_disk`, `unrecorded_borrower`, `renamed_host`, `news_on_a_hung_disk`, `released_on_a_hung_disk`, `rolling_restart`, `loan_and_restart` | 23 held, and B5 was broken as above (57) |
+
+None of this was run on a later commit.
