@@ -28,7 +28,7 @@ back when the helper runs again.
 
 **What remains.** A debugger that reads a pinned page with `process_vm_readv` cannot be stopped in that call, and so cannot be made to let go. Nor can one in another PID namespace than the helper, or one that the kernel has put to sleep at the limit,
 and the pager makes no process outside the container do anything. If only a pipe could hold the page, by chance, it gets a copy after 3 s. Otherwise it hangs until it is killed, with the threads that need those pages.
-Left to try: to fail its read with poison, while all the program's threads are stopped. A real `gdb` was not tried after a forced detach.
+Left to try: to fail its read with poison, while all the program's threads are stopped. After a forced detach, `gdb` cannot continue: [bug 284](bug-284-gdb-hangs-after-letting-the-helper-go.md).
 
 **Cost.** A thread and its buffer of 2 MiB for each process that is waited for. Under `attach` and the hook, faults on one batch now wait while a debugger or a freezer holds the helper.
 
@@ -37,4 +37,4 @@ Left to try: to fail its read with poison, while all the program's threads are s
 debugger that reads it, which is expected to fail. By hand, five visits of `gdb -p` to a thrashing program beside FUSE hung before, and now took 9 s; five of `strace -f` took 11 s. The trickle has no other test.
 
 All that was on cgroup v1. Under emulation on 6.12 with cgroup v2, two of the debugger's scenes did not end in 35 s, before this change or after. The scene whose call fills the limit did not end in 35 s before it, and after it was
-killed by the kernel for lack of memory, as in [bug 49](bug-49-paused-pager-fails-calls.md). Neither was followed up.
+killed by the kernel for lack of memory: see [bug 296](bug-296-killed-while-a-debugger-has-the-helper.md).

@@ -135,6 +135,11 @@ def test_a_large_read_outlasts_a_paused_pager():
     assert run_in_vm(CHECKS + "large_read_during_a_pause") == 0
 
 
+def test_a_debugger_that_has_the_helper_gets_nothing_killed_at_the_limit():
+    scene = "calls_fill_the_limit_twice_while_a_debugger_has_the_helper"
+    assert run_in_vm(" && ".join(2 * [f"spillway run --memory 32M -- scenes {scene} 32"])) == 0
+
+
 def test_a_limit_can_be_rewritten_during_a_loan():
     assert run_in_vm(CHECKS + "limit_is_rewritten_during_a_loan") == 0
 

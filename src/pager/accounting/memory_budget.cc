@@ -108,8 +108,8 @@ void MemoryBudget::announce(const Reading& reading) {
   free_ = reading.unpromised();
   plentiful_above_ = reading.watermarks.plenty + reading.watermarks.reserve / 2 + reading.slack;
   short_below_ = reading.watermarks.reserve + reading.slack;
-  admit_above_ = starved_ ? reading.watermarks.exhausted / 2 : reading.watermarks.admit;
-  kept_for_faults_ = starved_ ? 0 : (reading.watermarks.reserve - reading.watermarks.admit) / 4;
+  admit_above_ = starved() ? reading.watermarks.exhausted / 2 : reading.watermarks.admit;
+  kept_for_faults_ = starved() ? 0 : (reading.watermarks.reserve - reading.watermarks.admit) / 4;
   behind_below_ =
       (reading.watermarks.reserve + reading.watermarks.admit) / 2 + reading.slack * 3 / 4;
   call_for_eviction();
@@ -177,8 +177,8 @@ bool MemoryBudget::wait_for(Need need) {
 
 void MemoryBudget::set_starved(bool starved) {
   const Instant now = monotonic_now();
-  if (!starved) {
-    starved_ = false;
+  if (!starved || reserve_ == Reserve::kLent) {
+    reserve_ = Reserve::kKept;
     doubted_since_ = Instant::max();
     return;
   }
@@ -191,7 +191,7 @@ void MemoryBudget::set_starved(bool starved) {
   const bool believed =
       now - doubted_since_.load() > kDoubtStarvationFor || now < believe_starvation_until_.load();
   if (believed && !was_enlarged) {
-    if (!starved_) {
+    if (reserve_ == Reserve::kKept) {
       spdlog::debug("nothing can be evicted, so the reserve is given up");
     }
     give_up_reserve();

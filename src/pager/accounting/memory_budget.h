@@ -111,8 +111,12 @@ class MemoryBudget {
   // Until then, ignores reports of starvation: the ProcessScanner is about to find pages to evict.
   void expect_victims_until(Instant until) { victims_expected_until_ = until; }
   // Lets faults use up the reserve, even if pages could be evicted.
-  void give_up_reserve() { starved_ = true; }
-  bool starved() const { return starved_; }
+  void give_up_reserve() { reserve_ = Reserve::kGivenUp; }
+  // The same while a debugger keeps pages from leaving, until the next set_starved().
+  void lend_reserve() { reserve_ = Reserve::kLent; }
+  enum class Reserve : uint8_t { kKept, kGivenUp, kLent };
+  Reserve reserve() const { return reserve_; }
+  bool starved() const { return reserve_ != Reserve::kKept; }
   // How many of the evictor's rounds have ended in starvation.
   uint64_t starved_rounds() const { return starved_rounds_; }
   void close();
@@ -146,7 +150,7 @@ class MemoryBudget {
   std::atomic<Instant> loan_expected_until_{};
   std::atomic<Instant> doubted_since_ = Instant::max();
   std::atomic<Instant> believe_starvation_until_{};
-  std::atomic<bool> starved_ = false;
+  std::atomic<Reserve> reserve_ = Reserve::kKept;
   std::atomic<uint64_t> starved_rounds_ = 0;
 
   std::mutex mutex_;

@@ -140,7 +140,7 @@ void Evictor::report_starvation(bool starved) {
   }
   reserve_is_lent_ = debugged;
   if (debugged) {
-    page_out_.budget.give_up_reserve();
+    page_out_.budget.lend_reserve();
   } else {
     page_out_.budget.set_starved(starved && !held_up);
   }

@@ -47,7 +47,7 @@ bool free_from_debugger(const ProcessHandle& process, const Helper& helper) {
   if (freed) {
     spdlog::warn(
         "the debugger of process {} has been made to let go of thread {}, its helper, for which "
-        "the container was waiting",
+        "the container was waiting; gdb should now detach, and not continue",
         process.pid(), helper.id());
   }
   return freed;

@@ -2,7 +2,7 @@
 
 #include "pager/spaces/process_handle.h"
 
-// These make the tracer that holds a helper let it go, which that takes for the thread's end. They
+// These make the tracer that holds a helper let it go, without its knowledge. They
 // return whether it has. Hold no lock.
 namespace spillway::pager {
 

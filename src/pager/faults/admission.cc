@@ -47,6 +47,12 @@ bool is_barred(const PageInPath& path, const Transfer& transfer) {
   return reading.unpromised() < reading.watermarks.admit;
 }
 
+// A debugger can be made to let a helper go only once it has stopped, at the end of its call.
+bool keeps_debugger_from_stopping(const PageInPath& path, const Transfer& transfer) {
+  return transfer.demand && path.budget.reserve() == MemoryBudget::Reserve::kLent &&
+         !transfer.space->barred_from_reserve && transfer.space->process().is_being_stopped();
+}
+
 // Page-ins of single pages can take all the room as soon as it is made, for ever. New memory and
 // larger transfers need more than they do, so now and then one that a thread waits for gets in on
 // their terms. It then dips into the reserve, unless that has been given up.
@@ -93,7 +99,7 @@ Admission find_room(const PageInPath& path, const Transfer& transfer, Duration p
   }
   // The evictor is waiting for the helper, so the helper must not wait for the evictor.
   const auto injected = transfer.space->process().injected();
-  if (transfer.holds_up_eviction ||
+  if (transfer.holds_up_eviction || keeps_debugger_from_stopping(path, transfer) ||
       (transfer.demand && injected && transfer.demand->thread == injected->helper->inner_id())) {
     path.budget.take_regardless(transfer.pages.size());
     return Admission::kGranted;

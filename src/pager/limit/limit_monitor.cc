@@ -268,7 +268,7 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
   }
   // A call that is still running would use up the extra memory; without it, it will soon fail.
   const Duration patience = scanner_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
-  if (now - had_room_at_ > patience && !scanner_.starved()) {
+  if (now - had_room_at_ > patience && (!scanner_.starved() || throttle_.applied())) {
     wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
     had_room_at_ = now;
   }

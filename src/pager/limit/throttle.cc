@@ -20,7 +20,12 @@ bool is_about_to_exec(pid_t process, const TaskStat& stat) {
 
 void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
   note_growth(reading, now);
-  if (scanner_.starved()) {
+  const MemoryBudget::Reserve reserve = budget_.reserve();
+  if (cgroup_.version() == 2 && reserve == MemoryBudget::Reserve::kLent) {
+    hold_at_limit(reading);
+    return;
+  }
+  if (reserve != MemoryBudget::Reserve::kKept && scanner_.starved()) {
     release();
     return;
   }
@@ -31,6 +36,26 @@ void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
     stop_growing_processes(reading);
   } else if (reading.free > reading.watermarks.admit && scanner_.settled() >= awaited_scan_) {
     release();
+  }
+}
+
+// The pages that a debugger holds can leave later, so the container must wait at its limit, as the
+// kernel has it do on cgroup v1. On v2 it would kill.
+void Throttle::hold_at_limit(const MemoryBudget::Reading& reading) {
+  raise_shield();
+  // With any more room than this, the evictor would not make a stopped debugger let go.
+  if (reading.free < reading.watermarks.exhausted) {
+    stop_growing_processes(reading);
+  } else {
+    stops_.clear();
+  }
+}
+
+void Throttle::raise_shield() {
+  if (shield_) {
+    shield_->extend();
+  } else {
+    shield_.emplace(cgroup_);
   }
 }
 
@@ -96,10 +121,8 @@ void Throttle::stop_growing_processes(const MemoryBudget::Reading& reading) {
     }
   }
   // A ptrace stop does not end a system call that has begun, and one call can take any amount.
-  if (shield_) {
-    shield_->extend();
-  } else if (applied() && cgroup_.version() == 2) {
-    shield_.emplace(cgroup_);
+  if (applied() && cgroup_.version() == 2) {
+    raise_shield();
   }
   for (const auto& [process, stop] : stops_) {
     stop.wait_until_begun();

@@ -33,6 +33,8 @@ class Throttle {
 
   void note_growth(const MemoryBudget::Reading& reading, Instant now);
   bool growth_outruns_scans(const MemoryBudget::Reading& reading) const;
+  void hold_at_limit(const MemoryBudget::Reading& reading);
+  void raise_shield();
   void stop_growing_processes(const MemoryBudget::Reading& reading);
 
   const Cgroup& cgroup_;

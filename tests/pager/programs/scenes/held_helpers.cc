@@ -172,5 +172,27 @@ HAZARD(debugger_needs_cold_pages_once_a_call_has_filled_the_limit) {
   pages.check_all();
 }
 
+// The second call comes when the reserve has been lent to the debugger.
+HAZARD(calls_fill_the_limit_twice_while_a_debugger_has_the_helper) {
+  const Pipe paged;
+  const Pipe stopped;
+  const pid_t debugger = in_child([&] {
+    SYS(mlockall(MCL_CURRENT));
+    paged.await();
+    const pid_t helper = take_helper_of_parent();
+    stopped.post();
+    sleep(3);
+    ptrace(PTRACE_DETACH, helper, 0, 0);  // It may have been made to already.
+  });
+  const Pages pages = spilled();
+  paged.post();
+  stopped.await();
+  Pages::map(limit_pages() / 4, kPrivate | MAP_POPULATE);
+  sleep(1);
+  Pages::map(limit_pages(), kPrivate | MAP_POPULATE);
+  join_child(debugger);
+  pages.check_all();
+}
+
 }  // namespace
 }  // namespace programs
