@@ -156,7 +156,7 @@ All that was put back was run, and found no new bug.
 | The tests of bugs 176 and 177 wait 30 s, not 10 and 5. | Looser, but no time is promised, and both bugs were of something that never came. |
 | `lost_programs` has no handler for `SIGBUS`. | A handler needs a stack, which was lost too. `SIGSEGV` is still a breach, and the report is now held against the death. |
 | `coded_rest_goes_on` | It does assume a layout that rerouted writes can change, and may then blame F4 wrongly. It accepts no wrong answer. |
-| `new-pids` also gives up root, and the tests of processes that cannot be paged drop `CAP_SYS_RESOURCE`. The test of the log's word on `RLIMIT_AS` has a hard limit. | The old cases are paged now, and new tests demand that. |
+| `new-pids` also gives up root, and the tests of processes that cannot be paged drop `CAP_SYS_RESOURCE`. The test of the log's word on `RLIMIT_AS` has a hard limit. | The old cases are paged now, and new tests demand that. Since [bug 301](bug-301-way-out-of-pid-namespace.md), `new-pids` is as it was before, and the two hazards that demanded its paging are gone. |
 | `test_strangers_are_turned_away` no longer waits for exactly one stripe if writes were rerouted. | That wait was wrong then, since two stripes hold data. It only sets the scene, and the checks are the same. |
 | Each guest has a session of its own, and `make test` leaves out the one long guest. | A guest gets more of the cores, with the same limits. That test is new, and was marked for `make test-long`. |
 | The test of bug 277 was rewritten. | Stricter: it has real late files, reads the data back, and must pass. |

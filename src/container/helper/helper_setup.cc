@@ -17,7 +17,6 @@
 #include "container/helper/helper.h"
 #include "container/helper/helper_list.h"
 #include "container/helper/obstacles.h"
-#include "container/helper/own_pid_namespace.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
@@ -53,20 +52,13 @@ bool must_share_root(pid_t thread, std::span<const pid_t> neighbours) {
       neighbours, [&](pid_t other) { return other != own && share_root(thread, other); });
 }
 
-Result<uint64_t> clone_thread(Tracee& thread, uint64_t flags) {
-  const SystemCall clone{SYS_clone, {flags}};
-  Result<uint64_t> id = thread.call(clone);
-  if (!id && id.error().code == EINVAL && obstacles::has_changed_pid_namespace(thread.id())) {
-    // A filter of the program's own might kill it for setns().
-    id = thread.unfiltered() ? call_in_own_pid_namespace(thread, clone) : id;
-    if (!id && (id.error().code == EINVAL || id.error().code == EPERM)) {
-      return Error{EINVAL, obstacles::changed_pid_namespace().message};
-    }
+Error explain_refused_thread(pid_t thread, Error error) {
+  if (const Status same = obstacles::check_pid_namespace(thread); error.code == EINVAL && !same) {
+    error.message = same.error().message;
+  } else if (error.code == EAGAIN) {
+    error.message = obstacles::no_room_for_a_thread().message;
   }
-  if (!id && id.error().code == EAGAIN) {
-    return Error{EAGAIN, obstacles::no_room_for_a_thread().message};
-  }
-  return id;
+  return error;
 }
 
 // These two are the only calls that the helper cannot make under ptrace.
@@ -118,9 +110,11 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread,
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
     }
-    TRY_ASSIGN(const uint64_t id,
-               clone_thread(borrowed, kThreadFlags | (shares_root ? CLONE_FS : 0)));
-    helper->inner_id_ = static_cast<pid_t>(id);
+    const auto id = borrowed.call({SYS_clone, {kThreadFlags | (shares_root ? CLONE_FS : 0)}});
+    if (!id) {
+      return explain_refused_thread(stopped_thread, id.error());
+    }
+    helper->inner_id_ = static_cast<pid_t>(*id);
     return {};
   }();
   if (!cloned && !helper->own_range_.empty()) {
