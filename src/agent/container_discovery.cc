@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
-#include <sys/stat.h>
 
 #include "base/size.h"
 #include "base/text.h"
@@ -27,14 +26,6 @@ constexpr Duration kRecheckEvery = 10ms;
 bool is_telling(std::string_view file) {
   return file == "memory.max" || file == "memory.limit_in_bytes" || file == "cgroup.procs" ||
          file == "tasks" || file == "cgroup.events";
-}
-
-bool is_handed_to_a_user(const Path& cgroup) {
-  const auto is_roots = [](const Path& path) {
-    struct stat status {};
-    return ::stat(path.c_str(), &status) < 0 || status.st_uid == 0;
-  };
-  return !is_roots(cgroup) && is_roots(cgroup.parent_path());
 }
 
 bool has_limit(const Path& path) {
@@ -131,8 +122,7 @@ Path ContainerDiscovery::container_of(const Path& cgroup, pid_t member) const {
   Path container = cgroup;
   Path above = cgroup.parent_path();
   for (size_t levels = 1; above.native().size() > root_.native().size(); ++levels) {
-    if ((levels == depth || is_handed_to_a_user(above)) && has_limit(above) &&
-        !has_pager_only_beneath(above)) {
+    if (levels == depth && has_limit(above) && !has_pager_only_beneath(above)) {
       container = above;
     }
     above = above.parent_path();
