@@ -40,7 +40,7 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 **Only read, or only their first case run again:** 13, 14, 16, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
 220, 222, 229, 230, 232, 234, 244, 245, 250 to 253, 256, 258 to 260, 264, 268, 269, 274 to 276, 278 to 280, 282, 283, 293, 294.
 
-**Not attacked:** 247, 262, 285, and the fixes from 296 on.
+**Not attacked:** the last change for 151; 247, 262, 285, and the fixes from 296 on.
 
 ## Leads that nobody has followed
 
@@ -54,4 +54,5 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 - By reading: a send that races a borrower's exit might fail with `ECONNRESET` rather than `EPIPE`, and leak its slabs as in bug 282.
 - By reading: `set_own_limit()` passes its argument on the program's stack while the filter is suspended, and a stack in shared memory could be rewritten meanwhile.
 - By reading: since the fix of bug 294, a clone that differs only in a card address that its kernel drew passes for a reboot, as in bug 113. And an older build's record that names such a card no longer matches its host.
+- By reading: a ring's worker that a stop leaves asleep in a read could write to read-only memory while that is evicted, as a thread did in bug 287.
 - KVM's and AF_XDP's memory are untested.

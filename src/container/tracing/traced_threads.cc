@@ -18,6 +18,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kTimeToCrash = 1s;
+constexpr Duration kTimeForWorkers = 50ms;
 
 // A look at a thread takes longer than interrupting it, and the throttle's stops race the process.
 constexpr size_t kMostThreadsToLookAt = 128;
@@ -43,13 +44,22 @@ bool sleeps_outside(bool (*is_awaited)(long call), pid_t id) {
   return call && !is_awaited(call->number);
 }
 
-// An io_uring's worker that is interrupted in a request fails that with EINTR, for good.
-bool is_worker_asleep_in_a_request(pid_t id) {
-  const auto stat = thread_record_of(id) ? std::nullopt : thread_stat(id);
-  if (!stat || !stat->is_io_worker() || stat->state != 'S') {
+bool is_ring_worker(pid_t id) {
+  return !thread_record_of(id) && thread_stat(id).value_or(TaskStat{}).is_io_worker();
+}
+
+// An io_uring's worker that is interrupted in a request fails that with EINTR, for good. So one
+// that is running gets time to finish or to block, unless it only polls the ring.
+bool comes_to_sleep_in_a_request(pid_t worker, Instant deadline) {
+  const auto state = [&] { return thread_stat(worker).value_or(TaskStat{}).state; };
+  const bool polls = read_file(proc_path(worker, "comm")).value_or("").starts_with("iou-sqp");
+  while (!polls && state() == 'R' && monotonic_now() < deadline) {
+    std::this_thread::sleep_for(100us);
+  }
+  if (state() != 'S') {
     return false;
   }
-  const std::string channel = wait_channel(id);
+  const std::string channel = wait_channel(worker);
   return !channel.starts_with("io_wq_worker") && !channel.starts_with("io_sq_thread");
 }
 
@@ -89,6 +99,7 @@ Status TracedThreads::interrupt_all(pid_t spared) {
     }
   }
   Status outcome;
+  const Instant deadline_for_workers = monotonic_now() + kTimeForWorkers;
   for (bool found_more = true; std::exchange(found_more, false);) {
     const auto take = [&](pid_t id, bool file_was_replaced) {
       if (const Status seized = seize(id, file_was_replaced)) {
@@ -97,15 +108,18 @@ Status TracedThreads::interrupt_all(pid_t spared) {
         outcome = seized;
       }
     };
-    // These come last, when no other thread can begin to replace their files.
+    // These come last, when no other thread can begin to replace their files or make a request.
     std::vector<pid_t> writers;
+    std::vector<pid_t> workers;
     const std::vector<pid_t> all = threads_of(process_);
     const bool looks = all.size() <= kMostThreadsToLookAt;
     for (const pid_t id : all) {
-      if (id == spared || has(id) || (looks && is_worker_asleep_in_a_request(id))) {
+      if (id == spared || has(id)) {
         continue;
       }
-      if (looks && may_wait_for_room(id)) {
+      if (looks && is_ring_worker(id)) {
+        workers.push_back(id);
+      } else if (looks && may_wait_for_room(id)) {
         writers.push_back(id);
       } else {
         take(id, false);
@@ -113,6 +127,11 @@ Status TracedThreads::interrupt_all(pid_t spared) {
     }
     for (const pid_t id : writers) {
       take(id, waits_for_room_in_replaced_file(id));
+    }
+    for (const pid_t id : workers) {
+      if (!comes_to_sleep_in_a_request(id, deadline_for_workers)) {
+        take(id, false);
+      }
     }
   }
   return outcome;
