@@ -402,3 +402,8 @@ F4 and F5, which were broken on 57db2d1, held. The cores were less crowded this 
 | e839730, which changes the agent's records, seed 96402: `smoke`, `freed`, `old_disks`, `dead_on_an_old_disk`, `unrecorded_borrower`, `renamed_host`, `news_on_a_hung_disk`, `released_on_a_hung_disk`, `rolling_restart`, `loan_and_restart` | 23 held, and B5 was broken as above (57) |
 
 None of this was run on a later commit.
+
+## Real programs with a donor killed, on 1979623
+
+`make bench OPTIONS="postgres gentle hard forking --kill-donor --percent 25"` ran PostgreSQL and 14 smaller programs at a quarter of their usual size, on three cores of a busy machine.
+All 30 runs gave the right output, half of them with a donor killed near the peak. So did `make demo`. The seven large engines were not run.
