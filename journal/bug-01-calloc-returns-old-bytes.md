@@ -66,6 +66,6 @@ After the second attempt at bugs 64, 78 and 98, the same model passed 41 runs of
 ended, at a load of over 100 and with page-outs waiting for the disk. It was not run again.
 
 On 7fd321d, three at a time on two cores of a machine at a load of 110 to 190, 24 runs passed and 36 were still at work when their 120 s ended. Their logs show passing stalls, and no wrong or lost page.
-On 99e796d, two at a time on those cores, 18 of 18 passed.
+On 99e796d, two at a time on those cores, 18 of 18 passed, and on 1979623, three at a time on four cores, 24 of 24.
 
 On crowded cores, `others_discard_while_many_threads_fault_with_a_signal_pending` now takes two to three times as long. We did not find out why.

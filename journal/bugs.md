@@ -22,7 +22,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [57](bug-57-missed-release-message.md) | partly fixed | A dead container's slabs stayed for an hour if its one release message was missed |
 | [58](bug-58-local-loan-is-late.md) | partly fixed | A local loan was not back in 2 s |
 | [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
-| [62](bug-62-what-cannot-be-paged.md) | open | What cannot be paged is killed at the limit, and some calls are banned |
+| [62](bug-62-what-cannot-be-paged.md) | partly fixed | What cannot be paged is killed at the limit, and some calls are banned |
 | [64](bug-64-discard-leaves-old-bytes.md) | partly fixed | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
 | [77](bug-77-rest-of-a-write-went-to-another-file.md) | partly fixed | The rest of a blocked write went to another file |
 | [78](bug-78-failed-mremap-took-data-away.md) | partly fixed | A failed mremap had moved part of the block away |
@@ -38,7 +38,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [143](bug-143-two-writes-of-the-limit.md) | partly fixed | Two quick writes of the limit got a container killed far below its total |
 | [151](bug-151-stop-failed-ring-requests.md) | partly fixed | An io_uring request failed with `EINTR` though no signal was sent |
 | [152](bug-152-own-rlimit-hung.md) | partly fixed | A program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung |
-| [169](bug-169-own-swap-on-the-device.md) | open | A host's own swap on `spillway device` can deadlock |
+| [169](bug-169-own-swap-on-the-device.md) | partly fixed | A host's own swap on `spillway device` can deadlock |
 | [170](bug-170-recvmmsg-left-a-gap.md) | open | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
 | [171](bug-171-waits-ended-early.md) | partly fixed | `io_uring_enter` returns before its completion, and a peek came back short |
 | [178](bug-178-killed-process-exited-with-0.md) | partly fixed | A process that its seccomp filter killed reported success |
@@ -46,13 +46,21 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [180](bug-180-helpers-count-as-tasks.md) | open | A job's forks fail at half of its `RLIMIT_NPROC` or `pids.max` |
 | [189](bug-189-locked-growth-beside-a-fork.md) | partly fixed | Extending locked memory hung for good if another thread forked meanwhile |
 | [198](bug-198-rolled-back-disk-keeps-the-dead.md) | partly fixed | A donor's disk that was rolled back brought back a dead volume's slabs, and its drain never ended |
-| [207](bug-207-late-repairs.md) | open | A repair can take over 30 s |
+| [207](bug-207-late-repairs.md) | partly fixed | A repair can take over 30 s |
 | [217](bug-217-pause-is-undone.md) | partly fixed | On cgroup v2, a paused container was set running by its pager |
 | [218](bug-218-pause-fails.md) | open | `runc pause` fails while a system call waits for a page |
 | [224](bug-224-address-limit-still-hung.md) | partly fixed | A process at its `RLIMIT_AS` still hung, if it was another user's or a forked child |
-| [229](bug-229-out-of-a-shared-root.md) | open | A process that another one chroots can get out through the helper's root |
-| [237](bug-237-stopped-vfork-children-spin.md) | partly fixed | Many threads that discard memory beside `posix_spawn` hang |
-| [240](bug-240-read-lane-passed-for-moved-pages.md) | partly fixed | Cold pages became zeros when a program read its helper's staging area |
+| [254](bug-254-parent-death-signal.md) | open | The signal for a parent's death came twice, or only while the parent still seemed alive |
+| [255](bug-255-priority-of-a-group.md) | open | `setpriority` of a process group failed with `EPERM` |
+| [262](bug-262-large-read-ahead-stood-still.md) | partly fixed | On a disk with a very large read-ahead, one read of a file stood still |
+| [272](bug-272-loan-on-crowded-cores.md) | open | A local loan is late on crowded cores |
+| [273](bug-273-a-pager-for-each-of-a-containers-cgroups.md) | partly fixed | Under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit |
+| [281](bug-281-held-while-shared-pages-trickle-out.md) | open | A job whose limit was mostly page tables stood still for half a minute |
+| [284](bug-284-gdb-hangs-after-letting-the-helper-go.md) | open | `gdb` hangs after it has been made to let the helper go |
+| [286](bug-286-traceme-fails.md) | open | `PTRACE_TRACEME` in a newborn child fails with `EPERM` |
+| [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | open | An ignored `SIGCHLD` fails another thread's wait with `EINTR` |
+| [298](bug-298-large-fallocate-fails.md) | open | A large `fallocate` of a memfd fails with `ENOMEM` |
+| [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | open | Under `attach_under`, a container with all its processes in limitless cgroups of its own gets no pager |
 
 ## Fixed
 
@@ -245,6 +253,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [226](bug-226-forged-core.md) | A forged core made the pager spin, and the container's processes unkillable |
 | [227](bug-227-ring-setup-went-on-after-exec.md) | The pager finished an `io_uring_setup` inside a setuid program |
 | [228](bug-228-strict-seccomp-killed.md) | `attach` killed a process in `SECCOMP_MODE_STRICT` |
+| [229](bug-229-out-of-a-shared-root.md) | A process that another one chroots could get out through the helper's root |
 | [230](bug-230-shrinking-move-spoils-its-neighbours.md) | On Linux 6.12, a move that shrinks gave wrong bytes beyond its destination |
 | [231](bug-231-repeated-peek-came-back-short.md) | A peek that was made again still came back short |
 | [232](bug-232-ring-wait-hung-beside-a-process.md) | `io_uring_enter` still waited for ever if another process took the completion |
@@ -252,7 +261,58 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [234](bug-234-filter-limited-read.md) | A program whose filter allowed `read` of descriptor 0 only was not paged under `run` |
 | [235](bug-235-regions-passed-over-for-good.md) | After its helper had stepped aside many times, a process was no longer evicted from |
 | [236](bug-236-ring-setup-waited-for-vfork.md) | `io_uring_setup` waited for another thread's `vfork` child |
+| [237](bug-237-stopped-vfork-children-spin.md) | Many threads that discard memory beside `posix_spawn` hang |
 | [238](bug-238-shown-boot-id-lost-pages.md) | A paused borrower's slabs were deleted when its agent went from a shown boot id to the kernel's own |
 | [239](bug-239-new-card-kept-slabs.md) | A network card that was added after the agent started kept slabs from being freed after a reboot |
+| [240](bug-240-read-lane-passed-for-moved-pages.md) | Cold pages became zeros when a program read its helper's staging area |
 | [241](bug-241-lock-file-lost-in-a-reset.md) | After a reset just after its first start, an agent on btrfs did not free dead borrowers' slabs |
 | [242](bug-242-lost-coded-pages-were-gathered-for-ever.md) | Reads of many lost pages of a 4+2 volume never ended |
+| [243](bug-243-report-missed-a-lost-page.md) | The report said `lost_pages: 0` after a `SIGBUS` for a lost page |
+| [244](bug-244-clone-without-hardware.md) | A clone whose agent saw no hardware passed for a reboot, and cost its original's pages |
+| [245](bug-245-refuted-report.md) | After a false report of a death, a donor ignored the true one |
+| [246](bug-246-misrouted-release.md) | A release message that reached another donor counted as delivered |
+| [247](bug-247-deleted-daemonset.md) | Deleting the DaemonSet left nodes with too few peers |
+| [248](bug-248-false-timeouts-after-a-stop.md) | A wait timed out though what it waited for had come in time |
+| [249](bug-249-relay-frees-the-living.md) | A borrower that reached its agent through a relay lost every page when the relay ended |
+| [250](bug-250-cluster-up-follows-a-link.md) | `cluster up` overwrote files behind a link in a user's own folder, or a group's |
+| [251](bug-251-false-serf-within-the-bounds.md) | A false Serf cut borrowers off from their agent, and made reclaims late |
+| [252](bug-252-loan-lost-with-the-runtime-folder.md) | A stopped pager's loan was forgotten if the runtime folder was emptied between two agents |
+| [253](bug-253-escaped-cgroup-name.md) | A container was shown its resident size in place of its total |
+| [256](bug-256-inherited-oom-immunity.md) | On cgroup v2 a child that was born during a throttle kept its immunity from the OOM killer |
+| [257](bug-257-first-touch-starved.md) | A thread that touched a new page waited for ever while others kept paging in |
+| [258](bug-258-card-in-a-container.md) | A card that had been moved into a container kept slabs from being freed after a reboot |
+| [259](bug-259-undecodable-pages-starve-the-rest.md) | With a code, pages that waited for a donor because they did not decode kept sound pages from being read |
+| [260](bug-260-undone-rollout.md) | A rollout that was undone while a node drained left that node on the new version |
+| [261](bug-261-droppable-splits-mappings.md) | Beside a `MAP_DROPPABLE` page, a valid `mremap` failed with `EFAULT` |
+| [263](bug-263-lease-churn.md) | A borrower that leased and released one slab filled its donor's disk |
+| [264](bug-264-self-attested-death.md) | A borrower got past its host's quotas by attesting its own death |
+| [265](bug-265-protection-keys-were-never-paged.md) | Memory that had a protection key was never paged, and the container stood still |
+| [266](bug-266-late-slab-files.md) | A donor whose slab files were restored after its start lent nothing |
+| [267](bug-267-a-users-disk-board.md) | A local user who made `disk_board` first could crash agents, or have root truncate a file |
+| [268](bug-268-crowded-out.md) | Others' connections made `top` say that there was no agent, and cut off scrapes |
+| [269](bug-269-cleanup-could-kill-every-user-of-io-uring.md) | The cleanup after a dead pager could kill every process that uses io_uring |
+| [270](bug-270-sendmmsg-failed-without-a-helper.md) | `sendmmsg` failed with `EFAULT` after it had sent, if the helper stepped aside |
+| [271](bug-271-reused-frame-passed-for-an-orphan.md) | A write to shared memory hung beside a reader of sparse files in memory |
+| [274](bug-274-swap-without-io-flusher.md) | `device --swap` still deadlocked its host |
+| [275](bug-275-relay-with-the-same-pid.md) | A relay that was process 1, like its borrower, was still taken for it |
+| [276](bug-276-nat-then-own-address.md) | The dead were never freed at a donor whose NATed address had been replaced by its own |
+| [277](bug-277-rollback-hides-moved-files.md) | A rollback hid slab files that had been moved aside |
+| [278](bug-278-cluster-up-lost-its-board.md) | `cluster up` lost its disk board, and with `host_link` no borrower started |
+| [279](bug-279-many-mappings-kept-the-scanner-busy.md) | With tens of thousands of mappings, paging crawled on few cores |
+| [280](bug-280-false-warning-after-a-crash.md) | After a crash, the log said that the process's memory "stays resident" |
+| [282](bug-282-unread-enrolment.md) | A dead borrower's unread enrolment was thrown away, and its slabs were never freed |
+| [283](bug-283-swap-device-is-oom-killed.md) | The OOM killer picked `device --swap`, and with it all of the host's swap |
+| [285](bug-285-lease-on-the-board.md) | A local user's lease on `disk_board` held up an agent's start for 45 s |
+| [287](bug-287-recv-wrote-to-read-only-memory.md) | `recv` wrote to read-only memory |
+| [288](bug-288-a-stop-discarded-sigcont.md) | A stop discarded a `SIGCONT` |
+| [289](bug-289-debugger-could-not-attach.md) | A debugger could not attach for 100 ms after every stop |
+| [290](bug-290-joined-thread-gave-the-status.md) | A process that failed just after `pthread_join` reported success |
+| [291](bug-291-sigchld-failed-another-threads-wait.md) | An ignored `SIGCHLD` failed another thread's wait after half of all stops |
+| [292](bug-292-run-dropped-sigcont.md) | `run` dropped a `SIGCONT`, and its command stayed stopped |
+| [293](bug-293-full-control-socket.md) | Slabs were never freed if their borrower died while its agent was stalled |
+| [294](bug-294-random-card-address.md) | A card with a random address kept slabs from being freed after a reboot |
+| [295](bug-295-card-while-network-is-down.md) | A card that appeared while the network was down kept slabs from being freed after a reboot |
+| [296](bug-296-killed-while-a-debugger-has-the-helper.md) | On cgroup v2, a program was killed at its limit while a debugger had its helper |
+| [299](bug-299-containers-in-a-users-slice.md) | Under `attach_under`, containers in a user's limited slice were killed at their limits |
+| [301](bug-301-way-out-of-pid-namespace.md) | A program could have the pager put its children outside their PID namespace |
+| [302](bug-302-restart-without-a-network-kept-slabs.md) | An agent's restart while the network was down kept slabs from being freed after a later reboot |

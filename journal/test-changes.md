@@ -165,3 +165,7 @@ All that was put back was run, and found no new bug.
 | `slow_punching.cc`, `slow_reading.cc` | They hit the races that they had come to miss. The tests of bug 27 now fail if no punch was held up. |
 | A scene's debugger no longer checks that it has detached. | The pager may have made it. The scene now also writes and reads its pipe. |
 | The rest | Expected failures that must now pass with the same limits, moved code, and added cases. |
+
+Two changes came after that reading, and were checked by someone who made neither. Both undo part of a fix, with tests that had come with it. The `owner` case of
+`test_a_containers_own_cgroups_share_its_pager` is unchanged, but expected to fail ([bug 273](bug-273-a-pager-for-each-of-a-containers-cgroups.md)). The two hazards
+that changed their children's PID namespace are gone, and `new-pids` is as it was at 7fd321d.
