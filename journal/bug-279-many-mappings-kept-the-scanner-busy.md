@@ -12,3 +12,5 @@ priority, so it took most of a processor for good. The evictor showed pauses of 
 **Cost.** In such a process, a mapping that replaces one of the same size is registered up to about a second later. One that keeps changing its size is still looked through as often as before.
 
 **Test.** `test_many_mappings_do_not_keep_a_real_time_thread_busy`.
+
+The first test has since stalled again, which is [bug 303](bug-303-no-page-leaves-with-no-mapping-to-spare.md).

@@ -61,6 +61,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | open | An ignored `SIGCHLD` fails another thread's wait with `EINTR` |
 | [298](bug-298-large-fallocate-fails.md) | open | A large `fallocate` of a memfd fails with `ENOMEM` |
 | [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | open | Under `attach_under`, a container with all its processes in limitless cgroups of its own gets no pager |
+| [303](bug-303-no-page-leaves-with-no-mapping-to-spare.md) | open | A process with no mapping to spare now and then waits for room for good |
 
 ## Fixed
 

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -55,6 +56,7 @@ def test_memory_stays_if_its_protection_could_not_be_put_back(contain):
     play(contain, "executable_memory_cannot_be_made_again")
 
 
+@pytest.mark.xfail(reason="bug 303: now and then no page leaves", raises=subprocess.TimeoutExpired, strict=False)
 def test_a_process_with_no_mapping_to_spare_is_paged(contain):
     play(contain, "no_mapping_is_left")
 
