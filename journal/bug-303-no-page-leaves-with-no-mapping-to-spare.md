@@ -4,7 +4,7 @@ Status: open. Found by: a run of CI on c160327.
 
 **How it showed.** In `test_a_process_with_no_mapping_to_spare_is_paged`, one thread waited for one page from the sixth second until the test's 120 s were over. The log said "no room".
 The scanner had used 110 s of processor time, an evictor 11 s and the helper 5 s, so evictions seem to have been tried all along. The same test failed once before the fix of
-[bug 279](bug-279-many-mappings-kept-the-scanner-busy.md), which was taken to explain that. Sixteen at a time, 32 further runs passed.
+[bug 279](bug-279-many-mappings-kept-the-scanner-busy.md), which was taken to explain that. Eight or sixteen at a time, 80 further runs passed.
 
 **Cause.** Not known, and no fix has been tried. Two leads, by reading:
 
