@@ -70,6 +70,17 @@ DuckDB's seconds were not kept; here they are its slowdown times its unconstrain
   16% less time on the newer commit in every pair. Why is not known. So the cost may be as little as 2%, or as much as the
   17% by which the slowdown rose.
 
+## 7fd321d → bf24070
+
+The same command again; only times were kept. DuckDB was slower in every pair. For memcached no change can be seen.
+
+| three runs each | seconds under the limit | slowdown |
+|---|---|---|
+| duckdb, 7fd321d | 38.6 36.7 36.9 | 2.05 1.87 1.95 |
+| duckdb, bf24070 | 38.7 41.6 40.1 | 2.05 1.98 2.05 |
+| memcached, 7fd321d | 53.8 46.9 47.6 | 1.77 1.79 1.75 |
+| memcached, bf24070 | 46.5 49.4 50.0 | 1.61 1.76 1.82 |
+
 ## To repeat it
 
 As root, in about 16 minutes. `bench/` is the same in both commits. For the later fixes, put in 233727e and f181815.
