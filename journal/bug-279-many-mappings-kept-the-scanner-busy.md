@@ -13,4 +13,4 @@ priority, so it took most of a processor for good. The evictor showed pauses of 
 
 **Test.** `test_many_mappings_do_not_keep_a_real_time_thread_busy`.
 
-The first test has since stalled again, which is [bug 303](bug-303-no-page-leaves-with-no-mapping-to-spare.md).
+The first test stalled again later, which was [bug 303](bug-303-no-page-leaves-with-no-mapping-to-spare.md).

@@ -3,7 +3,6 @@
 import contextlib
 import ctypes
 import os
-import subprocess
 import time
 from pathlib import Path
 
@@ -56,9 +55,18 @@ def test_memory_stays_if_its_protection_could_not_be_put_back(contain):
     play(contain, "executable_memory_cannot_be_made_again")
 
 
-@pytest.mark.xfail(reason="bug 303: now and then no page leaves", raises=subprocess.TimeoutExpired, strict=False)
 def test_a_process_with_no_mapping_to_spare_is_paged(contain):
     play(contain, "no_mapping_is_left")
+
+
+def test_so_it_is_after_pages_have_been_found_in_use_by_the_kernel(contain):
+    play(contain, "no_mapping_is_left_after_pages_were_moved_back")
+
+
+def test_the_reserve_is_given_up_though_every_look_at_the_mappings_is_slow(contain):
+    container = contain(128 * MIB, PROGRAMS / "scenes", "locked_memory_leaves_little_room", 128,
+                        wrapper=(*preloading("slow_scanning"), "SLOW_MAPPINGS=1"))
+    assert container.finish(60).status == 0
 
 
 def name_of(thread):

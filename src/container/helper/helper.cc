@@ -267,10 +267,16 @@ bool Helper::staging_is_locked(size_t lane) {
   return !advised && advised.error().code == EINVAL;
 }
 
-Status Helper::protect_and_advise(Range lane, int protection, int advice, Patience patience) {
+Status Helper::free_lazily(Range lane, Patience patience) {
   List list(*this);
-  list.add({SYS_mprotect, {lane.start, lane.bytes(), static_cast<uint64_t>(protection)}});
-  list.add({SYS_madvise, {lane.start, lane.bytes(), static_cast<uint64_t>(advice)}});
+  list.add({SYS_mprotect, {lane.start, lane.bytes(), PROT_READ}});
+  list.add({SYS_madvise, {lane.start, lane.bytes(), MADV_FREE}});
+  return run(list, {}, patience);
+}
+
+Status Helper::make_writable(Range lane, Patience patience) {
+  List list(*this);
+  list.add({SYS_mprotect, {lane.start, lane.bytes(), PROT_READ | PROT_WRITE}});
   return run(list, {}, patience);
 }
 

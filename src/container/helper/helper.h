@@ -89,8 +89,9 @@ class Helper {
   bool staging_is_locked(size_t lane);
   // The protection keys that the process has allocated, but for the default key, which is zero.
   std::vector<int> protection_keys();
-  // Gives a lane this protection, and then this advice.
-  Status protect_and_advise(Range lane, int protection, int advice, Patience patience);
+  // Makes a lane read-only, and then gives its pages up with MADV_FREE.
+  Status free_lazily(Range lane, Patience patience);
+  Status make_writable(Range lane, Patience patience);
 
   Status protect(Range range, int protection);
   // Whether the range, which has this protection, could get it back after being made writable.

@@ -203,7 +203,7 @@ Status Helper::start(Tracee& thread, bool shares_root) {
   // After mlockall(MCL_FUTURE), it has been filled.
   first.add({SYS_madvise, {spare_range().start, spare_range().bytes(), MADV_DONTNEED}});
   for (size_t lane = 0; lane < kStagingLanes; ++lane) {
-    // Or else registering it would split a mapping, which fails at vm.max_map_count.
+    // Or else using it would split a mapping, which fails at vm.max_map_count. Nothing may undo it.
     const uint64_t unlike_its_neighbours = lane % 2 == 0 ? MADV_RANDOM : MADV_SEQUENTIAL;
     first.add({SYS_madvise, {staging(lane).start, staging(lane).bytes(), unlike_its_neighbours}});
     // Leaves a page table behind, which at the limit there would be no memory for.

@@ -76,8 +76,7 @@ void ReferenceCheck::take_unclaimed() {
 bool ReferenceCheck::give_up_and_copy() {
   auto pinned = pin();
   const PageSet before = look() & staged_;
-  if (pinned &&
-      !in_time(injected_.helper->protect_and_advise(staging_, PROT_READ, MADV_FREE, kPatience))) {
+  if (pinned && !in_time(injected_.helper->free_lazily(staging_, kPatience))) {
     stranded_.emplace(*std::move(pinned));
     return false;
   }
@@ -90,8 +89,7 @@ bool ReferenceCheck::give_up_and_copy() {
 // Undoes MADV_FREE for pages that are pinned. False if the helper is held up.
 bool ReferenceCheck::mark_as_written(const PageSet& pages) {
   Helper& helper = *injected_.helper;
-  return in_time(
-             helper.protect_and_advise(staging_, PROT_READ | PROT_WRITE, MADV_NORMAL, kPatience)) &&
+  return in_time(helper.make_writable(staging_, kPatience)) &&
          in_time(helper.advise(pages.runs(staging_.start), MADV_POPULATE_WRITE, kPatience));
 }
 

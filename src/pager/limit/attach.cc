@@ -272,13 +272,13 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
   return space;
 }
 
-bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
-                           const ChurnExemptions& churn) {
+Registration register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
+                                   const ChurnExemptions& churn) {
   const auto injected = space.process().injected();
   // Mostly there is nothing to do, and finding that out need hold up no fault.
   const MappingCount count = count_mappings(space, *injected, churn);
   if (count.unregistered_bytes <= negligible_bytes) {
-    return true;
+    return {count.unregistered_bytes};
   }
   const bool short_of_mappings = is_short_of_mappings(count.mappings);
   const std::lock_guard lock(space.layout_lock());
@@ -316,7 +316,7 @@ bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
         unregistered_bytes <= negligible_bytes || register_stretch(space, injected->view, stretch);
   }
   space.reader().settle_layout();
-  return complete;
+  return {unregistered_bytes, complete};
 }
 
 }  // namespace spillway::pager

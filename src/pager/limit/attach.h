@@ -21,12 +21,16 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
                                       CallListener* listener, Splices& splices,
                                       AttachExtent extent);
 
+struct Registration {
+  uint64_t found_bytes = 0;  // Of mappings that were not registered.
+  bool complete = true;      // False if some may have been missed, as when the layout was changing.
+};
+
 // Registers whatever anonymous mappings are not registered yet, and puts their pages on the map. It
 // leaves them alone while they come to no more than `negligible_bytes`: a heap that grows in small
 // steps becomes a separate mapping for each time that it is registered. It also leaves alone those
-// that `churn` exempts. Takes the LayoutLock. False if the layout was changing, so that some may
-// have been missed.
-bool register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
-                           const ChurnExemptions& churn);
+// that `churn` exempts. Takes the LayoutLock.
+Registration register_new_mappings(PagedSpace& space, uint64_t negligible_bytes,
+                                   const ChurnExemptions& churn);
 
 }  // namespace spillway::pager

@@ -241,12 +241,14 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
     const Duration used_before = thread_cpu_time();
     const int64_t negligible =
         reading.free < reading.watermarks.admit ? 0 : reading.watermarks.reserve / 8;
-    member.registered_size =
-        register_new_mappings(*space, negligible, member.churn) ? stat->virtual_bytes : 0;
+    const Registration done = register_new_mappings(*space, negligible, member.churn);
+    member.registered_size = done.complete ? stat->virtual_bytes : 0;
     member.registered_at = now;
     member.registration_cost = thread_cpu_time() - used_before;
+    // The size may have changed during a slow look. But with many mappings, every look is slow.
+    const bool has_news = std::exchange(member.found_bytes, done.found_bytes) != done.found_bytes;
     if (std::exchange(member.seen_size, stat->virtual_bytes) != stat->virtual_bytes ||
-        monotonic_now() - now > kRegistrationLifetime) {
+        (has_news && monotonic_now() - now > kRegistrationLifetime)) {
       last_activity_ = new_memory_at_ = monotonic_now();
     }
   }
@@ -277,8 +279,7 @@ bool ProcessScanner::registration_is_due(const Member& member, const TaskStat& s
   const Duration age = now - member.registered_at;
   // Tens of thousands of mappings would else keep this thread, which runs first, always busy.
   if (member.registration_cost > kCostlyRegistration &&
-      age < kRestPerCost * member.registration_cost &&
-      stat.virtual_bytes == member.registered_size &&
+      age < kRestPerCost * member.registration_cost && stat.virtual_bytes == member.seen_size &&
       reading.free > reading.usual_watermarks.throttle) {
     return false;
   }

@@ -96,7 +96,8 @@ class ProcessScanner {
     Instant registered_at{};
     Duration registration_cost{};  // In processor time.
     uint64_t seen_size = 0;
-    uint64_t last_size = 0;  // At the last scan, whether or not that registered anything.
+    uint64_t found_bytes = 0;  // What the last look found unregistered.
+    uint64_t last_size = 0;    // At the last scan, whether or not that registered anything.
     ChurnExemptions churn;
   };
 

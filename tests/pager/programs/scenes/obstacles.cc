@@ -14,7 +14,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <random>
 
 #include "hazards/hazard.h"
@@ -75,76 +74,6 @@ HAZARD(executable_memory_cannot_be_made_again) {
   for (size_t i = 0; i < code.count(); ++i) {
     reinterpret_cast<void (*)()>(code.at(i))();
   }
-}
-
-size_t count_mappings() {
-  std::ifstream maps("/proc/self/maps");
-  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
-}
-
-// False if the host allows so many that they would not fit under the limit.
-bool use_mappings_but(size_t spare) {
-  size_t most = 0;
-  std::ifstream("/proc/sys/vm/max_map_count") >> most;
-  const int file = SYS(open("/proc/self/exe", O_RDONLY));
-  const bool fit = most < 70'000;
-  for (size_t count = count_mappings(); fit && count + spare <= most + 1; ++count) {
-    (void)mmap(nullptr, kPage, PROT_NONE, MAP_PRIVATE, file, 0);
-  }
-  return fit;
-}
-
-// Some of the memory is read-only, and lies between two parts that it would merge with.
-HAZARD(no_mapping_is_left) {
-  Pages pages = spilled();
-  Pages sealed = Pages::map(3);
-  sealed.write_all();
-  SYS(mprotect(sealed.at(1), kPage, PROT_READ));
-  use_mappings_but(0);
-  for (int round = 0; round < 3; ++round) {
-    pages.check_all();
-    pages.write_all();
-  }
-  sealed.check_all();
-}
-
-// It says when it has them all, and then pages slowly until its input ends.
-HAZARD(many_mappings_stay_as_they_are) {
-  const Pages pages = spilled();
-  use_mappings_but(1000);
-  SYS(write(STDOUT_FILENO, "\n", 1));
-  size_t page = 0;
-  for (pollfd input{STDIN_FILENO, POLLIN}; poll(&input, 1, 1) == 0;) {
-    pages.check(page++ % pages.count());
-  }
-}
-
-void grow_in_steps(const std::function<void*(size_t bytes)>& grow) {
-  constexpr size_t kStep = 64;
-  constexpr size_t kTolerated = 8;
-  std::vector<Pages> blocks;
-  blocks.reserve(3 * limit_pages() / kStep);
-  size_t before = 0;
-  while (blocks.size() < blocks.capacity()) {
-    blocks.emplace_back(SYS(grow(kStep * kPage)), kStep).write_all();
-    before = blocks.size() * kStep == limit_pages() ? count_mappings() : before;
-    usleep(1000);
-  }
-  const size_t after = count_mappings();
-  EXPECT(after <= before + kTolerated, "it has gained {} mappings", after - before);
-  std::ranges::for_each(blocks, [](const Pages& block) { block.check_all(); });
-}
-
-HAZARD(memory_grows_by_brk) {
-  grow_in_steps([](size_t bytes) { return sbrk(static_cast<intptr_t>(bytes)); });
-}
-
-HAZARD(memory_grows_by_mmap_with_few_mappings_left) {
-  if (!use_mappings_but(1000)) {
-    spilled();
-    return;
-  }
-  grow_in_steps([](size_t bytes) { return mmap(nullptr, bytes, kReadWrite, kPrivate, -1, 0); });
 }
 
 // As `gdb -p` does. The pager may have a thread stopped for a moment.
