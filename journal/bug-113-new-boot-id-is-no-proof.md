@@ -42,5 +42,6 @@ They model reboots on one kernel. Before the third fix a tester also reset a rea
 
 What is left is the same double, when one of those four has come first or the donors have no disk. Every byte that the double reads, and every packet that a donor gets, is the same as
 if the first machine had lost power and booted. In that history B5 demands that the room be given to whoever needs it, and room that has been written over holds no page.
-The week and the restart could be dropped, but only by keeping every rebooted host's slabs for good. No other fix is left to try.
+The week and the restart could be dropped, but only by keeping every rebooted host's slabs for good. Nor does it help to have the double copy them to its own disk first: after real reboots that disk would fill in the same way.
+Any store of a bounded size must at some time drop the pages of a machine that may yet wake. An address that the kernel draws for a card at each boot is no evidence either, since it differs in both histories. No other fix is left to try.
 `test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare` shows it, and is expected to fail.

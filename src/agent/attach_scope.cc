@@ -42,6 +42,12 @@ Status AttachScope::select_pods(std::string_view qos_class_name) {
   return {};
 }
 
+// crun gives the container a cgroup beneath the one that is named for it.
+bool AttachScope::runtime_has_container_in(const Path& cgroup) const {
+  return oci::find_containerd_bundle(containerd_state, cgroup) &&
+         ::access((cgroup / "container").c_str(), F_OK) != 0;
+}
+
 std::optional<AttachRequest> AttachScope::request_for(const Path& cgroup) const {
   if (qos_class != QosClass::kAny && qos_class != qos_class_of(cgroup)) {
     return std::nullopt;

@@ -124,6 +124,7 @@ std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) con
 }
 
 // A card that was in a container's namespace when the record was written is back after a reboot.
+// Older builds named cards with random addresses too.
 bool BorrowerRecords::names_this_host(const BorrowerRecord& record) const {
   const std::string prefix = host_with("");
   if (!record.host.starts_with(prefix)) {
@@ -131,7 +132,8 @@ bool BorrowerRecords::names_this_host(const BorrowerRecord& record) const {
   }
   std::istringstream parts(record.host.substr(prefix.size()));
   for (std::string part; std::getline(parts, part);) {
-    if (hardware_.find(part) == std::string::npos) {
+    if (hardware_.find(part) == std::string::npos &&
+        hardware_identity(RandomAddresses::kIncluded).find(part) == std::string::npos) {
       return false;
     }
   }

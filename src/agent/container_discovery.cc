@@ -33,6 +33,26 @@ bool has_limit(const Path& path) {
   return cgroup && cgroup->limit();
 }
 
+std::optional<pid_t> first_member_of(const Path& cgroup) {
+  const std::string members = read_file(cgroup / "cgroup.procs").value_or("");
+  return members.empty() ? std::nullopt : std::optional(static_cast<pid_t>(to_number(members)));
+}
+
+// Asks about one process of each cgroup beneath. Its children count as being at `depth`.
+bool any_beneath(const Path& cgroup, size_t depth, const std::function<bool(pid_t, size_t)>& test) {
+  std::error_code gone;
+  fs::directory_iterator entry(cgroup, gone);
+  for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
+    if (entry->is_directory(gone)) {
+      const std::optional<pid_t> member = first_member_of(entry->path());
+      if ((member && test(*member, depth)) || any_beneath(entry->path(), depth + 1, test)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // As when it got its limit late. No process may have two pagers.
 bool has_pager_only_beneath(const Path& top) {
   bool has = false;
@@ -102,32 +122,28 @@ void ContainerDiscovery::consider(const Path& path) {
     containers_[watched] = path;
     return;
   }
-  const std::string members = has_limit(path) ? read_file(path / "cgroup.procs").value_or("") : "";
-  if (members.empty()) {
+  if (!is_container(path)) {
     return search_beneath(path);
   }
   containers_[watched] = path;
-  const Path container = container_of(path, static_cast<pid_t>(to_number(members)));
-  if (Cgroup::is_claimed(container)) {
-    return;
-  }
-  if (const std::optional<AttachRequest> request = scope_.request_for(container)) {
+  if (const std::optional<AttachRequest> request = scope_.request_for(path)) {
     loop_.post([this, request] { found_(*request); });
   }
 }
 
-// Or else a container could have any number of pagers, each with a borrow limit of its own.
-Path ContainerDiscovery::container_of(const Path& cgroup, pid_t member) const {
-  const size_t depth = depth_in_cgroup_namespace(member, "memory").value_or(0);
-  Path container = cgroup;
-  Path above = cgroup.parent_path();
-  for (size_t levels = 1; above.native().size() > root_.native().size(); ++levels) {
-    if (levels == depth && has_limit(above) && !has_pager_only_beneath(above)) {
-      container = above;
-    }
-    above = above.parent_path();
+// If one that keeps its processes in cgroups of its own did not count, it would have no pager, or
+// any number of them, each with a borrow limit of its own.
+bool ContainerDiscovery::is_container(const Path& path) const {
+  if (!has_limit(path)) {
+    return false;
   }
-  return container;
+  if (first_member_of(path)) {
+    return true;
+  }
+  const bool is_known = scope_.runtime_has_container_in(path);
+  return !has_pager_only_beneath(path) && any_beneath(path, 1, [&](pid_t member, size_t depth) {
+    return is_known || depth_in_cgroup_namespace(member, "memory") == depth;
+  });
 }
 
 // Should that fail, the unprompted search still finds the container, only later.

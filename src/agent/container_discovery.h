@@ -15,7 +15,8 @@ namespace spillway {
 // Finds the containers beneath a cgroup that have no pager. A container is a cgroup with a memory
 // limit and processes of its own, together with all beneath it; so a pod, which has a limit but
 // keeps its processes in its containers, is not one. A container that manages cgroups of its own
-// may keep its processes in those, and is one all the same.
+// may keep its processes in those. It is one all the same if it is the root of their cgroup
+// namespace, or if its runtime says so.
 //
 // It has a thread, because reading a cgroup can block, and the agent's loop serves page-ins.
 class ContainerDiscovery {
@@ -35,7 +36,7 @@ class ContainerDiscovery {
   void search();
   void search_beneath(const Path& cgroup);
   void consider(const Path& cgroup);
-  Path container_of(const Path& cgroup, pid_t member) const;
+  bool is_container(const Path& cgroup) const;
   int watch(const Path& directory);
   void wait_for_news();
   bool read_news();

@@ -8,14 +8,14 @@
 
 namespace spillway {
 
-std::string hardware_identity() {
+std::string hardware_identity(RandomAddresses random) {
   std::set<std::string> parts = {read_file("/sys/class/dmi/id/product_uuid").value_or("")};
   std::error_code problem;
   for (std::filesystem::directory_iterator card("/sys/class/net", problem);
        !problem && card != std::filesystem::directory_iterator(); card.increment(problem)) {
-    // The kernel would draw another at the next boot.
     const bool is_random = read_file(card->path() / "addr_assign_type").value_or("") == "1\n";
-    if (::access((card->path() / "device").c_str(), F_OK) == 0 && !is_random) {
+    if (::access((card->path() / "device").c_str(), F_OK) == 0 &&
+        (!is_random || random == RandomAddresses::kIncluded)) {
       parts.insert(read_file(card->path() / "address").value_or(""));
     }
   }

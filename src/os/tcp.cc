@@ -194,7 +194,8 @@ StreamProgress TcpStream::send(std::span<const iovec> parts) {
       parts.size() == 1 ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
                         : ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   // What the other end sent before it went can still be received.
-  return result < 0 && errno == EPIPE ? StreamProgress{0, StreamState::kBroken} : outcome(result);
+  const bool has_gone = result < 0 && (errno == EPIPE || errno == ECONNRESET);
+  return has_gone ? StreamProgress{0, StreamState::kBroken} : outcome(result);
 }
 
 StreamProgress TcpStream::send_in_place(std::span<const iovec> parts) {

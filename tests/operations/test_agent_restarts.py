@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -279,6 +280,29 @@ def test_a_dead_borrowers_last_words_are_read_though_it_has_been_asked_something
     device.kill()
     cluster[0].resume()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+
+
+@needs_root
+def test_they_are_read_too_if_the_question_races_the_borrowers_exit(cleanup, cluster, start_device, tmp_path):
+    """The send then fails with ECONNRESET, as about one in a hundred does that is made just then."""
+    device = start_device(cluster[0], SIZE)
+    asker = cleanup.enter_context(socket.socket(socket.AF_UNIX))
+    asker.connect(str(cluster[0].socket))
+    cluster[0].status()
+    cluster[0].pause()
+    asker.sendall(b'{"type":"status"}\n')
+    device.fill()
+    time.sleep(0.2)  # For it to name its donors.
+    device.kill()
+    calls = tmp_path / "calls"
+    tracer = cleanup.enter_context(subprocess.Popen(
+        ["strace", f"--attach={cluster[0].pid}", "--trace=sendto", f"--output={calls}",
+         "--inject=sendto:error=ECONNRESET:when=1"], stderr=subprocess.PIPE))
+    cleanup.callback(tracer.terminate)
+    assert b"attached" in tracer.stderr.readline()
+    cluster[0].resume()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=SOON)
+    assert "INJECTED" in calls.read_text()
 
 
 def connection_to_agent(device, host):

@@ -189,6 +189,19 @@ def test_slabs_are_freed_though_a_card_gets_a_random_address_at_each_boot(start_
 
 
 @needs_root
+def test_an_older_builds_record_may_name_a_card_with_a_random_address(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
+    cluster[0].show_cards("02:00:00:00:00:01", "02:00:00:00:00:02")
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cut_power(cluster[0], namespaces="of the last agent's container")
+    device.kill()
+    (cluster[0].directory / "cards/eth1/addr_assign_type").write_text("1\n")
+    cluster[0].restart()
+    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+
+
+@needs_root
 @pytest.mark.parametrize("misled", ["first agent", "second agent"])
 def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster, start_device,
                                                                tmp_path, misled):

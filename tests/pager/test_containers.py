@@ -259,61 +259,6 @@ class TestAttachUnder:
         assert [borrower["protection"] for borrower in host.status()["borrowers"]] == ["3"]
 
 
-@pytest.mark.parametrize("delegation", [
-    "namespace",
-    pytest.param("owner", marks=pytest.mark.xfail(reason="bug 273: it looks like a user's slice", strict=False)),
-    pytest.param("hidden", marks=pytest.mark.xfail(reason="bug 273: it looks like a pod", strict=False))])
-def test_a_containers_own_cgroups_share_its_pager(host, parent, cleanup, delegation):
-    container = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
-    if delegation == "owner":
-        os.chown(container.path, 1234, 1234)
-    unshare = ["unshare", "--cgroup"]
-    command = container.wrap([
-        *unshare * (delegation != "owner"), "sh", "-c", 'echo && read _ && exec "$@"', "sh",
-        *unshare * (delegation == "hidden"), "sh", "-c", "echo && read _"])
-    members = [cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                                      bufsize=0)) for _ in range(2)]
-    assert all(member.stdout.readline() for member in members)
-    for member in members:
-        inner = cleanup.enter_context(Cgroup.create(LIMIT, container))
-        (inner.path / "cgroup.procs").write_text(str(member.pid))
-        member.stdin.write(b"\n")
-        assert member.stdout.readline()
-    host.configure(attach_under=str(parent.path))
-    host.restart()
-    wait_until(lambda: pagers(host), "it has a pager")
-    time.sleep(1)
-    assert len(pagers(host)) == 1
-
-
-def start_in_cgroup_namespace(cgroup, cleanup):
-    command = cgroup.wrap(["unshare", "--cgroup", "sh", "-c", "echo && read _"])
-    member = cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
-    assert member.stdout.readline()
-    return member
-
-
-def test_a_users_slice_is_not_a_container(host, parent, cleanup):
-    users_slice = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
-    os.chown(users_slice.path, 1234, 1234)
-    for container in [cleanup.enter_context(Cgroup.create(LIMIT, users_slice)) for _ in range(2)]:
-        start_in_cgroup_namespace(container, cleanup)
-    host.configure(attach_under=str(parent.path))
-    host.restart()
-    wait_until(lambda: len(pagers(host)) == 2, "each container has a pager")
-
-
-@pytest.mark.xfail(reason="bug 300: the agent looks only at processes in cgroups with a limit", strict=False)
-def test_a_container_whose_own_cgroups_have_no_limit_gets_a_pager(host, parent, cleanup):
-    container = cleanup.enter_context(Cgroup.create(LIMIT, parent))
-    inner = cleanup.enter_context(Cgroup.create(parent=container))
-    member = start_in_cgroup_namespace(container, cleanup)
-    (inner.path / "cgroup.procs").write_text(str(member.pid))
-    host.configure(attach_under=str(parent.path))
-    host.restart()
-    wait_until(lambda: pagers(host), "it has a pager", seconds=5)
-
-
 @pytest.mark.alone
 def test_the_next_job_in_a_cgroup_gets_its_pager_at_once(discovery, host, parent, cleanup):
     cgroup = cleanup.enter_context(Cgroup.create(LIMIT, parent))

@@ -1,5 +1,6 @@
 #include "container/helper/address_limit_lift.h"
 
+#include <linux/seccomp.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "container/tracing/ptrace_calls.h"
+#include "container/tracing/seccomp_filters.h"
 
 namespace spillway {
 namespace {
@@ -31,16 +33,22 @@ rlimit address_limit_of(pid_t process) {
   return limit;
 }
 
-// The argument lies for a moment at the top of its stack. This fails if that is cold.
+// The argument lies for a moment at the top of its stack. This fails if that is cold. Another
+// process may be able to rewrite it there, so the thread's seccomp filter must stay in force.
 Status set_own_limit(Tracee& thread, const rlimit& limit) {
   Registers registers{};
   if (!trace(PTRACE_GETREGS, thread.id(), 0, &registers)) {
     return errno_failure("read the registers of thread {}", thread.id());
   }
+  const SystemCall call{SYS_prlimit64, {0, RLIMIT_AS, registers.rsp, 0}};
+  if (const SeccompFilters filters = SeccompFilters::of(thread.id());
+      filters.forbid(call) || filters.any_gives(SECCOMP_RET_USER_NOTIF, call)) {
+    return Error{EPERM, "its seccomp filter forbids it to change a limit"};
+  }
   std::array<std::byte, sizeof limit> saved;
   TRY(peek_memory(thread.id(), registers.rsp, saved));
   TRY(thread.write_code(registers.rsp, std::as_bytes(std::span(&limit, 1))));
-  const auto set = thread.call({SYS_prlimit64, {0, RLIMIT_AS, registers.rsp, 0}});
+  const auto set = thread.call(call);
   TRY(thread.write_code(registers.rsp, saved));
   TRY(set);
   return {};
@@ -58,7 +66,7 @@ Status AddressLimitLift::set(const rlimit& limit) const {
     return Error{EPERM, "its hard limit cannot be raised"};
   }
   return stop_.with_stopped_thread(kStopsWithin, [&](pid_t thread) {
-    return Tracee::borrow(thread, Tracee::Filter::kSuspended,
+    return Tracee::borrow(thread, Tracee::Filter::kKept,
                           [&](Tracee& borrowed) { return set_own_limit(borrowed, limit); });
   });
 }

@@ -78,7 +78,7 @@ Status Helper::run(const List& list, const std::function<void()>& meanwhile, Pat
   if (overdue_) {
     TRY(await_done(patience));
   }
-  if (list.has_call_forbidden_by(inherited_filters_)) {
+  if (held_ != nullptr || list.has_call_forbidden_by(inherited_filters_)) {
     return run_unfiltered(list, meanwhile);
   }
   // Handing our own core over and back is ten times faster than waking another twice.
@@ -97,15 +97,23 @@ Status Helper::run(const List& list, const std::function<void()>& meanwhile, Pat
 // The program's filter is for its own calls. It can be suspended only under ptrace, which is slow,
 // but which checks each call: the helper's code and its list are in the program's hands.
 Status Helper::run_unfiltered(const List& list, const std::function<void()>& meanwhile) {
-  return with_thread_stopped(thread_, [&]() -> Status {
-    TRY_ASSIGN(Tracee helper, Tracee::take(id(), own_range_.start + helper_code::syscall_offset()));
+  const auto run_in = [&](Tracee& helper) {
     if (meanwhile) {
       meanwhile();
     }
-    Status ran = helper.unfiltered() ? list.run_in(helper)
-                                     : failure("its seccomp filter cannot be suspended");
-    TRY(helper.give_back());
-    return ran;
+    return list.run_in(helper);
+  };
+  return held_ != nullptr ? run_in(*held_) : with_filter_suspended(run_in);
+}
+
+Status Helper::with_filter_suspended(const std::function<Status(Tracee&)>& job) {
+  return with_thread_stopped(thread_, [&]() -> Status {
+    TRY_ASSIGN(Tracee helper, Tracee::take(id(), own_range_.start + helper_code::syscall_offset()));
+    const Status ran =
+        helper.unfiltered() ? job(helper) : failure("its seccomp filter cannot be suspended");
+    Status given_back = helper.give_back();
+    TRY(ran);
+    return given_back;
   });
 }
 

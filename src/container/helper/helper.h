@@ -124,18 +124,23 @@ class Helper {
 
   Helper() = default;
 
+  bool must_share_root(pid_t thread, std::span<const pid_t> neighbours) const;
   Status start(Tracee& thread, bool shares_root);
   Result<int> send_descriptor(const Fd& descriptor);
   Result<uint64_t> plant_descriptor(const Fd& descriptor, CallListener* shared);
   Status impose_call_ban(call_ban::Rings rings);
   Status take_up_capabilities();
+  bool may_pivot() const;
   Status pivot_into_empty_root();
   Status leave_file_system();
   Status drop_identity();
+  Status shed_privileges();
+  Status shed_privileges_under_ptrace(Tracee& helper);
   // `meanwhile` is called once the list is sure to be the next thing that the helper does.
   Status run(const List& list, const std::function<void()>& meanwhile = {},
              Patience patience = Patience::kEndless);
   Status run_unfiltered(const List& list, const std::function<void()>& meanwhile);
+  Status with_filter_suspended(const std::function<Status(Tracee&)>& job);
   Result<uint64_t> run_one(List& list, const SystemCall& call);
   Result<uint64_t> run_one(const SystemCall& call);
   Result<uint64_t> result_of(const List& list, long call) const;
@@ -155,6 +160,7 @@ class Helper {
 
   mutable std::mutex answer_mutex_;  // Each process in this memory has a tracer of its own.
   std::recursive_mutex mutex_;
+  Tracee* held_ = nullptr;  // While this is set, it runs every list.
   int cpu_ = -1;
   std::atomic<bool> lanes_have_had_keys_ = false;
   bool was_stopped_ = false;           // By job control, at the last list; so it probably still is.

@@ -67,6 +67,26 @@ auto seccomp_filter(pid_t own_id) {
 
 }  // namespace
 
+// Another process can chroot all that share its root. A helper that may not leave a copy of that
+// would stay behind, as a way out. A program with such a sharer cannot enter a mount namespace
+// anyway, and one without privileges cannot get a sharer that has them.
+bool Helper::must_share_root(pid_t thread, std::span<const pid_t> neighbours) const {
+  const uint64_t may_leave = uint64_t{1} << CAP_SYS_CHROOT | uint64_t{may_pivot()} << CAP_SYS_ADMIN;
+  if ((capabilities_of(thread, "CapPrm") & may_leave) != 0) {
+    return false;
+  }
+  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
+  return std::ranges::any_of(
+      neighbours, [&](pid_t other) { return other != own && share_root(thread, other); });
+}
+
+// The program can rewrite the paths, and /proc would show it whatever that had uncovered. So the
+// helper moves mounts only if the program's filter lets it do so itself.
+bool Helper::may_pivot() const {
+  return !inherited_filters_.forbid({SYS_pivot_root}) &&
+         !inherited_filters_.forbid({SYS_umount2, {0, MNT_DETACH}});
+}
+
 // A program that has set its privileges aside, as with seteuid, can take them up again.
 Status Helper::take_up_capabilities() {
   const uint64_t permitted = capabilities_of(id(), "CapPrm");
@@ -118,7 +138,7 @@ Status Helper::pivot_into_empty_root() {
 // process could, the helper shares it.
 Status Helper::leave_file_system() {
   if (!has_capability(id(), CAP_SYS_CHROOT)) {
-    if (has_capability(id(), CAP_SYS_ADMIN)) {
+    if (has_capability(id(), CAP_SYS_ADMIN) && may_pivot()) {
       (void)pivot_into_empty_root();
     }
     return {};
@@ -129,6 +149,9 @@ Status Helper::leave_file_system() {
   }
   TRY_ASSIGN(const uint64_t lent, send_descriptor(folder));
   List list(*this);
+  if (held_ != nullptr) {  // A thread that the program has had it make would get the new root too.
+    TRY(held_->call({SYS_unshare, {CLONE_FS}}));
+  }
   list.add({SYS_fchdir, {lent}});
   list.add({SYS_chroot, {list.attach(std::array{'.', '\0'})}});
   list.add({SYS_close, {lent}});
@@ -160,9 +183,7 @@ Status Helper::drop_identity() {
   return {};
 }
 
-Status Helper::confine() {
-  // The program can take it over, so it gets no more than that could ask for.
-  run_promptly(id(), 0);
+Status Helper::shed_privileges() {
   TRY(take_up_capabilities());
   TRY(leave_file_system());
   TRY(drop_identity());
@@ -172,6 +193,35 @@ Status Helper::confine() {
   list.add({SYS_prctl, {PR_SET_NO_NEW_PRIVS, 1}});
   TRY(run_one(list, {SYS_prctl, {PR_SET_SECCOMP, SECCOMP_MODE_FILTER, list.attach(program)}}));
   return {};
+}
+
+// Its code is in the program's hands. So it must run none between a privileged call that the
+// program may not make and the filter that leaves no use for what the call has gained.
+Status Helper::shed_privileges_under_ptrace(Tracee& helper) {
+  held_ = &helper;
+  Status shed = shed_privileges();
+  held_ = nullptr;
+  if (shed && !SeccompFilters::of(id()).has(seccomp_filter(inner_id_))) {
+    shed = failure("it has tampered with its helper's seccomp filter");
+  }
+  if (!shed) {
+    (void)helper.call({SYS_munmap, {spare_range().start, spare_range().bytes()}});
+    (void)helper.call({SYS_exit});
+  }
+  return shed;
+}
+
+Status Helper::confine() {
+  // The program can take it over, so it gets no more than that could ask for.
+  run_promptly(id(), 0);
+  const std::lock_guard lock(mutex_);
+  const auto is_forbidden = [&](long call) { return inherited_filters_.forbid({call}); };
+  constexpr std::array kPrivileged = {SYS_capset, SYS_chroot, SYS_setgroups, SYS_setresgid,
+                                      SYS_setresuid};
+  if (capabilities_of(id(), "CapPrm") == 0 || std::ranges::none_of(kPrivileged, is_forbidden)) {
+    return shed_privileges();
+  }
+  return with_filter_suspended(std::bind_front(&Helper::shed_privileges_under_ptrace, this));
 }
 
 }  // namespace spillway

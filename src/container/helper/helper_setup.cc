@@ -1,7 +1,6 @@
 // How a helper gets into a process.
 
 #include <fcntl.h>
-#include <linux/capability.h>
 #include <linux/close_range.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -39,19 +38,6 @@ uintptr_t random_remote_address() {
   return 0x5670'0000'0000 + uint64_t{random % 32'000} * kHugePageSize;
 }
 
-// Another process can chroot all that share its root. A helper that may not leave a copy of that
-// would stay behind, as a way out. A program with such a sharer cannot enter a mount namespace
-// anyway, and one without privileges cannot get a sharer that has them.
-bool must_share_root(pid_t thread, std::span<const pid_t> neighbours) {
-  constexpr uint64_t kMayLeave = uint64_t{1} << CAP_SYS_CHROOT | uint64_t{1} << CAP_SYS_ADMIN;
-  if ((capabilities_of(thread, "CapPrm") & kMayLeave) != 0) {
-    return false;
-  }
-  const auto own = static_cast<pid_t>(status_number(thread, "Tgid"));
-  return std::ranges::any_of(
-      neighbours, [&](pid_t other) { return other != own && share_root(thread, other); });
-}
-
 Error explain_refused_thread(pid_t thread, Error error) {
   if (const Status same = obstacles::check_pid_namespace(thread); error.code == EINVAL && !same) {
     error.message = same.error().message;
@@ -85,11 +71,11 @@ Result<Fd> borrow_genuine(const ThreadHandle& helper, uint64_t descriptor, std::
 
 Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread,
                                                std::span<const pid_t> neighbours) {
-  const bool shares_root = must_share_root(stopped_thread, neighbours);
   TRY_ASSIGN(const uintptr_t instruction, find_syscall_instruction(stopped_thread));
   std::unique_ptr<Helper> helper(new Helper);
   helper->inherited_filters_ = SeccompFilters::of(stopped_thread);
   TRY(check_helper_can_listen(helper->inherited_filters_));
+  const bool shares_root = helper->must_share_root(stopped_thread, neighbours);
   TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   const Status cloned = [&]() -> Status {
     // As a stack, it does not count against the program's RLIMIT_DATA when it is writable.

@@ -93,6 +93,12 @@ SeccompFilters SeccompFilters::of(pid_t stopped_thread) {
   }
 }
 
+bool SeccompFilters::has(std::span<const sock_filter> filter) const {
+  return std::ranges::any_of(filters_, [&](const std::vector<sock_filter>& program) {
+    return std::ranges::equal(std::as_bytes(std::span(program)), std::as_bytes(filter));
+  });
+}
+
 bool SeccompFilters::any_gives(uint32_t verdict, const SystemCall& call) const {
   return std::ranges::any_of(filters_, [&](const std::vector<sock_filter>& program) {
     return verdict_of(program, as_filters_see(call, 0)) == verdict;

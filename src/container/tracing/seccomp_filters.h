@@ -19,6 +19,7 @@ class SeccompFilters {
   void add(const std::vector<sock_filter>& filter) { filters_.push_back(filter); }
 
   bool empty() const { return filters_.empty(); }
+  bool has(std::span<const sock_filter> filter) const;
   // Whether one of them gives this verdict on the call, whatever the others say.
   bool any_gives(uint32_t verdict, const SystemCall& call) const;
   // Whether the call would fail, raise a signal or kill, instead of running or being referred to a

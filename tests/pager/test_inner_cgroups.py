@@ -1,0 +1,118 @@
+"""Which cgroups `attach_under` takes for containers, when those have cgroups of their own."""
+
+import os
+import subprocess
+import time
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.cgroup import Cgroup
+
+LIMIT = 96 * MIB
+
+
+class TooManyPagers(Exception):
+    pass
+
+
+@pytest.fixture
+def host(cluster):
+    return cluster[0]
+
+
+@pytest.fixture
+def parent(host, cleanup):
+    """The cgroup that the containers go in."""
+    return cleanup.enter_context(Cgroup.create())
+
+
+def pagers(host):
+    return [borrower["pid"] for borrower in host.status()["borrowers"]]
+
+
+def known(bug, why, raises):
+    return pytest.mark.xfail(reason=f"bug {bug}: it looks like {why}", raises=raises, strict=False)
+
+
+def tell_of(container, host, state):
+    """As containerd does of a pod's container."""
+    bundle = state / "io.containerd.runtime.v2.task/k8s.io" / container.path.name
+    bundle.mkdir(parents=True)
+    (bundle / "config.json").write_text("{}")
+    host.configure(containerd_state=str(state))
+
+
+@pytest.mark.parametrize("delegation", [
+    "namespace",
+    pytest.param("owner", marks=known(273, "a user's slice", TooManyPagers)),
+    pytest.param("hidden", marks=known(273, "a pod", TooManyPagers)),
+    "hidden, but known to containerd"])
+def test_a_containers_own_cgroups_share_its_pager(host, parent, cleanup, tmp_path, delegation):
+    container = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
+    if "containerd" in delegation:
+        tell_of(container, host, tmp_path)
+    if delegation == "owner":
+        os.chown(container.path, 1234, 1234)
+    unshare = ["unshare", "--cgroup"]
+    command = container.wrap([
+        *unshare * (delegation != "owner"), "sh", "-c", 'echo && read _ && exec "$@"', "sh",
+        *unshare * ("hidden" in delegation), "sh", "-c", "echo && read _"])
+    members = [cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                                                      bufsize=0)) for _ in range(2)]
+    assert all(member.stdout.readline() for member in members)
+    for member in members:
+        inner = cleanup.enter_context(Cgroup.create(LIMIT, container))
+        (inner.path / "cgroup.procs").write_text(str(member.pid))
+        member.stdin.write(b"\n")
+        assert member.stdout.readline()
+    host.configure(attach_under=str(parent.path))
+    host.restart()
+    wait_until(lambda: pagers(host), "it has a pager")
+    time.sleep(1)
+    if len(pagers(host)) > 1:
+        raise TooManyPagers
+    assert pagers(host)
+
+
+def start_in(cgroup, cleanup, namespace=True):
+    command = cgroup.wrap([*["unshare", "--cgroup"] * namespace, "sh", "-c", "echo && read _"])
+    member = cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    assert member.stdout.readline()
+    return member
+
+
+def test_a_users_slice_is_not_a_container(host, parent, cleanup):
+    users_slice = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
+    os.chown(users_slice.path, 1234, 1234)
+    for container in [cleanup.enter_context(Cgroup.create(LIMIT, users_slice)) for _ in range(2)]:
+        start_in(container, cleanup)
+    host.configure(attach_under=str(parent.path))
+    host.restart()
+    wait_until(lambda: len(pagers(host)) == 2, "each container has a pager")
+
+
+def test_a_pods_processes_without_a_limit_do_not_make_it_a_container(host, parent, cleanup):
+    pod = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
+    for namespace in True, False:
+        start_in(cleanup.enter_context(Cgroup.create(parent=pod)), cleanup, namespace)
+    for _ in range(2):
+        start_in(cleanup.enter_context(Cgroup.create(LIMIT, pod)), cleanup)
+    host.configure(attach_under=str(parent.path))
+    host.restart()
+    wait_until(lambda: len(pagers(host)) == 2, "each container has a pager")
+
+
+@pytest.mark.parametrize("sign", [
+    "namespace", "containerd", pytest.param("none", marks=known(300, "a slice", TimeoutError))])
+def test_a_container_whose_own_cgroups_have_no_limit_gets_a_pager(host, parent, cleanup, tmp_path, sign):
+    container = cleanup.enter_context(Cgroup.create(LIMIT, parent))
+    inner = cleanup.enter_context(Cgroup.create(parent=container))
+    innermost = cleanup.enter_context(Cgroup.create(parent=inner))
+    member = start_in(container, cleanup, sign == "namespace")
+    (innermost.path / "cgroup.procs").write_text(str(member.pid))
+    if sign == "containerd":
+        tell_of(container, host, tmp_path)
+    host.configure(attach_under=str(parent.path))
+    host.restart()
+    wait_until(lambda: pagers(host), "it has a pager", seconds=3 if sign == "none" else 30)
