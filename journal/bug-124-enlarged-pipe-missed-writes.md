@@ -14,7 +14,7 @@ A process with `CAP_SYS_RESOURCE` can make a larger pipe. So a call that names m
 A pipe that such a process enlarges beyond the maximum while the call waits, or whose lock is held too long to ask, can still take one of the further
 pages between its check and its punch. The pager finds that out afterwards, and makes writes to the page wait until the pipe has been read, as for bug 27.
 
-**What remains.** The first two rows of what remains of bug 27, for such a pipe: a hang if the waiting writer is the one to read it, and old bytes after a write through a mapping that `mremap` has made meanwhile.
+**What remains.** The first two rows of what remains of bug 27, for such a pipe: a hang if the waiting writer is the one to read it, and old bytes after a write through a mapping that `mremap` has extended in place meanwhile.
 Keeping all that a call names would kill, at its limit, a program that offers the whole rest of a large buffer
 in each call. Stopping the caller for each such eviction fails just when it matters: a call that is taking pages does not stop, and may be waiting for that eviction's room. Neither was built.
 

@@ -8,7 +8,7 @@ between, the reader got the old bytes.
 **The cause.** A pipe holds a page by a plain reference, which stops neither a move nor a punch. Private pages were checked for
 those only on hosts with NFS or FUSE, and shared pages only if they had been written since they came back.
 
-**The fix,** in three parts.
+**The fix,** in four parts.
 
 1. Under `run`, the filter refers each `vmsplice` to the pager. From the first one on, private pages get the reference check. The shared pages that the
    call names count as written, which takes them out of any eviction under way, and they stay until the call has ended.
@@ -19,13 +19,15 @@ those only on hosts with NFS or FUSE, and shared pages only if they had been wri
 3. A pipe could still take a shared page between its check and its punch. The pager now asks `/proc/kpageflags`, after the punch, whether each frame has been freed. If not, the pipe holds
    an orphan. The page in its place can be read, but stays write-protected, and a writer waits until the orphan is freed (`OrphanedPages`). So the write comes after the
    pipe's read, and the reader is right not to see it. Until then `attach` does not let go, and the file cannot be opened.
+4. A mapping that `mremap` adds, or moves and extends, has no protection. Its thread waits until the pager has read the event, so the pager now protects those pages first. An unread
+   event makes the process's own userfaultfd refuse that, but the kernel lets any other of that memory do it, and the pager has one with nothing registered.
 
 **What remains,** under the hook, `attach` or `--trust-io-uring`:
 
 | | |
 |---|---|
 | The pipe is read only after the waiting write, as by the writer itself | A hang, of which the log warns after 2 s. It used to be wrong bytes. |
-| While the pipe holds an orphan, `mremap` makes a second mapping of that page, or extends one over it, and the program writes through that | Old bytes. Such a mapping has no protection, and extending one in place sends no event. Keeping readers out too would close this, but would hang programs that never write what they have spliced. |
+| While the pipe holds an orphan, the program unmaps that page, has `mremap` extend the mapping over it again in place, and writes to it | Old bytes. The new part has no protection, and no event is sent. Keeping readers out too would close this, but a second `vmsplice` of the page would then wait for it with the pipe locked, for good: that would hang programs that never write what they have spliced. By reading, the same goes for a thread that writes through a new mapping before the `mremap` of another has returned. |
 | A freezer, or a debugger that cannot be made to let go, stops the helper during the check of private pages that a pipe holds, and a thread then waits 3 s for one | Old bytes. Only the helper can check a page or put it back, so [the batch waits for it](bug-44-debugger-deadlock.md). To wait longer would deadlock any tool that stops a process and then reads its memory. |
 
 ## Why no fix is possible that leaves other programs alone
@@ -52,4 +54,4 @@ The last three would work, so a fix is left in that sense. Each harms ordinary p
 
 **Tests.** The hazards `a_pipe_sees_writes_after_vmsplice`, `cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten` and
 `..._that_takes_them_as_they_leave` failed on b583d3d, and pass under `run`. `test_splices.py` has the rest, under `attach`. Its
-`test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write` stalls the pager before a punch, and fails on 7fd321d. It also has an expected failure for each row of what remains.
+`test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write` stalls the pager before a punch, and fails on 7fd321d. Its two cases with `mremap` fail on 32d0031. The file also has an expected failure for each row of what remains, which accepts only that failure.

@@ -11,6 +11,7 @@ from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
 TIMED_OUT = 124
+MISSED_WRITE = "the pipe has missed a write"
 READS_HOLES = """
 import mmap, os, time
 file = os.memfd_create("sparse")
@@ -35,14 +36,25 @@ def test_under_attach(run_attached, hazard):
     assert run_attached(LIMIT_MIB * MIB, (PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
 
 
-@pytest.mark.parametrize("how", ["", "_after_reads_and_a_fork", pytest.param(
-    "_through_a_second_mapping",
-    marks=pytest.mark.xfail(reason="bug 27: mremap makes a mapping without write protection", strict=False))])
-def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attached, tmp_path, how):
+def splice_as_they_leave(run_attached, tmp_path, how):
     trigger = f"STALL_TRIGGER={tmp_path / 'trigger'}"
     command = ("env", trigger, PROGRAMS / "scenes", f"a_pipe_that_took_leaving_pages_misses_no_write{how}", LIMIT_MIB)
-    assert run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger)) == 0
+    status = run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger))
     assert not (tmp_path / "trigger").exists(), "no punch was held up"
+    return status
+
+
+@pytest.mark.parametrize("how", ["", "_after_reads_and_a_fork", "_through_a_second_mapping",
+                                 "_through_a_mapping_that_has_moved_and_grown"])
+def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attached, tmp_path, how):
+    assert splice_as_they_leave(run_attached, tmp_path, how) == 0
+
+
+def test_nor_one_through_a_mapping_that_has_grown_in_place(run_attached, tmp_path, capfd):
+    status = splice_as_they_leave(run_attached, tmp_path, "_through_a_mapping_that_has_grown_in_place")
+    if MISSED_WRITE in capfd.readouterr().err:
+        pytest.xfail("bug 27: the new part has no write protection, and nothing tells of it")
+    assert status == 0
 
 
 def test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe(cleanup, run_attached):
@@ -69,6 +81,14 @@ def test_the_check_does_not_wait_for_a_debugger(run_attached, scene):
 def test_a_pipe_misses_no_write_though_a_debugger_cuts_the_check_short(run_attached):
     command = (PROGRAMS / "scenes", "debugger_cuts_the_check_of_spliced_pages_short", LIMIT_MIB)
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
+
+
+def test_nor_though_that_debugger_cannot_be_made_to_let_go(run_attached, capfd):
+    command = (PROGRAMS / "scenes", "spliced_page_is_written_while_a_stuck_debugger_has_the_helper", LIMIT_MIB)
+    status = run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE)
+    if MISSED_WRITE in capfd.readouterr().err:
+        pytest.xfail("bug 27: after 3 s, the writer gets a copy")
+    assert status == 0
 
 
 def test_the_check_takes_no_page_that_mlockall_has_made_for_the_programs(contain):

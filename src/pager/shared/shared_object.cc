@@ -125,6 +125,15 @@ PageSet SharedObject::barred(uintptr_t base) {
   return found == barred_.end() ? PageSet() : found->second;
 }
 
+std::vector<Range> SharedObject::all_barred() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Range> runs;
+  for (const auto& [base, pages] : barred_) {
+    pages.for_each_run(base, [&](Range run) { runs.push_back(run); });
+  }
+  return runs;
+}
+
 void SharedObject::lift_bar(uintptr_t base, const PageSet& pages) {
   std::unique_lock lock(mutex_);
   if (const auto found = barred_.find(base);

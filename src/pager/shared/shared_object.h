@@ -65,6 +65,7 @@ class SharedObject {
   // region locked. The last wakes those who wait for the pages.
   void bar(uintptr_t base, const PageSet& pages);
   PageSet barred(uintptr_t base);
+  std::vector<Range> all_barred();
   void lift_bar(uintptr_t base, const PageSet& pages);
 
   // Forgets the pages that have been removed while they were out, so that they read as zeros. No

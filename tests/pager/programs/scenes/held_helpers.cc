@@ -51,42 +51,62 @@ uintptr_t run_to_reference_check(pid_t helper) {
   }
 }
 
-// Stands in for a read from NFS: it writes to a page that is in the staging area, and returns
-// which. It takes none from a region that other mappings could share.
-size_t overwrite_a_leaving_page(pid_t helper, const Pages& pages, Tag tag) {
-  const int memory = SYS(open(fmt::format("/proc/{}/mem", getppid()).c_str(), O_RDWR));
-  alignas(kPage) static char page[kPage];
+struct LeavingPage {
+  size_t index;
+  uintptr_t staged_at;
+};
+
+int open_memory_of_parent() {
+  return SYS(open(fmt::format("/proc/{}/mem", getppid()).c_str(), O_RDWR));
+}
+
+// Lets the helper run until one of every `stride` pages is in the staging area. It takes none from
+// a region that other mappings could share.
+LeavingPage await_a_leaving_page(pid_t helper, const Pages& pages, size_t stride) {
+  const int memory = open_memory_of_parent();
   while (true) {
     const uintptr_t lane = run_to_reference_check(helper);
     std::array<Tag, kLanePages> seen{};
     for (size_t place = 0; place < kLanePages; ++place) {
       (void)!pread(memory, &seen[place], sizeof(Tag), lane + place * kPage);
     }
-    for (size_t index = kLanePages; index < pages.count() - kLanePages; ++index) {
+    for (size_t index = kLanePages; index < pages.count() - kLanePages; index += stride) {
       const size_t place = reinterpret_cast<uintptr_t>(pages.at(index)) / kPage % kLanePages;
       if (seen[place] == pages.tag(index)) {
         sleep(1);  // The pager has its copy by then.
-        write_page(page, tag);
-        SYS(pwrite(memory, page, kPage, lane + place * kPage));
-        return index;
+        return {index, lane + place * kPage};
       }
     }
   }
 }
 
-using Part = std::function<void(Pages&, size_t index)>;
+// Stands in for a read from NFS: it writes to a page that is in the staging area, and returns
+// which.
+size_t overwrite_a_leaving_page(pid_t helper, const Pages& pages, Tag tag) {
+  alignas(kPage) static char page[kPage];
+  const LeavingPage leaving = await_a_leaving_page(helper, pages, 1);
+  write_page(page, tag);
+  SYS(pwrite(open_memory_of_parent(), page, kPage, leaving.staged_at));
+  return leaving.index;
+}
 
-// Each side plays its part while a page that has been written to waits for the helper. The pressure
-// comes from a process of its own, whose end leaves room for that.
-void strand_a_page(const Part& of_debugger, const Part& of_program) {
-  const Pipe traced;
-  const pid_t pressure = in_child([&] {
+// It comes from a process of its own, whose end leaves room.
+pid_t press_when_told(const Pipe& told) {
+  return in_child([&] {
     SYS(prctl(PR_SET_PDEATHSIG, SIGKILL));
-    traced.await();
+    told.await();
     for (Pages more = Pages::map(oversize_pages()); true;) {
       more.write_all();
     }
   });
+}
+
+using Part = std::function<void(Pages&, size_t index)>;
+
+// Each side plays its part while a page that has been written to waits for the helper.
+void strand_a_page(const Part& of_debugger, const Part& of_program) {
+  const Pipe traced;
+  const pid_t pressure = press_when_told(traced);
   Pages pages = spilled();
   const Tag tag = fresh_tag();
   const Pipe written;
@@ -151,6 +171,45 @@ HAZARD(debugger_reads_a_page_that_waits_for_the_helper) {
     EXPECT(read_tag(getppid(), pages.at(index)) == pages.tag(index), "it has read old bytes");
   };
   strand_a_page(read, [](Pages&, size_t) {});
+}
+
+// The debugger has a tracer of its own, so the pager cannot make it do anything.
+HAZARD(spliced_page_is_written_while_a_stuck_debugger_has_the_helper) {
+  constexpr size_t kStride = 128;
+  const Pipe traced;
+  const pid_t pressure = press_when_told(traced);
+  Pages pages = spilled();
+  const Pipe holder;
+  SYS(fcntl(holder.writing_end(), F_SETPIPE_SZ, kPagesPerMiB * kPage));
+  SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTFORK));
+  const Pipe stranded;
+  const Pipe spliced;
+  const pid_t debugger = in_child([&] {
+    get_a_debugger();
+    spliced.await();
+    const pid_t helper = take_helper_of_parent();
+    traced.post();
+    const size_t index = await_a_leaving_page(helper, pages, kStride).index;
+    SYS(kill(pressure, SIGKILL));
+    stranded.send(&index, sizeof index);
+    sleep(5);
+    SYS(ptrace(PTRACE_DETACH, helper, 0, 0));
+  });
+  for (size_t index = 0; index < pages.count(); index += kStride) {
+    const iovec page{pages.at(index), kPage};
+    SYS(vmsplice(holder.writing_end(), &page, 1, 0));
+  }
+  spliced.post();
+  size_t index = 0;
+  stranded.receive(&index, sizeof index);
+  SYS(waitpid(pressure, nullptr, 0));
+  pages.write(index);
+  join_child(debugger);
+  alignas(kPage) std::array<char, kPage> seen{};
+  for (size_t next = 0; next <= index; next += kStride) {
+    holder.receive(seen.data(), kPage);
+  }
+  EXPECT(!mismatch(seen.data(), pages.tag(index)), "the pipe has missed a write to page {}", index);
 }
 
 // The pager's stops do not end that call, so it takes the reserve too.

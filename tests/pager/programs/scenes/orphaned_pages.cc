@@ -21,7 +21,12 @@ class Presser {
     SYS(close(SYS(creat(trigger_, 0600))));
     process_ = in_child([this] {
       go_.await();
-      spilled().check_all();
+      constexpr int kMostRounds = 20;  // On a busy host, shared memory is taken on late.
+      const Pages pages = spilled();
+      int round = 0;
+      do {
+        pages.check_all();
+      } while (access(trigger_, F_OK) == 0 && ++round < kMostRounds);
       pressed_.post();
     });
   }
@@ -112,6 +117,29 @@ HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_second_mapping) 
   pages.check_all();
   pages.now_at(SYS(mremap(pages.at(0), 0, pages.bytes(), MREMAP_MAYMOVE)), pages.count());
   write_beside_a_reader(pipe, spliced);
+}
+
+// The mapping loses the half that the pipe holds, and gets it back.
+void shrink_grow_and_write(bool moves) {
+  const Pipe pipe;
+  Spliced spliced = splice_as_they_leave(pipe);
+  Pages& pages = spliced.pages;
+  pages.check_all();
+  void* const place = moves ? Pages::map(pages.count()).at(0) : nullptr;
+  const size_t half = spliced.first * kPage;
+  SYS(munlockall());
+  SYS(munmap(pages.at(spliced.first), half));
+  const int flags = moves ? MREMAP_MAYMOVE | MREMAP_FIXED : 0;
+  pages.now_at(SYS(mremap(pages.at(0), half, pages.bytes(), flags, place)), pages.count());
+  write_beside_a_reader(pipe, spliced);
+}
+
+HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_mapping_that_has_moved_and_grown) {
+  shrink_grow_and_write(true);
+}
+
+HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_mapping_that_has_grown_in_place) {
+  shrink_grow_and_write(false);
 }
 
 // The call waits for room, which it gets just before its pages would be punched out.
