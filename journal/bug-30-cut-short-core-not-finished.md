@@ -22,8 +22,8 @@ child's core once had zeros.
 - *A core could pass for whole that was not* (by reading; not seen). A resident page that could not be read through the process was taken for zeros, and
   shared mappings were skipped if the process could not be found. Shared pages are now read from their file, and any other failure leaves the warning in.
 
-**What remains.** If neither the pager nor the watchdog runs during the dump, the core has zeros, and a warning that gdb shows. By reading, so it has if a stop seizes the thread in the
-moment after it has taken the signal and before the watchdog does, and the pager is paused before it notices. That was not seen, and has no test.
+**What remains.** If neither the pager nor the watchdog runs during the dump, the core has zeros, and a warning that gdb shows. So it has if a stop seizes the thread in the
+moment after it has taken the signal and before the watchdog does, and the pager is paused before it notices. That was seen only with a pager that is made to do so, in 4 runs of 4.
 
 ## Why no fix is possible
 
@@ -35,7 +35,7 @@ thread and, once there is paging, a subscription to the host's crashes. None was
 
 **Tests.** In `tests/pager/test_core_dumps.py`, those of a core that the kernel cut short, of a dump that the pager slept through, of a process that it is tracing, and of
 a child that it has not listed (its shared form; the private one passed on the old code too). `TracedThreads.StoppingAProcessDoesNotEndItsCoreDump` fails 49 of its 100 crashes without
-its fix. `test_it_does_though_the_pager_is_paused_as_the_dump_begins` was an expected failure, and now passes. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` shows what remains, and is expected to fail.
+its fix. `test_it_does_though_the_pager_is_paused_as_the_dump_begins` was an expected failure, and now passes. `test_a_dump_that_the_watchdog_slept_through_too_is_whole` and `test_so_is_one_that_begins_just_before_a_stop_whose_pager_is_then_paused` show what remains. They are expected to fail, and accept only a core that carries the warning.
 
 **Runs.** With seven copies at once on two cores, `test_cold_pages_are_in_the_core_before_the_parent_hears[shared]` failed 3 of 98 runs before, 2 of 210 with every fix but
 that of the interrupt, and none of 140 with all.

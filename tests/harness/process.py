@@ -93,6 +93,18 @@ def stop(*pids):
     wait_until(lambda: all(state(pid) == "T" for pid in pids), "they have stopped")
 
 
+def stop_while_it_traces_nothing(of_process, pager, *others):
+    def has_stopped_so():
+        stop(pager, *others)
+        if (all(state(thread.name) in ("T", None) for thread in Path(f"/proc/{pager}/task").iterdir())
+                and "TracerPid:\t0" in Path(f"/proc/{of_process}/status").read_text()):
+            return True
+        os.kill(pager, signal.SIGCONT)  # It runs until the next try.
+        return False
+
+    wait_until(has_stopped_so, f"the pager is paused, and has not stopped process {of_process}")
+
+
 @contextlib.contextmanager
 def held(pid):
     """Stops all its threads as a debugger does, so that no signal resumes them."""

@@ -120,16 +120,7 @@ def test_shared_pages_leave_while_a_core_waits_for_its_own(doom, cluster, contai
 
 
 def crash_during_a_pause(container, puppet, folder, paused):
-    def is_paused_without_tracing():
-        process.stop(*paused)
-        threads = Path(f"/proc/{container.pager.pid}/task")
-        if (all(process.state(thread.name) in ("T", None) for thread in threads.iterdir())
-                and "TracerPid:\t0" in Path(f"/proc/{puppet.pid}/status").read_text()):
-            return True
-        os.kill(container.pager.pid, signal.SIGCONT)  # It runs until the next try.
-        return False
-
-    wait_until(is_paused_without_tracing, "the pager is paused, and has not stopped the puppet")
+    process.stop_while_it_traces_nothing(puppet.pid, *paused)
     os.kill(puppet.pid, signal.SIGABRT)
     wait_until(lambda: any(folder.glob("core*")), "the kernel has begun the core")
     wait_until(lambda: process.state(puppet.pid) in (None, "t"), "the kernel has ended the core")
@@ -156,11 +147,27 @@ def test_a_dump_that_the_watchdog_slept_through_too_is_reported(doom, tmp_path):
     assert gdb_warns_of(tmp_path / "copy")
 
 
-@pytest.mark.xfail(reason="bug 30: the kernel waits for nobody, and nobody was there to hold it", strict=False)
 def test_a_dump_that_the_watchdog_slept_through_too_is_whole(doom, tmp_path):
     container, puppet = doom()
     crash_during_a_pause(container, puppet, tmp_path, both(container))
-    assert not gdb_warns_of(tmp_path / "copy")
+    if gdb_warns_of(tmp_path / "copy"):
+        pytest.xfail("bug 30: the kernel waits for nobody, and nobody was there to hold it")
+    assert (tmp_path / "core").stat().st_blocks * 512 >= 96 * MIB
+
+
+def test_so_is_one_that_begins_just_before_a_stop_whose_pager_is_then_paused(doom, tmp_path):
+    trigger = tmp_path / "trigger"
+    container, puppet = doom(wrapper=(*preloading("seizing_a_crash"), f"STALL_TRIGGER={trigger}"))
+    puppet.do("pagemap", "check")  # From now on, it is stopped whenever pages leave.
+    trigger.touch()
+    puppet.send("check\n" * 20)
+    wait_until(lambda: process.state(container.pager.pid) == "T", "the pager is paused", 60)
+    wait_until(lambda: process.state(puppet.pid) in (None, "t", "Z"), "the kernel has ended the core", 60)
+    container.pager.send_signal(signal.SIGCONT)
+    container.finish()
+    if gdb_warns_of(tmp_path / "copy"):
+        pytest.xfail("bug 30: a thread has one tracer, and that did not ask to hold its exit")
+    assert (tmp_path / "core").stat().st_blocks * 512 >= 96 * MIB
 
 
 def crash_while_traced(contain, tmp_path, meanwhile=None, **how):
