@@ -1,18 +1,17 @@
-# Bug 284: `gdb` hangs after it has been made to let the helper go
+# Bug 284: `gdb` hung after it had been made to let the helper go
 
-Status: open. Found by: an independent tester, attacking the fix of [bug 44](bug-44-debugger-deadlock.md).
+Status: fixed. Found by: an independent tester, attacking the fix of [bug 44](bug-44-debugger-deadlock.md).
 
-**How it shows.** `gdb -p` inside the container sits at its prompt, while a neighbour uses up the room. After 3 s the pager has `gdb` call `PTRACE_DETACH` on the helper.
-`break` and `continue` then leave it asleep in `select` for good (3 runs of 3). If it is killed, its breakpoint stays, and the program dies of `SIGTRAP`.
-Detaching instead worked in the one run that tried it. Before bug 44's fix, the same scene deadlocked the whole container, so that fix stays.
+**How it showed.** `gdb -p` inside the container sat at its prompt, while a neighbour used up the room. After 3 s the pager had `gdb` call `PTRACE_DETACH` on the helper.
+`break` and `continue` then left it asleep in `select` for good. If it was killed, its breakpoint stayed, and the program died of `SIGTRAP`.
 
-**Cause.** Not confirmed inside `gdb`. It gets no notice of the detach, so it still lists the thread, and seems to wait for a stop that cannot come.
-The documents said that a debugger takes the detach for the thread's end, which was wrong.
+**Cause.** `gdb` got no notice of the detach, so it still listed the thread, and seems to have waited for a stop that could not come. That was not confirmed inside `gdb`.
 
-**No fix was built.** The warning in the log now says to detach. Having the debugger call `PTRACE_CONT` instead should hang in the same way, since it would still believe the thread stopped. Left to try:
+**Fix.** `gdb` keeps the helper. The pager stops `gdb`, has it call `PTRACE_CONT` on the helper, and evicts. It then sends the helper `SIGSTOP`, which is what `PTRACE_ATTACH` had done, and has `gdb` collect that
+stop if it had collected the first. So `gdb` finds things as it left them (`DebuggerPause`). A pause ends with the shortage, or at the first look after 100 ms. The next comes as soon as that debugger holds up an eviction again.
 
-- Keep the debugger stopped, have it continue the helper until there is room, and then have it stop the helper and collect that stop. It would find things as it left them.
-  But a tracer that follows system calls would lose its place, and the debugger would die if the pager did meanwhile.
-- Have the helper exit under the debugger, which then gets a true notice, and make another. That needs a thread of the program, and the debugger has them all.
+A tracer that has used `PTRACE_SEIZE`, as `strace` does, has stops that cannot be made again in that way. It is still made to detach.
 
-**Test.** `test_gdb_can_continue_after_the_container_has_needed_its_helper` in `tests/pager/test_debuggers.py` is expected to fail.
+**Cost.** While the container is short of room that only the debugged process can give, `gdb` stands still for most of the time, and its whole process is traced.
+
+**Test.** `test_gdb_can_continue_after_the_container_has_needed_its_helper` in `tests/pager/test_debuggers.py` fails on 32d0031, and passes.

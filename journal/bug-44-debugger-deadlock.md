@@ -23,12 +23,12 @@ back when the helper runs again.
 | | |
 |---|---|
 | It waits for a thread to stop, whose system call needs a page. `strace -f` stood for 13 s so. | The debugged process gets one transfer from the reserve every 20 ms. |
-| A call of the debugged process, such as `mlock`, has taken the reserve. This may have been the hang of `test_filled_lanes.py`, which did not come again in 72 runs. | After 3 s the debugger is made to call `PTRACE_DETACH` on the helper, as a leak checker is, and the log says so. |
+| A call of the debugged process, such as `mlock`, has taken the reserve. This may have been the hang of `test_filled_lanes.py`, which did not come again in 72 runs. | After 3 s the debugger is made to call `PTRACE_DETACH` on the helper, as a leak checker is, and the log says so. `gdb` could not go on after that, and [is paused instead](bug-284-gdb-hangs-after-letting-the-helper-go.md). |
 | It waits for a thread that needs one of the pinned pages. | Likewise. |
 
 **What remains.** A debugger that reads a pinned page with `process_vm_readv` cannot be stopped in that call, and so cannot be made to let go. Nor can one in another PID namespace than the helper, or one that the kernel has put to sleep at the limit,
 and the pager makes no process outside the container do anything. If only a pipe could hold the page, by chance, it gets a copy after 3 s. Otherwise it hangs until it is killed, with the threads that need those pages.
-Left to try: to fail its read with poison, while all the program's threads are stopped. After a forced detach, `gdb` cannot continue: [bug 284](bug-284-gdb-hangs-after-letting-the-helper-go.md).
+Left to try: to fail its read with poison, while all the program's threads are stopped.
 
 **Cost.** A thread and its buffer of 2 MiB for each process that is waited for. Under `attach` and the hook, faults on one batch now wait while a debugger or a freezer holds the helper.
 

@@ -21,11 +21,12 @@ VISIT = """
 
 
 @pytest.mark.idle
-@pytest.mark.xfail(reason="bug 284: it waits for the helper, which it no longer traces", strict=False)
 def test_gdb_can_continue_after_the_container_has_needed_its_helper(contain):
     limit_mib = 180
     container = contain(limit_mib * MIB, "sh", "-c", VISIT, SCENES, limit_mib)
-    assert container.finish(seconds=15).status == 0
+    outcome = container.finish()
+    assert outcome.status == 0
+    assert "Breakpoint 1," in outcome.output and "SIGSTOP" not in outcome.output
 
 
 @pytest.mark.xfail(reason="bug 286: the pager traces the child just then", strict=False)

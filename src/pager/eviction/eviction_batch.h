@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "pager/eviction/evicted_pages.h"
+#include "pager/eviction/helper_tracer.h"
 #include "pager/eviction/reference_check.h"
 
 namespace spillway::pager {
@@ -70,7 +71,7 @@ class EvictionBatch {
   void record(Region& region);
   void put_back_claimed_pages();
   void wait_for_helper(std::unique_lock<Helper>& reservation);
-  void break_deadlock();
+  std::unique_ptr<DebuggerPause> break_deadlock();
   std::map<Slot, uintptr_t> staging_places(const PageSet& pages) const;
 
   // The second step: they are sorted into zeros, unchanged pages, and those to be paged out.

@@ -6,7 +6,6 @@
 
 #include "container/memory/plain_references.h"
 #include "pager/eviction/eviction_batch.h"
-#include "pager/eviction/helper_tracer.h"
 
 namespace spillway::pager {
 namespace {
@@ -76,6 +75,7 @@ void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
   space_.has_stranded_pages = true;
   reservation.unlock();
   step_aside_();
+  std::unique_ptr<DebuggerPause> pause;
   for (Instant give_up_at = Instant::max(); !reference_check_->try_to_resume();
        std::this_thread::sleep_for(kHelperPause)) {
     const Instant now = monotonic_now();
@@ -84,7 +84,8 @@ void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
     }
     if (give_up_at != Instant::max() && !free_from_sharer(space_.process(), *injected_.helper) &&
         now > give_up_at) {
-      break_deadlock();
+      pause.reset();
+      pause = break_deadlock();
       give_up_at = Instant::max();
     }
   }
@@ -96,17 +97,18 @@ void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
 
 // The debugger may be waiting for one of the pages, or for a thread that is. If it cannot be made
 // to let go, those get copies, unless there is more than the mere chance that a pipe has the page.
-void EvictionBatch::break_deadlock() {
+std::unique_ptr<DebuggerPause> EvictionBatch::break_deadlock() {
   StrandedPages& stranded = space_.layout().stranded();
   if (const std::lock_guard lock(space_.layout_lock()); !stranded.is_awaited()) {
-    return;
+    return nullptr;
   }
-  if (!free_from_debugger(space_.process(), *injected_.helper) &&
-      !path_.splices.hears_every_process() &&
+  auto pause = DebuggerPause::begin(space_.process());
+  if (!pause && !path_.splices.hears_every_process() &&
       !may_be_held_by_plain_references(space_.process().pid())) {
     const std::lock_guard lock(space_.layout_lock());
     stranded.unclaim();
   }
+  return pause;
 }
 
 std::map<Slot, uintptr_t> EvictionBatch::staging_places(const PageSet& pages) const {

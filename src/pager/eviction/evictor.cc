@@ -63,17 +63,28 @@ std::unique_lock<std::shared_timed_mutex> Evictor::pause(Duration patience) {
   return lock;
 }
 
+// False if there will be none.
+bool Evictor::wait_for_work(bool first) {
+  if (first) {
+    debuggers_.resume_all();
+  }
+  return !closed_ && page_out_.budget.wait_for(first ? MemoryBudget::Need::kShortage
+                                                     : MemoryBudget::Need::kFallingBehind);
+}
+
 // The first thread does it all as long as it keeps up.
 void Evictor::work(const Lane& lane) {
   run_promptly(0);
   MemoryBudget& budget = page_out_.budget;
   const bool first = lane.number == 0;
-  while (!closed_ && budget.wait_for(first ? MemoryBudget::Need::kShortage
-                                           : MemoryBudget::Need::kFallingBehind)) {
+  while (wait_for_work(first)) {
     Instant woke_at = monotonic_now();
     while (!closed_) {
       if (lane.has_stepped_aside) {
         return;
+      }
+      if (first) {
+        debuggers_.review();
       }
       const MemoryBudget::Reading reading = budget.measure();
       const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
@@ -134,7 +145,7 @@ void Evictor::report_starvation(bool starved) {
     space->barred_from_reserve =
         stuck && thread_stat(injected->helper->id()).value_or(TaskStat{}).state == 't' &&
         !free_from_sharer(space->process(), *injected->helper) &&
-        !(is_used_up && free_from_debugger(space->process(), *injected->helper));
+        !(is_used_up && debuggers_.pause(space));
     held_up |= stuck;
     debugged |= space->barred_from_reserve;
   }

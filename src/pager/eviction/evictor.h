@@ -7,6 +7,7 @@
 
 #include "pager/accounting/eviction_feedback.h"
 #include "pager/eviction/last_surveys.h"
+#include "pager/eviction/paused_debuggers.h"
 #include "pager/eviction/region_reclaim.h"
 #include "pager/faults/page_in_path.h"
 #include "pager/shared/orphaned_pages.h"
@@ -30,6 +31,7 @@ class Evictor {
 
  private:
   void start(size_t number);
+  bool wait_for_work(bool first);
   void work(const Lane& lane);
   void report_starvation(bool starved);
   bool reclaim(const std::optional<Victim>& victim, const Lane& lane);
@@ -46,7 +48,8 @@ class Evictor {
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
   bool reserve_is_lent_ = false;    // To a debugger. Only for the first thread,
-  Instant reserve_lasted_until_{};  // and likewise.
+  Instant reserve_lasted_until_{};  // as are these two.
+  PausedDebuggers debuggers_;
   std::atomic<bool> closed_ = false;
   std::atomic<int> aside_ = 0;  // How many threads have stepped aside, and still wait.
   std::mutex threads_mutex_;
