@@ -320,6 +320,12 @@ bool Helper::alive() const {
   return ::poll(&hangup, 1, 0) == 0 && thread_.lives();
 }
 
+bool Helper::responds() {
+  List list(*this);
+  list.add({SYS_gettid});
+  return static_cast<bool>(run(list, {}, Patience::kBrief));
+}
+
 bool Helper::is_impersonated() const {
   constexpr int kMillisecondsToClose = 1000;  // Whoever looks in /proc holds it for a moment.
   pollfd hangup{lists_.get(), 0};

@@ -105,6 +105,8 @@ class Helper {
   void unlock() { mutex_.unlock(); }
 
   bool alive() const;
+  // The same, but also false if it is held up, or has been killed and has yet to exit.
+  bool responds();
   // Whether it has exited while its socket is still open, which only a program that took that can
   // do.
   bool is_impersonated() const;

@@ -1,6 +1,9 @@
 #include "pager/limit/last_exits.h"
 
+#include <ctime>
 #include <vector>
+
+#include "container/procfs.h"
 
 namespace spillway::pager {
 
@@ -46,6 +49,26 @@ void LastExits::collect() {
 std::optional<int> LastExits::status_of(pid_t process) const {
   const auto found = statuses_.find(process);
   return found == statuses_.end() ? std::nullopt : found->second;
+}
+
+// The process's clock keeps the time of threads that have gone, to the nanosecond.
+bool has_had_other_threads(pid_t process, pid_t helper) {
+  const auto time_of = [&](pid_t thread) {
+    const Path file = proc_path(process, fmt::format("task/{}/schedstat", thread));
+    return std::strtoll(read_file(file).value_or("").c_str(), nullptr, 10);
+  };
+  while (true) {
+    const auto of_both = time_of(process) + time_of(helper);
+    clockid_t clock{};
+    timespec of_all{};
+    if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &of_all) < 0) {
+      return true;
+    }
+    if (time_of(process) + time_of(helper) == of_both) {
+      return std::chrono::seconds(of_all.tv_sec) + std::chrono::nanoseconds(of_all.tv_nsec) >
+             std::chrono::nanoseconds(of_both);
+    }
+  }
 }
 
 }  // namespace spillway::pager

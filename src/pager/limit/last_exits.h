@@ -29,4 +29,7 @@ class LastExits {
   std::map<pid_t, std::optional<int>> statuses_;
 };
 
+// For a process of which only the helper and the exited first thread are left. True if in doubt.
+bool has_had_other_threads(pid_t process, pid_t helper);
+
 }  // namespace spillway::pager

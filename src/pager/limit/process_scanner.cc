@@ -254,24 +254,28 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   }
   if (attached) {
     slack_.note_resize(std::exchange(member.last_size, stat->virtual_bytes), stat->virtual_bytes);
-    dismiss_if_alone(process, member, *injected->helper);
+    dismiss_if_alone(process, *injected->helper);
   }
 }
 
 // A process whose own threads have all exited must not be kept alive by ours.
-void ProcessScanner::dismiss_if_alone(pid_t process, Member& member, Helper& helper) {
+void ProcessScanner::dismiss_if_alone(pid_t process, Helper& helper) {
   const auto first = thread_stat(process);
-  if (!first || !first->exited()) {
-    member.first_was_outlived = false;
-    return;
-  }
-  if (const uint32_t threads = thread_stat(process).value_or(TaskStat{}).threads; threads != 2) {
-    member.first_was_outlived |= threads > 2;
+  if (!first || !first->exited() || thread_stat(process).value_or(TaskStat{}).threads != 2) {
     return;
   }
   last_exits_.collect();
-  const bool died_early = member.first_was_outlived && WIFSIGNALED(first->wait_status);
-  helper.end_process(last_exits_.status_of(process).value_or(died_early ? 0 : first->wait_status));
+  if (const auto status = last_exits_.status_of(process)) {
+    helper.end_process(*status);
+  } else if (!has_had_other_threads(process, helper.id())) {
+    helper.end_process(first->wait_status);
+  } else if (helper.responds()) {  // Or else the process is ending as a whole, with its own status.
+    spdlog::error(
+        "killing process {}, which has ended thread by thread: the pager has not heard with what "
+        "status (see docs/limits.md)",
+        process);
+    helper.kill_process();
+  }
 }
 
 bool ProcessScanner::registration_is_due(const Member& member, const TaskStat& stat,

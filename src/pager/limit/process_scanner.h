@@ -82,7 +82,6 @@ class ProcessScanner {
 
  private:
   struct Member {
-    bool first_was_outlived = false;  // Other threads were seen after the first had exited.
     std::weak_ptr<PagedSpace> space;
     std::future<Result<SpaceRegistry::Pointer>> attaching;
     std::optional<Instant> helper_due;  // From the first attempt to attach until one succeeds.
@@ -108,7 +107,7 @@ class ProcessScanner {
   void note_refusals();
   void review_churn(const MemoryBudget::Reading& reading);
   void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
-  void dismiss_if_alone(pid_t process, Member& member, Helper& helper);
+  void dismiss_if_alone(pid_t process, Helper& helper);
   bool registration_is_due(const Member& member, const TaskStat& stat,
                            const MemoryBudget::Reading& reading, Instant now) const;
   void consider_attaching(pid_t process, Member& member, const TaskStat& stat,
