@@ -307,10 +307,10 @@ def test_without_a_total_a_core_on_tmpfs_is_whole(contain, tmpfs):
     assert core.startswith(b"\x7fELF") and core.find(b"x" * (192 * MIB)) > 0
 
 
-@pytest.mark.xfail(reason="bug 32: without a total, one large core is kept whole instead", strict=False)
 def test_no_core_lies_outside_the_limit(contain, tmpfs):
     crash_with_pages_out(contain, tmpfs, 128, 96 * MIB)
-    assert (tmpfs / "kept").stat().st_blocks * 512 < 96 * MIB
+    if (tmpfs / "kept").stat().st_blocks * 512 >= 96 * MIB:
+        pytest.xfail("bug 32: without a total, one large core is kept whole instead")
 
 
 def test_without_a_total_only_one_core_lies_outside_the_limit(contain, tmpfs):

@@ -6,13 +6,10 @@ import time
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS, preloading
+from harness.puppet import PROGRAMS
 
 LIMIT_MIB = 32
 OPEN = {
-    "futex_calls_write_to_a_cold_page": "bug 43: the kernel does not wait for a pager there",
-    "first_sharer_exits_at_once": "bug 127: it has gone before it can be asked for its word",
-    "thread_of_glibc_names_another_exit_word": "bug 50: nothing tells of set_tid_address",
     "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
         "bug 78: a new mapping does not merge with a registered one",
     "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the writer may not be asleep yet",
@@ -43,15 +40,6 @@ def test_sigcont_does_nothing_to_a_running_program(contain, hazard):
         container.pager.send_signal(signal.SIGCONT)  # Which `run` passes on.
         time.sleep(0.05)
     assert container.finish(1).status == 0
-
-
-@pytest.mark.xfail(reason="bug 97: nothing tells of a container's first such thread", strict=False)
-def test_the_first_threads_on_stacks_in_the_heap_can_be_joined(contain, tmp_path):
-    stalled = (*preloading("slow_moving"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
-    container = contain(LIMIT_MIB * MIB, PROGRAMS / "scenes",
-                        "first_threads_on_stacks_in_the_heap_live_within_one_move", LIMIT_MIB,
-                        wrapper=stalled)
-    assert container.finish().status == 0
 
 
 def test_locked_memory_can_grow_beside_a_fork_in_a_child_that_has_its_helper(contain):

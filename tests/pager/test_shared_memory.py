@@ -115,8 +115,10 @@ def test_a_memfd_beyond_the_limit_is_explained(contain):
     assert "FAILED" not in outcome.log
 
 
-@pytest.mark.xfail(reason="bug 118: cold pages that no process maps cannot be brought back", strict=False)
 def test_its_file_can_be_opened_after_the_last_unmapping(contain):
     hazard = "cold_shared_pages_that_nobody_maps_are_no_zeros_in_their_file"
     container = contain(LIMIT, "env", "MUST_OPEN=1", PROGRAMS / "hazards", hazard, LIMIT // MIB)
-    assert container.finish().status == 0
+    outcome = container.finish()
+    if "open: Operation not permitted" in outcome.log:
+        pytest.xfail("bug 118: cold pages that no process maps cannot be brought back")
+    assert outcome.status == 0

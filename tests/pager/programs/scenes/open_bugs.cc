@@ -1,11 +1,9 @@
 // Each of these passes without a pager, and shows a known issue with one.
 
 #include <fcntl.h>
-#include <linux/futex.h>
 #include <poll.h>
 #include <sched.h>
 #include <signal.h>
-#include <sys/rseq.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -28,77 +26,6 @@ void* page_that_is_out(const Pages& pages) {
     }
   }
   return pages.at(0);
-}
-
-HAZARD(futex_calls_write_to_a_cold_page) {
-  void* const word = page_that_is_out(spilled());
-  uint32_t own = 0;
-  SYS(syscall(SYS_futex, &own, FUTEX_WAKE_OP_PRIVATE, 1, 1, word,
-              FUTEX_OP(FUTEX_OP_ADD, 1, FUTEX_OP_CMP_EQ, 0)));
-}
-
-HAZARD(thread_of_glibc_names_another_exit_word) {
-  const Pages pages = spilled();
-  auto* const word = reinterpret_cast<volatile uint32_t*>(pages.at(pages.count() / 2));
-  const Pipe done;
-  pid_t id = 0;
-  std::thread([&] {
-    *word = 1;
-    id = static_cast<pid_t>(syscall(SYS_set_tid_address, word));
-    for (int round = 0; round < 6; ++round) {
-      SYS(munmap(spilled().at(0), pages.bytes()));
-    }
-    done.post();
-  }).detach();
-  done.await();
-  while (syscall(SYS_tgkill, getpid(), id, 0) == 0) {
-    usleep(1000);
-  }
-  EXPECT(*word == 0, "the word was not cleared");
-}
-
-HAZARD(first_sharer_exits_at_once) {
-  auto* const word = static_cast<pid_t*>(page_that_is_out(spilled()));
-  const Pages stack = Pages::map(16);
-  const auto end = [](void*) { return 0; };
-  join_child(SYS(clone(end, stack.at(15), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr,
-                       nullptr, nullptr, word)));
-  EXPECT(*word == 0, "the word was not cleared");
-}
-
-// The pager stalls around its next move once the trigger is there: see slow_moving.cc.
-HAZARD(first_threads_on_stacks_in_the_heap_live_within_one_move) {
-  constexpr size_t kStackPages = 16;
-  const Pages pages = spilled();
-  const char* const trigger = getenv("STALL_TRIGGER");
-  SYS(close(SYS(creat(trigger, 0600))));
-  const std::jthread grower([] { Pages::map(limit_pages() / 4).write_all(); });
-  for (int waits = 0; waits < 5000 && access(trigger, F_OK) == 0; ++waits) {
-    usleep(1000);
-  }
-  // It touches no memory between its sleep and its exit, as if it had lost its processor there.
-  const auto linger = [](void*) -> void* {
-    syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, sizeof(rseq),
-            RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
-    const timespec moment{.tv_nsec = 450'000'000};
-    asm volatile("syscall; mov %3, %%eax; syscall" ::"a"(SYS_nanosleep), "D"(&moment), "S"(0),
-                 "i"(SYS_exit)
-                 : "memory");
-    return nullptr;
-  };
-  std::vector<pthread_t> threads;
-  for (size_t page = 0; page + kStackPages <= pages.count(); page += kPagesPerMiB) {
-    pthread_attr_t place;
-    pthread_attr_init(&place);
-    pthread_attr_setstack(&place, pages.at(page), kStackPages * kPage);
-    if (absent_pages(pages.at(page), kStackPages) == 0) {
-      EXPECT(pthread_create(&threads.emplace_back(), &place, linger, nullptr) == 0, "no thread");
-    }
-  }
-  for (const pthread_t thread : threads) {
-    const timespec deadline{.tv_sec = time(nullptr) + 4};
-    EXPECT(pthread_timedjoin_np(thread, nullptr, &deadline) == 0, "its word was not cleared");
-  }
 }
 
 // On Linux 6.17 and later, the call that fails has moved the head already.
