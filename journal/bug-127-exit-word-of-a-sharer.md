@@ -20,4 +20,4 @@ We tried stopping and asking all sharers for every batch from the start. The tes
 
 **Tests.** The hazards `exit_word_of_a_sharer_is_cleared`, `sharer_of_the_memory_holds_a_cold_robust_mutex`, `a_wait_of_a_sharer_for_a_priority_inheriting_mutex_outlasts_evictions`,
 `exit_word_of_a_sharer_that_starts_as_paging_ends_is_cleared` and `exit_words_of_brief_sharers_are_cleared`. The last four failed on 233727e, the third of them in 4 of 5 runs.
-The last now passed 70 times on crowded cores. `first_sharer_exits_at_once` in `test_open_bugs.py` shows what is left, and is expected to fail.
+The last now passed 70 times on crowded cores. `first_sharer_exits_at_once` and `sharer_has_its_exit_word_in_shared_memory` in `test_cold_words.py` show what is left, and are expected to fail.

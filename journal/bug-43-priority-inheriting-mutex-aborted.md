@@ -20,7 +20,7 @@ and a thread that gets no processor to stop on for 50 ms, if no look has seen th
 ptrace stop for each batch, and reads of each thread's call and stack. Unmeasured.
 
 **Tests.** The hazards `a_wait_for_a_priority_inheriting_mutex_*`; on b583d3d they aborted in 3 and 1 of 4 runs. The two `brief_waits_for_priority_inheriting_mutexes_*`
-aborted on 233727e, and now passed 25 times each on crowded cores. `futex_calls_write_to_a_cold_page` in `test_open_bugs.py` is expected to fail, and the review's case with bare calls still fails. Its case with a waiter held.
+aborted on 233727e, and now passed 25 times each on crowded cores. `test_cold_words.py` has an expected failure for the untouched word, the first waits and the deep handler; the thread that gets no processor has none. The review's case with bare calls still fails. Its case with a waiter held.
 
 ## Why no fix is possible for a word that its caller has not touched
 

@@ -28,7 +28,7 @@ back when the helper runs again.
 
 **What remains.** A debugger that reads a pinned page with `process_vm_readv` cannot be stopped in that call, and so cannot be made to let go. Nor can one in another PID namespace than the helper, or one that the kernel has put to sleep at the limit,
 and the pager makes no process outside the container do anything. If only a pipe could hold the page, by chance, it gets a copy after 3 s. Otherwise it hangs until it is killed, with the threads that need those pages.
-Left to try: to fail its read with poison, while all the program's threads are stopped.
+By reasoning, each way to end that read is worse. Poison would kill any thread that touched the page meanwhile, and the pager cannot stop threads that the debugger has. A copy would hide from them what the kernel writes to the page later.
 
 **Cost.** A thread and its buffer of 2 MiB for each process that is waited for. Under `attach` and the hook, faults on one batch now wait while a debugger or a freezer holds the helper.
 

@@ -35,7 +35,7 @@ A runtime such as Go's is stopped once for each thread that it starts while it i
 
 **Tests.** The hazards `exit_word_of_a_bare_thread_is_cleared` and `*robust_mutexes_are_marked_though_their_owners_die_during_evictions`.
 They fail on b583d3d, the one for shared memory in 1 of 4 runs. `exit_words_of_brief_bare_threads_are_cleared` failed on 233727e, and now passed 25 times on crowded cores.
-`thread_of_glibc_names_another_exit_word` in `test_open_bugs.py` is expected to fail.
+In `test_cold_words.py`, `thread_of_glibc_names_another_exit_word` and `first_robust_mutexes_are_locked_and_left_within_one_move` are expected to fail.
 
 ## Two more attempts
 
@@ -47,7 +47,8 @@ it paged, and in none before. A debugger cannot attach then, and [all else that 
 
 **Asking glibc's threads for their words too, twice a second.** `thread_of_glibc_names_another_exit_word` then passed. But a thread must leave its call to answer, and four tests
 failed that passed without it; in one, a waiting `read` or `epoll_wait` went on with the file that had got its descriptor's number. That was with [stops that left threads in their calls](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone), which have since been undone,
-with those tests. Now every stop does that, and asking would bring two a second to every paged program. It was not tried again.
+with those tests. So it was tried again, with today's stops. The test passed 2 runs of 2. But in an ordinary Python program with ten threads, which paged for 10 s, a sleeping thread was woken 106 and 103 times, and without the asking never.
+Every paged program would meet [what a stop can do](../docs/limits.md#small-things), for the sake of a call that breaks `pthread_join` anyway. And a word that is named between two questions would still be missed.
 
 ## Why no fix is possible for a word that is cold when `clone` names it
 

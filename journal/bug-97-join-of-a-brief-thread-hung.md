@@ -15,4 +15,4 @@ Stopping every process from the start closes that, but [harms all programs](bug-
 **Cost.** For such containers, a ptrace stop for each batch; unmeasured.
 
 **Tests.** The hazard `brief_threads_on_stacks_in_the_heap_can_be_joined`, also with a pager that stalls. Both fail on b583d3d.
-`test_the_first_threads_on_stacks_in_the_heap_can_be_joined` stalls the pager for 0.6 s around one move to show what is left, and is expected to fail.
+In `test_cold_words.py`, `first_threads_on_stacks_in_the_heap_live_within_one_move` stalls the pager for 0.6 s around one move to show what is left, and is expected to fail.
