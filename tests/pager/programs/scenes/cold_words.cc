@@ -177,17 +177,19 @@ class AwaitedWord {
   explicit AwaitedWord(void* place) : word_(new (place) pid_t(gettid())) {}
   ~AwaitedWord() {
     __atomic_fetch_add(word_, 0, __ATOMIC_SEQ_CST);
-    SYS(syscall(SYS_futex, word_, FUTEX_UNLOCK_PI_PRIVATE, 0, 0, 0, 0));
+    call(FUTEX_UNLOCK_PI_PRIVATE);
   }
 
   void interrupt() { pthread_kill(waiter_.native_handle(), SIGUSR1); }
 
  private:
-  pid_t* const word_;
-  std::jthread waiter_{[this] {
-    EXPECT(syscall(SYS_futex, word_, FUTEX_LOCK_PI_PRIVATE, 0, 0, 0, 0) == 0, "futex: {}",
+  void call(int operation) const {
+    EXPECT(syscall(SYS_futex, word_, operation, 0, 0, 0, 0) == 0, "futex: {}",
            std::strerror(errno));
-  }};
+  }
+
+  pid_t* const word_;
+  std::jthread waiter_{[this] { call(FUTEX_LOCK_PI_PRIVATE); }};
 };
 
 HAZARD(first_waits_for_priority_inheriting_mutexes_begin_again_within_one_move) {
