@@ -121,16 +121,34 @@ def rest_goes_on(rig):
         rig.saw("F4", f"the errno of {what}", error, "==", 0)
 
 
+def device_with_stripes_on(rig, donors, stripes):
+    """A 4+2 device, and its client. Each 4 MiB are on one of these sets of donors, and nowhere else.
+
+    A write that is rerouted opens a further stripe. Then nobody can tell where its pages are.
+    """
+    for _ in range(10):
+        disk = Device(rig, len(stripes) * 4 * M, "4+2")
+        client = Connection(disk)
+        for count, holders in enumerate(stripes, start=1):
+            together(lambda h: h.lend(None if h in holders else 0), donors)
+            client.pipeline([(WRITE, (count - 1) * 4 * M, 4 * M, b"a" * 4 * M)])
+            together(lambda h: h.lend(0), donors)
+            sleep(3)  # Until what it has leased ahead is back.
+            lent = [sum(t["lent_bytes"] for t in h.status()["tenants"] if t["name"] == disk.name)
+                    for h in donors]
+            if lent != [M * sum(h in each for each in stripes[:count]) for h in donors]:
+                break
+        else:
+            return disk, client
+        disk.finish()
+        disk.process.kill()
+    raise RuntimeError("writes were rerouted every time")
+
+
 def coded_rest_goes_on(rig):
     """With 4+2, one stripe loses three members under a read, and another stripe two of them."""
     _, donors = rig.cluster(range(12), slab=M)
-    disk = Device(rig, 8 * M, "4+2")
-    client = Connection(disk)
-    for at, holders in (0, donors[:6]), (4 * M, donors[:2] + donors[6:10]):
-        together(lambda h: h.lend(None if h in holders else 0), donors)
-        client.pipeline([(WRITE, at, 4 * M, b"a" * 4 * M)])
-        together(lambda h: h.lend(0), donors)
-        sleep(3)  # Until what it has leased ahead is back.
+    disk, client = device_with_stripes_on(rig, donors, [donors[:6], donors[:2] + donors[6:10]])
     together(Host.lend, donors)
     rig.lose(donors[:3], power=True)
     client.send(0, READ, 0, 4 * M)
