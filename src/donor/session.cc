@@ -8,12 +8,16 @@ namespace {
 // A borrower that does not take its replies, or floods the disk, is made to wait.
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxDiskReads = 8;
-constexpr size_t kMaxDiskReadsInReclaim = 64;
+constexpr size_t kMaxQueuedReads = 256;
 constexpr size_t kMaxHeldWrites = 1024;
 // Hundreds of sessions are busiest during a reclaim, and must not keep what it frees.
 constexpr size_t kLargestIdleOutbox = 16 * kKiB;
 // Longer than TCP delays an acknowledgement, and shorter than a reclaim's slack.
 constexpr Duration kTimeToTakeReply = 250ms;
+
+bool is_demand(const Header& request) {
+  return (request.flags & kFlagDemand) != 0;
+}
 
 }  // namespace
 
@@ -24,6 +28,7 @@ Session::Session(Ledger& ledger, WritePolicy& writes, Host& host, uint64_t id,
       host_(host),
       id_(id),
       challenge_(new_challenge(host.key(suite_), ledger.env().random)),
+      disk_read_timer_(ledger.env().clock.new_timer([this] { start_disk_reads(); })),
       channel_(std::move(stream), *this, {sizeof(Hello), kMaxRequestBodySize, kLargestIdleOutbox}),
       in_place_timer_(ledger.env().clock.new_timer([this] { hang_up_unless_drained(); })) {
   channel_.greet(bytes_of(challenge_));
@@ -51,11 +56,17 @@ void Session::notify(SlabReport report) {
   channel_.flush();
 }
 
-// A reclaim must hear releases and rescues, however many requests before them wait for the disk.
+// Pings, releases and rescues must be heard while requests before them wait for the disk. A volume
+// that got no answer would hang up and ask again, and so never get its pages from a slow one.
 bool Session::is_busy() const {
   return waiting_hello_ || channel_.unsent_bytes() > kMaxUnsentBytes ||
-         writes_held_ >= kMaxHeldWrites ||
-         disk_reads_ >= (ledger_.is_reclaiming() ? kMaxDiskReadsInReclaim : kMaxDiskReads);
+         writes_held_ >= kMaxHeldWrites || queued_reads_.size() >= kMaxQueuedReads;
+}
+
+void Session::on_transmitted() {
+  if (may_start_disk_read()) {
+    disk_read_timer_->set_soon();
+  }
 }
 
 Status Session::on_greeting(Bytes greeting) {
@@ -284,7 +295,7 @@ Status Session::lease(const Header& request, Bytes body) {
 
 Status Session::read(const Header& request, Bytes body) {
   TRY(take_extents(request.slab, body));
-  if ((request.flags & kFlagDemand) != 0) {
+  if (is_demand(request)) {
     const bool threaded = (request.flags & kFlagThreaded) != 0;
     ledger_.env().clock.stay_alert(threaded ? Waiter::kOneOfMany : Waiter::kWholeProgram);
   }
@@ -298,7 +309,7 @@ Status Session::read(const Header& request, Bytes body) {
   if (slab->memory) {
     reply(request, Outcome::kOk, {}, extents_within(*slab), choose_handover());
   } else {
-    read_parked(request, *slab);
+    queue_disk_read(request);
   }
   return {};
 }
@@ -327,7 +338,34 @@ void Session::hang_up_unless_drained() {
   }
 }
 
-void Session::read_parked(const Header& request, Slab& slab) {
+void Session::queue_disk_read(const Header& request) {
+  const auto can_wait = [](const QueuedRead& read) { return !is_demand(read.request); };
+  queued_reads_.insert(
+      is_demand(request) ? std::ranges::find_if(queued_reads_, can_wait) : queued_reads_.end(),
+      {request, extents_});
+  disk_read_timer_->set_soon();
+}
+
+bool Session::may_start_disk_read() const {
+  return !queued_reads_.empty() && disk_reads_ < kMaxDiskReads &&
+         channel_.unsent_bytes() <= kMaxUnsentBytes;
+}
+
+void Session::start_disk_reads() {
+  for (; may_start_disk_read(); queued_reads_.pop_front()) {
+    start_disk_read(std::move(queued_reads_.front()));
+  }
+  channel_.pump();
+}
+
+void Session::start_disk_read(QueuedRead read) {
+  const Header request = read.request;
+  // It may have been released meanwhile, and its number used for another.
+  Slab* const slab = tenant_->find(request.slab);
+  if (slab == nullptr || slab->memory ||
+      std::ranges::any_of(read.extents, [slab](Extent one) { return one.end() > slab->size; })) {
+    return reply(request, Outcome::kNoSuchSlab);
+  }
   const auto done = [this, request, alive = std::weak_ptr(alive_)](Outcome outcome, Bytes data) {
     if (!alive.expired()) {
       --disk_reads_;
@@ -338,7 +376,7 @@ void Session::read_parked(const Header& request, Slab& slab) {
   };
   ++disk_reads_;
   writes_.note_disk_read();
-  ledger_.parked_reads().read(this, slab, extents_, (request.flags & kFlagDemand) != 0, done);
+  ledger_.parked_reads().read(this, *slab, std::move(read.extents), is_demand(request), done);
 }
 
 Status Session::take_extents(SlabId id, Bytes body) {

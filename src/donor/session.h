@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -45,12 +46,18 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void notify(SlabReport report) override;
 
  private:
+  struct QueuedRead {
+    Header request;
+    std::vector<Extent> extents;
+  };
+
   Status on_greeting(Bytes greeting) override;
   Status on_payload(const Header& header, Bytes body) override;
   std::span<const iovec> payload_space() override;
   Status on_frame(const Header& header, Bytes body) override;
   void on_end(const Channel::Ending& ending) override { host_.on_ended(*this, ending.violation); }
   bool is_busy() const override;
+  void on_transmitted() override;
   void answer_held_write(const Header& request, Outcome outcome) override;
   void tell_of_slow_disk(const Slab& slab) override;
 
@@ -66,7 +73,10 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Status read(const Header& request, Bytes body);
   Handover choose_handover();
   void hang_up_unless_drained();
-  void read_parked(const Header& request, Slab& slab);
+  void queue_disk_read(const Header& request);
+  bool may_start_disk_read() const;
+  void start_disk_reads();
+  void start_disk_read(QueuedRead read);
   Status take_extents(SlabId id, Bytes body);
   std::span<const iovec> extents_within(Slab& slab);
   void reply(const Header& request, Outcome outcome, Bytes body = {},
@@ -89,7 +99,9 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Outcome write_outcome_ = Outcome::kOk;
 
   size_t writes_held_ = 0;
-  size_t disk_reads_ = 0;  // Requests that wait for the disk.
+  size_t disk_reads_ = 0;               // Those that ParkedReads has.
+  std::list<QueuedRead> queued_reads_;  // The rest, with demands first.
+  std::unique_ptr<Timer> disk_read_timer_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Channel channel_;
   std::unique_ptr<Timer> in_place_timer_;  // Set while a reply in place may be on its way.

@@ -113,6 +113,7 @@ void Channel::transmit(std::span<const iovec> payload, Handover handover) {
     outbox_.shrink_to_fit();
   }
   update_wants();
+  receiver_.on_transmitted();
 }
 
 // A paused peer's host acknowledges bytes too, but soon has either all of them or no more room.

@@ -42,6 +42,8 @@ class Channel {
     virtual void on_end(const Ending& ending) = 0;
     // While true, no new frame is taken in. Call pump() when it may have turned false.
     virtual bool is_busy() const { return false; }
+    // There may be fewer unsent bytes now. It must not call the channel to do anything.
+    virtual void on_transmitted() {}
 
    protected:
     ~Receiver() = default;

@@ -102,6 +102,7 @@ class DonorLink final : private Call::Caller {
   void note_answer();
   void note_hang_up();
   void note_failed_transfers();
+  bool has_overdue_request() const;
   bool is_flapping() const;
   bool fails_reads() const;
   void end_refusal();
@@ -125,6 +126,7 @@ class DonorLink final : private Call::Caller {
   uint32_t last_request_id_ = 0;
   uint64_t ticks_ = 0;
   std::deque<Request> requests_;
+  unsigned overdue_calls_ = 0;  // Ended for an overdue request, since the donor last owed nothing.
   DelayLine held_;
   Buffer payload_;
   size_t payload_size_ = 0;

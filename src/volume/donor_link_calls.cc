@@ -14,6 +14,7 @@ constexpr Duration kRenewal = 2s;
 constexpr Duration kCallPatience = 4s;
 // A donor that keeps talking is never silent, and could otherwise sit on a request for ever.
 constexpr Duration kRequestPatience = 20s;
+constexpr unsigned kMaxDoublings = 5;
 // A call that has not been refused by then has met silence instead.
 constexpr Duration kTimeToRefuse = 1s;
 constexpr unsigned kLongestBackoff = 4;  // In ticks.
@@ -107,6 +108,18 @@ void DonorLink::note_slow_progress() {
   }
 }
 
+// A disk goes on with the reads of a call that has ended. If it is slow enough, each new call would
+// wait behind those until it too is ended. So each is given twice as long as the last.
+bool DonorLink::has_overdue_request() const {
+  const auto is_parked = [](const auto& one) { return one.second->standing >= Standing::kParked; };
+  const auto is_older_than = [this](Duration time) {
+    return !requests_.empty() && ticks_ > requests_.front().sent_in_tick + time / kTick;
+  };
+  return is_older_than(kRequestPatience) &&
+         (requests_.front().kind != Kind::kRead || std::ranges::none_of(members_, is_parked) ||
+          is_older_than(kRequestPatience * (1U << std::min(overdue_calls_, kMaxDoublings))));
+}
+
 void DonorLink::tick() {
   note_slow_progress();
   if (!std::exchange(excused_, false) && (!is_up() || !requests_.empty())) {
@@ -135,7 +148,11 @@ void DonorLink::tick() {
     slow_disk_until_ = Instant::min();
   }
   ++ticks_;
-  if (!requests_.empty() && ticks_ > requests_.front().sent_in_tick + kRequestPatience / kTick) {
+  if (is_up() && requests_.empty()) {
+    overdue_calls_ = 0;
+  }
+  if (has_overdue_request()) {
+    ++overdue_calls_;
     spdlog::warn("{} talks, but leaves requests unanswered; it gets no new slabs", describe());
     distrust();
     disconnect();

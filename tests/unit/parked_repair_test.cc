@@ -66,6 +66,24 @@ TEST_P(ThreeBadHolders, CountAsSoonAsAReadHasFailed) {
   EXPECT_GE(volume.stats().lost_bytes, volume.lost_pages() * kTestPageSize);
 }
 
+// How long each disk takes for one request.
+class SteadilySlowDisks : public testing::TestWithParam<Duration> {};
+INSTANTIATE_TEST_SUITE_P(ParkedReads, SteadilySlowDisks, testing::Values(3s, 6s, 25s));
+
+TEST_P(SteadilySlowDisks, CostOnlyTime) {
+  constexpr uint32_t kPages = 24;
+  TestCluster cluster({.donors = 2, .racks = 2});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  for_each_disk(cluster, [](sim::SimulatedDisk& disk) { disk.latency = GetParam(); });
+  park_everything(cluster, volume, 0);
+  for (uint32_t page = 0; page < kPages; ++page) {
+    ASSERT_TRUE(volume.start_read(CheckedVolume::range(page, 1)));
+  }
+  EXPECT_TRUE(volume.settle(4 * kPages * GetParam()));
+  EXPECT_EQ(volume.lost_pages(), 0);
+}
+
 TEST(Repair, OfManyParkedStripesIsOnTimeWhileReadsQueueAtTheDisks) {
   constexpr uint32_t kPages = 24 * 4 * kTestSlabPages;
   TestCluster cluster({.donors = 12, .racks = 12});
