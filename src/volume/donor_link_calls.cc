@@ -109,15 +109,20 @@ void DonorLink::note_slow_progress() {
 }
 
 // A disk goes on with the reads of a call that has ended. If it is slow enough, each new call would
-// wait behind those until it too is ended. So each is given twice as long as the last.
+// wait behind those until it too is ended. So its reads get twice as long as the last's.
 bool DonorLink::has_overdue_request() const {
   const auto is_parked = [](const auto& one) { return one.second->standing >= Standing::kParked; };
-  const auto is_older_than = [this](Duration time) {
-    return !requests_.empty() && ticks_ > requests_.front().sent_in_tick + time / kTick;
+  const auto is_older = [this](const Request& request, Duration time) {
+    return ticks_ > request.sent_in_tick + time / kTick;
   };
-  return is_older_than(kRequestPatience) &&
-         (requests_.front().kind != Kind::kRead || std::ranges::none_of(members_, is_parked) ||
-          is_older_than(kRequestPatience * (1U << std::min(overdue_calls_, kMaxDoublings))));
+  if (requests_.empty() || !is_older(requests_.front(), kRequestPatience)) {
+    return false;
+  }
+  const unsigned doublings =
+      std::ranges::any_of(members_, is_parked) ? std::min(overdue_calls_, kMaxDoublings) : 0;
+  return std::ranges::any_of(requests_, [&](const Request& one) {
+    return is_older(one, kRequestPatience * (one.kind == Kind::kRead ? 1U << doublings : 1));
+  });
 }
 
 void DonorLink::tick() {
