@@ -56,9 +56,18 @@ Result<BorrowerRecord> read_record(const Path& path) {
   return decode_record(std::string_view(text).substr(0, text.find('\n')));
 }
 
+// Empty while the network is down. The first donor may be gone for good, and its route with it.
+// Another then counts if it is not on some other network.
 std::string own_address_for(const BorrowerRecord& record) {
-  const std::vector<Address>& donors = record.enrolment.donors;
-  return donors.empty() ? "" : own_address_towards(donors.front());
+  for (const Address& donor : record.enrolment.donors) {
+    std::string address = own_address_towards(donor);
+    const bool counts = donor == record.enrolment.donors.front() || record.own_address.empty() ||
+                        address == record.own_address;
+    if (counts && !address.empty()) {
+      return address;
+    }
+  }
+  return "";
 }
 
 }  // namespace

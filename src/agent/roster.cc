@@ -58,12 +58,16 @@ Roster::Roster(const Environment& env, LocalLoans& loans, BorrowerRecords& recor
 }
 
 void Roster::review_records() {
-  if (records_.follow_hardware()) {
-    for (Member& member : members_) {
-      // What an earlier boot has written is evidence, and stays as it is.
-      if (member.record.enrolled && (member.channel || member.record.process.is_from_this_boot())) {
-        records_.claim(member.record);
-        records_.save(member.key, member.record);
+  const bool has_other_hardware = records_.follow_hardware();
+  for (Member& member : members_) {
+    BorrowerRecord& record = member.record;
+    const bool lacks_address = record.own_address.empty() && !record.enrolment.donors.empty();
+    // What an earlier boot has written is evidence, and stays as it is.
+    if ((has_other_hardware || lacks_address) && record.enrolled &&
+        (member.channel || record.process.is_from_this_boot())) {
+      records_.claim(record);
+      if (has_other_hardware || !record.own_address.empty()) {
+        records_.save(member.key, record);
       }
     }
   }

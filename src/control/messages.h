@@ -185,7 +185,7 @@ Result<Message> decode_message(std::string_view line);
 // What an agent keeps in a file about one borrower of its host.
 struct BorrowerRecord {
   std::string host;
-  std::string own_address;  // From which its host calls the first of its donors.
+  std::string own_address;  // From which its host calls the first donor that has a route.
   ProcessIdentity process;
   LastingLocks::Identity disk_lock;  // Of the file in which the agent has seen it hold its lock.
   bool enrolled = false;

@@ -1,8 +1,10 @@
 #include "os/file.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 
@@ -158,6 +160,18 @@ Result<std::shared_ptr<void>> map_shared_file(const Path& path, size_t size) {
   }
   ::madvise(start, size, MADV_RANDOM);
   return std::shared_ptr<void>(start, [size](void* mapped) { ::munmap(mapped, size); });
+}
+
+Fd open_confined(const Fd& folder, const Path& path, uint64_t flags, uint64_t confinement) {
+  const open_how how{.flags = flags | O_PATH | O_CLOEXEC,
+                     .resolve = confinement | RESOLVE_NO_MAGICLINKS};
+  long opened = -1;
+  // A rename anywhere on the host makes the kernel unsure of a "..".
+  for (int tries = 0; opened < 0 && (tries == 0 || (errno == EAGAIN && tries < 100)); ++tries) {
+    opened = despite_shortage(
+        [&] { return ::syscall(SYS_openat2, folder.get(), path.c_str(), &how, sizeof how); });
+  }
+  return Fd(static_cast<int>(opened));
 }
 
 }  // namespace spillway

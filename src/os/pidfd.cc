@@ -1,8 +1,11 @@
 #include "os/pidfd.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
+
+#include "os/descriptors.h"
 
 namespace spillway {
 
@@ -12,6 +15,20 @@ Result<Fd> open_pidfd(pid_t pid) {
     return errno_failure("open process {}", pid);
   }
   return pidfd;
+}
+
+// Since Linux 6.9, each process's pidfds have an inode of their own.
+Result<uint64_t> serial_number_of(pid_t pid) {
+  const Fd pidfd(
+      static_cast<int>(despite_shortage([&] { return ::syscall(SYS_pidfd_open, pid, 0); })));
+  if (!pidfd && (errno == EINVAL || errno == ENOENT)) {
+    errno = ESRCH;  // The id is a later thread's.
+  }
+  struct stat file {};
+  if (!pidfd || ::fstat(pidfd.get(), &file) != 0) {
+    return errno_failure("open process {}", pid);
+  }
+  return file.st_ino;
 }
 
 Status send_signal(const Fd& pidfd, int signal) {

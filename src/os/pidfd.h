@@ -11,6 +11,10 @@ namespace spillway {
 // it exits. The error's code is ESRCH if there is no such process.
 Result<Fd> open_pidfd(pid_t pid);
 
+// Tells a process from all others that have had its id, or will have, and keeps no descriptor.
+// The error's code is ESRCH if there is no such process.
+Result<uint64_t> serial_number_of(pid_t pid);
+
 Status send_signal(const Fd& pidfd, int signal);
 
 // Ends a stop by SIGSTOP or the like, with a SIGCONT that the process can tell from kill()'s.

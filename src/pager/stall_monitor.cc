@@ -69,7 +69,7 @@ void StallMonitor::find_waiters(const SpaceRegistry::Pointer& space,
   if (space->process().pid() == 0) {
     space->process().find_pid();
   }
-  const auto any = live_thread_of(space->process().pid());
+  const auto any = live_thread_of(space->process().checked_pid());
   for (const pid_t process :
        any ? space->process().processes_sharing(*any) : std::vector<pid_t>()) {
     for (const pid_t thread : threads_of(process)) {

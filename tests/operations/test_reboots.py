@@ -9,12 +9,12 @@ import time
 
 import pytest
 
-from harness import MIB, network, wait_until
+from harness import MIB, wait_until
 from harness.checks import assert_same, needs_root
 from harness.device import Device
+from harness.reboot import PROMISED, await_record, cut_power, held_bytes
 
 SIZE = 8 * MIB
-PROMISED = 30  # Seconds.
 BEYOND_DELETION = 11
 
 pytestmark = pytest.mark.idle
@@ -27,30 +27,9 @@ def cluster(start_cluster):
     return cluster
 
 
-def held_bytes(cluster):
-    return sum(status["lent_bytes"] + status["parked_bytes"]
-               for status in (host.status() for host in cluster.serving()))
-
-
 def reusable_bytes(cluster):
     """Slabs that were freed, though their volume can still get them back."""
     return sum(host.status()["reusable_bytes"] for host in cluster.serving())
-
-
-def await_record(host):
-    def whole():
-        return [path for path in (host.directory / "disk" / "enrolments").glob("*")
-                if not path.suffix and len(json.loads(path.read_text())["donors"]) == 2]
-
-    return wait_until(whole, "the record is on the disk")[0]
-
-
-def cut_power(host, **changes):
-    """Ends the agent, and empties its runtime folder."""
-    record = await_record(host)
-    host.kill()
-    shutil.rmtree(host.directory / "agent.sock.enrolments")
-    record.write_text(json.dumps({**json.loads(record.read_text()), **changes}))
 
 
 def shown_boot_id(host, text):
@@ -341,79 +320,6 @@ def test_freed_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster,
             wait_until(lambda: shutil.disk_usage(disk).free > size - os.fstat(other.fileno()).st_size,
                        "there is room")
             os.posix_fallocate(other.fileno(), 0, size)
-
-
-@needs_root
-def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cluster, start_device):
-    cleanup.enter_context(network.private_network())
-    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
-    cluster[0].ensure_hardware()
-    device = start_device(cluster[0], SIZE)
-    device.fill()
-    donor = json.loads(await_record(cluster[0]).read_text())["donors"][0].split(":")[0]
-    cut_power(cluster[0], boot="earlier")
-    device.kill()
-    route = f"table local local {donor}/32 dev lo src 127.0.0.99"
-    network.ip("address add 127.0.0.99/32 dev lo")
-    network.ip(f"route add {route}")
-    cluster[0].restart()
-    assert cluster[0].status()["borrowers"] == [] and "; telling its" not in cluster[0].log.read_text()
-    network.ip(f"route del {route}")
-    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
-
-
-@needs_root
-@pytest.mark.parametrize("when", ["before the reboot", "after the reboot"])
-def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup, start_cluster,
-                                                                         start_device, when):
-    def add_card():
-        (card / "device").mkdir(parents=True)
-        (card / "address").write_text("02:00:00:00:00:02\n")
-
-    cleanup.enter_context(network.private_network())
-    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
-    cluster[0].show_cards("02:00:00:00:00:01")
-    card = cluster[0].directory / "cards/eth1"
-    device = start_device(cluster[0], SIZE)
-    device.fill()
-    record = await_record(cluster[0])
-    donor = json.loads(record.read_text())["donors"][0].split(":")[0]
-    route = f"table local unreachable {donor}/32"
-    network.ip(f"route add {route}")
-    if when == "before the reboot":
-        add_card()
-        wait_until(lambda: "02:00:00:00:00:02" in record.read_text(), "the record names the card")
-    cut_power(cluster[0], boot="earlier")
-    device.kill()
-    evidence = record.read_text()
-    cluster[0].restart()
-    if when == "after the reboot":
-        add_card()
-        time.sleep(2)  # It looks once a second.
-    assert record.read_text() == evidence
-    network.ip(f"route del {route}")
-    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
-
-
-@needs_root
-def test_slabs_are_freed_though_the_agent_restarted_while_the_network_was_down(cleanup, start_cluster,
-                                                                               start_device):
-    cleanup.enter_context(network.private_network())
-    cluster = start_cluster(hosts=3, lend="64M", slab="4M")
-    cluster[0].show_cards("02:00:00:00:00:01")
-    device = start_device(cluster[0], SIZE)
-    device.fill()
-    donor = json.loads(await_record(cluster[0]).read_text())["donors"][0].split(":")[0]
-    route = f"table local unreachable {donor}/32"
-    network.ip(f"route add {route}")
-    cluster[0].restart()
-    device.status()
-    network.ip(f"route del {route}")
-    device.read()
-    cut_power(cluster[0], boot="earlier")
-    device.kill()
-    cluster[0].restart()
-    wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
 @pytest.mark.parametrize("agent", ["running", "restarted", pytest.param(

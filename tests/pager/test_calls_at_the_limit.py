@@ -1,5 +1,6 @@
 """Calls that need more memory at once than the reserve has."""
 
+import signal
 import sys
 import tempfile
 import time
@@ -55,9 +56,15 @@ def test_a_young_child_can_copy_more_than_the_limit_in_one_call(contain):
     assert contain(64 * MIB, sys.executable, "-c", COPY_IN_A_YOUNG_CHILD).finish().status == 0
 
 
-@pytest.mark.xfail(reason="bug 298: it runs on to the limit, and is not made again", strict=False)
 def test_a_memfd_can_be_given_more_than_the_reserve_in_one_call(contain):
     assert contain(64 * MIB, sys.executable, "-c", FALLOCATE).finish().status == 0
+
+
+@pytest.mark.repeats
+def test_an_fallocate_that_can_never_fit_comes_to_an_end(contain):
+    container = contain(48 * MIB, sys.executable, "-c", "import os; os.posix_fallocate(os.memfd_create(''), 0, 1 << 27)")
+    outcome = container.finish(seconds=240)
+    assert "Cannot allocate memory" in outcome.log or outcome.status in (-signal.SIGKILL, 128 + signal.SIGKILL)
 
 
 @pytest.mark.alone

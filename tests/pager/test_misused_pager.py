@@ -2,16 +2,18 @@
 
 import contextlib
 import os
+import re
 import secrets
 import select
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import MIB
+from harness import MIB, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.oci import USER, OciContainer
 from harness.puppet import PROGRAMS, PUPPET, Puppet
@@ -77,6 +79,41 @@ def test_nothing_is_read_from_whoever_gets_a_dead_helpers_id(contain, cleanup):
     assert tell(hostile.pager, helper) in ("0", "")
     start(cleanup, program, canary, helper).stdout.readline()
     assert tell(hostile.pager) in ("0", ""), "pages of the neighbour's came back"
+
+
+def test_whoever_gets_a_dead_processs_id_is_not_stopped(contain, cleanup):
+    program = PROGRAMS / "leaves_its_id"
+    hostile = contain(64 * MIB, program)
+    dead = hostile.pager.stdout.readline().strip()
+    if start(cleanup, program, dead).stdout.readline().strip() != dead:
+        return  # Somebody else's process has the id.
+    canary = Path(f"/proc/{dead}/task/{dead}")
+    wait_until(lambda: (canary / "syscall").read_text().startswith("34 "), "the canary pauses")
+
+    def times_woken():
+        return re.search(r"^voluntary_ctxt_switches:\s(\d+)", (canary / "status").read_text(), re.MULTILINE)[1]
+
+    before = times_woken()
+    tell(hostile.pager)
+    time.sleep(1.5)
+    assert times_woken() == before
+
+
+IN_A_ROOT_OF_ITS_OWN = """
+import mmap, os, sys
+os.chroot(sys.argv[1])
+held = mmap.mmap(-1, 96 << 20)
+for at in range(0, len(held), 4096):
+    held[at] = 1
+"""
+
+
+def test_a_link_in_a_containers_dev_leads_to_no_folder_of_the_hosts(contain, tmp_path):
+    (tmp_path / "canary/device").mkdir(parents=True)
+    (tmp_path / "root/dev/vfio").mkdir(parents=True)
+    (tmp_path / "root/dev/vfio/devices").symlink_to(tmp_path / "canary")
+    outcome = contain(64 * MIB, sys.executable, "-c", IN_A_ROOT_OF_ITS_OWN, tmp_path / "root").finish()
+    assert outcome.status == 0, "the pager has seen what is in the host's folder"
 
 
 def test_a_program_started_by_a_second_thread_gets_none_of_the_firsts_registers(contain):

@@ -31,18 +31,6 @@ std::string as_wildcards(std::string_view pattern) {
   return wildcards + '*';  // For kernel.core_uses_pid.
 }
 
-Fd open_confined(const Fd& folder, const Path& path, uint64_t flags, uint64_t confinement) {
-  const open_how how{.flags = flags | O_PATH | O_CLOEXEC,
-                     .resolve = confinement | RESOLVE_NO_MAGICLINKS};
-  long opened = -1;
-  // A rename anywhere on the host makes the kernel unsure of a "..".
-  for (int tries = 0; opened < 0 && (tries == 0 || (errno == EAGAIN && tries < 100)); ++tries) {
-    opened = despite_shortage(
-        [&] { return ::syscall(SYS_openat2, folder.get(), path.c_str(), &how, sizeof how); });
-  }
-  return Fd(static_cast<int>(opened));
-}
-
 }  // namespace
 
 Fd CoreSearch::open(const Path& path, int flags) const {

@@ -1,5 +1,6 @@
 #include "container/tracing/interrupted_call.h"
 
+#include <linux/falloc.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -34,13 +35,26 @@ bool failed_for_want_of_memory(const Registers& call) {
          ((result == -EAGAIN || result == -EHWPOISON) && call_number(call) == SYS_madvise);
 }
 
+// On a tmpfs it gives back all that it has taken, so one that can never fit would go on for ever.
+// The tries are counted in the unused half of the call's number, which a restart carries along.
+bool count_another_try_to_allocate(Registers& call) {
+  constexpr uint64_t kMostTries = 64;  // The reserve is at least that part of the limit.
+  if (call_number(call) != SYS_fallocate || call_result(call) != -ENOMEM ||
+      (static_cast<int>(call.rsi) & ~FALLOC_FL_KEEP_SIZE) != 0 ||
+      call.orig_rax >> 32 >= kMostTries) {
+    return false;
+  }
+  call.orig_rax += uint64_t{1} << 32;
+  return true;
+}
+
 }  // namespace
 
 bool restart_if_interrupted(pid_t thread, Registers& stopped) {
   if (!in_system_call(stopped)) {
     return false;
   }
-  if (failed_for_want_of_memory(stopped)) {
+  if (failed_for_want_of_memory(stopped) || count_another_try_to_allocate(stopped)) {
     stopped.rax = kRestartAlways;
     return true;
   }

@@ -134,7 +134,7 @@ PageSet SharedReclaim::pages_needed_by(PagedSpace& space, const MemoryView& view
   if (mappings.empty()) {
     return {};
   }
-  const pid_t process = space.process().pid();
+  const pid_t process = space.process().checked_pid();
   AwaitedMutexes& awaited = path_.exit_pages.awaited_mutexes();
   if (age == Age::kCurrent || awaited.look_is_due(process)) {
     awaited.look_at(process);
@@ -190,7 +190,7 @@ bool SharedReclaim::protect_in(PagedSpace& space, const MemoryView& view) {
       !mappings_of(object_, objects_, space, view).empty()) {
     const bool with_futexes = path_.exit_pages.awaited_mutexes().any_seen();
     if (with_futexes) {  // See ExitPages::stop_if_needed().
-      path_.exit_pages.awaited_mutexes().look_at(space.process().pid());
+      path_.exit_pages.awaited_mutexes().look_at(space.process().checked_pid());
     }
     if (with_futexes || !is_idle(space.process().pid())) {
       stops_.push_back(space.process().stop_threads());

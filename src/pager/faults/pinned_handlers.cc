@@ -42,7 +42,7 @@ std::optional<pid_t> outer_id(const PagedSpace& space, pid_t inner_thread) {
   if (injected->helper->id() == injected->helper->inner_id()) {
     return inner_thread;
   }
-  for (const pid_t thread : threads_of(space.process().pid())) {
+  for (const pid_t thread : threads_of(space.process().checked_pid())) {
     if (inner_id_of(thread) == inner_thread) {
       return thread;
     }

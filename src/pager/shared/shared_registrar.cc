@@ -1,6 +1,7 @@
 #include "pager/shared/shared_registrar.h"
 
 #include <glob.h>
+#include <linux/openat2.h>
 #include <spdlog/spdlog.h>
 
 #include "container/procfs.h"
@@ -28,10 +29,14 @@ constexpr Duration kGiveUpReserveAfter = 10s;
 constexpr std::array kDevicesThatPinToRead{"infiniband/uverbs*", "vfio/[0-9]*", "vfio/devices/*",
                                            "vhost-vdpa-*", "nvidiactl"};
 
-bool has_device(pid_t thread, const char* pattern) {
+// Links are followed as the thread itself would follow them, and so never to a folder of ours.
+bool has_device(pid_t thread, const Path& pattern) {
+  const Fd root = open_or_nothing(proc_path(thread, "root"), O_PATH);
+  const Fd folder =
+      open_confined(root, "dev" / pattern.parent_path(), O_DIRECTORY, RESOLVE_IN_ROOT);
   glob_t found{};
   const bool any =
-      ::glob((proc_path(thread, "root/dev") / pattern).c_str(), 0, nullptr, &found) == 0;
+      folder && ::glob((path_to(folder) / pattern.filename()).c_str(), 0, nullptr, &found) == 0;
   ::globfree(&found);
   return any;
 }

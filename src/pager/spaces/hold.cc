@@ -54,7 +54,7 @@ void Hold::note_loose_calls() {
 }
 
 EventCallers::Found Hold::calls() {
-  note_calls_in(std::array{process_.pid()});
+  note_calls_in(std::array{process_.checked_pid()});
   EventCallers::Found found;
   for (const auto& [thread, caller] : last_calls_) {
     found.callers.push_back(caller);
@@ -68,14 +68,14 @@ bool Hold::shows_call(const std::function<bool(const SleepingCall&)>& is_such) {
                                [&](const auto& entry) { return is_such(entry.second.call); });
   };
   if (!seen()) {
-    note_calls_in(std::array{process_.pid()});
+    note_calls_in(std::array{process_.checked_pid()});
   }
   return seen();
 }
 
 // After an mmap() that succeeds, the range holds a new mapping, and no neighbour can grow there.
 bool Hold::shows_failure(Range range) {
-  note_calls_in(std::array{process_.pid()});
+  note_calls_in(std::array{process_.checked_pid()});
   return std::ranges::count(mapped_over_, range) > 0 ||
          std::ranges::any_of(last_calls_, [&](const auto& entry) {
            const auto& [process, thread, call] = entry.second;

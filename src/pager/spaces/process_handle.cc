@@ -6,11 +6,23 @@
 #include <set>
 
 #include "container/procfs.h"
+#include "os/pidfd.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr Duration kInCgroupWithin = 50ms;
+
+constexpr uint32_t kUnknown = 0;
+constexpr uint32_t kNoProcess = 1;
+
+uint32_t short_serial_number_of(pid_t process) {
+  const Result<uint64_t> number = serial_number_of(process);
+  if (!number) {
+    return number.error().code == ESRCH ? kNoProcess : kUnknown;
+  }
+  return static_cast<uint32_t>(*number) | 1U << 31;
+}
 
 }  // namespace
 
@@ -58,6 +70,18 @@ std::optional<ProcessHandle::Name> ProcessHandle::name_at(pid_t thread, uintptr_
   return peek_memory(thread, page, name) ? std::optional(name) : std::nullopt;
 }
 
+// If there is no telling, the id counts: a stop that was left out could cost a write.
+pid_t ProcessHandle::checked_pid() const {
+  const Owner owner = owner_;
+  const uint32_t now = short_serial_number_of(owner.pid);
+  const bool is_known = now != kUnknown && owner.serial_number != kUnknown;
+  return now == kNoProcess || (is_known && now != owner.serial_number) ? 0 : owner.pid;
+}
+
+void ProcessHandle::set_pid(pid_t pid) {
+  owner_ = {pid, short_serial_number_of(pid)};
+}
+
 bool ProcessHandle::find_pid() {
   write_name();
   return find_pid_among(std::array{pid()}) || find_pid_among(cgroup_.processes());
@@ -68,7 +92,7 @@ bool ProcessHandle::find_pid_among(std::span<const pid_t> processes) {
   for (auto next = processes.rbegin(); next != processes.rend(); ++next) {
     const auto thread = live_thread_of(*next);
     if (thread && name_at(*thread, name_page()) == name_) {
-      pid_ = *next;
+      set_pid(*next);
       return true;
     }
   }
@@ -115,7 +139,7 @@ std::optional<pid_t> ProcessHandle::any_thread() {
   if (const auto known = injected(); known && known->helper->alive()) {
     return known->helper->id();
   }
-  return find_pid() ? live_thread_of(pid_) : std::nullopt;
+  return find_pid() ? live_thread_of(pid()) : std::nullopt;
 }
 
 std::shared_ptr<const MemoryView> ProcessHandle::view() {
@@ -138,7 +162,7 @@ std::shared_ptr<const MemoryView> ProcessHandle::lasting_view() {
     find_pid_among(all_processes());
   }
   // The process may have called exec since it was found.
-  auto opened = pid_ != 0 ? view() : nullptr;
+  auto opened = pid() != 0 ? view() : nullptr;
   Name seen{};
   if (!opened ||
       !opened->peek(std::array{Range{name_page(), name_page() + seen.size()}}, seen.data()) ||
@@ -153,8 +177,8 @@ std::shared_ptr<const MemoryView> ProcessHandle::view_unless_newborn() {
   if (const auto known = injected()) {
     return {known, &known->view};
   }
-  return pid_ != 0 && monotonic_now() - made_at_ > kInCgroupWithin ? lasting_view()
-                                                                   : early_view_.load();
+  return pid() != 0 && monotonic_now() - made_at_ > kInCgroupWithin ? lasting_view()
+                                                                    : early_view_.load();
 }
 
 bool ProcessHandle::gone() const {
@@ -163,13 +187,13 @@ bool ProcessHandle::gone() const {
 
 // Either kills the helper. A child made by vfork may outlive that, and is then found in its place.
 bool ProcessHandle::is_being_torn_down() {
-  const pid_t earlier = pid_;
+  const pid_t earlier = pid();
   const auto known = injected();
   if (!find_pid()) {
     return earlier != 0;
   }
   const auto helper = known ? thread_stat(known->helper->id()) : std::nullopt;
-  return known && pid_ == earlier && (!helper || helper->virtual_bytes == 0);
+  return known && pid() == earlier && (!helper || helper->virtual_bytes == 0);
 }
 
 bool ProcessHandle::layout_is_changing() const {

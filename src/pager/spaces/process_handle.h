@@ -52,9 +52,11 @@ class ProcessHandle {
   // What the thread's memory holds at that page, if it can be read.
   static std::optional<Name> name_at(pid_t thread, uintptr_t page);
 
-  // Zero until known.
-  pid_t pid() const { return pid_; }
-  void set_pid(pid_t pid) { pid_ = pid; }
+  // Zero until known. The memory can outlive that process, and any other of the host's may then get
+  // its id. So whoever is to act on the process takes checked_pid(), which is zero then.
+  pid_t pid() const { return owner_.load().pid; }
+  pid_t checked_pid() const;
+  void set_pid(pid_t pid);
   // These set the pid if they succeed. The first searches the cgroup.
   bool find_pid();
   bool find_pid_among(std::span<const pid_t> processes);
@@ -79,14 +81,14 @@ class ProcessHandle {
   std::shared_ptr<const MemoryView> lasting_view();
   // The same, but it does not search for a child that has only just been forked.
   std::shared_ptr<const MemoryView> view_unless_newborn();
-  Tracer::PtraceStop stop_threads() const { return tracer_.stop(pid_); }
+  Tracer::PtraceStop stop_threads() const { return tracer_.stop(checked_pid()); }
   Tracer::PtraceStop stop_thread(pid_t process, pid_t thread) const {
     return tracer_.stop_thread(process, thread);
   }
   Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }
   // Stops all the other processes in its memory. Nothing if one cannot be stopped.
   std::optional<std::vector<Tracer::PtraceStop>> stop_sharers() const;
-  bool is_being_stopped() const { return tracer_.is_stopping(pid_); }
+  bool is_being_stopped() const { return tracer_.is_stopping(pid()); }
 
   // Whether no process uses this memory any more.
   bool gone() const;
@@ -103,6 +105,11 @@ class ProcessHandle {
   bool pageable(const Mapping& mapping, const InjectedContext& injected) const;
 
  private:
+  struct alignas(uint64_t) Owner {
+    pid_t pid;
+    uint32_t serial_number;
+  };
+
   const Cgroup& cgroup_;
   Tracer& tracer_;
   const MessageReader reader_;
@@ -113,7 +120,7 @@ class ProcessHandle {
   std::atomic<bool> has_bystander_ = false;
   Name name_{};
   std::atomic<bool> named_ = false;
-  std::atomic<pid_t> pid_ = 0;
+  std::atomic<Owner> owner_{};
   std::atomic<uint64_t> moves_read_ = 0;
   Guarded<std::shared_ptr<const InjectedContext>> injected_;
   Guarded<std::shared_ptr<const MemoryView>> early_view_;  // From before it had a helper.
