@@ -16,7 +16,7 @@ import pytest
 from harness import MIB, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.oci import USER, OciContainer
-from harness.puppet import PROGRAMS, PUPPET, Puppet
+from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
 
 AS_SOMEBODY = ["setpriv", "--reuid=54321", "--regid=54321", "--clear-groups"]
 OPEN_EACH_THREADS_MEMORY = 'for each in /proc/$0/task/*; do true 2>&- <$each/mem && echo $each; done'
@@ -81,22 +81,39 @@ def test_nothing_is_read_from_whoever_gets_a_dead_helpers_id(contain, cleanup):
     assert tell(hostile.pager) in ("0", ""), "pages of the neighbour's came back"
 
 
-def test_whoever_gets_a_dead_processs_id_is_not_stopped(contain, cleanup):
-    program = PROGRAMS / "leaves_its_id"
-    hostile = contain(64 * MIB, program)
-    dead = hostile.pager.stdout.readline().strip()
-    if start(cleanup, program, dead).stdout.readline().strip() != dead:
-        return  # Somebody else's process has the id.
-    canary = Path(f"/proc/{dead}/task/{dead}")
+def is_left_alone_with_id(cleanup, free_id, provoke):
+    if start(cleanup, PROGRAMS / "leaves_its_id", free_id).stdout.readline().strip() != free_id:
+        return True  # Somebody else's process has taken it.
+    canary = Path(f"/proc/{free_id}/task/{free_id}")
     wait_until(lambda: (canary / "syscall").read_text().startswith("34 "), "the canary pauses")
 
     def times_woken():
         return re.search(r"^voluntary_ctxt_switches:\s(\d+)", (canary / "status").read_text(), re.MULTILINE)[1]
 
     before = times_woken()
-    tell(hostile.pager)
+    provoke()
     time.sleep(1.5)
-    assert times_woken() == before
+    return times_woken() == before
+
+
+def test_whoever_gets_a_dead_processs_id_is_not_stopped(contain, cleanup):
+    hostile = contain(64 * MIB, PROGRAMS / "leaves_its_id")
+    assert is_left_alone_with_id(cleanup, hostile.pager.stdout.readline().strip(), lambda: tell(hostile.pager))
+
+
+def test_nor_attached_to_if_it_gets_the_id_in_the_middle_of_a_scan(contain, cleanup, tmp_path):
+    trigger = tmp_path / "trigger"
+    container = contain(64 * MIB, PUPPET, wrapper=(*preloading("stale_listing"), f"STALL_TRIGGER={trigger}"))
+    puppet = Puppet(container.pager)
+    puppet.do("grow 96")
+    bait = start(cleanup, *Cgroup.of(puppet.pid).wrap(["cat"]))
+    wait_until(lambda: len(os.listdir(f"/proc/{bait.pid}/task")) == 2, "the bait has a helper")
+    trigger.touch()
+    cleanup.callback(trigger.unlink, missing_ok=True)
+    wait_until(lambda: trigger.stat().st_size, "the scan is held up")
+    bait.kill()
+    bait.wait()
+    assert is_left_alone_with_id(cleanup, str(bait.pid), trigger.unlink)
 
 
 IN_A_ROOT_OF_ITS_OWN = """

@@ -246,7 +246,12 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     splices.note_unheard_process();
   }
   const auto inject = [&](pid_t thread) -> Status {
-    TRY_ASSIGN(helper, Helper::inject(thread, spaces.cgroup().processes()));
+    // Only now that we trace it can its id go to no other process.
+    const std::vector<pid_t> members = spaces.cgroup().processes();
+    if (std::ranges::count(members, process) == 0) {
+      return Error{ECANCELED, "it is not in the container"};
+    }
+    TRY_ASSIGN(helper, Helper::inject(thread, members));
     stop.spare(helper->id());
     return {};
   };

@@ -318,7 +318,8 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
       member.helper_due.reset();
       return;
     }
-    if (!path_.gate.try_to_enter(process)) {
+    // The container can make a scan take so long that the id is by now another process's.
+    if (!path_.cgroup.has(process) || !path_.gate.try_to_enter(process)) {
       last_activity_ = now;
       return;
     }

@@ -114,7 +114,7 @@ std::vector<pid_t> ProcessHandle::processes() {
 }
 
 bool ProcessHandle::container_has(pid_t process) const {
-  return std::ranges::count(cgroup_.processes(), process) > 0;
+  return cgroup_.has(process);
 }
 
 // They can make more of their kind until they have stopped.
