@@ -2,20 +2,23 @@
 
 Status: partly fixed. Found by: an independent tester.
 
-**How it showed.** An `IORING_OP_SPLICE` from an idle socket waited while the program filled its memory, and completed with `EINTR`.
+**How it showed.** An `IORING_OP_SPLICE` from an idle socket waited while the program filled its memory, and completed with `EINTR`, or with a short count.
 
 **Cause.** A stop interrupted the ring's worker threads like any other. The kernel does not start a worker's request again.
 
-**Fix.** A stop leaves out a worker that is asleep in a request. Workers come last, and those that are running get 50 ms to finish or to block. Those that are idle, or still running then, are stopped, since on a trusted ring one can discard memory.
+**Fix.** A stop leaves all workers alone, however many threads there are. Interrupting one never held it: `io_wq_worker()` looks for signals only when its queue is empty, and only the threads that are stopped could add to that.
+Whoever needs the process quiet waits for workers that are running or changing the layout.
 
-**What is left.** A worker that is still running after that time, or wakes just as it is looked at, as between two parts of a long splice, is still interrupted. So is every worker of a process with over 128 threads, whose
-threads there is [no time to look at](bug-77-rest-of-a-write-went-to-another-file.md), and any that the watchdog freezes.
+Two earlier fixes left out only workers that were seen asleep, and then gave running ones 50 ms. One that woke just as it was looked at was still interrupted.
 
-[Stops that took only idle workers](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended the first two, as part of a design that made worse bugs and was undone. This part was not tried alone.
-For the freeze no fix is left to try: it interrupts a worker as a signal does, and the request has failed before the pager runs again.
+**What is left.**
 
-**Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's. A busy worker delays a stop by up to 50 ms; unmeasured. A worker that is left out can wake during the stop, and go on to other requests.
+- When unwritable memory must leave and nothing else can, busy workers are interrupted. They could otherwise [write to it](bug-311-outlasting-calls-wrote-to-read-only-memory.md).
+  Left to try: a way to evict such pages without making them writable. `UFFDIO_MOVE` has none.
+- When the watchdog freezes the container. No fix is left to try: a freezer interrupts a worker as a signal does, and the request has failed before the pager runs again.
+- By reading: a worker that a ring's polling thread has just made has that thread's name until it first runs, and is stopped with it.
 
-**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e, and passes. The tester's case held once. `request_waits_in_a_ring_among_many_threads` in `test_open_bugs.py` and
-`test_a_rings_request_outlasts_a_freeze` are expected to fail, as is `a_rings_worker_is_busy_during_stops` in `test_stops.py`.
-On crowded cores the hazard itself got `EINTR` in 4 runs of 160 before running workers were given time, and in none of 160 since. The busy worker's scene failed 7 runs of 8 before, and 5 of 8 since.
+**Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's, now also beyond 128 threads; unmeasured.
+
+**Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e. In `test_stops.py`, `a_rings_worker_is_busy_during_stops` and `request_waits_in_a_ring_among_many_threads` each failed 3 runs of 3 on 32d0031. All pass.
+`request_waits_in_a_ring_while_read_only_memory_must_leave` and `test_a_rings_request_outlasts_a_freeze` are expected to fail.

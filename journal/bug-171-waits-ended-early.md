@@ -9,6 +9,9 @@ Status: partly fixed. Found by: an independent tester.
 **What is left.** The ring's call still returns early. Following it with one that only waits was tried, and undone: it hung if [another thread](bug-216-ring-wait-never-ended.md) or
 [process](bug-232-ring-wait-hung-beside-a-process.md) had taken the completion. Nothing tells whether the first wait had already ended.
 
+The ring's tail in `/proc/PID/fdinfo`, read before the interruption, might tell. That was not tried. The thread would have to stay traced for as long as it waits, in every event loop that submits and waits in one call, and
+so debuggers would be kept out and [ignored signals](bug-297-sigchld-fails-a-wait-at-a-stop.md) let in.
+
 [Stops that left the thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended it, except amid ignored signals. They made worse bugs, and were undone. Mending them is left to try.
 
 **Tests.** The hazard `a_peek_waits_for_all_that_it_asks_despite_stops` fails on 233727e, and passes. `ring_is_waited_for_beside_another_thread` in `test_racing_calls.py` is expected to fail.

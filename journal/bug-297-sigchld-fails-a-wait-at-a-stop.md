@@ -1,14 +1,33 @@
-# Bug 297: an ignored `SIGCHLD` fails another thread's wait with `EINTR`
+# Bug 297: an ignored `SIGCHLD` failed another thread's wait with `EINTR`
 
-Status: open. Found by: an independent tester.
+Status: partly fixed. Found by: an independent tester.
 
-**How it shows.** One thread starts children and waits for them, others are in `epoll_wait`, and the program has no handler. With over a hundred stops a second, four waiters got `EINTR` 2 and 5 times in two runs of about 430 stops
-and 2,600 children. On 7fd321d, on busier cores, it was 49 and 24 times.
+**How it showed.** One thread starts children and waits for them, others are in `epoll_wait`, and the program has no handler. With over a hundred stops a second, the waiters got `EINTR` now and then.
 
-**Cause.** By reading, it is that of the short count in [bug 59](bug-59-valid-calls-failed.md). The kernel drops no ignored signal that is meant for a traced thread, and if that one is stopped, wakes another. A stop takes threads and
-lets them go one by one. So the one that is woken may not be traced yet, or any more, and then nobody restarts its call.
+**Causes.** There are two.
 
-**What is left.** All of it; no fix was tried. No order of threads closes the window, since a `SIGCHLD` is meant for whichever thread made the child. Taking last, and letting go first, those that have children, and the first thread, might narrow it.
-[Bug 291](bug-291-sigchld-failed-another-threads-wait.md) was the same with a window of 100 ms.
+1. The kernel drops no ignored signal that is meant for a traced thread, and if that one is stopped, wakes another. A stop took threads and let them go one by one. So the one that was woken might not be traced yet, or any more, and then nobody
+   restarted its call. [Bug 291](bug-291-sigchld-failed-another-threads-wait.md) was the same with a window of 100 ms.
+2. Nor does it drop one that is meant for a thread that blocks it, as glibc's `posix_spawn` does until it has unmapped the child's stack. That needs no pager: on one busy core, 14 of 1,500 children failed a wait so. But an
+   unmapping can wait for the pager, and under steady paging four waiters got 125 to 253 such errors for 900 to 1,900 children.
 
-**Test.** `children_end_during_stops` in `test_stops.py` is expected to fail.
+**Fix,** for the first. A stop traces all threads before it interrupts any. It lets them go in one quick pass, beginning with those for which such signals are meant: the first thread, and those that have children.
+
+| `EINTR` in runs of 3 s and about 400 stops | 32d0031 | now |
+|---|---|---|
+| `SIGWINCH` to the process, 1,800 a second | 5, 4, 16 | 0, 0, 0 |
+| Children made by `vfork` | 10, 2, 4, 11 | 0, 2, 0, 0 |
+| Children made by `posix_spawn` | 32, 12, 12 | 44, 8, 1 |
+
+**What is left.** The second cause, for which no fix is left to try: the kernel holds an unmapping until its event has been read. Of the first:
+
+- A process of over 32 threads is still taken one by one, since the throttle races it. Writers that wait for room are taken [last](bug-77-rest-of-a-write-went-to-another-file.md).
+- Several threads have children, or two signals come within the microseconds in which the threads are traced.
+- One thread is traced alone, while its call is completed, its discard checked, or its `vfork` has yet to return. Keeping all traced for that long would pass every signal through the pager, and keep debuggers out.
+
+For the `vfork`, having the others wait up to 10 ms was tried. It gave no `EINTR` in four runs, but a program that called `popen` amid stops did half as much, so it was taken out.
+Letting all go at once, by the tracer's exit, would end the case of several parents. It was not tried, as every next stop would then have to wait for that exit.
+
+**Cost.** The first thread is interrupted up to about half a millisecond later, by the [cost of a look](bug-77-rest-of-a-write-went-to-another-file.md). A stop ends with one more read of `/proc` for each thread, up to 128. Neither was measured.
+
+**Tests.** In `test_stops.py`, `ignored_signals_come_as_a_stop_begins_and_ends` fails on 32d0031, and passes. `ignored_signals_come_as_many_threads_are_stopped` and `children_end_during_stops` are expected to fail.

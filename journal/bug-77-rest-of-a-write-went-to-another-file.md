@@ -59,6 +59,9 @@ A stop beside 100 threads in `read` took 20 ms for 9, in single runs.
 **Why it was undone.** The first is a wrong byte, and the second comes to ordinary programs, whereas this bug takes one that reuses a descriptor in use. The tester thought all five mendable, and each file has the idea. None of those was tried.
 **So a fix is left to try:** that design with those mends. `test_stops.py` holds what it must not break.
 
+It was weighed once more, and not built. It would put a breakpoint and a `SIGSTOP` into every stop of every program, and the mend for bug 288 would leave out those that catch `SIGCONT`. Its gain for
+[bug 151](bug-151-stop-failed-ring-requests.md) has since been had without it.
+
 ## Why no fix is possible
 
 That is, for what even that design left, with what the kernel offers a tracer.

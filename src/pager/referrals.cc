@@ -2,18 +2,22 @@
 
 #include <sys/syscall.h>
 
+#include <thread>
+
 #include "container/procfs.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr size_t kMostQueuedCalls = 1 << 16;
+constexpr Duration kTimeForTraceme = 250ms;
 
 }  // namespace
 
 Referrals::Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
                      HelperRemover remove_helper)
-    : splices_(splices),
+    : tracer_(tracer),
+      splices_(splices),
       gate_(gate),
       remove_helper_(std::move(remove_helper)),
       ring_restrictor_(tracer),
@@ -45,6 +49,8 @@ void Referrals::dispatch(const CallListener::Call& call) {
     case SYS_setns:
     case SYS_seccomp:
       return enqueue(call, [this, call] { let_through_without_helper(call); });
+    case SYS_ptrace:
+      return enqueue(call, [this, call] { let_through_between_stops(call); });
     default:
       return listener_.refuse(call, ENOSYS);
   }
@@ -59,6 +65,29 @@ void Referrals::let_through_without_helper(const CallListener::Call& call) {
     listener_.let_through(call);
     gate_.reopen(process);
   }
+}
+
+// PTRACE_TRACEME fails in a thread that the pager has seized and has yet to interrupt. If a stop is
+// under way, that withdraws the call, which comes again afterwards.
+void Referrals::let_through_between_stops(const CallListener::Call& call) {
+  const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
+  const auto wait_until = [](const auto& done) {
+    for (const Instant deadline = monotonic_now() + kTimeForTraceme;
+         !done() && monotonic_now() < deadline;) {
+      std::this_thread::sleep_for(50us);
+    }
+  };
+  const auto has_ended = [&] {
+    const auto now = sleeping_call(call.thread);
+    return status_number(call.thread, "TracerPid") != 0 || (now && now->number != SYS_ptrace);
+  };
+  const auto make_call = [&] {
+    listener_.let_through(call);
+    wait_until(has_ended);
+  };
+  wait_until(
+      [&] { return !listener_.is_waiting(call) || tracer_.between_stops(process, make_call); });
+  listener_.let_through(call);
 }
 
 void Referrals::enqueue(const CallListener::Call& call, std::function<void()> serve) {

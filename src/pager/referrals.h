@@ -32,9 +32,11 @@ class Referrals {
  private:
   void dispatch(const CallListener::Call& call);
   void let_through_without_helper(const CallListener::Call& call);
+  void let_through_between_stops(const CallListener::Call& call);
   // Has the worker run `serve`, unless too many calls wait for that.
   void enqueue(const CallListener::Call& call, std::function<void()> serve);
 
+  Tracer& tracer_;
   Splices& splices_;
   AttachGate& gate_;
   const HelperRemover remove_helper_;

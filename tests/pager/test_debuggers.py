@@ -3,7 +3,7 @@
 import pytest
 
 from harness import MIB
-from harness.puppet import PROGRAMS
+from harness.puppet import PROGRAMS, preloading
 
 SCENES = PROGRAMS / "scenes"
 VISIT = """
@@ -29,7 +29,16 @@ def test_gdb_can_continue_after_the_container_has_needed_its_helper(contain):
     assert "Breakpoint 1," in outcome.output and "SIGSTOP" not in outcome.output
 
 
-@pytest.mark.xfail(reason="bug 286: the pager traces the child just then", strict=False)
+ASKING = ("env", "-u", "LD_PRELOAD", SCENES, "newborn_children_ask_to_be_traced", 32)
+
+
 def test_a_newborn_child_can_ask_to_be_traced(contain):
-    container = contain(32 * MIB, SCENES, "newborn_children_ask_to_be_traced", 32)
+    container = contain(32 * MIB, *ASKING, wrapper=preloading("awkward_stops"))
     assert container.finish(seconds=60).status == 0
+
+
+def test_so_it_can_under_attach(run_attached, capfd):
+    status = run_attached(32 * MIB, ASKING, wrapper=preloading("awkward_stops"))
+    if status != 0 and "Operation not permitted" in capfd.readouterr().err:
+        pytest.xfail("bug 286: the pager does not hear of the call, and traces the child just then")
+    assert status == 0

@@ -8,6 +8,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -235,6 +236,7 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
       add_rule(code, kI386, call.on_i386, {}, SECCOMP_RET_USER_NOTIF);
     }
     refer_calls_that_need_no_helper(code);
+    add_rule(code, kNative, SYS_ptrace, {{0, PTRACE_TRACEME}}, SECCOMP_RET_USER_NOTIF);
   }
   if (rings == Rings::kRestricted) {
     add_rule(code, kNative, SYS_io_uring_setup, {}, SECCOMP_RET_USER_NOTIF);

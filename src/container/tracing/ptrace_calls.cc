@@ -10,13 +10,22 @@
 #include "container/procfs.h"
 
 namespace spillway {
+namespace {
+
+constexpr int kOurs = __WALL | __WNOTHREAD | WNOHANG;
+
+}  // namespace
+
+bool is_our_tracee(pid_t thread) {
+  siginfo_t info{};
+  return ::waitid(P_PID, thread, &info, WSTOPPED | WEXITED | WNOWAIT | kOurs) == 0;
+}
 
 bool interrupt_running(pid_t thread) {
   return thread_stat(thread).value_or(TaskStat{}).is_dying() || trace(PTRACE_INTERRUPT, thread);
 }
 
 Stop poll_stop(pid_t thread) {
-  constexpr int kOurs = __WALL | __WNOTHREAD | WNOHANG;
   siginfo_t info{};
   if (::waitid(P_PID, thread, &info, WSTOPPED | WEXITED | WNOWAIT | kOurs) < 0) {
     return {Stop::kGone};

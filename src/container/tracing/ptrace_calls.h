@@ -18,6 +18,8 @@ bool trace(int request, pid_t thread, A address = 0, D data = 0) {
   return ::syscall(SYS_ptrace, request, thread, address, data) == 0;
 }
 
+bool is_our_tracee(pid_t thread);
+
 // PTRACE_INTERRUPT for a thread that may be running. One that is dying is left to do that, since
 // the kernel would give up on its core dump.
 bool interrupt_running(pid_t thread);

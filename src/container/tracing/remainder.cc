@@ -56,18 +56,25 @@ std::shared_future<void> fault_in_for_writing(pid_t thread, uintptr_t address) {
   return done;
 }
 
-// On some kernels, a recvmmsg() that is cut short leaves the interruption in the socket, as the
-// error of the next call. This takes that out.
-bool has_only_been_interrupted(const OpenFile& socket) {
-  const int error = socket.socket_option(SO_ERROR);
-  return error == 0 || means_interrupted(-error);
-}
-
 std::optional<uintptr_t> awaited_mutex(const Registers& call) {
   return mutex_awaited_by(call_number(call), {call.rdi, call.rsi, call.rdx, call.r10, call.r8});
 }
 
 }  // namespace
+
+bool take_interruption_from_socket(pid_t thread, const Registers& stopped) {
+  const long done = call_result(stopped);
+  if (!in_system_call(stopped) || call_number(stopped) != SYS_recvmmsg || done <= 0 ||
+      done >= static_cast<uint32_t>(stopped.rdx) ||
+      (stopped.r10 & (MSG_DONTWAIT | MSG_WAITFORONE)) != 0 ||
+      is_about_to_restart(thread, stopped)) {
+    return true;
+  }
+  const auto socket = OpenFile::of(thread, stopped.rdi);
+  const bool has_waited = socket && socket->is_blocking() && (socket->events() & POLLHUP) == 0;
+  const int error = has_waited ? socket->socket_option(SO_ERROR) : 0;
+  return error == 0 || means_interrupted(-error);
+}
 
 std::optional<Remainder> Remainder::of(pid_t thread, const Registers& stopped) {
   if (!in_system_call(stopped) || is_about_to_restart(thread, stopped)) {
@@ -103,11 +110,8 @@ bool Remainder::begin_transfer() {
   if (next && next->file) {
     file_ = next->file->identity();
   }
-  if (!next || call_number(outcome_) != SYS_recvmmsg) {
-    return next.has_value();
-  }
-  const bool has_own_timeout = outcome_.r8 != 0;  // Nothing tells how much of that has passed.
-  return has_only_been_interrupted(*next->file) && !has_own_timeout;
+  // Nothing tells how much of a recvmmsg()'s own timeout has passed.
+  return next && (call_number(outcome_) != SYS_recvmmsg || outcome_.r8 == 0);
 }
 
 uint64_t Remainder::descriptor() const {
@@ -296,7 +300,7 @@ void Remainder::end_step(long result, bool stopped_again) {
   } else if (step_ == Step::kRepeat) {
     outcome_.rax = result;
     step_ = Step::kTransfer;
-    over_ = !begin_transfer();
+    over_ = !take_interruption_from_socket(thread_, outcome_) || !begin_transfer();
     start_timeout();
   } else if (replaces_result_) {
     outcome_.rax = result > 0 ? result : outcome_.rax;

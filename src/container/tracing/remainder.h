@@ -11,6 +11,11 @@
 
 namespace spillway {
 
+// A recvmmsg() that is cut short leaves the interruption in its socket, as the error of the next
+// call. This takes that out, and must do so as soon as the thread has stopped, since it would take
+// a true error as well. False if it has.
+bool take_interruption_from_socket(pid_t thread, const Registers& stopped);
+
 // What is left of a system call that a stop has cut short, and that cannot simply start again. The
 // thread's tracer has it make further calls, the steps, until the program can be given what Linux
 // would have returned. Every method needs the thread stopped.

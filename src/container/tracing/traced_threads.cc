@@ -13,15 +13,16 @@
 #include "container/tracing/interrupted_call.h"
 #include "container/tracing/ptrace_calls.h"
 #include "container/tracing/replaced_file.h"
+#include "container/tracing/ring_workers.h"
 
 namespace spillway {
 namespace {
 
 constexpr Duration kTimeToCrash = 1s;
-constexpr Duration kTimeForWorkers = 50ms;
 
 // A look at a thread takes longer than interrupting it, and the throttle's stops race the process.
 constexpr size_t kMostThreadsToLookAt = 128;
+constexpr size_t kMostThreadsToTraceFirst = 32;
 
 bool may_change_layout(long call) {
   constexpr std::array kCalls = {SYS_mmap,           SYS_munmap,  SYS_mremap, SYS_mprotect,
@@ -44,25 +45,6 @@ bool sleeps_outside(bool (*is_awaited)(long call), pid_t id) {
   return call && !is_awaited(call->number);
 }
 
-bool is_ring_worker(pid_t id) {
-  return !thread_record_of(id) && thread_stat(id).value_or(TaskStat{}).is_io_worker();
-}
-
-// An io_uring's worker that is interrupted in a request fails that with EINTR, for good. So one
-// that is running gets time to finish or to block, unless it only polls the ring.
-bool comes_to_sleep_in_a_request(pid_t worker, Instant deadline) {
-  const auto state = [&] { return thread_stat(worker).value_or(TaskStat{}).state; };
-  const bool polls = read_file(proc_path(worker, "comm")).value_or("").starts_with("iou-sqp");
-  while (!polls && state() == 'R' && monotonic_now() < deadline) {
-    std::this_thread::sleep_for(100us);
-  }
-  if (state() != 'S') {
-    return false;
-  }
-  const std::string channel = wait_channel(worker);
-  return !channel.starts_with("io_wq_worker") && !channel.starts_with("io_sq_thread");
-}
-
 // Its word holds a thread's id or none, and comes first, or under musl second.
 bool may_be_mutex(pid_t thread, uintptr_t address) {
   constexpr uint32_t kHighestId = 1 << 22;
@@ -72,22 +54,8 @@ bool may_be_mutex(pid_t thread, uintptr_t address) {
                              [](uint32_t word) { return (word & FUTEX_TID_MASK) <= kHighestId; });
 }
 
-void stop_and_detach(pid_t thread) {
-  trace(PTRACE_INTERRUPT, thread);
-  trace(PTRACE_DETACH, thread, 0, static_cast<long>(await_stop(thread).signal));
-}
-
-Status seize_that_very(const ThreadHandle& thread) {
-  if (thread.lives()) {
-    if (!trace(PTRACE_SEIZE, thread.id(), 0, kStopOptions)) {
-      return errno_failure("trace thread {}", thread.id());
-    }
-    if (thread.lives()) {
-      return {};
-    }
-    stop_and_detach(thread.id());
-  }
-  return Error{ESRCH, fmt::format("thread {} has exited", thread.id())};
+bool has_children(pid_t id) {
+  return !read_file(proc_path(id, fmt::format("task/{}/children", id))).value_or("").empty();
 }
 
 }  // namespace
@@ -99,7 +67,6 @@ Status TracedThreads::interrupt_all(pid_t spared) {
     }
   }
   Status outcome;
-  const Instant deadline_for_workers = monotonic_now() + kTimeForWorkers;
   for (bool found_more = true; std::exchange(found_more, false);) {
     const auto take = [&](pid_t id, bool file_was_replaced) {
       if (const Status seized = seize(id, file_was_replaced)) {
@@ -108,30 +75,36 @@ Status TracedThreads::interrupt_all(pid_t spared) {
         outcome = seized;
       }
     };
-    // These come last, when no other thread can begin to replace their files or make a request.
+    // These come last, when no other thread can begin to replace their files.
     std::vector<pid_t> writers;
-    std::vector<pid_t> workers;
+    std::vector<pid_t> others;
+    workers_.clear();
     const std::vector<pid_t> all = threads_of(process_);
     const bool looks = all.size() <= kMostThreadsToLookAt;
     for (const pid_t id : all) {
       if (id == spared || has(id)) {
         continue;
       }
-      if (looks && is_ring_worker(id)) {
-        workers.push_back(id);
+      if (is_ring_worker(id)) {
+        workers_.push_back(id);
       } else if (looks && may_wait_for_room(id)) {
         writers.push_back(id);
+      } else if (all.size() <= kMostThreadsToTraceFirst) {
+        others.push_back(id);
       } else {
         take(id, false);
+        interrupt_seized();
       }
     }
+    // A signal that the process ignores is not dropped if it is meant for a traced thread, and
+    // wakes another if that one has stopped. So none is stopped until all are traced.
+    for (const pid_t id : others) {
+      take(id, false);
+    }
+    interrupt_seized();
     for (const pid_t id : writers) {
       take(id, waits_for_room_in_replaced_file(id));
-    }
-    for (const pid_t id : workers) {
-      if (!comes_to_sleep_in_a_request(id, deadline_for_workers)) {
-        take(id, false);
-      }
+      interrupt_seized();
     }
   }
   return outcome;
@@ -139,7 +112,17 @@ Status TracedThreads::interrupt_all(pid_t spared) {
 
 Status TracedThreads::interrupt(pid_t id) {
   const bool is_member = ::syscall(SYS_tgkill, process_, id, 0) == 0;
-  return has(id) || !is_member ? Status() : seize(id);
+  Status seized = has(id) || !is_member ? Status() : seize(id);
+  interrupt_seized();
+  return seized;
+}
+
+void TracedThreads::interrupt_busy_workers() {
+  for (const pid_t id : workers_) {
+    if (!worker_is_idle(id)) {
+      (void)interrupt(id);
+    }
+  }
 }
 
 void TracedThreads::repeat_advice(pid_t id) {
@@ -156,6 +139,7 @@ void TracedThreads::finish_filling(pid_t id) {
 
 void TracedThreads::abandon() {
   threads_.clear();
+  workers_.clear();
   abandoned_ = true;
 }
 
@@ -181,19 +165,23 @@ Status TracedThreads::seize(pid_t id, bool file_was_replaced) {
   const Status seized =
       trace(PTRACE_SEIZE, id, 0, kStopOptions) ? Status() : errno_failure("trace thread {}", id);
   // The first thread's id is ours already if one of our threads has called exec.
-  const bool interrupted = seized
-                               ? interrupt_running(id)
-                               : id == process_ && !has_exited(id) && trace(PTRACE_INTERRUPT, id);
+  const bool is_ours = (seized || (id == process_ && !has_exited(id))) && is_our_tracee(id);
   being_seized_ = 0;
-  if (interrupted) {
-    threads_[id] = {.file_was_replaced = file_was_replaced};
+  if (is_ours) {
+    threads_[id] = {.call_is_over = file_was_replaced};
+    only_seized_.push_back(id);
   } else if (seized) {
     // Nobody else can have reaped it, so it has lost its id in an exec, which may never be
     // reported. What was known of the first thread must not be applied to the new program.
     trace(PTRACE_INTERRUPT, process_);
     threads_[process_] = {};
   }
-  return interrupted ? Status() : seized;
+  return is_ours ? Status() : seized;
+}
+
+// One that has exited or called exec since it was seized will report that.
+void TracedThreads::interrupt_seized() {
+  std::ranges::for_each(std::exchange(only_seized_, {}), interrupt_running);
 }
 
 // Returns whether the thread is still ours.
@@ -242,6 +230,11 @@ bool TracedThreads::advance(pid_t id, Thread& thread) {
     thread.state = State::kStopping;
   } else {
     thread.state = State::kStopped;
+    if (Registers now{}; trace(PTRACE_GETREGS, id, 0, &now) &&
+                         !(thread.remainder && thread.remainder->belongs_to(now)) &&
+                         thread.interrupted && !thread.call_is_over) {
+      thread.call_is_over = !take_interruption_from_socket(id, now);
+    }
   }
   return true;
 }
@@ -264,7 +257,7 @@ void TracedThreads::note_remainder(pid_t id, Thread& thread, const Registers& st
   if (std::exchange(thread.finishes_filling, false)) {
     thread.remainder = Remainder::of_filling(id, stopped);
   } else if (!thread.remainder || !thread.remainder->belongs_to(stopped)) {
-    const bool may_go_on = thread.interrupted && !thread.file_was_replaced;
+    const bool may_go_on = thread.interrupted && !thread.call_is_over;
     thread.remainder = may_go_on ? Remainder::of(id, stopped) : std::nullopt;
   }
 }
@@ -296,6 +289,7 @@ void TracedThreads::release() {
       thread.state = State::kStopping;  // Killed.
     }
   }
+  std::vector<pid_t> ready;
   for (auto& [id, registers] : stopped) {
     Thread& thread = threads_.at(id);
     if ((thread.remainder && thread.remainder->is_writing() && !cut_short_) ||
@@ -306,6 +300,15 @@ void TracedThreads::release() {
         restart_if_interrupted(id, registers)) {
       trace(PTRACE_SETREGS, id, 0, &registers);
     }
+    ready.push_back(id);
+  }
+  // An ignored signal for a thread that is still stopped would wake one that has been let go. Such
+  // signals are meant for the first thread, or for one that has children.
+  if (ready.size() > 1 && ready.size() <= kMostThreadsToLookAt) {
+    std::stable_partition(ready.begin(), ready.end(),
+                          [&](pid_t id) { return id == process_ || has_children(id); });
+  }
+  for (const pid_t id : ready) {
     if (trace(PTRACE_DETACH, id)) {
       threads_.erase(id);
     }
@@ -322,9 +325,25 @@ void TracedThreads::cut_remainders_short() {
 }
 
 bool TracedThreads::quiet() const {
-  return std::ranges::all_of(threads_, [](const auto& entry) {
+  const auto is_quiet = [](const auto& entry) {
     return entry.second.state == State::kStopped || sleeps_outside(may_change_layout, entry.first);
-  });
+  };
+  return std::ranges::all_of(threads_, is_quiet) &&
+         std::ranges::all_of(workers_, worker_sleeps_outside_layout_change);
+}
+
+std::vector<CallBuffer> TracedThreads::buffers_in_use() const {
+  std::vector<CallBuffer> buffers;
+  for (const auto& [id, thread] : threads_) {
+    if (thread.state != State::kStopped) {
+      std::ranges::copy(is_ring_worker(id) ? std::vector{CallBuffer()} : buffers_of_call(id),
+                        std::back_inserter(buffers));
+    }
+  }
+  if (!std::ranges::all_of(workers_, [&](pid_t id) { return has(id) || worker_is_idle(id); })) {
+    buffers.emplace_back();
+  }
+  return buffers;
 }
 
 bool TracedThreads::none_can_exec() const {
@@ -384,35 +403,6 @@ std::optional<pid_t> TracedThreads::stopped_thread(bool any_will_do) const {
     }
   }
   return std::nullopt;
-}
-
-void run_despite_stop(const ThreadHandle& handle, const std::function<bool()>& done) {
-  const pid_t thread = handle.id();
-  if (!seize_that_very(handle)) {
-    return;
-  }
-  Stop stop;
-  while (stop.kind != Stop::kGone && !done()) {
-    stop = poll_stop(thread);
-    if (stop.kind != Stop::kNone) {
-      trace(PTRACE_CONT, thread, 0, static_cast<long>(stop.signal));
-    }
-  }
-  stop_and_detach(thread);  // It goes back to being stopped.
-}
-
-Status with_thread_stopped(const ThreadHandle& thread, const std::function<Status()>& job) {
-  TRY(seize_that_very(thread));
-  trace(PTRACE_INTERRUPT, thread.id());
-  for (Stop stop; (stop = await_stop(thread.id())).kind == Stop::kSignal;) {  // Only SIGSTOP.
-    trace(PTRACE_INTERRUPT, thread.id());
-    trace(PTRACE_CONT, thread.id(), 0, static_cast<long>(stop.signal));
-  }
-  Status done = job();
-  if (!trace(PTRACE_DETACH, thread.id())) {
-    await_stop(thread.id());  // It has been killed, and is ours to reap.
-  }
-  return done;
 }
 
 }  // namespace spillway

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "container/procfs.h"
 #include "container/thread_handle.h"
+#include "container/tracing/call_buffers.h"
 #include "container/tracing/remainder.h"
 
 namespace spillway {
@@ -25,10 +26,12 @@ class TracedThreads {
 
   // Once this returns, no thread but `spared` will begin another system call. Those in the middle
   // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger. An
-  // io_uring's worker that sleeps in a request is left alone.
+  // io_uring's workers are left alone: see ring_workers.h.
   Status interrupt_all(pid_t spared);
   // The same for one thread.
   Status interrupt(pid_t id);
+  // For those workers after all. Their requests fail if they block.
+  void interrupt_busy_workers();
   // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
   void repeat_advice(pid_t id);
   // If it stops after an mremap(), it will fill the whole mapping before it goes on.
@@ -50,6 +53,8 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
+  // What the calls and requests that have yet to end may copy to or from.
+  std::vector<CallBuffer> buffers_in_use() const;
   // Whether no thread is running, or in the middle of an exec or of making a thread.
   bool none_can_exec() const;
   // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was
@@ -68,11 +73,14 @@ class TracedThreads {
     bool interrupted = true;  // By us, so its call may have a remainder.
     bool repeats_advice = false;
     bool finishes_filling = false;
-    bool file_was_replaced = false;  // That of the call in which it was interrupted.
+    bool call_is_over =
+        false;  // The file of the interrupted call has been replaced, or has failed.
     std::optional<Remainder> remainder;
   };
 
+  // The thread runs on until interrupt_seized().
   Status seize(pid_t id, bool file_was_replaced = false);
+  void interrupt_seized();
   void await_crash(pid_t id, int signal);
   bool advance(pid_t id, Thread& thread);
   void note_remainder(pid_t id, Thread& thread, const Registers& stopped) const;
@@ -80,7 +88,9 @@ class TracedThreads {
 
   pid_t process_;
   std::map<pid_t, Thread> threads_;
-  std::set<pid_t> crashed_;  // Unless an exec or a new handler came first.
+  std::vector<pid_t> only_seized_;
+  std::vector<pid_t> workers_;  // Those that the last interrupt_all() left alone.
+  std::set<pid_t> crashed_;     // Unless an exec or a new handler came first.
   std::atomic<pid_t> being_seized_ = 0;
   bool cut_short_ = false;
   bool abandoned_ = false;

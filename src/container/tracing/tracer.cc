@@ -3,19 +3,16 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <atomic>
-#include <deque>
 #include <future>
 #include <thread>
 
 #include "container/tracing/ptrace_calls.h"
+#include "container/tracing/tracer_session.h"
 #include "os/threads.h"
 
 namespace spillway {
 namespace {
 
-constexpr Duration kShortestPause = 20us;
-constexpr Duration kLongestPause = 5ms;
 constexpr Duration kFirstThreadPatience = 500ms;
 constexpr Duration kNewcomerPatience = 100ms;
 // A thread shows its registers only once it has had a processor to stop on.
@@ -23,98 +20,6 @@ constexpr Duration kRegistersPatience = 50ms;
 constexpr Duration kResultPatience = 2s;
 
 }  // namespace
-
-// Guarded by the tracer's mutex, except `threads`, which only the session's own thread touches.
-class Tracer::Session {
- public:
-  Session(Tracer& owner, pid_t traced) : tracer(owner), process(traced), threads(traced) {}
-
-  // Has the session's thread do something, and waits for it.
-  Status call(std::function<Status()> job) {
-    std::unique_lock lock(tracer.mutex_);
-    std::future<Status> outcome = queue(std::move(job));
-    lock.unlock();
-    await(outcome);
-    return outcome.get();
-  }
-
-  // These two need the lock.
-  std::future<Status> queue(std::function<Status()> job) {
-    changed.notify_one();
-    return jobs.emplace_back(std::move(job)).get_future();
-  }
-  std::future<Status> queue_interruption() {
-    return queue([this] { return threads.interrupt_all(spared); });
-  }
-
-  // Seizing a thread waits for an exec to end, and an exec waits for the tracer to reap the threads
-  // that it kills. Whoever waits for the session breaks that circle.
-  void await(const auto& future) const {
-    while (future.wait_for(kLongestPause) == std::future_status::timeout) {
-      threads.reap_killed();
-    }
-  }
-
-  // Retries `attempt` on the session's thread until it has an answer.
-  Status call_until(Duration patience, const std::function<std::optional<Status>()>& attempt) {
-    return call([&]() -> Status {
-      for (const Instant deadline = monotonic_now() + patience;
-           monotonic_now() < deadline && !must_abandon;) {
-        threads.collect();
-        if (auto outcome = attempt()) {
-          return *outcome;
-        }
-        std::this_thread::sleep_for(kShortestPause);
-      }
-      return Error{ETIMEDOUT, "its threads did not stop in time"};
-    });
-  }
-
-  // Returns, with the lock held, when no PtraceStop on the process is left and all its threads have
-  // been let go, or at once if they are to be abandoned.
-  void serve(std::unique_lock<std::mutex>& lock) {
-    Duration pause = kShortestPause;
-    while ((stops > 0 || !threads.empty()) && !must_abandon) {
-      auto due = std::exchange(jobs, {});
-      const bool unwanted = stops == 0;
-      const bool releasing = unwanted && monotonic_now() >= linger_until;
-      if (releasing) {
-        stopped_since.reset();
-      }
-      lock.unlock();
-      for (auto& job : due) {
-        job();
-      }
-      threads.collect();
-      if (releasing) {
-        threads.release();
-      }
-      lock.lock();
-      const bool news = changed.wait_for(lock, pause, [&] {
-        return !jobs.empty() || must_abandon || unwanted != (stops == 0) ||
-               (releasing && threads.empty());
-      });
-      pause = news ? kShortestPause : std::min(pause * 3 / 2, kLongestPause);
-      if (tracer_closing && !threads.empty()) {
-        threads.cut_remainders_short();
-      }
-    }
-  }
-
-  Tracer& tracer;
-  const pid_t process;
-  TracedThreads threads;
-  std::condition_variable changed;
-  std::deque<std::packaged_task<Status()>> jobs;
-  std::shared_future<Status> interrupted;
-  int stops = 0;
-  std::vector<std::string_view> purposes;  // One for each PtraceStop, the oldest first.
-  std::optional<Instant> stopped_since;
-  Instant linger_until{};
-  bool tracer_closing = false;
-  std::atomic<bool> must_abandon = false;
-  std::atomic<pid_t> spared = 0;
-};
 
 Tracer::~Tracer() {
   std::unique_lock lock(mutex_);
@@ -213,6 +118,23 @@ bool Tracer::is_stopping(pid_t process) {
   return found != sessions_.end() && found->second->stops > 0;
 }
 
+bool Tracer::between_stops(pid_t process, const std::function<void()>& job) {
+  std::unique_lock lock(mutex_);
+  if (const auto found = sessions_.find(process);
+      found != sessions_.end() && found->second->stops > 0) {
+    return false;
+  }
+  const auto entry = not_to_be_stopped_.insert(process);
+  lock.unlock();
+  job();
+  lock.lock();
+  not_to_be_stopped_.erase(entry);
+  if (const auto found = sessions_.find(process); found != sessions_.end()) {
+    found->second->changed.notify_one();
+  }
+  return true;
+}
+
 void Tracer::forget(pid_t process) {
   const std::lock_guard lock(mutex_);
   spared_.erase(process);
@@ -252,6 +174,23 @@ bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
     const Status complete = threads.interrupt_all(session_->spared);
     return !complete || threads.quiet() ? std::optional(complete) : std::nullopt;
   }));
+}
+
+std::vector<CallBuffer> Tracer::PtraceStop::buffers_in_use(Duration patience) const {
+  std::vector<CallBuffer> buffers = {CallBuffer()};
+  (void)session_->call_until(patience, [&]() -> std::optional<Status> {
+    buffers = session_->threads.buffers_in_use();
+    const bool known = std::ranges::count(buffers, kUserAddresses, &CallBuffer::range) == 0;
+    return known ? std::optional(Status()) : std::nullopt;
+  });
+  return buffers;
+}
+
+void Tracer::PtraceStop::interrupt_busy_workers() const {
+  (void)session_->call([&] {
+    session_->threads.interrupt_busy_workers();
+    return Status();
+  });
 }
 
 std::vector<uintptr_t> Tracer::PtraceStop::possible_futex_words() const {
@@ -342,7 +281,7 @@ std::optional<long> Tracer::PtraceStop::result_of_call(pid_t thread) const {
       session_->queue([&threads = session_->threads, thread, result]() -> Status {
         for (const Instant deadline = monotonic_now() + kResultPatience;
              threads.has(thread) && monotonic_now() < deadline;
-             std::this_thread::sleep_for(kShortestPause)) {
+             std::this_thread::sleep_for(Session::kShortestPause)) {
           threads.collect();
           if (Registers registers{};
               threads.is_stopped(thread) && trace(PTRACE_GETREGS, thread, 0, &registers)) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string_view>
 
 #include "container/tracing/traced_threads.h"
@@ -33,6 +34,11 @@ class Tracer {
     void include_newcomers() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
+    // For when they are quiet. Gives TracedThreads::buffers_in_use(), after waiting for any call
+    // or request to end whose buffers are unknown.
+    std::vector<CallBuffer> buffers_in_use(Duration patience) const;
+    // See TracedThreads::interrupt_busy_workers().
+    void interrupt_busy_workers() const;
     // Waits briefly for the threads to be quiet, and gives TracedThreads::possible_futex_words().
     std::vector<uintptr_t> possible_futex_words() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on
@@ -90,6 +96,9 @@ class Tracer {
   std::vector<StoppedProcess> stopped_processes();
   // Whether a PtraceStop on it exists.
   bool is_stopping(pid_t process);
+  // Runs `job`, which must be brief, and has any stop of the process wait until it has ended. False
+  // instead if one is under way.
+  bool between_stops(pid_t process, const std::function<void()>& job);
   // The process is dumping core, and another is to trace it. Soon after, its threads are let go as
   // they are, and the PtraceStops that are left fail.
   void abandon(pid_t process);
@@ -105,6 +114,7 @@ class Tracer {
   std::condition_variable session_ended_;
   std::map<pid_t, std::shared_ptr<Session>> sessions_;
   std::map<pid_t, pid_t> spared_;
+  std::multiset<pid_t> not_to_be_stopped_;
 };
 
 }  // namespace spillway

@@ -44,10 +44,8 @@ RegionReclaim::Outcome RegionReclaim::run() {
   const PageSet costly =
       (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
   kept_ |= costly;
-  for (const Mapping& mapping : unwritable_mappings_) {
-    if (stopped && !injected_.helper->can_restore(mapping.range, mapping.protection)) {
-      kept_ |= PageSet::within(base_, mapping.range);
-    }
+  if (stopped && !unwritable_mappings_.empty()) {
+    keep_what_must_stay_protected();
   }
 
   const PageSet chosen = choose();
@@ -168,6 +166,32 @@ bool RegionReclaim::stop_sharers() {
     }
   }
   return injected_.helper->alive();  // Or else its id may have been another's.
+}
+
+// A call or an io_uring's request that outlasts the stop would copy where it ought to fail. A
+// request's buffers are unknown, and it can wait for ever, so it is failed if nothing else can
+// leave.
+void RegionReclaim::keep_what_must_stay_protected() {
+  std::vector<CallBuffer> buffers;
+  const auto add_buffers = [&](const Tracer::PtraceStop& stop) {
+    if (path_.budget.starved()) {
+      stop.interrupt_busy_workers();
+    }
+    std::ranges::copy(stop.buffers_in_use(kQuietPatience), std::back_inserter(buffers));
+  };
+  add_buffers(*stop_);
+  for (const auto& [sharer, stop] : sharer_stops_) {
+    add_buffers(stop);
+  }
+  for (const Mapping& mapping : unwritable_mappings_) {
+    const auto is_barred = [&](const CallBuffer& buffer) {
+      return buffer.is_barred_by(mapping.range, mapping.protection);
+    };
+    if (std::ranges::any_of(buffers, is_barred) ||
+        !injected_.helper->can_restore(mapping.range, mapping.protection)) {
+      kept_ |= PageSet::within(base_, mapping.range);
+    }
+  }
 }
 
 PageSet RegionReclaim::choose() {

@@ -28,6 +28,7 @@ class RegionReclaim {
   PageSet choose();
   bool stop_threads();
   bool stop_sharers();
+  void keep_what_must_stay_protected();
   PageSet evict(const PageSet& pages);
   PageSet evict_with_each_key(const PageSet& pages, EvictionBatch::Grain grain);
   void restore(const Mapping& mapping) const;

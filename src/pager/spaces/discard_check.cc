@@ -93,7 +93,9 @@ void DiscardCheck::await_calls() const {
   for (const pid_t thread : threads) {
     const auto is_busy = [&] {
       const char state = thread_stat(thread).value_or(TaskStat{}).state;
-      return (state == 'R' || state == 'D') && status_number(thread, "TracerPid") != 0;
+      const bool is_held = workers_.contains(thread) ? process_.is_being_stopped()
+                                                     : status_number(thread, "TracerPid") != 0;
+      return (state == 'R' || state == 'D') && is_held;
     };
     while (is_busy() && !process_.layout_is_changing() && ++waits < kMostWaitsForCalls) {
       std::this_thread::sleep_for(kPauseBetweenQuestions);

@@ -8,9 +8,9 @@
 
 namespace programs {
 
-Ring::Ring(uint32_t flags) : layout_{.flags = flags} {
+Ring::Ring(uint32_t flags, uint32_t entries) : layout_{.flags = flags} {
   constexpr int kShared = MAP_SHARED | MAP_POPULATE;
-  fd_ = static_cast<int>(SYS(syscall(SYS_io_uring_setup, 1, &layout_)));
+  fd_ = static_cast<int>(SYS(syscall(SYS_io_uring_setup, entries, &layout_)));
   EXPECT(layout_.flags == flags, "the flags {:#x} came back as {:#x}", flags, layout_.flags);
   queues_ = static_cast<char*>(SYS(mmap(nullptr, kPage, kReadWrite, kShared, fd_, 0)));
   request_ = static_cast<io_uring_sqe*>(
@@ -35,7 +35,22 @@ int Ring::perform(const io_uring_sqe& request) const {
   *request_ = request;
   ++counter(layout_.sq_off.tail);
   SYS(syscall(SYS_io_uring_enter, fd_, 1, 0, IORING_ENTER_SQ_WAKEUP, nullptr, 0));
-  while (counter(layout_.cq_off.head) == counter(layout_.cq_off.tail)) {
+  return await_answer();
+}
+
+std::pair<int, int> Ring::perform_linked(const io_uring_sqe& first,
+                                         const io_uring_sqe& second) const {
+  request_[0] = first;
+  request_[0].flags |= IOSQE_IO_HARDLINK;
+  request_[1] = second;
+  counter(layout_.sq_off.array + sizeof(uint32_t)) = 1;
+  counter(layout_.sq_off.tail) += 2;
+  SYS(syscall(SYS_io_uring_enter, fd_, 2, 0, 0, nullptr, 0));
+  return {await_answer(), await_answer()};
+}
+
+int Ring::await_answer() const {
+  while (!has_answer()) {
     syscall(SYS_io_uring_enter, fd_, 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
   }
   return take_answer();

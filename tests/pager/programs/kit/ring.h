@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "kit/pages.h"
 
@@ -13,7 +14,7 @@ namespace programs {
 class Ring {
  public:
   // `flags` are those of io_uring_setup. A ring that is made disabled is then enabled.
-  explicit Ring(uint32_t flags = 0);
+  explicit Ring(uint32_t flags = 0, uint32_t entries = 1);
   ~Ring();
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
@@ -24,6 +25,8 @@ class Ring {
   // These wait for the result, which is negative for an error.
   int perform(const io_uring_sqe& request) const;
   int perform_in_one_call(const io_uring_sqe& request) const;
+  // For a ring of two entries. The second request begins when the first has ended.
+  std::pair<int, int> perform_linked(const io_uring_sqe& first, const io_uring_sqe& second) const;
   int advise(const Pages& pages, int advice) const;
 
   // For when another thread takes the results. The second is false if there is none.
@@ -32,6 +35,7 @@ class Ring {
 
  private:
   bool has_answer() const;
+  int await_answer() const;
   int take_answer() const;
   std::atomic_ref<uint32_t> counter(uint32_t offset) const;
 

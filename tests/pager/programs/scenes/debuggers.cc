@@ -1,6 +1,7 @@
 // What a debugger inside the container does, and meets. See test_debuggers.py.
 
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <unistd.h>
 
@@ -13,9 +14,13 @@ namespace {
 
 HAZARD(newborn_children_ask_to_be_traced) {
   const Pages pages = spilled();
-  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  while (std::chrono::steady_clock::now() < end) {
-    join_child(in_child([] { SYS(ptrace(PTRACE_TRACEME, 0, 0, 0)); }));
+  const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(3);
+  for (int pause = 0; std::chrono::steady_clock::now() < end; pause = (pause + 700) % 20'000) {
+    join_child(in_child([pause] {
+      SYS(prctl(PR_SET_NAME, "seized-early"));  // See awkward_stops.cc.
+      usleep(pause);
+      SYS(ptrace(PTRACE_TRACEME, 0, 0, 0));
+    }));
   }
 }
 

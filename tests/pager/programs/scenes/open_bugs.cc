@@ -140,26 +140,6 @@ HAZARD(ignored_signals_come_while_the_first_thread_writes) {
          "the write was short");
 }
 
-HAZARD(request_waits_in_a_ring_among_many_threads) {
-  for (int threads = 0; threads < 130; ++threads) {
-    std::thread(pause).detach();
-  }
-  const Pipe pipe;
-  std::array<int, 2> sockets{};
-  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
-  const std::jthread sender([&] {
-    usleep(100'000);
-    spilled();
-    SYS(write(sockets[1], "a", 1));
-  });
-  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = pipe.writing_end()};
-  request.off = request.splice_off_in = ~uint64_t{0};
-  request.splice_fd_in = sockets[0];
-  request.len = 1;
-  const int result = Ring().perform(request);
-  EXPECT(result == 1, "the request gave {}", result);
-}
-
 HAZARD(proc_mem_reads_a_cold_page) {
   const auto address = reinterpret_cast<off_t>(page_that_is_out(spilled()));
   char byte = 0;

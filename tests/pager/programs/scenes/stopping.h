@@ -4,13 +4,22 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <chrono>
 #include <fstream>
+#include <functional>
 #include <string>
 #include <thread>
 
 #include "hazards/hazard.h"
 
 namespace programs {
+
+inline void repeat_for(std::chrono::milliseconds duration, const std::function<void()>& step) {
+  for (const auto end = std::chrono::steady_clock::now() + duration;
+       std::chrono::steady_clock::now() < end;) {
+    step();
+  }
+}
 
 // Moving cold pages makes a pager stop every thread.
 inline void cause_a_stop(Pages& pages) {

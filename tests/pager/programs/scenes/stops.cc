@@ -1,6 +1,7 @@
 // A stop holds every thread, takes no signal away, and leaves no thread traced.
 
-#include <fcntl.h>
+#include <netinet/in.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -12,50 +13,17 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
-#include <vector>
 
 #include "hazards/hazard.h"
-#include "kit/ring.h"
 #include "scenes/stopping.h"
 
 namespace programs {
 namespace {
 
-void repeat_for(std::chrono::milliseconds duration, const std::function<void()>& step) {
-  for (const auto end = std::chrono::steady_clock::now() + duration;
-       std::chrono::steady_clock::now() < end;) {
-    step();
-  }
-}
-
 void block_in_this_thread(int signal) {
   sigset_t signals{};
   sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
-// A pager makes such memory writable while it takes pages out.
-HAZARD(no_waiting_call_writes_to_read_only_memory) {
-  constexpr size_t kReceivers = 8;
-  std::array<std::array<int, 2>, kReceivers> sockets{};
-  for (auto& ends : sockets) {
-    SYS(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()));
-  }
-  in_child([&, parent = getpid()] {
-    for (size_t turn = 0; getppid() == parent; usleep(200)) {
-      send(sockets[turn++ % kReceivers][1], "spoiled", 8, MSG_DONTWAIT);
-    }
-  });
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
-  for (size_t i = 0; i < kReceivers; ++i) {
-    std::thread([source = sockets[i][0], buffer = pages.at(i * pages.count() / kReceivers)] {
-      while (true) {
-        EXPECT(recv(source, buffer, 8, 0) < 0, "recv has written to read-only memory");
-      }
-    }).detach();
-  }
-  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
 }
 
 // SIGSTOP would discard it.
@@ -148,6 +116,100 @@ HAZARD(children_end_during_stops) {
   });
 }
 
+// For awkward_stops.cc, which the scenes that call this need in their pager.
+void name_thread(pid_t thread, const char* name) {
+  std::ofstream(fmt::format("/proc/self/task/{}/comm", thread)) << name;
+}
+
+void expect_no_wait_to_notice_an_ignored_signal() {
+  Pages pages = spilled();
+  start_a_thread_that_waits();
+  std::atomic<pid_t> parent_id = 0;
+  std::thread([&] {
+    in_child([parent = getpid()] {
+      while (getppid() == parent) {
+        usleep(10'000);
+      }
+    });
+    parent_id = gettid();
+    pause();
+  }).detach();
+  start_a_thread_that_waits();
+  block_in_this_thread(SIGWINCH);
+  await_sleep_in(parent_id, "pause");
+  name_thread(parent_id, "signalled");
+  for (int stops = 0; stops < 10; ++stops) {
+    cause_a_stop(pages);
+    usleep(30'000);
+  }
+  EXPECT(failed_waits == 0, "another thread's wait has failed");
+}
+
+HAZARD(ignored_signals_come_as_a_stop_begins_and_ends) {
+  expect_no_wait_to_notice_an_ignored_signal();
+}
+
+HAZARD(ignored_signals_come_as_many_threads_are_stopped) {
+  for (int threads = 0; threads < 40; ++threads) {
+    std::thread(pause).detach();
+  }
+  expect_no_wait_to_notice_an_ignored_signal();
+}
+
+int bound_udp_socket(sockaddr_in& address) {
+  const int socket = SYS(::socket(AF_INET, SOCK_DGRAM, 0));
+  address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  SYS(bind(socket, reinterpret_cast<sockaddr*>(&address), size));
+  SYS(getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size));
+  return socket;
+}
+
+// The call has one datagram of two, and is stopped, when another process provokes the error.
+void expect_error_after_recvmmsg(const char* thread_name) {
+  Pages pages = spilled();
+  sockaddr_in here{};
+  sockaddr_in there{};
+  const int socket = bound_udp_socket(here);
+  const int peer = bound_udp_socket(there);
+  SYS(connect(socket, reinterpret_cast<sockaddr*>(&there), sizeof there));
+  SYS(sendto(peer, "a", 1, 0, reinterpret_cast<sockaddr*>(&here), sizeof here));
+  SYS(connect(peer, reinterpret_cast<sockaddr*>(&there), sizeof there));  // It refuses all others.
+  const Pipe stopping;
+  in_child([&] {
+    stopping.await();
+    usleep(500'000);
+    if (send(socket, "b", 1, 0) < 0) {  // The interruption may have been left in the socket.
+      SYS(send(socket, "b", 1, 0));
+    }
+  });
+  std::atomic<pid_t> receiver_id = 0;
+  const std::jthread receiver([&] {
+    char byte = 0;
+    iovec one{&byte, 1};
+    std::array<mmsghdr, 2> records{};
+    records.fill({{.msg_iov = &one, .msg_iovlen = 1}});
+    receiver_id = gettid();
+    EXPECT(SYS(recvmmsg(socket, records.data(), 2, 0, nullptr)) == 1, "it has got another");
+    pollfd error{socket};
+    EXPECT(poll(&error, 1, 1000) == 1 && recv(socket, &byte, 1, MSG_DONTWAIT) < 0 &&
+               errno == ECONNREFUSED,
+           "the socket's error is gone");
+  });
+  await_sleep_in(receiver_id, "wait_for_more_packets");
+  name_thread(receiver_id, thread_name);
+  stopping.post();
+  cause_a_stop(pages);
+}
+
+HAZARD(a_sockets_error_comes_while_recvmmsg_is_stopped) {
+  expect_error_after_recvmmsg("held-long");
+}
+
+HAZARD(a_sockets_error_comes_just_as_recvmmsg_stops) {
+  expect_error_after_recvmmsg("seen-late");
+}
+
 // As in a server that has closed a connection, and got the same number for the next.
 HAZARD(a_waiting_call_takes_nothing_from_the_next_file) {
   Pages pages = spilled();
@@ -183,36 +245,6 @@ HAZARD(a_waiting_call_takes_nothing_from_the_next_file) {
   cause_a_stop(pages);
   usleep(100'000);
   first.send("11", 2);
-}
-
-// The worker is running at one stop or another, on its way to wait.
-HAZARD(a_rings_worker_is_busy_during_stops) {
-  Pages pages = spilled();
-  const Pipe pipe;
-  std::array<int, 2> sockets{};
-  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
-  const int plenty = 1 << 20;
-  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, plenty));
-  std::vector<char> bytes(plenty);
-  const pid_t reader = in_child([&] {
-    SYS(close(sockets[0]));
-    while (SYS(read(sockets[1], bytes.data(), bytes.size())) > 0) {
-    }
-  });
-  const std::jthread mover = keep_causing_stops(pages);
-  const Ring ring;
-  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = sockets[0]};
-  request.off = request.splice_off_in = ~uint64_t{0};
-  request.splice_fd_in = pipe.reading_end();
-  request.len = plenty;
-  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
-       std::chrono::steady_clock::now() < end;) {
-    pipe.send(bytes.data(), plenty);
-    const int result = ring.perform(request);
-    EXPECT(result == plenty, "the request gave {}", result);
-  }
-  SYS(close(sockets[0]));
-  join_child(reader);
 }
 
 }  // namespace

@@ -1,0 +1,182 @@
+// Calls and io_uring requests that are under way during a stop. A pager makes read-only memory
+// writable while it takes pages out, and they must not notice.
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <chrono>
+#include <thread>
+#include <vector>
+
+#include "hazards/hazard.h"
+#include "kit/ring.h"
+#include "scenes/stopping.h"
+
+namespace programs {
+namespace {
+
+HAZARD(no_waiting_call_writes_to_read_only_memory) {
+  constexpr size_t kReceivers = 8;
+  std::array<std::array<int, 2>, kReceivers> sockets{};
+  for (auto& ends : sockets) {
+    SYS(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends.data()));
+  }
+  in_child([&, parent = getpid()] {
+    for (size_t turn = 0; getppid() == parent; usleep(200)) {
+      send(sockets[turn++ % kReceivers][1], "spoiled", 8, MSG_DONTWAIT);
+    }
+  });
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  for (size_t i = 0; i < kReceivers; ++i) {
+    std::thread([source = sockets[i][0], buffer = pages.at(i * pages.count() / kReceivers)] {
+      while (true) {
+        EXPECT(recv(source, buffer, 8, 0) < 0, "recv has written to read-only memory");
+      }
+    }).detach();
+  }
+  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+}
+
+io_uring_sqe splice_request(int from, int to, uint32_t bytes) {
+  io_uring_sqe request{.opcode = IORING_OP_SPLICE, .fd = to, .len = bytes};
+  request.off = request.splice_off_in = ~uint64_t{0};
+  request.splice_fd_in = from;
+  return request;
+}
+
+// Each worker sleeps in a splice, and goes on to a read. Nothing else could leave, so the pager may
+// fail the splice.
+HAZARD(no_rings_worker_writes_to_read_only_memory) {
+  constexpr size_t kRings = 8;
+  std::array<std::array<int, 2>, kRings> sockets{};
+  for (auto& ends : sockets) {
+    SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()));
+  }
+  const int file = scratch_file();
+  SYS(write(file, "spoiled", 8));
+  in_child([&, parent = getpid()] {
+    for (size_t turn = 0; getppid() == parent; usleep(200)) {
+      send(sockets[turn++ % kRings][1], "x", 1, MSG_DONTWAIT);
+    }
+  });
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  for (size_t i = 0; i < kRings; ++i) {
+    std::thread([file, source = sockets[i][0], buffer = pages.at(i * pages.count() / kRings)] {
+      const Ring ring(0, 2);
+      const Pipe pipe;
+      io_uring_sqe read{.opcode = IORING_OP_READ, .fd = file, .len = 8};
+      read.addr = reinterpret_cast<uintptr_t>(buffer);
+      for (std::array<char, kPage> drained{};;) {
+        const auto [spliced, copied] =
+            ring.perform_linked(splice_request(source, pipe.writing_end(), kPage), read);
+        EXPECT(copied < 0, "a worker has written to read-only memory");
+        pipe.receive(drained.data(), std::max(spliced, 0));
+      }
+    }).detach();
+  }
+  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+}
+
+void expect_request_to_outlast(const std::function<void()>& work) {
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const std::jthread sender([&] {
+    usleep(100'000);
+    work();
+    SYS(write(sockets[1], "a", 1));
+  });
+  const int result = Ring().perform(splice_request(sockets[0], pipe.writing_end(), 1));
+  EXPECT(result == 1, "the request gave {}", result);
+}
+
+HAZARD(request_waits_in_a_ring_among_many_threads) {
+  for (int threads = 0; threads < 130; ++threads) {
+    std::thread(pause).detach();
+  }
+  expect_request_to_outlast([] { spilled(); });
+}
+
+HAZARD(request_waits_in_a_ring_beside_some_read_only_memory) {
+  Pages constants = Pages::map(limit_pages() / 8);
+  constants.write_all();
+  SYS(mprotect(constants.at(0), constants.bytes(), PROT_READ));
+  expect_request_to_outlast([] {
+    const Pages pages = spilled();
+    repeat_for(std::chrono::seconds(1), [&] { pages.check_all(); });
+  });
+  constants.check_all();
+}
+
+HAZARD(request_waits_in_a_ring_while_read_only_memory_must_leave) {
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  expect_request_to_outlast([&] { pages.check_all(); });
+}
+
+// The process has no helper yet, and no stop holds a worker.
+HAZARD(rings_workers_fill_new_memory) {
+  const int zeros = SYS(open("/dev/zero", O_RDONLY));
+  const Pages pages = Pages::map(2 * oversize_pages());
+  constexpr size_t kRings = 4;
+  in_threads(kRings, [&](size_t ring) {
+    io_uring_sqe read{.opcode = IORING_OP_READ, .flags = IOSQE_ASYNC, .fd = zeros};
+    read.addr = reinterpret_cast<uintptr_t>(pages.at(ring * pages.count() / kRings));
+    read.len = pages.bytes() / kRings;
+    const int result = Ring().perform(read);
+    EXPECT(result == static_cast<int>(read.len), "the request gave {}", result);
+  });
+}
+
+// A thread that waits for a disk stops only when its call has ended.
+HAZARD(no_read_from_a_disk_writes_to_read_only_memory) {
+  constexpr size_t kReaders = 8;
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  for (size_t i = 0; i < kReaders; ++i) {
+    std::thread([file = scratch_file(), buffer = pages.at(i * pages.count() / kReaders)] {
+      const std::vector<char> bytes(64 * kPage, 1);
+      SYS(write(file, bytes.data(), bytes.size()));
+      SYS(fsync(file));
+      while (true) {
+        posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+        EXPECT(pread(file, buffer, bytes.size(), 0) < 0, "pread has written to read-only memory");
+      }
+    }).detach();
+  }
+  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+}
+
+// The worker is running at one stop or another, on its way to wait.
+HAZARD(a_rings_worker_is_busy_during_stops) {
+  Pages pages = spilled();
+  const Pipe pipe;
+  std::array<int, 2> sockets{};
+  SYS(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()));
+  const int plenty = 1 << 20;
+  SYS(fcntl(pipe.writing_end(), F_SETPIPE_SZ, plenty));
+  std::vector<char> bytes(plenty);
+  const pid_t reader = in_child([&] {
+    SYS(close(sockets[0]));
+    while (SYS(read(sockets[1], bytes.data(), bytes.size())) > 0) {
+    }
+  });
+  const std::jthread mover = keep_causing_stops(pages);
+  const Ring ring;
+  const io_uring_sqe request = splice_request(pipe.reading_end(), sockets[0], plenty);
+  for (const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(2);
+       std::chrono::steady_clock::now() < end;) {
+    pipe.send(bytes.data(), plenty);
+    const int result = ring.perform(request);
+    EXPECT(result == plenty, "the request gave {}", result);
+  }
+  SYS(close(sockets[0]));
+  join_child(reader);
+}
+
+}  // namespace
+}  // namespace programs
