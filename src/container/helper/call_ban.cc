@@ -17,6 +17,7 @@
 #include <cstddef>
 #include <cstdlib>
 
+#include "container/helper/name_page.h"
 #include "container/helper/obstacles.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
@@ -60,11 +61,12 @@ struct ReferredCall {
 };
 constexpr std::array kReferredCalls{ReferredCall{SYS_vmsplice, 532, 316}};
 
-// A test of an argument's low half, which is all that the kernel reads of these.
+// A test of half an argument. Of most of these, the kernel reads only the low one.
 struct Argument {
   size_t index;
   uint32_t value;
   uint32_t mask = ~0U;
+  size_t half = 0;  // Or 1 for the high one.
 };
 constexpr Argument kIsPassword{3, kPassword};
 constexpr Argument kIsNoBytes{2, 0};
@@ -89,8 +91,8 @@ void add_rule(std::vector<sock_filter>& code, const Abi& abi, uint32_t call,
   };
   require(offsetof(seccomp_data, nr), abi.base + call, ~0U);
   require(offsetof(seccomp_data, arch), abi.architecture, ~0U);
-  for (const auto [index, value, mask] : arguments) {
-    require(offsetof(seccomp_data, args) + index * sizeof(uint64_t), value, mask);
+  for (const auto [index, value, mask, half] : arguments) {
+    require(offsetof(seccomp_data, args) + (2 * index + half) * sizeof(uint32_t), value, mask);
   }
   code.push_back(BPF_STMT(BPF_RET | BPF_K, verdict));
 }
@@ -120,6 +122,15 @@ void add_rules_for_the_helper(std::vector<sock_filter>& code) {
   if (wide_open) {
     add_rule(code, kNative, SYS_ioctl, {{1, UFFDIO_API}, kIsPassword}, SECCOMP_RET_ALLOW);
     add_rule(code, kNative, SYS_ioctl, {{1, UFFDIO_REGISTER}, kIsPassword}, SECCOMP_RET_ALLOW);
+  }
+}
+
+// A child would bear its parent's name. Any other range that covers the page has a hole below it.
+void keep_name_page_from_children(std::vector<sock_filter>& code) {
+  for (const uintptr_t start : {kUsualNamePage - kPageSize, kUsualNamePage}) {
+    const Argument low{0, static_cast<uint32_t>(start)};
+    const Argument high{.index = 0, .value = static_cast<uint32_t>(start >> 32), .half = 1};
+    add_rule(code, kNative, SYS_madvise, {{2, MADV_KEEPONFORK}, low, high}, refusal(EINVAL));
   }
 }
 
@@ -242,6 +253,7 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
     add_rule(code, kNative, SYS_io_uring_setup, {}, SECCOMP_RET_USER_NOTIF);
   }
   add_rules_for_the_helper(code);
+  keep_name_page_from_children(code);
   add_rule(code, kI386, kI386Ipc, {kIpcIsShmat, kIsRemap}, refusal(EINVAL));
   for (const Abi& abi : {kNative, kX32, kI386}) {
     add_rule(code, abi, abi.madvise, {{2, kInstallGuard}}, refusal(EINVAL));

@@ -8,6 +8,7 @@
 
 #include "container/dumps/core_warning.h"
 #include "container/helper/address_limit_lift.h"
+#include "container/helper/name_page.h"
 #include "container/helper/obstacles.h"
 #include "container/helper/thread_limit_lift.h"
 #include "container/procfs.h"
@@ -21,9 +22,6 @@ namespace {
 constexpr Duration kStopPatience = 1s;
 constexpr Duration kNamePatience = 1s;
 constexpr Duration kNamePause = 1ms;
-// The same in every process, so that one look tells which of the spaces a process runs in. Above
-// the stack, so that a fork reaches the fork barrier's page only when it has copied all else.
-constexpr uintptr_t kUsualNamePage = 0x7fff'ffff'c000;
 
 // Whether another userfaultfd than `fresh` has registered a name page, as in a forked child.
 bool has_inherited_handles(const Userfaultfd& fresh, const SpaceRegistry& spaces) {
