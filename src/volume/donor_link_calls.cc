@@ -14,7 +14,7 @@ constexpr Duration kRenewal = 2s;
 constexpr Duration kCallPatience = 4s;
 // A donor that keeps talking is never silent, and could otherwise sit on a request for ever.
 constexpr Duration kRequestPatience = 20s;
-constexpr unsigned kMaxDoublings = 5;
+constexpr unsigned kMaxPatienceDoublings = 5;
 // A call that has not been refused by then has met silence instead.
 constexpr Duration kTimeToRefuse = 1s;
 constexpr unsigned kLongestBackoff = 4;  // In ticks.
@@ -118,8 +118,9 @@ bool DonorLink::has_overdue_request() const {
   if (requests_.empty() || !is_older(requests_.front(), kRequestPatience)) {
     return false;
   }
-  const unsigned doublings =
-      std::ranges::any_of(members_, is_parked) ? std::min(overdue_calls_, kMaxDoublings) : 0;
+  const unsigned doublings = std::ranges::any_of(members_, is_parked)
+                                 ? std::min(overdue_calls_, kMaxPatienceDoublings)
+                                 : 0;
   return std::ranges::any_of(requests_, [&](const Request& one) {
     return is_older(one, kRequestPatience * (one.kind == Kind::kRead ? 1U << doublings : 1));
   });
