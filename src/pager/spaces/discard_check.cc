@@ -8,17 +8,41 @@
 #include <csignal>
 #include <thread>
 
+#include "container/memory/ring_advice.h"
 #include "container/procfs.h"
 
 namespace spillway::pager {
 namespace {
 
 constexpr Duration kPauseBetweenQuestions = 20us;
+constexpr Duration kTimeToDiscard = 200ms;
 constexpr int kMostWaitsForCalls = 20'000;
 
 bool is_under_a_debugger(pid_t thread) {
   const auto tracer = static_cast<pid_t>(status_number(thread, "TracerPid"));
   return tracer != 0 && ::tgkill(::getpid(), tracer, 0) < 0;
+}
+
+bool promises_zeros(int advice) {
+  return advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED;
+}
+
+bool has_ring_workers(pid_t process) {
+  return std::ranges::any_of(threads_of(process), [](pid_t thread) {
+    return thread_stat(thread).value_or(TaskStat{}).is_io_worker();
+  });
+}
+
+// Where these changes may have put other pages than those that a discard has left.
+RangeSet replaced_by(const Changes& changes) {
+  RangeSet places;
+  for (const Changes::Move& move : changes.moves()) {
+    places |= move.destination();
+  }
+  for (const Changes::Erasure& erasure : changes.erasures()) {
+    places |= erasure.kind == Changes::Erasure::kDiscard ? Range() : erasure.range;
+  }
+  return places;
 }
 
 }  // namespace
@@ -45,9 +69,8 @@ void DiscardCheck::hold_if_discarding(const EventCallers::Caller& caller, bool a
     return;
   }
   advised_ |= call.range();
-  const auto advice = static_cast<int>(call.arguments[2]);
   // A thread that has exited since may have split it already.
-  if ((advice != MADV_DONTNEED && advice != MADV_DONTNEED_LOCKED) || callers_.contains(thread) ||
+  if (!promises_zeros(static_cast<int>(call.arguments[2])) || callers_.contains(thread) ||
       (alone && process_.is_surely_registered(call.range()))) {
     return;
   }
@@ -57,6 +80,7 @@ void DiscardCheck::hold_if_discarding(const EventCallers::Caller& caller, bool a
     callers_.emplace(thread, Caller{call.range(), std::nullopt, *std::move(frozen)});
   } else {
     spdlog::debug("cannot freeze thread {}: {}", thread, frozen.error().message);
+    unheld_ |= call.range();
   }
 }
 
@@ -104,16 +128,25 @@ void DiscardCheck::await_calls() const {
 }
 
 bool DiscardCheck::finish_short_ones(const Changes& changes) const {
-  const auto view = callers_.empty() && missed_.empty() ? nullptr : process_.lasting_view();
+  const bool has_any = !callers_.empty() || !missed_.empty() || !unheld_.empty();
+  const auto view = has_any ? process_.lasting_view() : nullptr;
   if (!view) {
     return false;
   }
+  const RangeSet replaced = replaced_by(changes);
   bool any = false;
   for (const Changes::Erasure& erasure : changes.erasures()) {
-    any |= erasure.kind == Changes::Erasure::kDiscard && finish_for_callers(erasure.range, *view);
+    if (erasure.kind != Changes::Erasure::kDiscard) {
+      continue;
+    }
+    if (finish_for_callers(erasure.range, *view)) {
+      any = true;
+    } else if ((RangeSet(erasure.range) - unheld_).empty()) {
+      give_up(pages_beyond_split(erasure.range, *view) - replaced, "a debugger has its thread");
+    }
   }
   for (const Missed& missed : missed_) {
-    any |= finish_missed(missed, *view);
+    any |= finish_missed(missed, replaced, *view);
   }
   return any;
 }
@@ -149,24 +182,51 @@ bool DiscardCheck::finish_for_callers(Range range, const MemoryView& view) const
   return any;
 }
 
-// The event does not give the advice, and MADV_FREE leaves pages too. But those may become zeros
-// for as long as the program has not run.
-bool DiscardCheck::finish_missed(const Missed& missed, const MemoryView& view) const {
-  const auto first = view.mapping_from(missed.range.start);
-  if (!first || first->range.covers(missed.range) || (RangeSet(missed.range) - advised_).empty()) {
+// An event's range lay within one mapping when it was queued.
+RangeSet DiscardCheck::pages_beyond_split(Range range, const MemoryView& view) const {
+  const auto first = view.mapping_from(range.start);
+  return first && first->range.contains(range.start) && first->range.end < range.end
+             ? pages_left_in({first->range.end, range.end}, view)
+             : RangeSet();
+}
+
+// Its thread may have yet to get a processor.
+bool DiscardCheck::is_emptied_up_to_split(Range range, const MemoryView& view) const {
+  for (const Instant deadline = monotonic_now() + kTimeToDiscard; monotonic_now() < deadline;
+       std::this_thread::sleep_for(kPauseBetweenQuestions)) {
+    if (const RangeSet beyond = pages_beyond_split(range, view);
+        pages_left_in(range, view) == beyond) {
+      return !beyond.empty();
+    }
+  }
+  return false;
+}
+
+// The event does not give the advice, and MADV_FREE leaves pages too, also before the split. But
+// those may become zeros for as long as nothing has used them.
+bool DiscardCheck::finish_missed(const Missed& missed, const RangeSet& replaced,
+                                 const MemoryView& view) const {
+  if ((RangeSet(missed.range) - advised_).empty()) {
     return false;
   }
-  const RangeSet left = pages_left_in(missed.range, view);
-  if (left.empty() || !(left & first->range).empty()) {
+  const RangeSet left = pages_beyond_split(missed.range, view) - replaced;
+  if (left.empty()) {
     return false;
   }
-  if (missed.was_held) {
-    fill_with_zeros(left);
+  const bool has_workers = has_ring_workers(process_.pid());
+  const auto requests =
+      has_workers ? find_ring_advice(view, missed.range) : std::vector<RingAdvice>();
+  if ((!requests.empty() && std::ranges::none_of(requests, promises_zeros, &RingAdvice::advice)) ||
+      !is_emptied_up_to_split(missed.range, view)) {
+    return false;
+  }
+  if (!missed.was_held) {
+    give_up(left, "it could not be held in time");
+  } else if (has_workers &&
+             (requests.empty() || std::ranges::any_of(requests, &RingAdvice::has_successor))) {
+    give_up(left, "a request that is linked to it in an io_uring may have used them");
   } else {
-    spdlog::error(
-        "process {} split {:#x}-{:#x} while it discarded that, and this kernel has left old bytes "
-        "in {} pages; boot a later one (see docs/limits.md)",
-        process_.pid(), missed.range.start, missed.range.end, left.pages());
+    fill_with_zeros(left);
   }
   return true;
 }
@@ -176,9 +236,24 @@ void DiscardCheck::fill_with_zeros(const RangeSet& pages) const {
   const auto thread = process_.any_thread();
   for (const Range run : thread ? pages : RangeSet()) {
     if (const Status filled = zero_memory(*thread, run); !filled && !process_.gone()) {
-      spdlog::error("a discard in process {} has left old bytes: {}", process_.pid(),
-                    filled.error().message);
+      give_up(run, filled.error().message);
     }
+  }
+}
+
+// What has been written there since cannot be told from the old bytes, so neither zeros nor the
+// pages as they are would be right. A change that has begun since may explain them, though.
+void DiscardCheck::give_up(const RangeSet& left, std::string_view why) const {
+  if (left.empty() || process_.layout_is_changing()) {
+    return;
+  }
+  for (const pid_t process : process_.processes()) {
+    spdlog::critical(
+        "killing process {}: this kernel has left old bytes in {} pages from {:#x}, since their "
+        "mapping was split while they were discarded, and {}; boot a later one (see "
+        "docs/limits.md)",
+        process, left.pages(), left.first_page(), why);
+    ::kill(process, SIGKILL);
   }
 }
 

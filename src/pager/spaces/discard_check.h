@@ -13,7 +13,8 @@ namespace spillway::pager {
 // while its event waits. If another thread splits the mapping meanwhile, the call skips the rest of
 // it, and succeeds. So its thread is held until it is done, and calls again if a page is left.
 // Where it cannot, under a debugger or as an io_uring's worker, those pages are filled with zeros.
-// Every method needs the LayoutLock exclusively.
+// If the program may have used them by then, it is killed. Every method needs the LayoutLock
+// exclusively.
 class DiscardCheck {
  public:
   static bool is_needed() { return Userfaultfd::discards_can_fall_short(); }
@@ -46,14 +47,18 @@ class DiscardCheck {
   void hold_running(EventCallers::Caller caller);
   RangeSet pages_left_in(Range range, const MemoryView& view) const;
   bool finish_for_callers(Range range, const MemoryView& view) const;
-  bool finish_missed(const Missed& missed, const MemoryView& view) const;
+  RangeSet pages_beyond_split(Range range, const MemoryView& view) const;
+  bool is_emptied_up_to_split(Range range, const MemoryView& view) const;
+  bool finish_missed(const Missed& missed, const RangeSet& replaced, const MemoryView& view) const;
   void fill_with_zeros(const RangeSet& pages) const;
+  void give_up(const RangeSet& left, std::string_view why) const;
 
   ProcessHandle& process_;
   std::map<pid_t, Caller> callers_;
   std::map<pid_t, Tracer::PtraceStop> running_;
   std::set<pid_t> workers_;
   RangeSet advised_;  // By all the calls that have been seen, whatever their advice.
+  RangeSet unheld_;   // By discards whose threads could be neither stopped nor frozen.
   std::vector<Missed> missed_;
 };
 

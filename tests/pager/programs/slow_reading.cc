@@ -9,7 +9,8 @@
 // $RUNNING_CALL seems to be running, and then the pager also stalls on finding a thread in mmap().
 // One in $LATER_HIDDEN_CALL is hidden only while a long stall is due, from the fifth on. One in
 // $WOKEN_CALL seems to be running from the long stall until a discard has been read, which
-// another long stall follows.
+// another long stall follows. In place of a number, "worker" stands for those of an io_uring. With
+// $NO_FREEZER, no cgroup can be made to freeze a thread in.
 
 #include <linux/ioctl.h>
 #include <linux/userfaultfd.h>
@@ -39,6 +40,9 @@ std::atomic<bool> awaits_discard = false;
 const char* const running_call = getenv("RUNNING_CALL");
 
 bool tells_of_call(std::string_view text, const char* number) {
+  if (number != nullptr && std::string_view(number) == "worker") {  // It has no stack, and no code.
+    return text.ends_with(" 0x0 0x0\n") && text.find('(') == std::string_view::npos;
+  }
   return number != nullptr && text.starts_with(number) &&
          text.substr(strlen(number)).starts_with(" 0x");
 }
@@ -81,6 +85,14 @@ extern "C" ssize_t pread(int descriptor, void* buffer, size_t length, off_t offs
     usleep(kBriefStall);
   }
   return got;
+}
+
+extern "C" int mkdir(const char* path, mode_t mode) {
+  if (getenv("NO_FREEZER") != nullptr && strstr(path, "frozen-thread") != nullptr) {
+    errno = EOPNOTSUPP;
+    return -1;
+  }
+  return static_cast<int>(syscall(SYS_mkdir, path, mode));
 }
 
 extern "C" int stalling_ioctl(int descriptor, unsigned long request, void* argument) asm("ioctl");

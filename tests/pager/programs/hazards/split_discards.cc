@@ -17,6 +17,17 @@ using namespace std::chrono_literals;
 
 using Call = std::function<void()>;
 
+io_uring_sqe request_to_fill(char* page, Tag tag) {
+  std::vector<char> contents(kPage);
+  write_page(contents.data(), tag);
+  const int file = SYS(memfd_create("page", 0));
+  SYS(write(file, contents.data(), kPage));
+  io_uring_sqe read{.opcode = IORING_OP_READ, .fd = file};
+  read.addr = reinterpret_cast<uintptr_t>(page);
+  read.len = kPage;
+  return read;
+}
+
 // Linux 6.12 would skip the second half. It takes slow_reading.cc to make the split come in time.
 void discard_beside_a_split(const std::function<void(const Call&, const Call&)>& do_both,
                             bool with_hole = false, const Ring* ring = nullptr) {
@@ -28,6 +39,8 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
   }
   Pages pages(ballast.at(kPages), kPages);
   pages.write_all();
+  const Tag last = ring != nullptr && getenv("LINKED") != nullptr ? fresh_tag() : kZeros;
+  const io_uring_sqe fill_last = request_to_fill(pages.at(kPages - 1), last);
   if (with_hole) {
     SYS(munmap(pages.at(kPages), kPage));
     alarm(30);
@@ -40,8 +53,10 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
       close(SYS(creat(trigger, S_IRUSR)));
     }
     const size_t bytes = pages.bytes() + (with_hole ? kPage : 0);
-    const int result = ring != nullptr ? ring->advise(pages, MADV_DONTNEED)
-                                       : madvise(pages.at(0), bytes, MADV_DONTNEED);
+    const int result = last != kZeros ? ring->advise_and_then(pages, MADV_DONTNEED, fill_last) -
+                                            static_cast<int>(kPage)
+                       : ring != nullptr ? ring->advise(pages, MADV_DONTNEED)
+                                         : madvise(pages.at(0), bytes, MADV_DONTNEED);
     EXPECT(with_hole ? result < 0 && errno == ENOMEM : result == 0, "it gave {}", result);
   };
   const auto split = [&] {
@@ -53,6 +68,10 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
   for (int rounds = getenv("LATER_HIDDEN_CALL") != nullptr ? 5 : 1; rounds > 0; --rounds) {
     do_both(discard, split);
     pages.now_zeros();
+    pages.now_holds(kPages - 1, last);
+    if (getenv("LOOKS_LATE") != nullptr) {
+      std::this_thread::sleep_for(2s);
+    }
     pages.check_all();
     SYS(madvise(pages.at(0), pages.bytes(), MADV_DODUMP));
     SYS(mprotect(pages.at(0), pages.bytes(), kReadWrite));
@@ -136,7 +155,7 @@ HAZARD(discard_between_two_unmappings_while_its_mapping_is_split) {
 
 // A later kernel's pager lets no advice through a ring.
 HAZARD(discard_by_a_ring_while_another_thread_splits_the_mapping) {
-  const Ring ring;
+  const Ring ring(0, 2);
   const bool allowed = ring.advise(Pages::map(1), MADV_DONTNEED) == 0;
   discard_between_two_unmappings(allowed ? &ring : nullptr);
 }

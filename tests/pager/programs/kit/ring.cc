@@ -7,6 +7,17 @@
 #include "kit/expect.h"
 
 namespace programs {
+namespace {
+
+io_uring_sqe request_to_advise(const Pages& pages, int advice) {
+  io_uring_sqe request{.opcode = IORING_OP_MADVISE};
+  request.addr = reinterpret_cast<uintptr_t>(pages.at(0));
+  request.len = pages.bytes();
+  request.fadvise_advice = advice;
+  return request;
+}
+
+}  // namespace
 
 Ring::Ring(uint32_t flags, uint32_t entries) : layout_{.flags = flags} {
   constexpr int kShared = MAP_SHARED | MAP_POPULATE;
@@ -85,11 +96,24 @@ int Ring::take_answer() const {
 }
 
 int Ring::advise(const Pages& pages, int advice) const {
-  io_uring_sqe request{.opcode = IORING_OP_MADVISE};
-  request.addr = reinterpret_cast<uintptr_t>(pages.at(0));
-  request.len = pages.bytes();
-  request.fadvise_advice = advice;
-  return perform(request);
+  return perform(request_to_advise(pages, advice));
+}
+
+int Ring::advise_and_then(const Pages& pages, int advice, const io_uring_sqe& next) const {
+  request_[0] = request_to_advise(pages, advice);
+  request_[0].flags = IOSQE_IO_LINK;
+  request_[1] = next;
+  const uint32_t second = (counter(layout_.sq_off.tail) + 1) % layout_.sq_entries;
+  const auto index = counter(layout_.sq_off.array + second * sizeof(uint32_t));
+  index = 1;
+  counter(layout_.sq_off.tail) += 2;
+  SYS(syscall(SYS_io_uring_enter, fd_, 2, 0, 0, nullptr, 0));
+  index = 0;
+  while (counter(layout_.cq_off.tail) - counter(layout_.cq_off.head) < 2) {
+    syscall(SYS_io_uring_enter, fd_, 0, 2, IORING_ENTER_GETEVENTS, nullptr, 0);
+  }
+  take_answer();
+  return take_answer();
 }
 
 std::atomic_ref<uint32_t> Ring::counter(uint32_t offset) const {

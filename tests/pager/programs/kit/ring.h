@@ -28,6 +28,8 @@ class Ring {
   // For a ring of two entries. The second request begins when the first has ended.
   std::pair<int, int> perform_linked(const io_uring_sqe& first, const io_uring_sqe& second) const;
   int advise(const Pages& pages, int advice) const;
+  // Links `next` to it, and gives the result of that. The ring must have two entries.
+  int advise_and_then(const Pages& pages, int advice, const io_uring_sqe& next) const;
 
   // For when another thread takes the results. The second is false if there is none.
   void submit_and_wait(const io_uring_sqe& request) const;
