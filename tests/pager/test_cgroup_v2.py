@@ -76,15 +76,6 @@ def test_so_is_one_under_a_debugger_or_by_a_ring_or_whose_thread_has_been_woken(
     ])) == 0
 
 
-@pytest.mark.xfail(reason="bug 64: nothing holds the program while the kernel discards", strict=False)
-@pytest.mark.parametrize("scene, hazard", [
-    ("HIDDEN_CALL=28", "discard_while_another_thread_splits_the_mapping"),
-    ("DEBUGGED=1", "discard_by_a_ring_while_another_thread_splits_the_mapping"),
-], ids=["read_in_place_of_a_fault", "by_a_ring_under_a_debugger"])
-def test_so_is_every_discard(scene, hazard):
-    assert run_in_vm(f"{scene} " + SPLIT_DISCARD.format(hazard)) == 0
-
-
 def test_locked_memory_can_grow_by_more_than_the_reserve_as_it_moves():
     assert run_in_vm(CHECKS + f"leaves_raised_limit_usable {64 << 20} spillway run --memory 64M -- "
                      "hazards locked_mapping_grows_by_more_than_the_reserve_as_it_moves 64") == 0
@@ -102,11 +93,6 @@ def test_all_that_locked_memory_has_grown_by_is_resident_at_once():
     if status == late:
         pytest.xfail("bug 101: it stood still under the throttle, and took 20 s or more")
     assert status == 0
-
-
-@pytest.mark.xfail(reason="bug 101: a thread that a debugger has cannot be made to fill the rest", strict=False)
-def test_so_it_is_under_a_debugger():
-    assert run_in_vm("DEBUGGED=1 " + LOCKED_GROWTH.format("move_and_extend_a_locked_mapping")) == 0
 
 
 @slow

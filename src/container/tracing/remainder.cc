@@ -56,6 +56,13 @@ std::shared_future<void> fault_in_for_writing(pid_t thread, uintptr_t address) {
   return done;
 }
 
+uint64_t advice_that_fills(pid_t thread, uintptr_t address) {
+  const auto view = MemoryView::open(thread);
+  const auto mapping = view ? view->mapping_from(address) : std::nullopt;
+  return mapping && (mapping->protection & PROT_WRITE) == 0 ? MADV_POPULATE_READ
+                                                            : MADV_POPULATE_WRITE;
+}
+
 std::optional<uintptr_t> awaited_mutex(const Registers& call) {
   return mutex_awaited_by(call_number(call), {call.rdi, call.rsi, call.rdx, call.r10, call.r8});
 }
@@ -178,7 +185,8 @@ std::optional<SystemCall> Remainder::choose_step() {
                       {call.rdi, call.rsi, call.rdx, call.r10, call.r8, call.r9}};
   }
   if (step_ == Step::kFill) {
-    const SystemCall fill{SYS_madvise, {outcome_.rax, outcome_.rdx, MADV_POPULATE_WRITE}};
+    const SystemCall fill{SYS_madvise,
+                          {outcome_.rax, outcome_.rdx, advice_that_fills(thread_, outcome_.rax)}};
     return SeccompFilters::of(thread_).forbid(fill, outcome_.rip) ? std::nullopt
                                                                   : std::optional(fill);
   }

@@ -45,6 +45,21 @@ bool end_filling_at(ProcessHandle& process, pid_t thread, Range page, const std:
   return error == 0;
 }
 
+// While a fork hinders the barrier too, no userfaultfd of a young child can fill a page. But it can
+// be unregistered for a moment, in which a read maps the zero page. That would drop a marker.
+bool fill_unregistered(ProcessHandle& process, pid_t thread, Range page, const MemoryView& view) {
+  bool is_occupied = false;
+  if (sleeping_call(thread).value_or(SleepingCall()).number != SYS_mremap ||
+      !view.find_occupied(page, [&](uintptr_t, bool) { is_occupied = true; }) || is_occupied ||
+      !process.uffd().unregister_range(page)) {
+    return false;
+  }
+  std::byte first{};
+  const Status read = view.peek(std::array{Range{page.start, page.start + 1}}, &first);
+  (void)process.uffd().register_range(page);  // Or else the scanner will.
+  return static_cast<bool>(read);
+}
+
 }  // namespace
 
 bool EarlyFaults::serve(ProcessHandle& process, pid_t thread, uintptr_t page, bool is_empty) {
@@ -56,6 +71,9 @@ bool EarlyFaults::serve(ProcessHandle& process, pid_t thread, uintptr_t page, bo
   bool filled = false;
   if (shared && shared->addresses.contains(page)) {
     filled = fill_shared_page(process, thread, page, *shared);
+  } else if (is_empty && !process.has_bystander() && process.fork_is_under_way()) {
+    filled = mapping && mapping->anonymous && mapping->range.contains(page) &&
+             fill_unregistered(process, thread, one, *view);
   } else if (is_empty && room_is_short()) {
     filled = end_filling_at(process, thread, one, kZeros.data());
   } else if (is_empty) {

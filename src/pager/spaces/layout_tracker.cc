@@ -128,7 +128,7 @@ bool LayoutTracker::serve_early(pid_t thread, uintptr_t page, const Changes& cha
   const bool is_empty = ((changes.reach_of(map_.unmarked() | evictions_.pages()) & one).empty() ||
                          waits_for_a_page_in_mremap(thread)) &&
                         !(injected && injected->helper->own_range().contains(page)) &&
-                        process_.unhindered().state_of(one) == Userfaultfd::State::kRegistered;
+                        process_.unhindered().state_of(one) != Userfaultfd::State::kUnregistered;
   const bool filled = serve_early_(process_, thread, page, is_empty);
   if (filled && is_empty) {
     map_.note_mapped(one);

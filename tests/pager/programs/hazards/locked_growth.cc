@@ -1,5 +1,9 @@
 // mremap() fills the new part of a locked mapping before it tells a pager of the move.
 
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <signal.h>
+#include <sys/syscall.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -20,6 +24,55 @@ void* move_and_extend(void* from, size_t old_pages, size_t new_pages, void* to =
   return to;
 }
 
+// As realloc() does it under mlockall(). The kernel fills the new part before it reports the move.
+void move_and_extend_locked_pages(
+    const std::function<void(const std::function<void()>&)>& have_done) {
+  constexpr size_t kPages = 2 * kPagesPerMiB;
+  Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
+  const Pages ballast = spilled();
+  SYS(mlock(pages.at(0), pages.bytes()));
+  const char* const growth = getenv("GROWTH_MIB");
+  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
+  void* const place = Pages::map(count).at(0);
+  if (getenv("DEBUGGED") != nullptr) {
+    get_a_debugger();
+  }
+  if (getenv("FILTERED") != nullptr) {
+    filter_calls({SYS_madvise}, SECCOMP_RET_ERRNO | EPERM);
+  }
+  if (getenv("SIGNALS") != nullptr) {
+    signal(SIGUSR1, [](int) {});
+    sigevent event{.sigev_signo = SIGUSR1, .sigev_notify = SIGEV_SIGNAL};
+    const itimerspec often{{0, 5'000'000}, {0, 5'000'000}};
+    timer_t timer{};
+    SYS(timer_create(CLOCK_MONOTONIC, &event, &timer));
+    SYS(timer_settime(timer, 0, &often, nullptr));
+  }
+  alarm(30);
+  have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kToThere, place)); });
+  pages.now_at(place, count);
+  alarm(0);
+  EXPECT(pages.pages_out() == 0, "not all of it is in memory");
+  pages.check_all();
+  ballast.check_all();
+}
+
+HAZARD(move_and_extend_a_locked_mapping) {
+  move_and_extend_locked_pages([](const auto& call) { call(); });
+}
+
+HAZARD(sharer_moves_and_extends_a_locked_mapping) {
+  move_and_extend_locked_pages([](const std::function<void()>& call) {
+    std::vector<char> stack(16 * kPage, 1);
+    const auto run = [](void* body) {
+      (*static_cast<const std::function<void()>*>(body))();
+      return 0;
+    };
+    join_child(SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
+                         const_cast<std::function<void()>*>(&call))));
+  });
+}
+
 // With no old pages, the call duplicates the mapping.
 void widen_locked_window(size_t old_pages, size_t count) {
   // The windows lie just below the whole, since pages that one could grow over stay resident.
@@ -30,10 +83,15 @@ void widen_locked_window(size_t old_pages, size_t count) {
   spill(pages);
   void* const window = SYS(mremap(pages.at(0), 0, kPage, kToThere, area.at(count)));
   SYS(mlock(window, kPage));
+  const bool read_only = getenv("READ_ONLY") != nullptr;
+  if (read_only) {
+    SYS(mprotect(window, kPage, PROT_READ));
+  }
   press_on_memory();
   expect_were_out(absent_pages(pages.at(0), count), 1);
   Pages view = pages;
   view.now_at(move_and_extend(window, old_pages, count, area.at(0)), count);
+  EXPECT(!read_only || view.pages_out() == 0, "not all of it is in memory");
   view.check_all();
   pages.check_all();
 }
@@ -154,6 +212,32 @@ HAZARD(locked_mappings_grow_and_move_while_another_thread_forks) {
   } else {
     grow_beside_forks(pressure);
   }
+}
+
+// Each child begins before the pager has attached to it. A window on shared memory grows over cold
+// pages.
+HAZARD(locked_mappings_grow_and_move_beside_forks_in_new_children) {
+  constexpr size_t kGrown = kPagesPerMiB;
+  const bool shared = getenv("SHARED") != nullptr;
+  const Pages all = shared ? spilled_shared() : spilled();
+  for (size_t first = 0; first < 20 * kGrown; first += kGrown) {
+    void* const window =
+        shared ? SYS(mremap(all.at(first), 0, kPage, MREMAP_MAYMOVE)) : all.at(first);
+    join_child(in_child([&] {
+      SYS(mlock(window, kPage));
+      const std::jthread forker([] { join_child(in_child([] {})); });
+      Pages grown(move_and_extend(window, 1, kGrown), kGrown);
+      for (size_t page = 0; page < (shared ? kGrown : 1); ++page) {
+        grown.now_holds(page, all.tag(first + page));
+      }
+      grown.check_all();
+      if (!shared) {  // It must still be one mapping.
+        grown.now_at(move_and_extend(grown.at(0), kGrown, kGrown + 1), kGrown + 1);
+        grown.check_all();
+      }
+    }));
+  }
+  all.check_all();
 }
 
 }  // namespace

@@ -226,44 +226,6 @@ HAZARD(fork_into_a_new_cgroup_namespace) {
   join_child(child);
 }
 
-// As realloc() does it under mlockall(). The kernel fills the new part before it reports the move.
-void move_and_extend_locked_pages(
-    const std::function<void(const std::function<void()>&)>& have_done) {
-  constexpr size_t kPages = 2 * kPagesPerMiB;
-  Pages pages = wholly_cold(Pages::map(kPages).at(0), kPages);
-  const Pages ballast = spilled();
-  SYS(mlock(pages.at(0), pages.bytes()));
-  const char* const growth = getenv("GROWTH_MIB");
-  const size_t count = kPages + (growth != nullptr ? std::stoul(growth) : 2) * kPagesPerMiB;
-  void* const place = Pages::map(count).at(0);
-  if (getenv("DEBUGGED") != nullptr) {
-    get_a_debugger();
-  }
-  alarm(30);
-  have_done([&] { SYS(mremap(pages.at(0), pages.bytes(), count * kPage, kMoveTo, place)); });
-  pages.now_at(place, count);
-  alarm(0);
-  EXPECT(pages.pages_out() == 0, "not all of it is in memory");
-  pages.check_all();
-  ballast.check_all();
-}
-
-HAZARD(move_and_extend_a_locked_mapping) {
-  move_and_extend_locked_pages([](const auto& call) { call(); });
-}
-
-HAZARD(sharer_moves_and_extends_a_locked_mapping) {
-  move_and_extend_locked_pages([](const std::function<void()>& call) {
-    std::vector<char> stack(16 * kPage, 1);
-    const auto run = [](void* body) {
-      (*static_cast<const std::function<void()>*>(body))();
-      return 0;
-    };
-    join_child(SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
-                         const_cast<std::function<void()>*>(&call))));
-  });
-}
-
 // The pages that the call fills must be able to leave once they are unlocked.
 HAZARD(locked_pages_are_moved_over_others_and_extended) {
   constexpr size_t kPages = 2 * kPagesPerMiB;
