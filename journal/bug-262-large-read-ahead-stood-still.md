@@ -4,7 +4,7 @@ Status: partly fixed. Found by: an independent tester. It is what the fix of [bu
 
 **Cause.** The pager leaves about a reserve of page cache. With 32 or 64 MiB of read-ahead, each read-ahead dropped its own first pages, and the call gained a page at a time.
 
-**Fix.** While a container keeps reading the same file pages, and some disk of the host's reads more than 8 MiB ahead, the evictor keeps room for three such read-aheads, up to two thirds of the limit. No fault waits for that room.
+**Fix.** While a container keeps reading the same file pages, and some disk of the host's reads more than 8 MiB ahead, the evictor keeps room for three such read-aheads, up to two thirds of [what can be paged](bug-320-read-ahead-room-starved-the-heap.md). No fault waits for that room.
 
 | one read of 70 MiB | read-ahead | limit | before | after (one run each) |
 |---|---|---|---|---|

@@ -41,7 +41,8 @@ def test_a_process_that_outgrows_a_nested_limit_does_not_hang(cluster, cleanup):
     assert process.wait(20) == -signal.SIGKILL
 
 
-@pytest.mark.xfail(reason="bug 281: all are held while shared pages leave one by one", strict=False)
+@pytest.mark.xfail(reason="bug 281: all are held while shared pages leave one by one",
+                   raises=subprocess.TimeoutExpired, strict=False)
 def test_a_job_goes_on_though_page_tables_take_most_of_its_limit(contain):
     container = contain(64 * MIB, PROGRAMS / "scenes", "children_share_scattered_pages", 64)
     assert container.finish(10).status == 0

@@ -37,7 +37,9 @@ int64_t ReadAheadRoom::review(const MemoryBudget::Reading& reading, Instant now)
       wanted_until_ = now + kKeepRoomFor;
     }
   }
-  const int64_t room = now < wanted_until_ ? std::min(wanted_, reading.limit * 2 / 3) : 0;
+  // Or else every page that comes in would be evicted at once, and still not make the room.
+  const int64_t affordable = (reading.limit - reading.unpageable()) * 2 / 3;
+  const int64_t room = now < wanted_until_ ? std::min(wanted_, affordable) : 0;
   return std::max<int64_t>(room - reading.usual_watermarks.reserve, 0);
 }
 
