@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdint>
 
@@ -28,6 +31,12 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-constexpr Range kUserAddresses{0, (uintptr_t{1} << 47) - kPageSize};
+// With five levels of page tables, a program can ask for addresses above the usual 47 bits. We map
+// nothing up there, and the kernel refuses to unmap what is beyond a process's addresses.
+inline uintptr_t end_of_user_addresses() {
+  const bool has_five_levels = ::syscall(SYS_munmap, uintptr_t{1} << 55, kPageSize) == 0;
+  return (uintptr_t{1} << (has_five_levels ? 56 : 47)) - kPageSize;
+}
+inline const Range kUserAddresses{0, end_of_user_addresses()};
 
 }  // namespace spillway

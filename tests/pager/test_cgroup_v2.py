@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness.puppet import hazard_names
-from harness.vm import run_in_vm
+from harness.vm import PROCESSOR, run_in_vm
 
 CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
 HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink",
@@ -50,6 +50,11 @@ def test_a_process_that_may_make_no_thread_is_paged():
 def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections():
     assert run_in_vm(CHECKS + "hazard fork_and_both_write",
                      kernel_options="proc_mem.force_override=ptrace") == 0
+
+
+def test_pages_above_47_bits_of_address_are_kept():
+    assert run_in_vm(CHECKS + "grep -q la57 /proc/cpuinfo; hazard cold_pages_at_the_highest_addresses",
+                     processor=f"{PROCESSOR},+la57") == 0
 
 
 def test_a_discard_is_whole_though_its_mapping_is_split_meanwhile():

@@ -208,6 +208,19 @@ HAZARD(fork_through_the_32_bit_interface) {
   join_child(child);
 }
 
+// The kernel takes these hints only with five levels of page tables.
+HAZARD(cold_pages_at_the_highest_addresses) {
+  const auto map_at = [](int bit) {
+    return SYS(mmap(reinterpret_cast<void*>(uintptr_t{1} << bit), oversize_pages() * kPage,
+                    kReadWrite, kPrivate, -1, 0));
+  };
+  Pages pages(map_at(52), oversize_pages());
+  spill(pages);
+  pages.now_at(SYS(mremap(pages.at(0), pages.bytes(), pages.bytes(), kMoveTo, map_at(55))),
+               pages.count());
+  join_child(in_child([&] { pages.check_all(); }));
+}
+
 HAZARD(fork_into_a_new_cgroup_namespace) {
   const Pages pages = spilled();
   const Pipe forked;
