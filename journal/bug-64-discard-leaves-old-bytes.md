@@ -29,7 +29,7 @@ It also wrote its zeros over what a linked request had just read into those page
 - Under a debugger: a discard through an io_uring, and any on a host without cgroup v2, or in a cgroup that has children in use.
 - By a request that is linked to such a discard in a ring, though not by the program, which is held.
 
-In the first two, a program that undoes the split or begins another change of layout before the pager has looked is not killed, and keeps the old bytes. And in the first, `MADV_FREE` of a range whose head has no
+In the first two, a program that undoes the split or begins an `mremap` before the pager has looked is not killed, and keeps the old bytes. And in the first, `MADV_FREE` of a range whose head has no
 resident page is taken for a short discard if the program splits that range at once.
 
 ## Why no fix is possible

@@ -33,6 +33,16 @@ bool has_ring_workers(pid_t process) {
   });
 }
 
+bool has_move_under_way(ProcessHandle& process) {
+  const auto moves = [](pid_t thread) {
+    return await_sleep(thread).value_or(SleepingCall()).number == SYS_mremap;
+  };
+  return process.layout_is_changing() &&
+         std::ranges::any_of(process.processes(), [&](pid_t member) {
+           return std::ranges::any_of(threads_of(member), moves);
+         });
+}
+
 // Where these changes may have put other pages than those that a discard has left.
 RangeSet replaced_by(const Changes& changes) {
   RangeSet places;
@@ -175,7 +185,7 @@ bool DiscardCheck::finish_for_callers(Range range, const MemoryView& view) const
   for (const auto& [thread, caller] : callers_) {
     const RangeSet left = caller.range.covers(range) ? pages_left_in(range, view) : RangeSet();
     if (!left.empty()) {
-      caller.stop ? caller.stop->repeat_advice(thread) : fill_with_zeros(left);
+      caller.stop ? caller.stop->repeat_advice(thread) : fill_with_zeros(left, view);
       any = true;
     }
   }
@@ -226,25 +236,25 @@ bool DiscardCheck::finish_missed(const Missed& missed, const RangeSet& replaced,
              (requests.empty() || std::ranges::any_of(requests, &RingAdvice::has_successor))) {
     give_up(left, "a request that is linked to it in an io_uring may have used them");
   } else {
-    fill_with_zeros(left);
+    fill_with_zeros(left, view);
   }
   return true;
 }
 
 // No call takes pages out of another process, and a debugger may have stopped the helper.
-void DiscardCheck::fill_with_zeros(const RangeSet& pages) const {
+void DiscardCheck::fill_with_zeros(const RangeSet& pages, const MemoryView& view) const {
   const auto thread = process_.any_thread();
   for (const Range run : thread ? pages : RangeSet()) {
     if (const Status filled = zero_memory(*thread, run); !filled && !process_.gone()) {
-      give_up(run, filled.error().message);
+      give_up(pages_left_in(run, view), filled.error().message);
     }
   }
 }
 
 // What has been written there since cannot be told from the old bytes, so neither zeros nor the
-// pages as they are would be right. A change that has begun since may explain them, though.
+// pages as they are would be right. A move that is not reported yet may have brought them, though.
 void DiscardCheck::give_up(const RangeSet& left, std::string_view why) const {
-  if (left.empty() || process_.layout_is_changing()) {
+  if (left.empty() || has_move_under_way(process_)) {
     return;
   }
   for (const pid_t process : process_.processes()) {

@@ -50,7 +50,7 @@ class DiscardCheck {
   RangeSet pages_beyond_split(Range range, const MemoryView& view) const;
   bool is_emptied_up_to_split(Range range, const MemoryView& view) const;
   bool finish_missed(const Missed& missed, const RangeSet& replaced, const MemoryView& view) const;
-  void fill_with_zeros(const RangeSet& pages) const;
+  void fill_with_zeros(const RangeSet& pages, const MemoryView& view) const;
   void give_up(const RangeSet& left, std::string_view why) const;
 
   ProcessHandle& process_;

@@ -70,7 +70,7 @@ void discard_beside_a_split(const std::function<void(const Call&, const Call&)>&
     pages.now_zeros();
     pages.now_holds(kPages - 1, last);
     if (getenv("LOOKS_LATE") != nullptr) {
-      std::this_thread::sleep_for(2s);
+      std::this_thread::sleep_for(5s);
     }
     pages.check_all();
     SYS(madvise(pages.at(0), pages.bytes(), MADV_DODUMP));
