@@ -2,6 +2,7 @@
 
 #include <linux/io_uring.h>
 
+#include <algorithm>
 #include <array>
 
 namespace spillway {
@@ -17,12 +18,15 @@ std::vector<RingAdvice> find_ring_advice(const MemoryView& view, Range range) {
     if (!view.peek(std::array{mapping->range}, reinterpret_cast<std::byte*>(requests.data()))) {
       continue;
     }
+    const bool drains = std::ranges::any_of(requests, [](const io_uring_sqe& request) {
+      return (request.flags & IOSQE_IO_DRAIN) != 0;
+    });
     for (const io_uring_sqe& request : requests) {
       const uint64_t bytes = round_up(request.off != 0 ? request.off : request.len, kPageSize);
       if (request.opcode == IORING_OP_MADVISE &&
           Range{request.addr, request.addr + bytes}.covers(range)) {
         found.push_back({static_cast<int>(request.fadvise_advice),
-                         (request.flags & (IOSQE_IO_LINK | IOSQE_IO_HARDLINK)) != 0});
+                         drains || (request.flags & (IOSQE_IO_LINK | IOSQE_IO_HARDLINK)) != 0});
       }
     }
   }

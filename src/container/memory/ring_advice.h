@@ -9,7 +9,7 @@ namespace spillway {
 // An IORING_OP_MADVISE request.
 struct RingAdvice {
   int advice;
-  bool has_successor;  // The request that is linked to it runs the moment that it has ended.
+  bool has_successor;  // Another request may run the moment that it has ended.
 };
 
 // Those for all of this range that the process's submission queues still show. An entry stays until

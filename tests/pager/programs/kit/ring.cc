@@ -54,10 +54,14 @@ std::pair<int, int> Ring::perform_linked(const io_uring_sqe& first,
   request_[0] = first;
   request_[0].flags |= IOSQE_IO_HARDLINK;
   request_[1] = second;
-  counter(layout_.sq_off.array + sizeof(uint32_t)) = 1;
+  const uint32_t place = (counter(layout_.sq_off.tail) + 1) % layout_.sq_entries;
+  const auto index_of_second = counter(layout_.sq_off.array + place * sizeof(uint32_t));
+  index_of_second = 1;
   counter(layout_.sq_off.tail) += 2;
   SYS(syscall(SYS_io_uring_enter, fd_, 2, 0, 0, nullptr, 0));
-  return {await_answer(), await_answer()};
+  const std::pair<int, int> answers{await_answer(), await_answer()};
+  index_of_second = 0;
+  return answers;
 }
 
 int Ring::await_answer() const {
@@ -100,20 +104,7 @@ int Ring::advise(const Pages& pages, int advice) const {
 }
 
 int Ring::advise_and_then(const Pages& pages, int advice, const io_uring_sqe& next) const {
-  request_[0] = request_to_advise(pages, advice);
-  request_[0].flags = IOSQE_IO_LINK;
-  request_[1] = next;
-  const uint32_t second = (counter(layout_.sq_off.tail) + 1) % layout_.sq_entries;
-  const auto index = counter(layout_.sq_off.array + second * sizeof(uint32_t));
-  index = 1;
-  counter(layout_.sq_off.tail) += 2;
-  SYS(syscall(SYS_io_uring_enter, fd_, 2, 0, 0, nullptr, 0));
-  index = 0;
-  while (counter(layout_.cq_off.tail) - counter(layout_.cq_off.head) < 2) {
-    syscall(SYS_io_uring_enter, fd_, 0, 2, IORING_ENTER_GETEVENTS, nullptr, 0);
-  }
-  take_answer();
-  return take_answer();
+  return perform_linked(request_to_advise(pages, advice), next).second;
 }
 
 std::atomic_ref<uint32_t> Ring::counter(uint32_t offset) const {
