@@ -117,21 +117,23 @@ def clone_without_hardware(rig):
             show_machine(home, boot, [])
             start()
             sleep(12)
-        reusable = sum(host.status()["reusable_bytes"] for host in donors)
-        rig.saw("F15", "bytes of a paused volume that count as free", reusable, "==", 0)
+        listed = [len(host.status()["tenants"]) for host in donors]
+        rig.saw("F15", "the volumes that each holder still lists", listed, "==", [1, 1])
     rig.settle()
 
 
 def misrouted_release(rig):
-    """A device dies while calls to one of its holders reach the other."""
-    _, donors = rig.cluster([0, 1, 2])
+    """A device dies while calls to one of its holders reach the other. Its agent then restarts."""
+    home, donors = rig.cluster([0, 1, 2])
     disk = Device(rig, 4 * M).do("fill")
     rule = f"ip daddr {donors[0].ip} dnat to {donors[1].ip}"
     table = "table ip wrong { chain output { type nat hook output priority -100\n%s\n}\n}\n"
     shell("nft", "-f", "-", input=table % rule)
     disk.die("a device dies while calls are misrouted")
     sleep(3)
+    rig.lose([home])
     shell("nft", "delete table ip wrong")
+    home.start()
     await_freeing(donors)
 
 
@@ -272,7 +274,7 @@ def lease_churn(rig):
 
     grab(enemy)
     call(key=enemy.key, role=wire.WITNESS).send(wire.FAREWELL, flags=wire.ATTESTED)
-    until(lambda: donor.status()["reusable_bytes"], 15)
+    until(lambda: len(donor.status()["tenants"]) == 1, 15)
     twins = [call()]
     grab(twins[0])
     twins.append(call(key=enemy.key))
