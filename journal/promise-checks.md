@@ -407,3 +407,88 @@ None of this was run on a later commit.
 
 `make bench OPTIONS="postgres gentle hard forking --kill-donor --percent 25"` ran PostgreSQL and 14 smaller programs at a quarter of their usual size, on three cores of a busy machine.
 All 30 runs gave the right output, half of them with a donor killed near the peak. So did `make demo`. The seven large engines were not run.
+
+## 32d0031
+
+### Seed 32031, the first 12 scenarios only
+
+Only B5 broke (57, in `freed`).
+
+### Seed 107501, all 100 scenarios, by someone who wrote none of the code
+
+Five or six at a time, and `storm` afterwards, at loads of 165 to 362. All the runs below shared the same four cores, which were more crowded than in any earlier check.
+The judge caught its 26 planted errors. **Of 72 promises 63 held, 9 were broken, and none was left out.** No page was lost, and no read wrong. `storm` held.
+
+| broken | by |
+|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.41 s (58). Five others took from 2.05 to over 10 s (272) |
+| B3 | Six reclaims in `losses` took 2.4 to 3.2 s, of which the agent counted under 0.04 s |
+| B5 | A host that never returns (57) |
+| B7 | As on d37760e (43, 50, 59, 62, 170, 178, 180), and an `mremap` after `MAP_FIXED` (78) |
+| B7, G3 | A ring's wait (171) |
+| B7, G4 | `many_shared_mappings` outlasted the checker's patience. Its report says that it ended well, after 167 s |
+| G5 | A signal to the group came twice (179) |
+| F5 | In seven scenarios, programs did not report for 10 to 27 s. The crowded cores are the likely cause, but that was **not shown** |
+| L1 | A program was paged in `loans`. The disk had measured so slow that its loan, of 68 MiB, was not enough: the scenario assumes that it is |
+
+### The review's checker, seed 107503
+
+The judge caught its 18 planted errors. **Of 50 promises 41 held, 8 were broken, and F6 was not exercised.** No page was lost, and no read wrong.
+
+| broken | by |
+|---|---|
+| B3, L2 | Three loans took 2.1 to 5.5 s (58, 272). In `storm` two reclaims took 2.6 and 3.8 s, of which the agent counted under 0.2 s |
+| B5 | A host that never returns (57) |
+| B7 | `/proc/PID/mem` (59), a memfd, and a ring under `attach` (62) |
+| B7, G2, G4 | Three programs of `corners` did not end in time, beside the storm of bug 20's case. With the same seed and without that storm they passed |
+| F3 | Two of its questions, which the project's checker has long asked otherwise. One reads the status's `totals`, though the borrower was listed as degraded. In the other, every page had a copy on local disk |
+| F5 | Repairs in `storm` took over 30 s (207), and programs did not report for 10 to 13 s |
+
+### The review's cases
+
+**Of 105 cases 83 held, 9 were broken and 13 could not tell.** None of those 22 showed a lost page or a wrong byte. Sixteen were run once more, on cores that were less crowded.
+
+| bug | first run | afterwards |
+|---|---|---|
+| 43, 59 | One of each was broken, as before | |
+| 20, the storm | Broken on time, at loads of up to 507: reclaims took up to 4.97 s, and repairs over 30 s | |
+| 20, three others | Could not tell, as before | |
+| 3, 40, 51 | One of each was broken: out of time | Held |
+| 7, 40, 41, 42 (two), 44, 45 | Could not tell: out of time | Held |
+| 4 | Broken: it did not end in 90 s | The same |
+| 8 | Could not tell: its guest did not end in 110 s | The same |
+| 54 | Could not tell: its guest did not end in 200 s | Interrupted after 80 s, for want of time |
+| 14 | Could not tell | The same. It patches the helper's code, which the fix of bug 265 has moved by 9 bytes. A copy that allows for that held |
+| 43, the mutex | Broken: it did not end in 25 s | The same, twice. One try of a copy with 170 s passed, in 18 s |
+| 50, the mutex | Broken: it did not end in 100 s | Once even its control failed, and then the same. A copy with 200 s passed, in 95 s |
+
+### The simulator, the soak, and odd layouts
+
+| run | result |
+|---|---|
+| The simulator, 2,000 seeds from 10750000 | All passed |
+| `soak.py --minutes 4 --lanes 2 --seed 107505`, beside that storm | **Two of 12 runs failed.** Both were `model`, which did not end in 180 s amid some 1,000 pauses. Their stalls kept ending, as in bug 140. They were not run again |
+| A device under 1+3 and one under 5+3, with slabs of 260 KiB, against an exact model of its own | 13,473 requests were right, amid 49 kills, wipes, moves between racks, drains, frozen disks and changes of peers, limits and secrets. A third run did not start, since its slabs were too small to be allowed |
+
+### 16 more scenarios
+
+`late_triggers.py` has the triggers of bugs from 244 on. On 32d0031, with seed 107502:
+
+| broken | by |
+|---|---|
+| F1 | **New: [bug 317](bug-317-slow-parked-reads-never-end.md).** Reads of parked slabs on disks that do 100 reads a second never end (`slow_parked_reads`) |
+| B7 | A parent's death (254), the priority of a group (255), a large `fallocate` (298) |
+| G16 | A container whose own cgroups have no limit (300) |
+
+`clone_without_hardware` did not finish at first, by a mistake of its own, and then held. It, `lease_churn` and `misrouted_release` were changed after a first run on 7fd321d, in which the first two
+asked for a figure which that build lacks, and the third could not fail. They held again on 32d0031.
+
+Fourteen ran on 7fd321d, from before those fixes, with seed 107504, and ten broke a promise there. `addresses_listed_no_more`, `clone_without_hardware`, `lease_churn` and `waits_across_pauses` held,
+so they are **not known to be able to fail**; bugs 244, 264 and 276 were made after that commit. Nor are those programs of `late_calls` that are not named above.
+
+There is still no trigger for 245, 247, 251, 253, 256, 260, 262, 265, 269 to 271, 274, 278, 280, 281, 283, 284, 289, 290, 292, 293, 295, 296, 301 and 302.
+
+## e50b544, seed 107506, eight scenarios
+
+`slow_parked_reads`, `nested_containers`, `undecodable_pages`, `only_the_parked_copy`, `reclaim_then_loss`, `bad_sectors` and `hung_disk` held. In `late_calls` only 254 and 255 still showed.
+Of bug 317's first cases, that with 40 reads a second ended in 102 s. That with 150 KB a second had read 15 MiB of 16 when its 150 s were over. Given longer, it ended in 162 s.
