@@ -13,6 +13,7 @@ for i in 1 2 3; do spillway lend --agent /var/tmp/cluster/host$i/agent.sock 0; d
 spillway device --size 600M --nbd /tmp/nbd --swap &
 until [ -S /tmp/nbd ]; do sleep 0.1; done
 [ "$(cat /proc/$!/oom_score_adj)" = -1000 ] || exit
+[ $(($(cut -d " " -f 9 /proc/$!/stat) & 0x180000)) = $((0x180000)) ] || exit  # PR_SET_IO_FLUSHER
 nbd_attach /tmp/nbd /dev/nbd0
 until [ -e /sys/block/nbd0/pid ] && mkswap /dev/nbd0; do sleep 0.1; done
 swapon /dev/nbd0 || exit

@@ -37,6 +37,7 @@ class Borrower final : private Call::Caller {
   }
 
   size_t own_bytes_read = 0;
+  size_t requests_granted = 0;
 
  private:
   Status on_welcome(Site, std::span<const SlabReport>) override { return {}; }
@@ -45,7 +46,8 @@ class Borrower final : private Call::Caller {
     return payload_.size();
   }
   MutableBytes payload_space() override { return payload_; }
-  Status on_reply(const Header&, Bytes) override {
+  Status on_reply(const Header& reply, Bytes) override {
+    requests_granted += reply.outcome == Outcome::kOk ? 1 : 0;
     const std::byte foreign = own_ == kAttackersByte ? kBystandersByte : kAttackersByte;
     CHECK(payload_.empty() ||
           std::memchr(payload_.data(), static_cast<int>(foreign), payload_.size()) == nullptr);
@@ -66,6 +68,8 @@ class Scene {
     bystander_.emplace(cluster_.add_machine(), address_, bystanders_claim_, kBystandersByte);
     bystander_->send({.kind = Kind::kLease}, bytes_of(LeaseTerms{kTestSlabSize}));
     bystander_->send({.kind = Kind::kWrite}, bytes_of(kBystandersPage), kTestPageSize);
+    // Nothing is promised of a write until the disk has it.
+    CHECK(world_.run_until([this] { return bystander_->requests_granted == 2; }, 1s));
     call(0);
   }
 
