@@ -8,4 +8,4 @@ Status: fixed. Found by: an independent tester. It was a gap in the fix of [bug 
 
 **Cost.** Beyond that, borrowers learn racks from the donors, as with DNS.
 
-**Tests.** `Roll.FitsInTheMessageToABorrowerWhateverIsNamed`. The tester's case held, once: the agent's peak was 122 MiB, where it had been 1,449.
+**Tests.** `Roll.FitsInTheMessageToABorrowerWhateverIsNamed`. With the fix taken out it fails: the message is 11.7 MB. The tester's case held, once: the agent's peak was 122 MiB, where it had been 1,449.

@@ -8,4 +8,4 @@ Status: fixed. Found by: an independent tester. It came with the fix of [bug 169
 
 **Cost.** None known.
 
-**Test.** `test_programs_that_outgrow_their_host_are_swapped_to_it_and_back` now demands that score.
+**Test.** `test_programs_that_outgrow_their_host_are_swapped_to_it_and_back` now demands that score, and fails with the fix taken out.
