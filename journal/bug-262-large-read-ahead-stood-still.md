@@ -15,8 +15,8 @@ Status: partly fixed. Found by: an independent tester. It is what the fix of [bu
 | by a new child | 32 MiB | 48M | 22 s or more | not done in 20 s |
 
 **What is left.** A child that begins such a call before it has a helper keeps all that it has inherited until the call ends, so no room can be made. Raising the hard limit by the read-ahead
-would end that, but would break the bound on how far a container can be over its limit. Left to try: locking the newest pages, as `StuckReads` does for rings.
+would end that, but would break the bound on how far a container can be over its limit. Locking the newest pages while the pager waits for such a call, as `StuckReads` does for rings, was tried and not kept: on a loaded machine the test's read then took 7 to 15 s in four runs, but had not ended after 40 s in a fifth. Without, it took about 20 s in two.
 
 **Cost.** On such a host, more is paged out from a container that rereads files, whichever disk they are on. Unmeasured. Other hosts are as before.
 
-**Tests.** `test_read_ahead.py`; the second is an expected failure.
+**Tests.** `test_read_ahead.py`; that of the new child is expected to time out.

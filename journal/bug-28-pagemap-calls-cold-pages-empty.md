@@ -20,4 +20,4 @@ no fix is left to try. For the process itself there is the stop for every evicti
 
 **Cost.** Those stops, and up to 5% of an evictor's time. Not timed.
 
-**Tests.** `pagemap_shows_cold_pages`, which fails on b583d3d. `test_pagemap_shows_cold_pages_to_a_process_that_has_only_just_opened_it` is expected to fail.
+**Tests.** `pagemap_shows_cold_pages`, which fails on b583d3d. `test_pagemap_shows_cold_pages_to_a_reader_that_the_pager_has_not_seen` has a scene for each open part, and is expected to find an empty entry.

@@ -11,4 +11,4 @@ Each of those counts as progress.
 still took 32 s against 36, so that was not kept. Nor was a reserve that shrinks with the kernel's memory, which would also make a kill in a burst more likely: on crowded cores it took 12 to 38 s in four runs,
 against 15 to 38 s. Left to try is evicting a shared page from all its processes at once.
 
-**Test.** `test_a_job_goes_on_though_page_tables_take_most_of_its_limit`, an expected failure.
+**Test.** `test_a_job_goes_on_though_page_tables_take_most_of_its_limit`, which is expected to time out.

@@ -25,4 +25,4 @@ Referring `mmap` or `mremap` to the pager would let such calls of any program [f
 **Cost.** An ioctl for each fault, and a question to each thread for each event. Not timed.
 
 **Tests.** `test_a_part_that_is_mapped_again_merges_though_it_is_written_at_once` failed 2 runs of 2 on 233727e.
-`block_is_moved_after_its_head_was_unmapped_and_mapped_again` in `test_open_bugs.py` is expected to fail.
+In `test_open_layouts.py`, `mremap` is expected to fail after the two calls, and after a replacement whose call the pager has not seen.

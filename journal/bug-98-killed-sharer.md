@@ -39,8 +39,11 @@ its own after the second, so no pager that goes by these can be right in both. I
 Keeping the memory resident while it has a sharer does not help: `CLONE_VM` raises no event, so the sharer can be gone before one page is back. Referring `mremap` to the pager would let the call of any program
 [fail with `EINTR`](bug-43-priority-inheriting-mutex-aborted.md). All that is left to try is to instrument the kernel, as with a kprobe on `mremap_userfaultfd_complete()`, which a locked-down host forbids.
 
+For the sharer that comes and goes unseen, two ways remain, and each would harm likelier programs than it helps, so neither was built. Under `run`, a `clone` with `CLONE_VM` alone could be referred to the pager; but a signal's handler, as for
+an earlier sharer's `SIGCHLD`, would then fail it with `EINTR`, and `clone3` shows a filter no flags. Or every unknown marker could count as a lost page; but then any marker that the pager had failed to clear would be a `SIGBUS`, in a program with no sharer at all.
+
 **Cost.** A read of `pagemap` for each run of pages that is filled in, a scan of the page table for each fork, and an ioctl for each run of cold pages that is discarded. With a sharer, also a scan for each
 change to cold pages. Not timed.
 
 **Tests.** `test_a_killed_process_may_take_its_event_along`. On 233727e it fails for a fork, another move and `MREMAP_DONTUNMAP`, and in 2 runs of 4 for a new mapping;
-so does `test_pages_that_two_killed_processes_have_moved_are_right_or_lost`. The two whose old place is then cleared fail on 7fd321d. The move onto cold pages, and the one by a sharer that is not seen, are expected to fail. Letting go has no test of its own.
+so does `test_pages_that_two_killed_processes_have_moved_are_right_or_lost`. The two whose old place is then cleared fail on 7fd321d. In `test_open_layouts.py`, the move onto cold pages is expected to give old bytes, the one by a sharer that is not seen zeros, and the two moves `SIGBUS`. Letting go has no test of its own.

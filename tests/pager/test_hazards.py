@@ -185,12 +185,6 @@ def test_a_part_that_is_mapped_again_merges_though_it_is_written_at_once(contain
                         wrapper=preloading("slow_reading")))
 
 
-@pytest.mark.xfail(reason="bug 28: a page looks empty between its eviction and its marker", strict=False)
-def test_pagemap_shows_cold_pages_to_a_process_that_has_only_just_opened_it(contain):
-    command = ("env", "REOPEN=1", PROGRAMS / "hazards", "pagemap_shows_cold_pages", LIMIT_MIB)
-    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=preloading("slow_marking")))
-
-
 @pytest.mark.parametrize("hazard", [
     "brief_threads_on_stacks_in_the_heap_can_be_joined",
     "robust_mutexes_are_marked_though_their_owners_die_during_evictions"])
@@ -201,9 +195,7 @@ def test_no_thread_outruns_a_pager_that_stalls_before_it_moves_pages(contain, ha
 
 @pytest.mark.parametrize("change", [
     "discard", "move", "move_before_a_fork", "move_before_the_old_place_is_mapped_again",
-    "move_before_another_to_the_old_place", "move_that_leaves_the_old_place_mapped",
-    pytest.param("move_onto_cold_pages", marks=pytest.mark.xfail(
-        reason="bug 98: a marker does not say whose it is", strict=False))])
+    "move_before_another_to_the_old_place", "move_that_leaves_the_old_place_mapped"])
 def test_a_killed_process_may_take_its_event_along(contain, change, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     command = (PROGRAMS / "hazards", f"sharer_is_killed_in_a_{change}", LIMIT_MIB)
@@ -215,14 +207,6 @@ def test_it_may_though_the_place_that_its_pages_have_left_is_cleared(contain, cl
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
     hazard = f"sharer_is_killed_in_a_move_whose_old_place_is_then_{cleared}"
     command = ("env", "SEEN_FIRST=1", PROGRAMS / "hazards", hazard, LIMIT_MIB)
-    expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
-
-
-@pytest.mark.xfail(reason="bug 98: nothing tells of a process that shares the memory", strict=False)
-def test_it_may_though_it_comes_and_goes_between_two_scans(contain, tmp_path):
-    stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
-    hazard = "sharer_is_killed_in_a_move_whose_old_place_is_then_unmapped"
-    command = ("env", "KILL_AT_ONCE=1", PROGRAMS / "hazards", hazard, LIMIT_MIB)
     expect_pass(contain(LIMIT_MIB * MIB, *command, wrapper=stalled))
 
 

@@ -11,8 +11,6 @@ from harness.puppet import PROGRAMS
 
 LIMIT_MIB = 32
 OPEN = {
-    "block_is_moved_after_its_head_was_unmapped_and_mapped_again":
-        "bug 78: a new mapping does not merge with a registered one",
     "descriptor_goes_to_another_pipe_during_a_write": "bug 77: the writer may not be asleep yet",
     "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",

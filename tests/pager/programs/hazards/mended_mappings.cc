@@ -31,7 +31,7 @@ HAZARD(mremap_takes_a_mapping_of_which_a_part_was_mapped_again) {
 HAZARD(block_is_moved_after_its_head_was_mapped_again_and_written_at_once) {
   constexpr size_t kPages = 2 * kPagesPerMiB;
   constexpr size_t kHeadPages = 16;
-  for (int tries = 0; tries < 8; ++tries) {
+  for (int tries = getenv("ONE_TRY") != nullptr ? 1 : 8; tries > 0; --tries) {
     const Pages fenced = Pages::map(kPages + 1);
     SYS(mprotect(fenced.at(0), kPage, PROT_NONE));
     Pages pages = wholly_cold(fenced.at(1), kPages);

@@ -281,35 +281,5 @@ HAZARD(faults_are_served_while_sharers_never_stop_discarding) {
   }
 }
 
-// As a pooling allocator finds the pages that it has to clear.
-HAZARD(pagemap_shows_cold_pages) {
-  const Pages pages = spilled();
-  const auto open_table = [] { return SYS(open("/proc/self/pagemap", O_RDONLY)); };
-  const int kept_open = getenv("REOPEN") == nullptr ? open_table() : -1;
-  for (int i = 0; i < 500 && kept_open < 0; ++i) {  // So that the pager can seldom afford to look.
-    SYS(dup(STDERR_FILENO));
-  }
-  std::this_thread::sleep_for(100ms);
-  const std::jthread pressure([ballast = spilled()](const std::stop_token& token) {
-    for (size_t page = 0; !token.stop_requested(); page = (page + 1) % ballast.count()) {
-      ballast.check(page);
-    }
-  });
-  std::vector<uint64_t> entries(pages.count());
-  const auto offset = static_cast<off_t>(reinterpret_cast<uintptr_t>(pages.at(0)) / kPage * 8);
-  size_t next = 0;
-  repeat_for(2s, [&] {
-    for (size_t i = 0; i < kPagesPerMiB; ++i) {
-      pages.check(next++ % pages.count());
-    }
-    const int table = kept_open < 0 ? open_table() : SYS(dup(kept_open));
-    SYS(pread(table, entries.data(), entries.size() * sizeof(uint64_t), offset));
-    SYS(close(table));
-    for (size_t page = 0; page < pages.count(); ++page) {
-      EXPECT(entries[page] >> 62 != 0, "page {} is neither present nor swapped", page);
-    }
-  });
-}
-
 }  // namespace
 }  // namespace programs
