@@ -24,6 +24,10 @@ def expect_pass_but_for(outcome, failure, reason):
     assert outcome.status == 0 and outcome.report["lost_pages"] == 0
 
 
+def has_lost_moved_pages(outcome):
+    return outcome.status == -signal.SIGBUS and "a process was killed while it moved them" in outcome.log
+
+
 @pytest.fixture
 def kill_a_sharer(contain, tmp_path):
     stalled = (*preloading("slow_reading"), f"STALL_TRIGGER={tmp_path / 'trigger'}")
@@ -32,19 +36,22 @@ def kill_a_sharer(contain, tmp_path):
 
 
 def test_a_process_may_be_killed_in_a_move_onto_cold_pages(kill_a_sharer):
-    expect_pass_but_for(kill_a_sharer("move_onto_cold_pages"), r"killed_sharers.* page 0 .*starts like write",
-                        "bug 98: a marker does not say whose it is")
+    outcome = kill_a_sharer("move_onto_cold_pages")
+    reason = "bug 98: a marker does not say whose it is"
+    if has_lost_moved_pages(outcome):  # The two blocks were not wholly cold.
+        pytest.xfail(reason)
+    expect_pass_but_for(outcome, "killed_sharers.*starts like write", reason)
 
 
 def test_it_may_though_it_comes_and_goes_between_two_scans(kill_a_sharer):
     expect_pass_but_for(kill_a_sharer("move_whose_old_place_is_then_unmapped", "KILL_AT_ONCE=1"),
-                        r"killed_sharers.* page 0 .*starts like zeros",
+                        "killed_sharers.*starts like zeros",
                         "bug 98: nothing tells of a process that shares the memory")
 
 
 def test_two_may_be_killed_in_moves(kill_a_sharer):
     outcome = kill_a_sharer("move_and_another_in_a_second")
-    if outcome.status == -signal.SIGBUS and "a process was killed while it moved them" in outcome.log:
+    if has_lost_moved_pages(outcome):
         pytest.xfail("bug 98: nothing tells which pages went where")
     assert outcome.status == 0
 

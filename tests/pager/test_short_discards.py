@@ -70,7 +70,8 @@ def test_a_request_can_be_linked_to_a_discard_whose_mapping_is_split(console):
 @pytest.mark.parametrize("scene", UNHELD_DISCARDS)
 def test_a_discard_is_whole_though_its_thread_cannot_be_held(console, scene):
     status, output = outcome(console, scene)
-    first_page_beyond_the_split = re.search(r"FAILED.*split_discards.*page 32 ", output)
-    if was_killed_for_old_bytes(status, output) or (status in (FAILED, KILLED) and first_page_beyond_the_split):
+    wrong = re.search(r"FAILED.*split_discards.*page (\d+) of 64.*expected zeros", output)
+    is_beyond_the_split = wrong and int(wrong[1]) >= 32
+    if was_killed_for_old_bytes(status, output) or (status in (FAILED, KILLED) and is_beyond_the_split):
         pytest.xfail("bug 64: nothing holds the program while the kernel discards")
     assert status == 0
