@@ -8,9 +8,9 @@ It took a hostile program with `CAP_SYS_ADMIN` over its own PID namespace. No pa
 **Cause.** The kernel gives such a process no thread, so a fix of [bug 62](bug-62-what-cannot-be-paged.md) had it step back into its own namespace for the helper's `clone`, and then return, past its filter.
 The way back was a descriptor in the program's table. Another process that shared the table (`CLONE_FILES`) was not stopped, and put the outer namespace in its place with `dup2`.
 
-**Fix.** That part of bab2fcd is undone: the pager has no program call `setns`. Comparing `ns/pid_for_children` before and after might also do. It was not tried, and a new namespace has no link to compare until it has a process.
+**Fix.** At first that part of bab2fcd was undone. It is now back with two checks. A thread steps out only if its own filter allows `setns`. And the pager opens its children's namespace through a pidfd before and after,
+which works for an empty one too, and kills the process if the two differ.
 
-**Cost.** That part of bug 62 is open again. Such a process stays resident, and if it fills the limit, the container is killed with a message. `test_any_process_is_paged[new-pids]` shows that, and is expected to fail.
+**Cost.** A process whose filter forbids `setns` stays resident, as part of bug 62. One whose descriptors are swapped at that moment is killed, with a message.
 
-**Test.** `tests/pager/test_pid_namespace.py` failed in two runs of two before the undoing. It passed twelve of twelve after it, ten of them on crowded cores.
-The program that first showed the bug was run once more: it found nothing to swap, filled its limit, and was killed with bug 62's message.
+**Tests.** `tests/pager/test_pid_namespace.py`. The first failed in two runs of two with no check. It now accepts that kill too, which came in two of its first three runs, but never a child outside. The second holds the rule on filters.

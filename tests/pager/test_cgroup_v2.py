@@ -44,7 +44,7 @@ def test_run_attach_and_kill():
 
 
 def test_a_process_that_may_make_no_thread_is_paged():
-    assert run_in_vm(CHECKS + "thread_limit_is_lifted") == 0
+    assert run_in_vm(CHECKS + "hazard children_are_to_start_a_pid_namespace; thread_limit_is_lifted") == 0
 
 
 def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections():

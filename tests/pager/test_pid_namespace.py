@@ -38,8 +38,29 @@ def test_a_swapped_descriptor_lets_no_child_out(contain, tmp_path):
     signs = tmp_path / "signs"
     signs.mkdir()
     container = contain(128 * MIB, sys.executable, "-c", SWAPPER, str(signs))
-    wait_until(lambda: "unshare --fork" in container.log() or (signs / "swapped").exists(),
+    wait_until(lambda: "unshare --fork" in container.log() or (signs / "swapped").exists() or not container.running
+               or container.borrowed(),
                "the pager has tried to enter the process")
     (signs / "tried").mkdir()
     outcome = container.finish()
-    assert outcome.status == 0, outcome.output
+    assert "outside its namespace" not in outcome.log
+    assert outcome.status == 0 or "has lost its children's PID namespace, so it has been killed" in outcome.log
+
+
+MAY_NOT_STEP_BACK = """
+import ctypes, os, struct
+SYS_SETNS, CLONE_NEWPID = 308, 0x20000000
+libc = ctypes.CDLL(None)
+code = ctypes.create_string_buffer(struct.pack(
+    "HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, SYS_SETNS, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
+assert libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
+assert libc.unshare(CLONE_NEWPID) == 0
+held = b"x" * (96 << 20)
+os.read(0, 1)
+"""
+
+
+def test_a_process_that_has_forbidden_itself_setns_is_not_made_to_call_it(contain):
+    container = contain(128 * MIB, sys.executable, "-c", MAY_NOT_STEP_BACK)
+    wait_until(lambda: "unshare --fork" in container.log(), "the pager has given up")
+    assert container.finish().status == 0

@@ -16,6 +16,7 @@
 #include "container/helper/helper.h"
 #include "container/helper/helper_list.h"
 #include "container/helper/obstacles.h"
+#include "container/helper/own_pid_namespace.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
@@ -38,13 +39,26 @@ uintptr_t random_remote_address() {
   return 0x5670'0000'0000 + uint64_t{random % 32'000} * kHugePageSize;
 }
 
-Error explain_refused_thread(pid_t thread, Error error) {
-  if (const Status same = obstacles::check_pid_namespace(thread); error.code == EINVAL && !same) {
-    error.message = same.error().message;
-  } else if (error.code == EAGAIN) {
-    error.message = obstacles::no_room_for_a_thread().message;
+// Stepping into its own PID namespace can get a process killed. So that is spared one as small as
+// `unshare --fork` or `nsenter`, which has nothing worth paging.
+bool is_worth_changing_namespace(pid_t thread) {
+  constexpr uint64_t kLeastResidentBytes = 8 * kMiB;
+  return thread_stat(thread).value_or(TaskStat{}).resident_bytes >= kLeastResidentBytes;
+}
+
+Result<uint64_t> clone_thread(Tracee& thread, uint64_t flags) {
+  const SystemCall clone{SYS_clone, {flags}};
+  Result<uint64_t> id = thread.call(clone);
+  if (!id && id.error().code == EINVAL && obstacles::has_changed_pid_namespace(thread.id())) {
+    id = is_worth_changing_namespace(thread.id()) ? call_in_own_pid_namespace(thread, clone) : id;
+    if (!id && (id.error().code == EINVAL || id.error().code == EPERM)) {
+      return Error{EINVAL, obstacles::changed_pid_namespace().message};
+    }
   }
-  return error;
+  if (!id && id.error().code == EAGAIN) {
+    return Error{EAGAIN, obstacles::no_room_for_a_thread().message};
+  }
+  return id;
 }
 
 // These two are the only calls that the helper cannot make under ptrace.
@@ -96,11 +110,9 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread,
       TRY(read_memory(stopped_thread, list,
                       std::as_writable_bytes(std::span(&helper->exit_word_, 1))));
     }
-    const auto id = borrowed.call({SYS_clone, {kThreadFlags | (shares_root ? CLONE_FS : 0)}});
-    if (!id) {
-      return explain_refused_thread(stopped_thread, id.error());
-    }
-    helper->inner_id_ = static_cast<pid_t>(*id);
+    TRY_ASSIGN(const uint64_t id,
+               clone_thread(borrowed, kThreadFlags | (shares_root ? CLONE_FS : 0)));
+    helper->inner_id_ = static_cast<pid_t>(id);
     return {};
   }();
   if (!cloned && !helper->own_range_.empty()) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "container/helper/own_pid_namespace.h"
 #include "container/memory/memory_view.h"
 #include "container/procfs.h"
 
@@ -29,13 +30,15 @@ Status check_page_tables_unread(pid_t thread) {
   return {};
 }
 
-Status check_pid_namespace(pid_t thread) {
+bool has_changed_pid_namespace(pid_t thread) {
   std::error_code none;  // A new namespace has no link until it has a process.
   const auto space = [&](const char* name) { return read_symlink(proc_path(thread, name), none); };
-  if (space("ns/pid") != space("ns/pid_for_children")) {
-    return failure(
-        "it has changed the PID namespace of its children, with unshare or setns, so the kernel "
-        "lets it have no helper thread; have it do its work in a child, as `unshare --fork` does");
+  return space("ns/pid") != space("ns/pid_for_children");
+}
+
+Status check_pid_namespace(pid_t thread) {
+  if (has_changed_pid_namespace(thread) && !may_enter_own_pid_namespace(thread)) {
+    return changed_pid_namespace();
   }
   return {};
 }
@@ -71,6 +74,13 @@ Status check_not_strict(pid_t thread) {
     return failure("it is in SECCOMP_MODE_STRICT, which kills for the calls that paging needs");
   }
   return {};
+}
+
+Error changed_pid_namespace() {
+  return failure(
+      "it has changed the PID namespace of its children, with unshare or setns, and cannot change "
+      "it back, so the kernel lets it have no helper thread; have it do its work in a child, as "
+      "`unshare --fork` does");
 }
 
 Error own_userfaultfd() {

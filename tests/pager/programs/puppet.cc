@@ -21,7 +21,7 @@
 //   ring-hidden makes one in another thread, with neither a descriptor nor a mapping
 //   userfaultfd makes one; "userfaultfd-away" registers a page with one that only a child keeps
 //   pagemap     opens its /proc/self/pagemap
-//   new-pids    has its future children start a new PID namespace
+//   new-pids    has its future children start a new PID namespace, and gives up root
 //   no-threads  becomes a user who may have no more threads
 //   pin-cache   puts 1 MiB of page cache into a pipe, from where the kernel cannot drop it
 //   twin        starts a process that shares this one's memory
@@ -184,8 +184,14 @@ void pin_page_cache() {
   SYS(splice(file, &from, unread.writing_end(), nullptr, source.bytes(), 0));
 }
 
+constexpr uid_t kNobody = 65534;
+
+void change_pid_namespace_for_good() {
+  SYS(unshare(CLONE_NEWPID));
+  SYS(setuid(kNobody));
+}
+
 void forbid_threads() {
-  constexpr uid_t kNobody = 65534;
   const rlimit none{0, 0};
   SYS(setrlimit(RLIMIT_NPROC, &none));
   SYS(setuid(kNobody));
@@ -259,7 +265,7 @@ std::string obey(const std::string& command, std::vector<Pages>& memory) {
       {"userfaultfd", [] { own_userfaultfd(0); }},
       {"userfaultfd-away", give_userfaultfd_away},
       {"pagemap", [] { SYS(open("/proc/self/pagemap", O_RDONLY)); }},
-      {"new-pids", [] { SYS(unshare(CLONE_NEWPID)); }},
+      {"new-pids", change_pid_namespace_for_good},
       {"no-threads", forbid_threads},
       {"pin-cache", pin_page_cache},
       {"twin", start_twin},

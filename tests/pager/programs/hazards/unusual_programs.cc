@@ -182,5 +182,32 @@ HAZARD(the_limit_on_address_space_is_used_up) {
   use_up(RLIMIT_AS);
 }
 
+// For a process whose children are to be in another PID namespace.
+void fill_and_fork(bool child_is_first) {
+  alarm(60);
+  const int lowest_free = SYS(dup(0));
+  SYS(close(lowest_free));
+  const Pages pages = spilled();
+  EXPECT(dup(0) == lowest_free && dup(0) == lowest_free + 1, "it has gained a descriptor");
+  join_child(in_child([&] {
+    EXPECT(getppid() == 0 && (getpid() == 1) == child_is_first,
+           "the child is in another namespace");
+    pages.check_all();
+  }));
+  pages.check_all();
+}
+
+HAZARD(children_are_to_start_a_pid_namespace) {
+  SYS(unshare(CLONE_NEWPID));
+  fill_and_fork(true);
+}
+
+HAZARD(children_are_to_join_a_pid_namespace) {
+  SYS(unshare(CLONE_NEWPID));
+  const pid_t first = in_child([] { sleep(60); });
+  fill_and_fork(false);
+  SYS(kill(first, SIGKILL));
+}
+
 }  // namespace
 }  // namespace programs
