@@ -14,3 +14,9 @@ Status: partly fixed. Found by: an independent tester.
 
 **Tests.** The hazards `the_limit_on_data_is_used_up` and `the_limit_on_address_space_is_used_up` fail on 233727e, and pass. The second has a soft limit; raising a hard one was not run.
 `test_a_process_may_use_up_a_hard_limit_on_its_address_space` is expected to fail. Of the tester's cases, the two with `RLIMIT_DATA` held, and the one with a hard `RLIMIT_AS` was killed with that message.
+
+## Why no fix is possible
+
+Pages can leave only into another mapping of the same process, and at the limit there is none to be had. In a small program that had used up a hard limit, one more page was refused with `ENOMEM` to `mmap` with `PROT_NONE`, to `MAP_GROWSDOWN`,
+to `mremap(MREMAP_DONTUNMAP)`, to `brk` and to `shmat`, and raising the limit with `EPERM`. So either the program has the last of its address space, or the helper has. Mapping the helper as each process starts would only choose the other loser:
+every program with such a limit, paged or not, would run out 16 MiB sooner. No other fix is left to try.

@@ -11,8 +11,9 @@ reached the command twice in 3 of 12 runs.
 
 **What remains.** `kill()` gives a signal the same `siginfo` whether it names a process or a group, and `run` must stay in the command's group for the shell's job control.
 
-One fix is left to try: another process in the group, which shows whether it has had the signal too. It was weighed, and not built. Whatever picks processes by name or by parent, as `pkill` and `pidof` do, can reach that process
-and `run` but not the command. `run` would then swallow a `SIGTERM`, which is worse than doubling one.
+**Tried, and not kept.** `run` forked a witness into the group, and dropped a signal if the witness had the same one from the same sender. A signal to the group then came once, in 3 runs of 3.
+But `kill $(pidof spillway)` reaches the witness and `run`, and not the command: `run` swallowed that `SIGTERM` in 5 runs of 5, which is worse than doubling one. A witness with a program file of its own would escape `pidof`,
+but not whoever signals the processes of `run`'s cgroup. Any witness only guesses whom else a sender has picked, so no fix is left to try.
 
 **Cost.** None.
 

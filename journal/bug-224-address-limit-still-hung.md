@@ -13,7 +13,7 @@ Another user's process is made to raise its soft limit itself, and to put it bac
 **What is left** is the hard limit of [bug 152](bug-152-own-rlimit-hung.md), in a forked child too. That child does not hang for good, as was first thought: in our run it was killed with the message after some 20 s.
 By reading, if the top of its stack leaves between the two calls, another user's process keeps the raised limit.
 
-The kernel refuses every new mapping beyond `RLIMIT_AS`, and only `CAP_SYS_RESOURCE` raises a hard one. A helper needs a mapping to move pages into. Left to try: to map that in every process as it starts, which would take from the limit of those that never page.
+The kernel refuses every new mapping beyond `RLIMIT_AS`, and only `CAP_SYS_RESOURCE` raises a hard one. A helper needs a mapping to move pages into. That bug's entry shows why no fix is possible.
 
 **Cost.** None known.
 

@@ -26,4 +26,4 @@ Real-time priority only makes it rarer, unless the program is pinned too, and a 
 Not while the helper is a thread: `exit_group` kills both at once, does not wait for the other, and `find_new_reaper()` has no way to leave one out. Left to try is the last row, which would mend
 [bug 255](bug-255-priority-of-a-group.md) too. But such a helper would be somebody's child, and would outlive an exit or `exec`, on which much of the pager relies. It was not built.
 
-**Test.** `child_hears_of_its_parents_death` in `test_open_bugs.py` is expected to fail.
+**Test.** `test_a_child_hears_of_its_parents_death` in `test_foreign_helper.py` is expected to fail.

@@ -20,7 +20,10 @@ descriptors, but had kept the low soft limit.
 
 **What remains.** Each process needs two descriptors for as long as it lives, since the kernel delivers faults through them. So the pager raises its own hard limit
 to 524,288, and not its command's. One without `CAP_SYS_RESOURCE` cannot, and with a hard limit of 1,024 it still cannot serve more than about 300 processes; the container is then killed with
-a message, where it used to hang. Going further would take a second process with a table of its own, which was not tried.
+a message, where it used to hang.
+
+The limit is for each table of descriptors: in a small program under a limit of 64, four threads that had each called `unshare(CLONE_FILES)` opened 60 files each. So a fix is possible. But a userfaultfd could then be used only by the threads of its table,
+while today any of the pager's threads, and the watchdog, uses any. Every fault and eviction would have to be routed. That is left to try; it was not built for a host that gives root neither `CAP_SYS_RESOURCE` nor a high hard limit.
 
 **Cost.** Under a low limit, children go without a helper for longer, and their pages stay in meanwhile.
 

@@ -46,4 +46,7 @@ The pager cuts such a call short with a poisoned page, and `MADV_POPULATE_READ` 
 `test_a_young_child_can_populate_more_than_the_limit`. A call that cannot be repeated or completed still fails with `EFAULT`. `test_a_young_child_can_copy_more_than_the_limit_in_one_call` shows that,
 and is expected to fail. Giving each child its helper at birth would end it. But the kernel decides whether to trace a child before the fork's event is sent, so every parent would have to be traced all the time.
 
+Tried, and not kept: making a `process_vm_readv` again that has come back short. The test then passed 3 times of 3. But a second copy between ranges that overlap would give wrong bytes in place of a short count,
+and it mends one call among all that copy. Left to try is completing each such call, as `read` is.
+
 **Runs.** The case of the stopped pager held in 10 runs of 10, on three crowded cores.

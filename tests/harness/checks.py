@@ -10,6 +10,15 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0 and os.environ.get("CI") != "t
                                 reason="THIS IS UNTESTED: it needs root")
 
 
+class KnownFailure(Exception):
+    """For an xfail's `raises`, so that the test still fails if anything else goes wrong."""
+
+
+def known_failure_if(condition):
+    if condition:
+        raise KnownFailure
+
+
 def give_up(reason):
     """For a test that this machine cannot run. CI must run them all."""
     (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import nbd
 import pytest
 
 from harness import MIB, wait_until
@@ -265,7 +266,7 @@ def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device)
     outlive_a_double(cleanup, cluster, start_device)
 
 
-@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", strict=False)
+@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", raises=nbd.Error, strict=False)
 def test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare(
         cleanup, start_cluster, start_device):
     cluster = start_cluster(hosts=3, lend="64M", slab="4M", park_limit="0")

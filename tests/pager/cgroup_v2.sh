@@ -125,7 +125,7 @@ owner_pauses_meanwhile() {
   sleep 1
   kill -CONT "$started"
   sleep 5
-  grep -qx 1 "$container/cgroup.freeze" || fail "the pause has been undone"
+  grep -qx 1 "$container/cgroup.freeze" || { echo "the pause has been undone"; exit 17; }
   echo 0 >"$container/cgroup.freeze"
   read -r answer <&4 || fail "the puppet died"
   tell check

@@ -1,6 +1,7 @@
 """A pager that is paused costs only time. One that is killed with its watchdog leaves nothing behind."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -11,6 +12,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, process, wait_until
 from harness.cgroup import V2, Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, PUPPET, Puppet, preloading
 
 LIMIT = 256 * MIB
@@ -27,13 +29,20 @@ def is_frozen(puppet):
     return "spillway-frozen" in freezer_of(puppet)
 
 
+def is_want_of_memory(container):
+    outcome = container.finish()
+    return re.search(r"Bad address|Cannot allocate|read \d+ bytes of", outcome.log) or outcome.status == -signal.SIGKILL
+
+
 def load_during_a_pause(container, puppet, command, also=()):
     process.stop(container.pager.pid, *also)
     puppet.send(command, "check")
     time.sleep(1)
     for pid in (container.pager.pid, *also):
         os.kill(pid, signal.SIGCONT)
-    assert [container.pager.stdout.readline() for _ in range(2)] == ["ok\n"] * 2
+    answers = [container.pager.stdout.readline() for _ in range(2)]
+    known_failure_if(also and answers != ["ok\n"] * 2 and is_want_of_memory(container))
+    assert answers == ["ok\n"] * 2
 
 
 @pytest.mark.alone
@@ -50,7 +59,7 @@ def test_no_call_fails_at_the_limit_while_the_pager_is_paused(contain, load, gro
 
 
 @pytest.mark.xfail(reason="bug 49: nobody holds a container whose pager and watchdog both stand still",
-                   strict=False)
+                   raises=KnownFailure, strict=False)
 def test_no_call_fails_while_the_watchdog_is_paused_too(contain):
     container = contain(LIMIT, PUPPET)
     puppet = Puppet(container.pager)

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import MIB
+from harness.checks import KnownFailure, known_failure_if
 
 POPULATE_IN_A_YOUNG_CHILD = """
 import mmap, os, sys
@@ -31,8 +32,8 @@ start = ctypes.addressof(ctypes.c_char.from_buffer(held))
 first, second = ((ctypes.c_long * 2)(at, half) for at in (start, start + half))
 copy = ctypes.CDLL(None).process_vm_readv
 if os.fork() == 0:
-    os._exit(copy(os.getpid(), first, 1, second, 1, 0) != half)
-sys.exit(os.wait()[1] != 0)
+    os._exit(2 * (copy(os.getpid(), first, 1, second, 1, 0) != half))
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 """
 
 FALLOCATE = """
@@ -51,9 +52,12 @@ def test_a_young_child_can_populate_more_than_the_limit(contain):
     assert contain(64 * MIB, sys.executable, "-c", POPULATE_IN_A_YOUNG_CHILD).finish().status == 0
 
 
-@pytest.mark.xfail(reason="bug 49: it is cut short so that the child can be given its helper", strict=False)
+@pytest.mark.xfail(reason="bug 49: it is cut short so that the child can be given its helper",
+                   raises=KnownFailure, strict=False)
 def test_a_young_child_can_copy_more_than_the_limit_in_one_call(contain):
-    assert contain(64 * MIB, sys.executable, "-c", COPY_IN_A_YOUNG_CHILD).finish().status == 0
+    status = contain(64 * MIB, sys.executable, "-c", COPY_IN_A_YOUNG_CHILD).finish().status
+    known_failure_if(status == 2)
+    assert status == 0
 
 
 def test_a_memfd_can_be_given_more_than_the_reserve_in_one_call(contain):

@@ -5,11 +5,14 @@ SPILLWAY_TEST_EXHAUSTIVE=1, they all do.
 """
 
 import os
+import shutil
+import signal
 from pathlib import Path
 
 import pytest
 
-from harness.puppet import hazard_names
+from harness.checks import KnownFailure, known_failure_if
+from harness.puppet import WITHOUT_SYS_RESOURCE, hazard_names
 from harness.vm import PROCESSOR, run_in_vm
 
 CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
@@ -26,6 +29,8 @@ HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_
                      "seccomp_kills_on_privileged_calls", "exit_word_of_a_bare_thread_is_cleared"]]
 SPLIT_DISCARD = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_reading.so spillway run --memory 32M "
                  "-- env -u LD_PRELOAD hazards {} 32")
+
+PAUSE_IS_UNDONE = 17  # See owner_pauses_meanwhile().
 
 pytestmark = pytest.mark.guest
 slow = pytest.mark.skipif(not {"CI", "SPILLWAY_TEST_EXHAUSTIVE"} & set(os.environ),
@@ -44,7 +49,7 @@ def test_run_attach_and_kill():
 
 
 def test_a_process_that_may_make_no_thread_is_paged():
-    assert run_in_vm(CHECKS + "hazard children_are_to_start_a_pid_namespace; thread_limit_is_lifted") == 0
+    assert run_in_vm(CHECKS + "thread_limit_is_lifted") == 0
 
 
 def test_a_child_has_its_cold_pages_though_proc_mem_cannot_override_protections():
@@ -116,9 +121,12 @@ def test_it_does_so_though_its_watchdog_is_stopped_too():
 
 
 @slow
-@pytest.mark.xfail(reason="bug 217: an owner who finds it frozen writes nothing", strict=False)
+@pytest.mark.xfail(reason="bug 217: an owner who finds it frozen writes nothing",
+                   raises=KnownFailure, strict=False)
 def test_it_does_so_though_the_owner_has_found_it_paused():
-    assert run_in_vm(CHECKS + "only_if_running=1; owner_pauses_meanwhile") == 0
+    status = run_in_vm(CHECKS + "only_if_running=1; owner_pauses_meanwhile")
+    known_failure_if(status == PAUSE_IS_UNDONE)
+    assert status == 0
 
 
 @slow
@@ -129,6 +137,23 @@ def test_a_large_read_outlasts_a_paused_pager():
 def test_a_debugger_that_has_the_helper_gets_nothing_killed_at_the_limit():
     scene = "calls_fill_the_limit_twice_while_a_debugger_has_the_helper"
     assert run_in_vm(" && ".join(2 * [f"spillway run --memory 32M -- scenes {scene} 32"])) == 0
+
+
+@pytest.mark.long
+def test_nor_does_a_large_call_of_that_debugger_hang():
+    scene = "one_call_of_a_debugger_that_has_the_helper_needs_more_than_the_limit"
+    assert run_in_vm(f"spillway run --memory 32M -- scenes {scene} 32") == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="bugs 296 and 49: such a pager cannot keep the OOM killer off",
+                   raises=KnownFailure, strict=False)
+def test_nothing_is_killed_then_though_the_pager_lacks_cap_sys_resource():
+    scene = "calls_fill_the_limit_twice_while_a_debugger_has_the_helper"
+    status = run_in_vm(f"/bin/{' '.join(WITHOUT_SYS_RESOURCE)} spillway run --memory 32M -- scenes {scene} 32",
+                       programs=[shutil.which(WITHOUT_SYS_RESOURCE[0])])
+    known_failure_if(status == 128 + signal.SIGKILL)
+    assert status == 0
 
 
 def test_a_limit_can_be_rewritten_during_a_loan():

@@ -1,8 +1,11 @@
 """A paged program can confine itself, and cannot pose as its pager. See programs/scenes/confining.cc."""
 
+import signal
+
 import pytest
 
 from harness import MIB
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, kernel_has_guards
 
 LIMIT_MIB = 48
@@ -43,8 +46,11 @@ def test_the_password_gives_no_userfaultfd_to_use_and_no_free_ring(contain, page
 
 @pytest.mark.parametrize("hazard", ["seccomp_kills_on_privileged_calls", pytest.param(
     "seccomp_kills_on_nearly_all_that_the_helper_calls", marks=pytest.mark.xfail(
-        reason="bug 38: a pager that is under a filter cannot suspend the program's", strict=False))])
+        reason="bug 38: a pager that is under a filter cannot suspend the program's",
+        raises=KnownFailure, strict=False))])
 def test_a_hardened_service_outlives_a_pager_that_is_under_a_filter(contain, hazard):
     container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard,
                         LIMIT_MIB, wrapper=("env", *UNDER_A_FILTER))
-    assert container.finish(20).status == 0
+    outcome = container.finish(20)
+    known_failure_if(outcome.status == -signal.SIGSYS or "Bad system call" in outcome.log)
+    assert outcome.status == 0

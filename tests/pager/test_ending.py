@@ -10,6 +10,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, PUPPET, Puppet
 
 LIMIT_MIB = 64
@@ -150,7 +151,9 @@ def test_a_pager_that_runs_out_of_descriptors_says_so_and_leaves_nothing(too_man
 
 
 @pytest.mark.idle
-@pytest.mark.xfail(reason="bug 46: each process takes two of its pager's descriptors", strict=False)
+@pytest.mark.xfail(reason="bug 46: each process takes two of its pager's descriptors",
+                   raises=KnownFailure, strict=False)
 def test_a_container_may_have_more_processes_than_its_pager_has_descriptors(too_many_workers):
     forked, outcome = too_many_workers
+    known_failure_if("ulimit -Hn" in outcome.log and "FAILED" not in outcome.log and outcome.status != 0)
     assert (forked, outcome.status) == ("forked\n", 0)

@@ -15,8 +15,6 @@ OPEN = {
     "descriptor_goes_to_a_full_pipe_during_a_write": "bug 77: the rest goes to the other pipe",
     "recvmsg_with_room_for_descriptors_waits_for_all": "bug 59: a stop cuts it short",
     "ignored_signals_come_while_the_first_thread_writes": "bug 59: they cut another thread's call short",
-    "child_hears_of_its_parents_death": "bug 254: the helper inherits the child, and may not signal it",
-    "group_is_made_nicer_after_root_has_been_given_up": "bug 255: the helper is another user",
     "proc_mem_reads_a_cold_page": "bug 59: /proc/PID/mem does not wait for a pager",
 }
 

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import MIB, wait_until
+from harness.checks import KnownFailure, known_failure_if
 
 LIMIT = 64 * MIB
 EXEC = "; os.execv(sys.argv[1], sys.argv[1:])"
@@ -47,15 +48,18 @@ def test_an_inherited_alarm_spares_what_the_command_has_left(contain):
     assert container.pager.stdout.readline() == "alive\n"
 
 
-@pytest.mark.xfail(reason="bug 179: run cannot tell a signal to its group from one to itself", strict=False)
+@pytest.mark.xfail(reason="bug 179: run cannot tell a signal to its group from one to itself",
+                   raises=KnownFailure, strict=False)
 def test_a_signal_to_the_group_arrives_once(contain):
     count = ("from signal import *; pthread_sigmask(SIG_BLOCK, [SIGRTMIN]); print(flush=True); sigwait([SIGRTMIN]); "
-             "exit(sigtimedwait([SIGRTMIN], 1) is not None)")
+             "exit(2 * (sigtimedwait([SIGRTMIN], 1) is not None))")
     container = contain(LIMIT, sys.executable, "-c", count)
     container.pager.stdout.readline()
     os.killpg(container.pager.pid, signal.SIGRTMIN)
     wait_until(lambda: not container.running, "it has counted")
-    assert container.finish().status == 0
+    status = container.finish().status
+    known_failure_if(status == 2)
+    assert status == 0
 
 
 @pytest.mark.parametrize("wait", ["pthread_sigmask(SIG_BLOCK, [SIGCONT]); print(flush=True); sigwait([SIGCONT])",

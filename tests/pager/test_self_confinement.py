@@ -7,6 +7,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, WITHOUT_SYS_RESOURCE, kernel_has_guards
 
 PREAMBLE = """
@@ -102,10 +103,14 @@ def test_another_users_soft_address_limit_may_be_used_up(python):
     assert python(AS_ANOTHER_USER.format(hard=-1), wrapper=WITHOUT_SYS_RESOURCE).finish(60).status == 0
 
 
-@pytest.mark.xfail(reason="bug 224: the pager may not raise that limit for its helper", strict=False)
+@pytest.mark.xfail(reason="bug 224: the pager may not raise that limit for its helper",
+                   raises=KnownFailure, strict=False)
 def test_any_address_limit_may_be_used_up(python):
     program = FORKS_AT_ITS_LIMIT.format("- (20 << 20)")
-    assert python(program, wrapper=WITHOUT_SYS_RESOURCE).finish(seconds=4).status == 0
+    container = python(program, wrapper=WITHOUT_SYS_RESOURCE)
+    wait_until(lambda: "RLIMIT_AS" in container.log() or not container.running, "the pager has tried", seconds=60)
+    known_failure_if("RLIMIT_AS" in container.log())
+    assert container.finish().status == 0
 
 
 def test_the_helpers_root_is_no_way_out_of_a_chroot_by_a_sharer(python):

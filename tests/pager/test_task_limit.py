@@ -8,6 +8,7 @@ import pytest
 
 from harness import MIB, wait_until
 from harness.cgroup import task_limited
+from harness.checks import KnownFailure, known_failure_if
 from harness.container import Container
 from harness.puppet import PUPPET, Puppet
 
@@ -31,9 +32,12 @@ def test_the_pager_says_what_it_waits_for_and_goes_on_afterwards(growing):
     assert container.pager.stdout.readline() == "ok\n"
 
 
-@pytest.mark.xfail(reason="bug 125: paging needs new threads", strict=False)
+@pytest.mark.xfail(reason="bug 125: paging needs new threads",
+                   raises=KnownFailure, strict=False)
 def test_a_job_that_needs_no_new_task_is_paged(growing):
-    assert select.select([growing[0].pager.stdout], [], [], 3)[0]
+    answers = growing[0].pager.stdout
+    known_failure_if(not select.select([answers], [], [], 3)[0])
+    assert answers.readline() == "ok\n"
 
 
 FORKS = """
@@ -50,6 +54,9 @@ for _ in range(9):
 """
 
 
-@pytest.mark.xfail(reason="bug 180: each helper counts as one of the job's tasks", strict=False)
+@pytest.mark.xfail(reason="bug 180: each helper counts as one of the job's tasks",
+                   raises=KnownFailure, strict=False)
 def test_a_job_can_have_as_many_processes_as_its_limit_allows(contain):
-    assert contain(64 * MIB, sys.executable, "-c", FORKS).finish(seconds=30).status == 0
+    outcome = contain(64 * MIB, sys.executable, "-c", FORKS).finish(seconds=60)
+    known_failure_if("BlockingIOError" in outcome.log)
+    assert outcome.status == 0

@@ -7,6 +7,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PUPPET, WITHOUT_SYS_RESOURCE, Puppet, kernel_has_guards
 
 PREAMBLE = """
@@ -60,13 +61,16 @@ def test_any_call_may_be_made(contain, call):
     assert contain(64 * MIB, sys.executable, "-c", PREAMBLE + CALLS[call]).finish().status == 0
 
 
-@pytest.mark.xfail(reason="bug 152: the pager may not raise that limit for its helper", strict=False)
+@pytest.mark.xfail(reason="bug 152: the pager may not raise that limit for its helper",
+                   raises=KnownFailure, strict=False)
 def test_a_process_may_use_up_a_hard_limit_on_its_address_space(contain):
     program = "import resource; held = mmap.mmap(-1, SIZE, mmap.MAP_PRIVATE); " \
               "resource.setrlimit(resource.RLIMIT_AS, (SIZE, SIZE)); fill(held)"
     container = contain(64 * MIB, sys.executable, "-c", PREAMBLE + program,
                         wrapper=WITHOUT_SYS_RESOURCE)
-    assert container.finish(seconds=4).status == 0
+    wait_until(lambda: "RLIMIT_AS" in container.log() or not container.running, "the pager has tried")
+    known_failure_if("RLIMIT_AS" in container.log())
+    assert container.finish().status == 0
 
 
 @known("the pager cannot enter such a process")

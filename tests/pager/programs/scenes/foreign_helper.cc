@@ -46,9 +46,19 @@ HAZARD(child_hears_of_its_parents_death) {
 HAZARD(group_is_made_nicer_after_root_has_been_given_up) {
   join_child(in_child([] {
     SYS(setpgid(0, 0));
-    spilled();
+    const Pages pages = spilled();
     SYS(setuid(54321));
     SYS(setpriority(PRIO_PGRP, 0, 19));
+    pages.check_all();
+  }));
+}
+
+HAZARD(group_is_made_nicer_by_a_child) {
+  join_child(in_child([] {
+    SYS(setpgid(0, 0));
+    spilled();
+    SYS(setuid(54321));
+    join_child(in_child([] { SYS(setpriority(PRIO_PGRP, 0, 19)); }));
   }));
 }
 

@@ -253,5 +253,19 @@ HAZARD(calls_fill_the_limit_twice_while_a_debugger_has_the_helper) {
   pages.check_all();
 }
 
+HAZARD(one_call_of_a_debugger_that_has_the_helper_needs_more_than_the_limit) {
+  const Pipe paged;
+  const pid_t debugger = in_child([&] {
+    paged.await();
+    const pid_t helper = take_helper_of_parent();
+    Pages::map(2 * limit_pages(), kPrivate | MAP_POPULATE);
+    ptrace(PTRACE_DETACH, helper, 0, 0);
+  });
+  const Pages pages = spilled();
+  paged.post();
+  join_child(debugger);
+  pages.check_all();
+}
+
 }  // namespace
 }  // namespace programs
