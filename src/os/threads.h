@@ -97,20 +97,23 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
+// The kernel's sched_attr.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(*this);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t slice_nanoseconds = 0;
+  uint64_t deadline = 0;
+  uint64_t period = 0;
+};
+
 // For a thread that others wait for, or with zero the calling one. A short time slice gets it a
 // processor as soon as it wakes, and `favour` lowers its nice value. The kernel may ignore both.
 inline void run_promptly(pid_t thread, int favour = 10) {
   constexpr int kLowestNice = -20;
-  struct {  // The kernel's sched_attr.
-    uint32_t size = sizeof(*this);
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = 0;
-    uint32_t priority = 0;
-    uint64_t slice_nanoseconds = 700'000;
-    uint64_t deadline = 0;
-    uint64_t period = 0;
-  } attributes;
+  SchedulingAttributes attributes{.slice_nanoseconds = 700'000};
   attributes.nice = std::max(::getpriority(PRIO_PROCESS, thread) - favour, kLowestNice);
   ::syscall(SYS_sched_setattr, thread, &attributes, 0);
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "container/helper/room_for_helper.h"
 #include "container/procfs.h"
 
 namespace spillway::pager {
@@ -50,6 +51,11 @@ void Referrals::dispatch(const CallListener::Call& call) {
     case SYS_setpriority:
     case SYS_seccomp:
       return enqueue(call, [this, call] { let_through_without_helper(call); });
+    case SYS_mlockall:
+      return enqueue(call, [this, call] {
+        return helper_could_fail_mlockall(call.thread) ? let_through_without_helper(call)
+                                                       : listener_.let_through(call);
+      });
     case SYS_ptrace:
       return enqueue(call, [this, call] { let_through_between_stops(call); });
     default:

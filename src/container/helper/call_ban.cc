@@ -135,7 +135,8 @@ void keep_name_page_from_children(std::vector<sock_filter>& code) {
   }
 }
 
-// A helper would make these fail: they want one thread, or one filter on all threads.
+// A helper would make these fail: they want one thread, one filter on all threads, or a small
+// address space.
 void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
   const auto refer = [&](uint32_t call, size_t argument, uint32_t flag) {
     add_rule(code, kNative, call, {{argument, flag, flag}}, SECCOMP_RET_USER_NOTIF);
@@ -146,6 +147,7 @@ void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
   refer(SYS_setns, 1, CLONE_NEWUSER);
   refer(SYS_setns, 1, CLONE_NEWTIME);
   refer(SYS_setpriority, 0, PRIO_PGRP);  // It would fail for a helper that is another user.
+  refer(SYS_mlockall, 0, MCL_CURRENT);
   // The helper's own call would wait for the very attach that makes it.
   add_rule(code, kNative, SYS_seccomp, {kIsPassword}, SECCOMP_RET_ALLOW);
   refer(SYS_seccomp, 1, SECCOMP_FILTER_FLAG_TSYNC);

@@ -25,6 +25,8 @@ class Helper {
  public:
   static constexpr size_t kStagingLanes = 6;
   static constexpr uint64_t kOwnRangeBytes = (2 + kStagingLanes) * kHugePageSize;
+  // In its own table, while it is set up. It opens none after that.
+  static constexpr uint64_t kMostDescriptors = 4;
   static constexpr std::array<char, 16> kThreadName{"spillway-helper"};
 
   // Its filter answers this with SIGSYS for the whole process, which outranks any other's verdict.

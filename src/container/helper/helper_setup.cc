@@ -17,6 +17,7 @@
 #include "container/helper/helper_list.h"
 #include "container/helper/obstacles.h"
 #include "container/helper/own_pid_namespace.h"
+#include "container/helper/reset_on_fork.h"
 #include "container/memory/memory_view.h"
 #include "container/memory/userfaultfd.h"
 #include "container/procfs.h"
@@ -47,6 +48,7 @@ bool is_worth_changing_namespace(pid_t thread) {
 }
 
 Result<uint64_t> clone_thread(Tracee& thread, uint64_t flags) {
+  const ResetOnFork reset(thread.id());
   const SystemCall clone{SYS_clone, {flags}};
   Result<uint64_t> id = thread.call(clone);
   if (!id && id.error().code == EINVAL && obstacles::has_changed_pid_namespace(thread.id())) {
@@ -59,6 +61,31 @@ Result<uint64_t> clone_thread(Tracee& thread, uint64_t flags) {
     return Error{EAGAIN, obstacles::no_room_for_a_thread().message};
   }
   return id;
+}
+
+// As a stack, it does not count against the program's RLIMIT_DATA when it is writable.
+Result<uintptr_t> map_own_range(Tracee& thread) {
+  const auto map = [&](uint64_t bytes) {
+    return thread.call({SYS_mmap,
+                        {random_remote_address(), bytes, PROT_READ | PROT_EXEC,
+                         kAnonymous | MAP_GROWSDOWN, kNoFile}});
+  };
+  if (auto whole = map(Helper::kOwnRangeBytes); whole || whole.error().code != EAGAIN) {
+    return whole;
+  }
+  // After mlockall(MCL_FUTURE), a new mapping must fit in RLIMIT_MEMLOCK. One that has been
+  // unlocked may grow beyond that.
+  const auto page = map(kPageSize);
+  if (!page) {
+    return page.error().code == EAGAIN ? obstacles::no_room_to_lock() : page.error();
+  }
+  (void)thread.call({SYS_munlock, {*page, kPageSize}});
+  auto grown =
+      thread.call({SYS_mremap, {*page, kPageSize, Helper::kOwnRangeBytes, MREMAP_MAYMOVE}});
+  if (!grown) {
+    (void)thread.call({SYS_munmap, {*page, kPageSize}});
+  }
+  return grown;
 }
 
 // These two are the only calls that the helper cannot make under ptrace.
@@ -92,13 +119,9 @@ Result<std::unique_ptr<Helper>> Helper::inject(pid_t stopped_thread,
   const bool shares_root = helper->must_share_root(stopped_thread, neighbours);
   TRY_ASSIGN(Tracee borrowed, Tracee::take(stopped_thread, instruction));
   const Status cloned = [&]() -> Status {
-    // As a stack, it does not count against the program's RLIMIT_DATA when it is writable.
-    TRY_ASSIGN(const uintptr_t start,
-               borrowed.call({SYS_mmap,
-                              {random_remote_address(), kOwnRangeBytes, PROT_READ | PROT_EXEC,
-                               kAnonymous | MAP_GROWSDOWN, kNoFile}}));
+    TRY_ASSIGN(const uintptr_t start, map_own_range(borrowed));
     helper->own_range_ = {start, start + kOwnRangeBytes};
-    // But its lowest part must not grow when the program reads below it.
+    // Its lowest part must not grow when the program reads below it.
     TRY(borrowed.call({SYS_mmap,
                        {start, helper_code::kListOffset, PROT_READ | PROT_EXEC,
                         kAnonymous | MAP_FIXED, kNoFile}}));

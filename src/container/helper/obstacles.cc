@@ -101,6 +101,12 @@ Error no_room_for_a_thread() {
       "or give the pager CAP_SYS_RESOURCE, or raise its cgroup's pids.max");
 }
 
+Error no_room_to_lock() {
+  return failure(
+      "it has called mlockall(MCL_FUTURE) and may lock no more, and paging needs a few new pages; "
+      "raise its RLIMIT_MEMLOCK (ulimit -l)");
+}
+
 Error differing_filters() {
   return failure("its threads have different seccomp filters, so it cannot be given one more");
 }

@@ -24,6 +24,7 @@ Error own_userfaultfd();
 // `how` completes "it ... an io_uring".
 Error ring_in_the_way(std::string_view how);
 Error no_room_for_a_thread();
+Error no_room_to_lock();
 Error differing_filters();
 
 }  // namespace spillway::obstacles

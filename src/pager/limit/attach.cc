@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "container/dumps/core_warning.h"
-#include "container/helper/address_limit_lift.h"
 #include "container/helper/name_page.h"
 #include "container/helper/obstacles.h"
+#include "container/helper/room_for_helper.h"
 #include "container/helper/thread_limit_lift.h"
 #include "container/procfs.h"
 #include "os/threads.h"
@@ -237,8 +237,8 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     }
     return has_handles ? Status() : obstacles::check_page_tables_unread(thread);
   }));
-  const AddressLimitLift lift(process, stop);
-  TRY(lift.room());
+  const RoomForHelper room(process, stop);
+  TRY(room.status());
   const auto needs_ban = call_ban::examine(stop, rings);
   if (needs_ban && *needs_ban) {
     splices.note_unheard_process();

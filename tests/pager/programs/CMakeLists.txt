@@ -37,6 +37,9 @@ test_program(old_kernel old_kernel.cc)
 test_program(fault_timer fault_timer.cc)
 test_program(rounds rounds.cc)
 
+add_executable(small_locker small_locker.cc)
+target_link_libraries(small_locker PRIVATE program_kit -static)
+
 add_executable(count_faults count_faults.cc)
 target_link_libraries(count_faults PRIVATE program_kit)
 

@@ -1,0 +1,79 @@
+#include "container/helper/room_for_helper.h"
+
+#include <linux/capability.h>
+
+#include <algorithm>
+
+#include "container/helper/helper.h"
+#include "container/procfs.h"
+
+namespace spillway {
+
+RoomForHelper::RoomForHelper(pid_t process, const Tracer::PtraceStop& stop)
+    : addresses_(process, RLIMIT_AS, stop), descriptors_(process, RLIMIT_NOFILE, stop) {
+  status_ = lift_address_limit(process);
+  if (status_) {
+    status_ = lift_descriptor_limit(stop);
+  }
+}
+
+Status RoomForHelper::lift_address_limit(pid_t process) {
+  const rlimit limit = addresses_.original();
+  if (limit.rlim_cur == RLIM_INFINITY) {
+    return {};
+  }
+  constexpr uint64_t kOtherMappings = 16 * kPageSize;
+  const auto stat = thread_stat(live_thread_of(process).value_or(process));
+  const uint64_t needed =
+      stat.value_or(TaskStat{}).virtual_bytes + Helper::kOwnRangeBytes + kOtherMappings;
+  if (needed <= limit.rlim_cur) {
+    return {};
+  }
+  const auto lift_to = [&](uint64_t bytes) {
+    return static_cast<bool>(addresses_.change({bytes, std::max<uint64_t>(bytes, limit.rlim_max)}));
+  };
+  // A forked child has inherited the other mappings.
+  const uint64_t least = needed - kOtherMappings;
+  if (lift_to(needed) ||
+      (least <= limit.rlim_max && limit.rlim_max < needed && lift_to(limit.rlim_max)) ||
+      least <= limit.rlim_cur) {
+    return {};
+  }
+  return failure(
+      "it has used up its address space, and paging needs {} of that; raise its RLIMIT_AS "
+      "(ulimit -v), or give the pager CAP_SYS_RESOURCE",
+      format_size(Helper::kOwnRangeBytes));
+}
+
+// Sandboxes rely on this limit, and a program can take its helper over while that is set up. So it
+// is raised no further than the program could raise it.
+Status RoomForHelper::lift_descriptor_limit(const Tracer::PtraceStop& stop) {
+  constexpr Duration kStopsWithin = 1s;
+  const rlimit limit = descriptors_.original();
+  if (limit.rlim_cur >= Helper::kMostDescriptors) {
+    return {};
+  }
+  // Or a fork that is under way could inherit the raised limit.
+  TRY(stop.with_each_thread(kStopsWithin, [](pid_t) { return Status(); }));
+  if (limit.rlim_max >= Helper::kMostDescriptors && descriptors_.is_its_own_to_change() &&
+      descriptors_.change({Helper::kMostDescriptors, limit.rlim_max})) {
+    return {};
+  }
+  return failure(
+      "it may not open files, and paging needs {} descriptors; raise its RLIMIT_NOFILE (ulimit -n)",
+      Helper::kMostDescriptors);
+}
+
+bool helper_could_fail_mlockall(pid_t thread) {
+  std::error_code gone;
+  if (has_capability(thread, CAP_IPC_LOCK) &&
+      equivalent(proc_path(thread, "ns/user"), "/proc/self/ns/user", gone)) {
+    return false;
+  }
+  constexpr uint64_t kMostAdded = Helper::kOwnRangeBytes + 16 * kPageSize;
+  const uint64_t size = thread_stat(thread).value_or(TaskStat{}).virtual_bytes;
+  const uint64_t limit = limit_of(thread, RLIMIT_MEMLOCK).rlim_cur;
+  return limit < size + kMostAdded && size <= limit + kMostAdded;
+}
+
+}  // namespace spillway

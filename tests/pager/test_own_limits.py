@@ -1,0 +1,94 @@
+"""Programs that have set a limit or a scheduling class which their helper would inherit."""
+
+import sys
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.puppet import PROGRAMS, WITHOUT_SYS_RESOURCE
+
+PREAMBLE = """
+import ctypes, mmap, os, resource, struct
+libc = ctypes.CDLL(None, use_errno=True)
+held = mmap.mmap(-1, 96 << 20, mmap.MAP_PRIVATE)
+def fill():
+    for at in range(0, len(held), 4096):
+        held[at] = at // 4096 % 255 + 1
+def check():
+    assert all(held[at] == at // 4096 % 255 + 1 for at in range(0, len(held), 4096))
+"""
+FEW_DESCRIPTORS = """
+resource.setrlimit(resource.RLIMIT_NOFILE, {limit})
+os.setuid({user})
+fill()
+if os.fork() != 0:
+    assert os.wait()[1] == 0
+check()
+assert resource.getrlimit(resource.RLIMIT_NOFILE) == {limit}
+"""
+LOCKS_ALL_THAT_IS_NEW = """
+resource.setrlimit(resource.RLIMIT_MEMLOCK, (1 << 20, 1 << 20))
+os.setuid(54321)
+assert libc.mlockall(2) == 0  # MCL_FUTURE
+spent = {spent} and mmap.mmap(-1, {spent}, mmap.MAP_PRIVATE)
+fill()
+check()
+assert "VmLck:\\t       0 kB" not in open("/proc/self/status").read()
+"""
+DEADLINE = """
+os.sched_setaffinity(0, range(os.cpu_count()))
+wanted = struct.pack("IIQiIQQQ", 48, 6, 0, 0, 0, 2_000_000, 10_000_000, 10_000_000)
+assert libc.syscall(314, 0, wanted, 0) == 0, os.strerror(ctypes.get_errno())
+fill()
+check()
+found = ctypes.create_string_buffer(48)
+assert libc.syscall(315, 0, found, 48, 0) == 0 and found.raw == wanted
+"""
+
+
+@pytest.fixture
+def python(contain):
+    return lambda program: contain(64 * MIB, sys.executable, "-c", PREAMBLE + program, wrapper=WITHOUT_SYS_RESOURCE)
+
+
+def expect_paged(container):
+    outcome = container.finish(60)
+    assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
+
+
+def expect_paged_unless_refused(container, cause, bug):
+    wait_until(lambda: not container.running or cause in container.log(), "it ends, or the cause is named")
+    if container.running:
+        pytest.xfail(bug)
+    expect_paged(container)
+
+
+@pytest.mark.parametrize("user", [0, 54321])
+def test_a_process_with_a_soft_limit_of_no_descriptors_is_paged(python, user):
+    expect_paged(python(FEW_DESCRIPTORS.format(limit=(0, 4), user=user)))
+
+
+def test_a_process_with_a_hard_limit_of_no_descriptors_is_paged(python):
+    expect_paged_unless_refused(python(FEW_DESCRIPTORS.format(limit=(0, 0), user=0)), "RLIMIT_NOFILE",
+                                "bug 318: the pager will not raise that limit for its helper")
+
+
+def test_a_process_that_locks_all_new_memory_is_paged(python):
+    expect_paged(python(LOCKS_ALL_THAT_IS_NEW.format(spent=0)))
+
+
+def test_a_process_that_locks_all_new_memory_may_use_up_its_limit(python):
+    expect_paged_unless_refused(python(LOCKS_ALL_THAT_IS_NEW.format(spent=MIB)), "RLIMIT_MEMLOCK",
+                                "bug 314: the helper's first pages count as locked")
+
+
+@pytest.mark.parametrize("heard", [True, False], ids=["heard", "unheard"])
+def test_a_small_process_can_lock_all_its_memory(contain, heard):
+    outcome = contain(48 * MIB, PROGRAMS / "small_locker", options=[] if heard else ["--trust-io-uring"]).finish(60)
+    if not heard and "mlockall: Cannot allocate memory" in outcome.log:
+        pytest.xfail("bug 314: only a pager with a listener hears of the call")
+    assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
+
+
+def test_a_process_in_the_deadline_class_is_paged(python):
+    expect_paged(python(DEADLINE))
