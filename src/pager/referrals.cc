@@ -56,6 +56,8 @@ void Referrals::dispatch(const CallListener::Call& call) {
         return helper_could_fail_mlockall(call.thread) ? let_through_without_helper(call)
                                                        : listener_.let_through(call);
       });
+    case SYS_setsockopt:
+      return enqueue(call, [this, call] { xdp_buffers_.serve(listener_, call); });
     case SYS_ptrace:
       return enqueue(call, [this, call] { let_through_between_stops(call); });
     default:

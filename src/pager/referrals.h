@@ -2,6 +2,7 @@
 
 #include "container/helper/call_ban.h"
 #include "container/helper/ring_restrictor.h"
+#include "container/helper/xdp_buffers.h"
 #include "os/worker.h"
 #include "pager/eviction/splices.h"
 #include "pager/limit/attach_gate.h"
@@ -41,6 +42,7 @@ class Referrals {
   AttachGate& gate_;
   const HelperRemover remove_helper_;
   RingRestrictor ring_restrictor_;
+  XdpBuffers xdp_buffers_;
   std::mutex mutex_;  // For the next two.
   size_t queued_ = 0;
   std::unique_ptr<Worker> worker_ = std::make_unique<Worker>("referred-calls");  // Null at the end.

@@ -40,6 +40,10 @@ def test_memory_that_has_protection_keys_is_paged():
                      processor=PROCESSOR + ",+xsave,+xsaveopt,+pku") == 0
 
 
+def test_a_process_in_the_deadline_class_is_paged():
+    assert run_in_vm("spillway run --memory 32M -- scenes process_in_the_deadline_class_is_paged 32") == 0
+
+
 def test_sockets_keep_their_class():
     assert run_in_vm(IN_A_CLASS + "scenes sockets_keep_their_class_though_their_calls_are_stopped 32 && "
                      "rmdir /tmp/classes/own", modules="socket_diagnostics",

@@ -1,5 +1,6 @@
-"""Programs that have set a limit or a scheduling class which their helper would inherit."""
+"""Programs whose own limits, seals or pins are in the way of their helper or their pager."""
 
+import subprocess
 import sys
 
 import pytest
@@ -8,7 +9,7 @@ from harness import MIB, wait_until
 from harness.puppet import PROGRAMS, WITHOUT_SYS_RESOURCE
 
 PREAMBLE = """
-import ctypes, mmap, os, resource, struct
+import ctypes, mmap, os, resource
 libc = ctypes.CDLL(None, use_errno=True)
 held = mmap.mmap(-1, 96 << 20, mmap.MAP_PRIVATE)
 def fill():
@@ -27,7 +28,7 @@ check()
 assert resource.getrlimit(resource.RLIMIT_NOFILE) == {limit}
 """
 LOCKS_ALL_THAT_IS_NEW = """
-resource.setrlimit(resource.RLIMIT_MEMLOCK, (1 << 20, 1 << 20))
+resource.setrlimit(resource.RLIMIT_MEMLOCK, (8 << 20, 8 << 20))
 os.setuid(54321)
 assert libc.mlockall(2) == 0  # MCL_FUTURE
 spent = {spent} and mmap.mmap(-1, {spent}, mmap.MAP_PRIVATE)
@@ -35,14 +36,12 @@ fill()
 check()
 assert "VmLck:\\t       0 kB" not in open("/proc/self/status").read()
 """
-DEADLINE = """
-os.sched_setaffinity(0, range(os.cpu_count()))
-wanted = struct.pack("IIQiIQQQ", 48, 6, 0, 0, 0, 2_000_000, 10_000_000, 10_000_000)
-assert libc.syscall(314, 0, wanted, 0) == 0, os.strerror(ctypes.get_errno())
+SEALED = """
 fill()
+start, size = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(held))), ctypes.c_long(len(held))
+assert libc.mprotect(start, size, mmap.PROT_READ) == 0 and libc.syscall(462, start, size, ctypes.c_long(0)) == 0
+print("sealed", flush=True)
 check()
-found = ctypes.create_string_buffer(48)
-assert libc.syscall(315, 0, found, 48, 0) == 0 and found.raw == wanted
 """
 
 
@@ -78,7 +77,7 @@ def test_a_process_that_locks_all_new_memory_is_paged(python):
 
 
 def test_a_process_that_locks_all_new_memory_may_use_up_its_limit(python):
-    expect_paged_unless_refused(python(LOCKS_ALL_THAT_IS_NEW.format(spent=MIB)), "RLIMIT_MEMLOCK",
+    expect_paged_unless_refused(python(LOCKS_ALL_THAT_IS_NEW.format(spent=8 * MIB)), "RLIMIT_MEMLOCK",
                                 "bug 314: the helper's first pages count as locked")
 
 
@@ -90,5 +89,19 @@ def test_a_small_process_can_lock_all_its_memory(contain, heard):
     assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
 
 
-def test_a_process_in_the_deadline_class_is_paged(python):
-    expect_paged(python(DEADLINE))
+def test_sealed_read_only_memory_is_paged(python):
+    container = python(SEALED)
+    assert container.pager.stdout.readline() == "sealed\n"
+    try:
+        assert container.finish(3).status == 0
+    except subprocess.TimeoutExpired:
+        pytest.xfail("bug 319: the kernel lets no page out of such memory")
+
+
+@pytest.mark.parametrize("heard", [True, False], ids=["heard", "unheard"])
+def test_an_xdp_socket_can_have_any_pages(contain, heard):
+    outcome = contain(64 * MIB, PROGRAMS / "scenes", "cold_or_untouched_pages_are_registered_for_packets", 64,
+                      options=[] if heard else ["--trust-io-uring"]).finish(60)
+    if not heard and "XDP_UMEM_REG: Bad address" in outcome.log:
+        pytest.xfail("bug 313: only a pager with a listener hears of the call")
+    assert outcome.status == 0

@@ -2,6 +2,7 @@
 
 #include <linux/audit.h>
 #include <linux/capability.h>
+#include <linux/if_xdp.h>
 #include <linux/io_uring.h>
 #include <linux/sched.h>
 #include <linux/seccomp.h>
@@ -11,6 +12,7 @@
 #include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -251,6 +253,8 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
       add_rule(code, kI386, call.on_i386, {}, SECCOMP_RET_USER_NOTIF);
     }
     refer_calls_that_need_no_helper(code);
+    add_rule(code, kNative, SYS_setsockopt, {{1, SOL_XDP}, {2, XDP_UMEM_REG}},
+             SECCOMP_RET_USER_NOTIF);
     add_rule(code, kNative, SYS_ptrace, {{0, PTRACE_TRACEME}}, SECCOMP_RET_USER_NOTIF);
   }
   if (rings == Rings::kRestricted) {
