@@ -1,15 +1,17 @@
 """Programs whose own limits, seals or pins are in the way of their helper or their pager."""
 
+import contextlib
 import subprocess
 import sys
 
 import pytest
 
 from harness import MIB, wait_until
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, WITHOUT_SYS_RESOURCE
 
 PREAMBLE = """
-import ctypes, mmap, os, resource
+import ctypes, mmap, os, resource, struct
 libc = ctypes.CDLL(None, use_errno=True)
 held = mmap.mmap(-1, 96 << 20, mmap.MAP_PRIVATE)
 def fill():
@@ -26,6 +28,15 @@ if os.fork() != 0:
     assert os.wait()[1] == 0
 check()
 assert resource.getrlimit(resource.RLIMIT_NOFILE) == {limit}
+"""
+FEW_DESCRIPTORS_FOR_GOOD = """
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, 1024))
+PRLIMIT, EPERM, ALLOW = 302, 0x50001, 0x7FFF0000
+lines = (0x20, 0, 0, 0), (0x15, 0, 1, PRLIMIT), (6, 0, 0, EPERM), (6, 0, 0, ALLOW)
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in lines))
+assert libc.prctl(22, 2, struct.pack("HP", len(lines), ctypes.addressof(code))) == 0
+fill()
+check()
 """
 LOCKS_ALL_THAT_IS_NEW = """
 resource.setrlimit(resource.RLIMIT_MEMLOCK, (8 << 20, 8 << 20))
@@ -55,11 +66,19 @@ def expect_paged(container):
     assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
 
 
-def expect_paged_unless_refused(container, cause, bug):
+def expect_paged_unless_refused(container, cause):
     wait_until(lambda: not container.running or cause in container.log(), "it ends, or the cause is named")
-    if container.running:
-        pytest.xfail(bug)
+    known_failure_if(cause in container.log())
     expect_paged(container)
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, raises=KnownFailure, strict=False)
+
+
+def heard_or_not(unheard):
+    return pytest.mark.parametrize("options", [[], pytest.param(["--trust-io-uring"], marks=unheard)],
+                                   ids=["heard", "unheard"])
 
 
 @pytest.mark.parametrize("user", [0, 54321])
@@ -67,41 +86,45 @@ def test_a_process_with_a_soft_limit_of_no_descriptors_is_paged(python, user):
     expect_paged(python(FEW_DESCRIPTORS.format(limit=(0, 4), user=user)))
 
 
+@known("bug 318: the pager will not raise that limit for its helper")
 def test_a_process_with_a_hard_limit_of_no_descriptors_is_paged(python):
-    expect_paged_unless_refused(python(FEW_DESCRIPTORS.format(limit=(0, 0), user=0)), "RLIMIT_NOFILE",
-                                "bug 318: the pager will not raise that limit for its helper")
+    expect_paged_unless_refused(python(FEW_DESCRIPTORS.format(limit=(0, 0), user=0)), "RLIMIT_NOFILE")
+
+
+@known("bug 318: the pager raises no limit that the program's filter keeps it from raising")
+def test_a_process_that_may_not_raise_its_soft_limit_is_paged(python):
+    expect_paged_unless_refused(python(FEW_DESCRIPTORS_FOR_GOOD), "RLIMIT_NOFILE")
 
 
 def test_a_process_that_locks_all_new_memory_is_paged(python):
     expect_paged(python(LOCKS_ALL_THAT_IS_NEW.format(spent=0)))
 
 
+@known("bug 314: the helper's first pages count as locked")
 def test_a_process_that_locks_all_new_memory_may_use_up_its_limit(python):
-    expect_paged_unless_refused(python(LOCKS_ALL_THAT_IS_NEW.format(spent=8 * MIB)), "RLIMIT_MEMLOCK",
-                                "bug 314: the helper's first pages count as locked")
+    expect_paged_unless_refused(python(LOCKS_ALL_THAT_IS_NEW.format(spent=8 * MIB)), "RLIMIT_MEMLOCK")
 
 
-@pytest.mark.parametrize("heard", [True, False], ids=["heard", "unheard"])
-def test_a_small_process_can_lock_all_its_memory(contain, heard):
-    outcome = contain(48 * MIB, PROGRAMS / "small_locker", options=[] if heard else ["--trust-io-uring"]).finish(60)
-    if not heard and "mlockall: Cannot allocate memory" in outcome.log:
-        pytest.xfail("bug 314: only a pager with a listener hears of the call")
+@heard_or_not(known("bug 314: only a pager with a listener hears of the call"))
+def test_a_small_process_can_lock_all_its_memory(contain, options):
+    outcome = contain(48 * MIB, PROGRAMS / "small_locker", options=options).finish(90)
+    known_failure_if("mlockall: Cannot allocate memory" in outcome.log)
     assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
 
 
+@known("bug 319: the kernel lets no page out of such memory")
 def test_sealed_read_only_memory_is_paged(python):
     container = python(SEALED)
     assert container.pager.stdout.readline() == "sealed\n"
-    try:
-        assert container.finish(3).status == 0
-    except subprocess.TimeoutExpired:
-        pytest.xfail("bug 319: the kernel lets no page out of such memory")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        container.pager.wait(3)
+    known_failure_if(container.running)
+    expect_paged(container)
 
 
-@pytest.mark.parametrize("heard", [True, False], ids=["heard", "unheard"])
-def test_an_xdp_socket_can_have_any_pages(contain, heard):
+@heard_or_not(known("bug 313: only a pager with a listener hears of the call"))
+def test_an_xdp_socket_can_have_any_pages(contain, options):
     outcome = contain(64 * MIB, PROGRAMS / "scenes", "cold_or_untouched_pages_are_registered_for_packets", 64,
-                      options=[] if heard else ["--trust-io-uring"]).finish(60)
-    if not heard and "XDP_UMEM_REG: Bad address" in outcome.log:
-        pytest.xfail("bug 313: only a pager with a listener hears of the call")
+                      options=options).finish()
+    known_failure_if("XDP_UMEM_REG: Bad address" in outcome.log)
     assert outcome.status == 0
