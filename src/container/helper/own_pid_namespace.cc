@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "container/procfs.h"
 #include "container/thread_handle.h"
+#include "container/tracing/ptrace_calls.h"
 #include "container/tracing/seccomp_filters.h"
 #include "os/descriptors.h"
 #include "os/file.h"
