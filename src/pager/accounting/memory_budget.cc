@@ -73,13 +73,15 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
       std::max<int64_t>(static_cast<int64_t>(breakdown.shared) - evictable_shared_, 0);
   reading.unpageable_shared = shared;
   const int64_t coming_limit = std::max<int64_t>(reading.limit - reading.excess, 0);
-  reading.watermarks = watermarks_for(coming_limit, shared, reserve_enlarged());
+  const int64_t unpageable =
+      std::max(shared, std::min(unpageable_.load(), reading.limit - reading.free));
+  reading.watermarks = watermarks_for(coming_limit, unpageable, reserve_enlarged());
   const int64_t more = allowance_ + overhead_ + core_bytes_ + reading.excess;
   for (const auto level : {&Watermarks::far, &Watermarks::attach, &Watermarks::registration,
                            &Watermarks::plenty, &Watermarks::reserve, &Watermarks::admit}) {
     reading.watermarks.*level += more;
   }
-  reading.usual_watermarks = watermarks_for(coming_limit, shared, false);
+  reading.usual_watermarks = watermarks_for(coming_limit, unpageable, false);
   return reading;
 }
 
@@ -165,12 +167,15 @@ void MemoryBudget::settle(uint64_t pages) {
   unsettled_ -= bytes_of(pages);
 }
 
-bool MemoryBudget::wait_for(Need need) {
+bool MemoryBudget::wait_for(Need need, Instant deadline) {
   std::unique_lock lock(mutex_);
-  if (need == Need::kShortage) {
-    shortage_.wait(lock, [&] { return free_ < short_below_ || closed_; });
+  std::condition_variable& change = need == Need::kShortage ? shortage_ : falling_behind_;
+  const std::atomic<int64_t>& level = need == Need::kShortage ? short_below_ : behind_below_;
+  const auto is_needed = [&] { return free_ < level || closed_; };
+  if (deadline == Instant::max()) {
+    change.wait(lock, is_needed);
   } else {
-    falling_behind_.wait(lock, [&] { return free_ < behind_below_ || closed_; });
+    change.wait_for(lock, deadline - monotonic_now(), is_needed);
   }
   return !closed_;
 }
@@ -182,7 +187,7 @@ void MemoryBudget::set_starved(bool starved) {
     doubted_since_ = Instant::max();
     return;
   }
-  if (now < victims_expected_until_.load()) {
+  if (expects_victims()) {
     return;
   }
   const bool was_enlarged = reserve_enlarged();

@@ -81,6 +81,8 @@ class MemoryBudget {
   }
   // The size of the shared objects that can be evicted from.
   void set_evictable_shared(int64_t bytes) { evictable_shared_ = bytes; }
+  // See UnpageableMemory. The reserve takes no more than its share of the rest of the limit.
+  void set_unpageable(int64_t bytes) { unpageable_ = bytes; }
   // For a while, lets the reserve take half of a small limit rather than a quarter.
   void enlarge_reserve();
 
@@ -101,15 +103,16 @@ class MemoryBudget {
   void take_regardless(uint64_t pages);
   void settle(uint64_t pages);
 
-  // For the evictor: sleeps until free memory is below the reserve, or well below it. False once
-  // close() has been called.
+  // For the evictor: sleeps until free memory is below the reserve, or well below it, but not
+  // beyond the deadline. False once close() has been called.
   enum class Need : uint8_t { kShortage, kFallingBehind };
-  bool wait_for(Need need);
+  bool wait_for(Need need, Instant deadline);
   // Says whether the evictor finds nothing to evict. Once that has lasted, the budget is starved,
   // and faults may use up the reserve.
   void set_starved(bool starved);
   // Until then, ignores reports of starvation: the ProcessScanner is about to find pages to evict.
   void expect_victims_until(Instant until) { victims_expected_until_ = until; }
+  bool expects_victims() const { return monotonic_now() < victims_expected_until_.load(); }
   // Lets faults use up the reserve, even if pages could be evicted.
   void give_up_reserve() { reserve_ = Reserve::kGivenUp; }
   // The same while a debugger keeps pages from leaving, until the next set_starved().
@@ -137,6 +140,7 @@ class MemoryBudget {
   std::atomic<int64_t> core_bytes_ = 0;
   std::atomic<int64_t> excess_ = 0;
   std::atomic<int64_t> evictable_shared_ = 0;
+  std::atomic<int64_t> unpageable_ = 0;
   std::atomic<int64_t> free_ = 0;       // As last measured, less what has been taken since.
   std::atomic<int64_t> unsettled_ = 0;  // Taken, but not yet to be seen in the kernel's figure.
   std::atomic<int64_t> admitted_ = 0;

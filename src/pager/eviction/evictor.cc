@@ -68,8 +68,9 @@ bool Evictor::wait_for_work(bool first) {
   if (first) {
     debuggers_.resume_all();
   }
-  return !closed_ && page_out_.budget.wait_for(first ? MemoryBudget::Need::kShortage
-                                                     : MemoryBudget::Need::kFallingBehind);
+  using Need = MemoryBudget::Need;
+  return !closed_ && page_out_.budget.wait_for(first ? Need::kShortage : Need::kFallingBehind,
+                                               first ? unpageable_.review_due() : Instant::max());
 }
 
 // The first thread does it all as long as it keeps up.
@@ -87,6 +88,9 @@ void Evictor::work(const Lane& lane) {
         debuggers_.review();
       }
       const MemoryBudget::Reading reading = budget.measure();
+      if (first) {
+        unpageable_.review(reading);
+      }
       const int64_t needed = first ? reading.watermarks.plenty : reading.watermarks.reserve;
       const bool enough = reading.unpromised() >= needed + reading.slack;
       if (budget.expects_loan()) {

@@ -9,6 +9,7 @@
 #include "pager/eviction/last_surveys.h"
 #include "pager/eviction/paused_debuggers.h"
 #include "pager/eviction/region_reclaim.h"
+#include "pager/eviction/unpageable_memory.h"
 #include "pager/faults/page_in_path.h"
 #include "pager/shared/orphaned_pages.h"
 
@@ -48,8 +49,9 @@ class Evictor {
   std::atomic<Instant> progress_at_{};
   std::atomic<bool> pause_wanted_ = false;
   bool reserve_is_lent_ = false;    // To a debugger. Only for the first thread,
-  Instant reserve_lasted_until_{};  // as are these two.
+  Instant reserve_lasted_until_{};  // as are these three.
   PausedDebuggers debuggers_;
+  UnpageableMemory unpageable_{page_out_.budget, spaces_};
   std::atomic<bool> closed_ = false;
   std::atomic<int> aside_ = 0;  // How many threads have stepped aside, and still wait.
   std::mutex threads_mutex_;

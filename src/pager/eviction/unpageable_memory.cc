@@ -1,0 +1,59 @@
+#include "pager/eviction/unpageable_memory.h"
+
+#include <algorithm>
+
+#include "base/size.h"
+#include "os/threads.h"
+
+namespace spillway::pager {
+namespace {
+
+constexpr Duration kSampleEvery = 250ms;
+constexpr Duration kLookAgainAfterScan = 10ms;
+constexpr int kRestPerSample = 100;
+
+}  // namespace
+
+// New memory looks unpageable until the scanner has found it, and that is just when the whole
+// reserve is needed. So the least of several samples counts, and none is taken while the scanner
+// expects to find more, unless it could end a belief that is already held.
+void UnpageableMemory::review(const MemoryBudget::Reading& reading) {
+  const Instant now = monotonic_now();
+  if (now < next_sample_at_) {
+    return;
+  }
+  if (std::ranges::min(samples_) == 0 && budget_.expects_victims()) {
+    next_sample_at_ = now + kLookAgainAfterScan;
+    return;
+  }
+  const Duration used_before = thread_cpu_time();
+  const int64_t bytes = sample(reading);
+  std::shift_left(samples_.begin(), samples_.end(), 1);
+  samples_.back() = bytes > reading.limit / 2 ? bytes : 0;
+  budget_.set_unpageable(std::ranges::min(samples_));
+  next_sample_at_ =
+      now + std::max(kSampleEvery, kRestPerSample * (thread_cpu_time() - used_before));
+}
+
+// It errs on the low side: each of the bounds on what is pageable may count too much.
+int64_t UnpageableMemory::sample(const MemoryBudget::Reading& reading) const {
+  uint64_t pages = 0;
+  for (const SpaceRegistry::Pointer& space : spaces_.all()) {
+    const auto injected = space->process().injected();
+    if (!injected || !injected->helper->alive()) {
+      continue;
+    }
+    if (injected->helper->is_held_up()) {
+      return 0;  // Its pages can leave later, and its regions may be locked until then.
+    }
+    space->for_each_region([&](uintptr_t, const Region& region) {
+      pages += (region.resident() | region.discard_pending()).size();
+    });
+  }
+  const MemoryBreakdown& kinds = reading.breakdown;
+  const uint64_t pageable = std::min(pages * kPageSize, kinds.anonymous) +
+                            minus_or_zero(kinds.shared, reading.unpageable_shared);
+  return reading.limit - reading.free - static_cast<int64_t>(std::min(pageable, kinds.unlocked));
+}
+
+}  // namespace spillway::pager
