@@ -64,7 +64,8 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
   }
   if (referred.listener) {
     referrals_.emplace(std::move(referred), tracer_, splices_, attach_gate_,
-                       std::bind_front(&Pager::remove_helper, this));
+                       std::bind_front(&Pager::remove_helper, this),
+                       std::bind_front(&Pager::pause_eviction, this));
   }
   const AttachPath path{cgroup_,  tracer_,         spaces_,
                         budget_,  core_ban_,       counters_,
@@ -117,6 +118,12 @@ void Pager::engage() {
                          usable_cpus() / 2, 1,
                          budget_.limit() > kSmallLimit ? Helper::kStagingLanes : kEvictorsIfSmall));
   });
+}
+
+// There is no evictor until there is a space.
+std::unique_lock<std::shared_timed_mutex> Pager::pause_eviction() {
+  return spaces_.all().empty() ? std::unique_lock<std::shared_timed_mutex>()
+                               : evictor_->pause(kPageOutPatience);
 }
 
 void Pager::remove_helper(pid_t process) {

@@ -45,6 +45,7 @@ class Pager {
 
  private:
   void engage();
+  std::unique_lock<std::shared_timed_mutex> pause_eviction();
   void remove_helper(pid_t process);
   uint64_t bytes_out();
   Status page_in_everything();

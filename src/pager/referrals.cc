@@ -16,12 +16,13 @@ constexpr Duration kTimeForTraceme = 250ms;
 }  // namespace
 
 Referrals::Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
-                     HelperRemover remove_helper)
+                     HelperRemover remove_helper, XdpBuffers::EvictionPauser pause_eviction)
     : tracer_(tracer),
       splices_(splices),
       gate_(gate),
       remove_helper_(std::move(remove_helper)),
       ring_restrictor_(tracer),
+      xdp_buffers_(std::move(pause_eviction)),
       listener_(std::move(source.listener), std::bind_front(&Referrals::dispatch, this)) {
   if (source.tenure == call_ban::Tenure::kForLife) {
     splices_.begin_listening();

@@ -24,7 +24,7 @@ class Referrals {
 
   // It needs a listener. The others must outlive this.
   Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
-            HelperRemover remove_helper);
+            HelperRemover remove_helper, XdpBuffers::EvictionPauser pause_eviction);
   ~Referrals();
 
   // A process can have only one listener, so its helper has to use this one too.

@@ -128,3 +128,7 @@ def test_an_xdp_socket_can_have_any_pages(contain, options):
                       options=options).finish()
     known_failure_if("XDP_UMEM_REG: Bad address" in outcome.log)
     assert outcome.status == 0
+
+
+def test_an_xdp_socket_can_have_half_the_limit(contain):
+    assert contain(64 * MIB, PROGRAMS / "scenes", "half_the_limit_is_registered_for_packets", 64).finish().status == 0

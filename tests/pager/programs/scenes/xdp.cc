@@ -36,5 +36,15 @@ HAZARD(cold_or_untouched_pages_are_registered_for_packets) {
   register_for_packets(clean);
 }
 
+// Making room for its last pages takes out its first.
+HAZARD(half_the_limit_is_registered_for_packets) {
+  SYS(unshare(CLONE_NEWNET));
+  Pages area = Pages::map(limit_pages() / 2);
+  Pages other = Pages::map(oversize_pages());
+  area.write_all();
+  other.write_all();
+  register_for_packets(area);
+}
+
 }  // namespace
 }  // namespace programs
