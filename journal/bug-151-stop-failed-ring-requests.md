@@ -13,12 +13,10 @@ Two earlier fixes left out only workers that were seen asleep, and then gave run
 
 **What is left.**
 
-- When unwritable memory must leave and nothing else can, busy workers are interrupted. They could otherwise [write to it](bug-311-outlasting-calls-wrote-to-read-only-memory.md).
-  Left to try: a way to evict such pages without making them writable. `UFFDIO_MOVE` has none.
 - When the watchdog freezes the container. No fix is left to try: a freezer interrupts a worker as a signal does, and the request has failed before the pager runs again.
 - By reading: a worker that a ring's polling thread has just made has that thread's name until it first runs, and is stopped with it.
 
 **Cost.** One more read of `/proc` in each stop for each thread that has no record of the C library's, now also beyond 128 threads; unmeasured.
 
 **Tests.** The hazard `a_request_waits_in_a_rings_worker_despite_stops` fails on 233727e. In `test_stops.py`, `a_rings_worker_is_busy_during_stops` and `request_waits_in_a_ring_among_many_threads` each failed 3 runs of 3 on 32d0031. All pass.
-`request_waits_in_a_ring_while_read_only_memory_must_leave` and `test_a_rings_request_outlasts_a_freeze` are expected to fail.
+`test_a_rings_request_outlasts_a_freeze` is expected to fail.

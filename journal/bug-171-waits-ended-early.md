@@ -14,4 +14,4 @@ so debuggers would be kept out and [ignored signals](bug-297-sigchld-fails-a-wai
 
 [Stops that left the thread in its call](bug-77-rest-of-a-write-went-to-another-file.md#the-attempt-that-was-undone) ended it, except amid ignored signals. They made worse bugs, and were undone. Mending them is left to try.
 
-**Tests.** The hazard `a_peek_waits_for_all_that_it_asks_despite_stops` fails on 233727e, and passes. `ring_is_waited_for_beside_another_thread` in `test_racing_calls.py` is expected to fail.
+**Tests.** The hazard `a_peek_waits_for_all_that_it_asks_despite_stops` fails on 233727e, and passes. `ring_is_waited_for_beside_another_thread` in `test_stops.py` is expected to fail.

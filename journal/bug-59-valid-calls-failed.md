@@ -23,6 +23,6 @@ if a signal without `SA_RESTART` comes just then. Each dismissed helper leaves t
 
 **Tests.** `test_the_helper_steps_aside`, and the hazards `splice_and_sendmmsg_are_whole_despite_stops`, `receives_wait_for_all_that_they_ask_despite_stops` and
 `mremap_takes_a_mapping_of_which_a_part_was_mapped_again`; all fail on b583d3d. None tries `io_getevents` or `copy_file_range`. What is left is expected to fail, in
-`test_confining.py` and `test_open_bugs.py`.
+`test_confining.py` and `test_stops.py`.
 
 The review's cases held twice, except that of `/proc/PID/mem`.

@@ -34,7 +34,7 @@ has a short count; that was not seen.
 
 **Tests.** The hazards `a_write_stays_with_its_file_despite_stops`, which fails on b583d3d, and `a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops`, which fails on 233727e.
 `writers_that_share_a_pipe_write_all_despite_stops` guards against false alarms. No test aims at the two comparisons after the stop. `descriptor_goes_to_a_full_pipe_during_a_write` in
-`test_open_bugs.py` is expected to fail, as is `a_waiting_call_takes_nothing_from_the_next_file` in `test_stops.py`.
+`test_stops.py` is expected to fail, as is `a_waiting_call_takes_nothing_from_the_next_file`.
 
 ## The attempt that was undone
 

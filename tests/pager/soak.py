@@ -27,7 +27,7 @@ from test_stress import TOOLS, WITHOUT_LOCKING
 
 HUNG_AFTER_SECONDS = 180
 COMPLAINT = re.compile(r"spillway (error|critical)|FAILED")
-# `run` passes that signal on to its command. These then meet bugs 59 and 77: see test_open_bugs.py.
+# `run` passes that signal on to its command. These then meet bugs 59 and 77: see test_stops.py.
 DISTURBED_BY_SIGCONT = ("a_peek_waits_for_all_that_it_asks_despite_stops",
                         "a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark",
                         "a_write_is_whole_though_its_reader_waits_for_a_page_at_a_stop",

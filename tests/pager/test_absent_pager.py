@@ -100,7 +100,6 @@ def test_a_cgroup_namespace_has_its_usual_root_though_the_pager_was_paused(conta
     assert container.finish(30).status == 0
 
 
-@pytest.mark.xfail(reason="bug 151: a freezer interrupts a ring's worker", strict=False)
 def test_a_rings_request_outlasts_a_freeze(contain):
     container = contain(32 * MIB, PROGRAMS / "scenes", "request_waits_in_a_ring_for_a_line", 32)
     waiter = SimpleNamespace(pid=int(container.pager.stdout.readline()))
@@ -118,7 +117,10 @@ def test_a_rings_request_outlasts_a_freeze(contain):
         finally:
             container.pager.send_signal(signal.SIGCONT)
             grower.kill()
-    assert container.finish(30).status == 0
+    outcome = container.finish(30)
+    if outcome.status != 0 and "the request gave -4" in outcome.log:
+        pytest.xfail("bug 151: a freezer interrupts a ring's worker")
+    assert outcome.status == 0
 
 
 def kill_both(pager):

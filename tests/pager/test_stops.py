@@ -1,7 +1,10 @@
 """A stop holds every thread, takes no signal away, and leaves no thread traced.
 
-See stops.cc and outlasting_calls.cc in programs/scenes.
+See stops.cc, outlasting_calls.cc, racing_calls.cc and open_bugs.cc in programs/scenes.
 """
+
+import signal
+import time
 
 import pytest
 
@@ -20,7 +23,7 @@ def play(contain, scene, wrapper=()):
 @pytest.mark.parametrize("scene", [
     "no_waiting_call_writes_to_read_only_memory", "a_threads_pending_sigcont_outlasts_stops",
     "a_first_thread_that_waits_is_let_go_with_the_others", "sigchld_comes_after_a_stop",
-    "no_rings_worker_writes_to_read_only_memory", "no_read_from_a_disk_writes_to_read_only_memory",
+    "request_waits_in_a_ring_while_read_only_memory_must_leave", "no_read_from_a_disk_writes_to_read_only_memory",
     "a_rings_worker_is_busy_during_stops", "request_waits_in_a_ring_among_many_threads",
     "request_waits_in_a_ring_beside_some_read_only_memory"])
 def test_a_stop_goes_unnoticed(contain, scene):
@@ -43,15 +46,45 @@ OPEN = {
         AWKWARD, "error is gone", "bug 322: the error cannot be read without clearing it"),
     "a_waiting_call_takes_nothing_from_the_next_file": (
         (), "the next", "bug 77: it starts again by its descriptor's number"),
-    "request_waits_in_a_ring_while_read_only_memory_must_leave": (
-        (), "the request gave -4", "bug 151: its worker must stop when nothing else can leave"),
+    "no_rings_worker_writes_to_read_only_memory": (
+        (), "a worker has written", "bug 311: nothing holds a worker that wakes, short of failing it"),
+    "rings_workers_fill_new_memory": (
+        (), "the request gave", "bug 328: no stop holds a worker that is about to reach the limit"),
+    "descriptor_goes_to_another_pipe_during_a_write": (
+        (), "but the pipe got", "bug 77: the writer may not be asleep yet"),
+    "descriptor_goes_to_a_full_pipe_during_a_write": (
+        (), "but the pipe got", "bug 77: the rest goes to the other pipe"),
+    "recvmsg_with_room_for_descriptors_waits_for_all": ((), "it was short", "bug 59: a stop cuts it short"),
+    "ignored_signals_come_while_the_first_thread_writes": (
+        (), "it was short", "bug 59: they cut another thread's call short"),
+    "proc_mem_reads_a_cold_page": (
+        (), "Input/output error", "bug 59: /proc/PID/mem does not wait for a pager"),
+    "ring_is_waited_for_beside_another_thread": (
+        (), "returned before its completion", "bug 171: the wait is not taken up again"),
+    "recvmmsg_leaves_no_gap_in_a_busy_stream": (
+        (), "a record has", "bug 170: only the last record is completed"),
 }
+
+
+def expect_pass_or(failure, reason, outcome):
+    if outcome.status != 0 and failure in outcome.log:
+        pytest.xfail(reason)
+    assert outcome.status == 0
 
 
 @pytest.mark.parametrize("scene", OPEN)
 def test_so_does_every_stop(contain, scene):
     wrapper, failure, reason = OPEN[scene]
-    outcome = play(contain, scene, wrapper)
-    if outcome.status != 0 and failure in outcome.log:
-        pytest.xfail(reason)
-    assert outcome.status == 0
+    expect_pass_or(failure, reason, play(contain, scene, wrapper))
+
+
+@pytest.mark.parametrize("hazard, failure", [
+    ("a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark", "it gave 3"),
+    ("a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops", "the rest went to another file")])
+def test_sigcont_does_nothing_to_a_running_program(contain, hazard, failure):
+    container = contain(LIMIT_MIB * MIB, PROGRAMS / "hazards", hazard, LIMIT_MIB)
+    deadline = time.monotonic() + 15
+    while container.running and time.monotonic() < deadline:
+        container.pager.send_signal(signal.SIGCONT)  # Which `run` passes on.
+        time.sleep(0.05)
+    expect_pass_or(failure, "bugs 59 and 77: an ignored signal wakes a traced thread", container.finish())

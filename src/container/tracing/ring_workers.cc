@@ -1,7 +1,6 @@
 #include "container/tracing/ring_workers.h"
 
 #include "container/procfs.h"
-#include "container/tracing/ptrace_calls.h"
 
 namespace spillway {
 
@@ -11,8 +10,9 @@ bool is_ring_worker(pid_t thread) {
          !read_file(proc_path(thread, "comm")).value_or("").starts_with("iou-sqp");
 }
 
-bool worker_is_idle(pid_t worker) {
-  return wait_channel(worker).starts_with("io_wq_worker") || has_exited(worker);
+bool worker_is_busy(pid_t worker) {
+  const char state = thread_stat(worker).value_or(TaskStat{}).state;
+  return state == 'R' || state == 'D';
 }
 
 bool worker_sleeps_outside_layout_change(pid_t worker) {

@@ -117,14 +117,6 @@ Status TracedThreads::interrupt(pid_t id) {
   return seized;
 }
 
-void TracedThreads::interrupt_busy_workers() {
-  for (const pid_t id : workers_) {
-    if (!worker_is_idle(id)) {
-      (void)interrupt(id);
-    }
-  }
-}
-
 void TracedThreads::repeat_advice(pid_t id) {
   if (has(id)) {
     threads_[id].repeats_advice = true;
@@ -336,14 +328,14 @@ std::vector<CallBuffer> TracedThreads::buffers_in_use() const {
   std::vector<CallBuffer> buffers;
   for (const auto& [id, thread] : threads_) {
     if (thread.state != State::kStopped) {
-      std::ranges::copy(is_ring_worker(id) ? std::vector{CallBuffer()} : buffers_of_call(id),
-                        std::back_inserter(buffers));
+      std::ranges::copy(buffers_of_call(id), std::back_inserter(buffers));
     }
   }
-  if (!std::ranges::all_of(workers_, [&](pid_t id) { return has(id) || worker_is_idle(id); })) {
-    buffers.emplace_back();
-  }
   return buffers;
+}
+
+bool TracedThreads::has_busy_worker() const {
+  return std::ranges::any_of(workers_, worker_is_busy);
 }
 
 bool TracedThreads::none_can_exec() const {

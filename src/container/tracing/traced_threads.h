@@ -30,8 +30,6 @@ class TracedThreads {
   Status interrupt_all(pid_t spared);
   // The same for one thread.
   Status interrupt(pid_t id);
-  // For those workers after all. Their requests fail if they block.
-  void interrupt_busy_workers();
   // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
   void repeat_advice(pid_t id);
   // If it stops after an mremap(), it will fill the whole mapping before it goes on.
@@ -53,8 +51,9 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
-  // What the calls and requests that have yet to end may copy to or from.
+  // What the calls that have yet to end may copy to or from.
   std::vector<CallBuffer> buffers_in_use() const;
+  bool has_busy_worker() const;
   // Whether no thread is running, or in the middle of an exec or of making a thread.
   bool none_can_exec() const;
   // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was

@@ -181,16 +181,9 @@ std::vector<CallBuffer> Tracer::PtraceStop::buffers_in_use(Duration patience) co
   (void)session_->call_until(patience, [&]() -> std::optional<Status> {
     buffers = session_->threads.buffers_in_use();
     const bool known = std::ranges::count(buffers, kUserAddresses, &CallBuffer::range) == 0;
-    return known ? std::optional(Status()) : std::nullopt;
+    return known && !session_->threads.has_busy_worker() ? std::optional(Status()) : std::nullopt;
   });
   return buffers;
-}
-
-void Tracer::PtraceStop::interrupt_busy_workers() const {
-  (void)session_->call([&] {
-    session_->threads.interrupt_busy_workers();
-    return Status();
-  });
 }
 
 std::vector<uintptr_t> Tracer::PtraceStop::possible_futex_words() const {

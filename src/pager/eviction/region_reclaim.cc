@@ -168,20 +168,12 @@ bool RegionReclaim::stop_sharers() {
   return injected_.helper->alive();  // Or else its id may have been another's.
 }
 
-// A call or an io_uring's request that outlasts the stop would copy where it ought to fail. A
-// request's buffers are unknown, and it can wait for ever, so it is failed if nothing else can
-// leave.
+// A call that outlasts the stop would copy where it ought to fail. So could an io_uring's worker
+// that sleeps on, but its buffers are unknown, and it may sleep for ever.
 void RegionReclaim::keep_what_must_stay_protected() {
-  std::vector<CallBuffer> buffers;
-  const auto add_buffers = [&](const Tracer::PtraceStop& stop) {
-    if (path_.budget.starved()) {
-      stop.interrupt_busy_workers();
-    }
-    std::ranges::copy(stop.buffers_in_use(kQuietPatience), std::back_inserter(buffers));
-  };
-  add_buffers(*stop_);
+  std::vector<CallBuffer> buffers = stop_->buffers_in_use(kQuietPatience);
   for (const auto& [sharer, stop] : sharer_stops_) {
-    add_buffers(stop);
+    std::ranges::copy(stop.buffers_in_use(kQuietPatience), std::back_inserter(buffers));
   }
   for (const Mapping& mapping : unwritable_mappings_) {
     const auto is_barred = [&](const CallBuffer& buffer) {

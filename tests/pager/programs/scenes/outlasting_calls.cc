@@ -47,8 +47,7 @@ io_uring_sqe splice_request(int from, int to, uint32_t bytes) {
   return request;
 }
 
-// Each worker sleeps in a splice, and goes on to a read. Nothing else could leave, so the pager may
-// fail the splice.
+// Each worker sleeps in a splice, and goes on to a read.
 HAZARD(no_rings_worker_writes_to_read_only_memory) {
   constexpr size_t kRings = 8;
   std::array<std::array<int, 2>, kRings> sockets{};
@@ -123,11 +122,12 @@ HAZARD(rings_workers_fill_new_memory) {
   const int zeros = SYS(open("/dev/zero", O_RDONLY));
   const Pages pages = Pages::map(2 * oversize_pages());
   constexpr size_t kRings = 4;
+  const std::array<Ring, kRings> rings{Ring(), Ring(), Ring(), Ring()};
   in_threads(kRings, [&](size_t ring) {
     io_uring_sqe read{.opcode = IORING_OP_READ, .flags = IOSQE_ASYNC, .fd = zeros};
     read.addr = reinterpret_cast<uintptr_t>(pages.at(ring * pages.count() / kRings));
     read.len = pages.bytes() / kRings;
-    const int result = Ring().perform(read);
+    const int result = rings[ring].perform(read);
     EXPECT(result == static_cast<int>(read.len), "the request gave {}", result);
   });
 }

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <fstream>
@@ -37,11 +38,18 @@ inline std::jthread keep_causing_stops(Pages& pages) {
   });
 }
 
-// Until the thread sleeps in a function of the kernel's whose name has that in it.
-inline void await_sleep_in(const std::atomic<pid_t>& thread, std::string_view name) {
-  for (std::string channel; channel.find(name) == channel.npos; usleep(1000)) {
+// Until the thread sleeps in a function of the kernel's whose name has one of those in it.
+inline void await_sleep_in(const std::atomic<pid_t>& thread,
+                           std::initializer_list<std::string_view> names) {
+  std::string channel;
+  const auto matches = [&](std::string_view name) { return channel.find(name) != channel.npos; };
+  for (; std::ranges::none_of(names, matches); usleep(1000)) {
     std::ifstream(fmt::format("/proc/self/task/{}/wchan", thread.load())) >> channel;
   }
+}
+
+inline void await_sleep_in(const std::atomic<pid_t>& thread, std::string_view name) {
+  await_sleep_in(thread, {name});
 }
 
 }  // namespace programs

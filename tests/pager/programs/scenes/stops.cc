@@ -196,7 +196,8 @@ void expect_error_after_recvmmsg(const char* thread_name) {
                errno == ECONNREFUSED,
            "the socket's error is gone");
   });
-  await_sleep_in(receiver_id, "wait_for_more_packets");
+  // After an earlier stop, the pager has it wait in poll().
+  await_sleep_in(receiver_id, {"wait_for_more_packets", "poll"});
   name_thread(receiver_id, thread_name);
   stopping.post();
   cause_a_stop(pages);
