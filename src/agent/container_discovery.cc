@@ -39,13 +39,15 @@ std::optional<pid_t> first_member_of(const Path& cgroup) {
 }
 
 // Asks about one process of each cgroup beneath. Its children count as being at `depth`.
-bool any_beneath(const Path& cgroup, size_t depth, const std::function<bool(pid_t, size_t)>& test) {
+bool any_beneath(const Path& cgroup, int depth,
+                 const std::function<bool(pid_t, const Path&, int)>& test) {
   std::error_code gone;
   fs::directory_iterator entry(cgroup, gone);
   for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
     if (entry->is_directory(gone)) {
       const std::optional<pid_t> member = first_member_of(entry->path());
-      if ((member && test(*member, depth)) || any_beneath(entry->path(), depth + 1, test)) {
+      if ((member && test(*member, entry->path(), depth)) ||
+          any_beneath(entry->path(), depth + 1, test)) {
         return true;
       }
     }
@@ -141,9 +143,11 @@ bool ContainerDiscovery::is_container(const Path& path) const {
     return true;
   }
   const bool is_known = scope_.runtime_has_container_in(path);
-  return !has_pager_only_beneath(path) && any_beneath(path, 1, [&](pid_t member, size_t depth) {
-    return is_known || depth_in_cgroup_namespace(member, "memory") == depth;
-  });
+  std::error_code gone;
+  return !has_pager_only_beneath(path) &&
+         any_beneath(fs::canonical(path, gone), 1, [&](pid_t member, const Path& inner, int depth) {
+           return is_known || depth_in_cgroup_namespace(member, inner, "memory") == depth;
+         });
 }
 
 // Should that fail, the unprompted search still finds the container, only later.

@@ -1,6 +1,7 @@
 """A reboot frees the slabs of the dead though routes come and go."""
 
 import json
+import signal
 import time
 
 import pytest
@@ -58,6 +59,9 @@ def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup
     device.fill()
     record = await_record(cluster[0])
     donors = donors_of(cluster[0])
+    # Or its socket would deliver a last word once the routes are back, as none does after a power cut.
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.kill)
     set_unreachable("add", donors)
     if when == "before the reboot":
         add_card()

@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import time
 
 import pytest
@@ -101,6 +102,33 @@ def test_a_pods_processes_without_a_limit_do_not_make_it_a_container(host, paren
     host.configure(attach_under=str(parent.path))
     host.restart()
     wait_until(lambda: len(pagers(host)) == 2, "each container has a pager")
+
+
+HOPS = """
+import os, sys, time
+own = sys.argv[1]
+print(flush=True)
+while True:
+    for cgroup in os.path.join(own, os.path.basename(own)), own:
+        with open(cgroup + "/cgroup.procs", "w") as entrance:
+            entrance.write("0")
+        time.sleep(0.0002)
+"""
+
+
+def test_a_container_that_moves_about_does_not_make_its_slice_a_container(host, parent, cleanup):
+    limited_slice = cleanup.enter_context(Cgroup.create(8 * LIMIT, parent))
+    container = cleanup.enter_context(Cgroup.create(parent=limited_slice))
+    (container.path / container.path.name).mkdir()
+    cleanup.callback((container.path / container.path.name).rmdir)
+    command = container.wrap(["unshare", "--cgroup", sys.executable, "-c", HOPS, container.path])
+    hopper = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    cleanup.callback(hopper.kill)
+    assert hopper.stdout.readline()
+    host.configure(attach_under=str(parent.path))
+    host.restart()
+    time.sleep(3)
+    assert not pagers(host)
 
 
 @pytest.mark.parametrize("sign", [

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/text.h"
 #include "container/procfs.h"
@@ -54,6 +55,19 @@ Result<Membership> membership_of(pid_t process, std::string_view controller) {
   return unified;
 }
 
+// A path that is outside the reader's cgroup namespace begins with some "..".
+int levels_up(std::string_view path) {
+  return static_cast<int>(std::ranges::count(split(path, '/'), ".."));
+}
+
+int depth_of(std::string_view path) {
+  return static_cast<int>(split(path, '/').size()) - 2 * levels_up(path);
+}
+
+bool may_name(std::string_view path, const Path& directory) {
+  return directory.native().ends_with(path.substr(levels_up(path) * std::strlen("/..")));
+}
+
 Result<std::vector<CgroupMount>> mounts_showing(const Membership& member, const Path& mountinfo) {
   TRY_ASSIGN(const std::string mounts, read_file(mountinfo));
   std::vector<CgroupMount> found;
@@ -84,17 +98,23 @@ Result<Path> cgroup_of(pid_t process, std::string_view controller) {
   return mounts.front().cgroup;
 }
 
-// The kernel gives a cgroup's path as it is in the namespace of the thread that asks.
-std::optional<size_t> depth_in_cgroup_namespace(pid_t process, std::string_view controller) {
-  std::optional<size_t> depth;
+// The kernel gives a cgroup's path as it is in the namespace of the thread that asks. The process
+// can move between two looks, so the namespaces are compared by the path of our own cgroup.
+std::optional<int> depth_in_cgroup_namespace(pid_t process, const Path& cgroup,
+                                             std::string_view controller) {
+  std::optional<int> depth;
   start_thread("cgroup-ns", [&] {
+    const auto member = membership_of(process, controller);
+    const auto own = membership_of(::gettid(), controller);
     const Fd theirs = open_or_nothing(proc_path(process, "ns/cgroup"), O_RDONLY);
-    if (::setns(theirs.get(), CLONE_NEWCGROUP) < 0) {
+    if (!member || !own || !may_name(member->cgroup, cgroup) ||
+        ::setns(theirs.get(), CLONE_NEWCGROUP) < 0) {
       return;
     }
-    if (const auto member = membership_of(process, controller)) {
-      const auto levels = split(member->cgroup, '/');
-      depth = std::ranges::count(levels, "..") == 0 ? std::optional(levels.size()) : std::nullopt;
+    const auto member_inside = membership_of(process, controller);
+    const auto own_inside = membership_of(::gettid(), controller);
+    if (member_inside && own_inside && levels_up(member_inside->cgroup) == 0) {
+      depth = depth_of(member->cgroup) - depth_of(own->cgroup) + depth_of(own_inside->cgroup);
     }
   }).join();
   return depth;
