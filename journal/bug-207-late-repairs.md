@@ -21,10 +21,10 @@ Fewer moves in flight did not help (32.0 on 100 hosts), nor, earlier, decoding f
 
 **Cost.** A repair that meets a donor which has just hung loses up to 2 s more, or 4.5 s if that donor still talks. A lost rack with 3 copies on 400 hosts took 14.0 s.
 
-**What remains.** 2,400 hosts were not run again: the run outgrows 12 GB at this event, and earlier ones at that size missed the 30 s.
+**What remains.** On 2,400 hosts, two copies were whole after 12.5 s, on c3f75a5. Three copies and 4+2 were not run again at that size: the run outgrows 12 GB at this event, and earlier ones missed the 30 s.
 
 **And starved processors.** The storm in which 500 borrowers lose one holder and the other reclaims is whole after 2 s. It once took 45 s on a busy machine. Beside 30 busy loops on
 three cores it took about 50 s, at a steady 3 MiB/s with no pause and no warning in an agent's log, so it looks like lack of processor time and not a wait. Only a reclaim has real-time priority; a repair is not
 given it, since that would take the processors from the host's own jobs for as long as it lasts.
 
-**Tests.** `test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim` was expected to fail, and now passes. `test_a_repair_keeps_its_time_on_starved_processors` is still expected to fail. Both are in `make test-long`.
+**Tests.** `test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim` was expected to fail, and now passes. `test_a_repair_keeps_its_time_on_starved_processors` is still expected to fail, though it passed in one run on 3e744d5. Both are in `make test-long`.

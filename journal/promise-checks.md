@@ -492,3 +492,38 @@ There is still no trigger for 245, 247, 251, 253, 256, 260, 262, 265, 269 to 271
 
 `slow_parked_reads`, `nested_containers`, `undecodable_pages`, `only_the_parked_copy`, `reclaim_then_loss`, `bad_sectors` and `hung_disk` held. In `late_calls` only 254 and 255 still showed.
 Of bug 317's first cases, that with 40 reads a second ended in 102 s. That with 150 KB a second had read 15 MiB of 16 when its 150 s were over. Given longer, it ended in 162 s.
+
+## The long checks, on 32d0031
+
+Most had not run since b583d3d. **All ran on a crowded machine:** 4 to 12 cores that others shared, at loads of 90 to 450. So no time here says much. No page was wrong, or lost within the model.
+The commit is 32d0031 unless another is named.
+
+| run | result |
+|---|---|
+| `make test-package` | **Passed,** in 579 s. A first run was given up: beside the audit, the guest's own services timed out as it booted. The second guest was given more of the processors. |
+| `make test-kubernetes` | A first run was given up likewise. The second **failed on time** in its third check: `fork_and_both_write` ended after about 305 s, of the 300 allowed. It was not run again. A third run, of the first check and the last eight, passed. |
+| That hazard at 64 MiB under qemu, side by side | 73 s, and 64 s on b583d3d. So load is the likely cause, but it has not been seen to pass in a pod on this code. |
+| `make test-long`, in parts | The swap test and the repair of a code passed. The loan on crowded cores failed, as expected (272). The repair on starved processors, which is expected to fail (207), passed on 3e744d5. The audit's test was not run; its command is below. |
+| `tests/machines` on one machine, c3f75a5 | 6 nodes in 3 racks, not 24, for lack of memory; 12 minutes, with no clock faults. **Broken on time:** one `strings` had not ended after 600 s (140). Its pager logged one stall, of 9 s. Of 7.7 million pages none was wrong. The longest reclaim took 0.14 s, and release 19.5 s. |
+| `make sim-fleet`, `hosts-100` and `storms-2`, c3f75a5 | On 2,400 hosts with two copies, all was whole 9.0 s after one reclaim, 12.5 s after a tenth of the donors reclaimed, and 14.0 s after a rack was lost. Of 19.7 TB nothing was wrong or lost. The other eleven runs were not made. |
+| `make fuzz`, 2 minutes each, with a first form of the fix of 317 | Four targets found nothing. **`donor` failed, by its own fault:** see below. Once mended, it and `volume` found nothing in 7 minutes, and it found its planted bug. |
+| `make bench OPTIONS="engine --kill-donor --percent 25 --patience 60"` | **All seven engines gave the right output,** with and without a donor killed, at a quarter of their usual size. So did `h2` and `memcached` a second time. |
+
+**The fuzzer's scene** began before the bystander's write had been acknowledged. Since donors write through, a disk that then fails has that write refused, and the scene demanded the page all the same. It now waits for the acknowledgement, and checks what it did before.
+
+**`coded_rest_goes_on`** now demands the stripes that it assumes, from what each donor lends, and makes a new device if a write was rerouted. It held in its one run since.
+
+### The audit
+
+**Every trial that ended was broken, on time alone.** The first three are of `--seed 42101 --trials 8 --parallel 4`, on 12 cores at loads of 170 to 340. There 42101 ran into its 900 s and gave no verdict, and the rest were given up.
+The last two ran side by side on 3e744d5, on 8 cores at loads of 190 to 290.
+
+| seed | pages checked | longest program (140) | longest reclaim | longest recovery |
+|---|---|---|---|---|
+| 42102 | 944,000 | 213 s | 2.89 s | 11.6 s |
+| 42103 | 924,000 | `strings`, ended at 400 s | 3.17 s | 16.0 s |
+| 42104 | 717,000 | 291 s | 3.41 s | 10.3 s |
+| 42105 | 1,522,000 | 222 s | 0.82 s | 17.5 s |
+| 42106, with loans | 1,303,000 | 211 s | 2.76 s, on the host with loans (272) | 11.8 s |
+
+In the first three, no reclaim took an agent over 41 ms by its own log. The rest of the time went before the agent began or after it had answered, and the command is an ordinary process (20).
