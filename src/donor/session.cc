@@ -8,7 +8,8 @@ namespace {
 // A borrower that does not take its replies, or floods the disk, is made to wait.
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 constexpr size_t kMaxDiskReads = 8;
-constexpr size_t kMaxQueuedReads = 256;
+// More than a volume reads at once, however scattered its pages are.
+constexpr size_t kMaxQueuedExtents = 8192;
 constexpr size_t kMaxHeldWrites = 1024;
 // Hundreds of sessions are busiest during a reclaim, and must not keep what it frees.
 constexpr size_t kLargestIdleOutbox = 16 * kKiB;
@@ -60,7 +61,7 @@ void Session::notify(SlabReport report) {
 // that got no answer would hang up and ask again, and so never get its pages from a slow one.
 bool Session::is_busy() const {
   return waiting_hello_ || channel_.unsent_bytes() > kMaxUnsentBytes ||
-         writes_held_ >= kMaxHeldWrites || queued_reads_.size() >= kMaxQueuedReads;
+         writes_held_ >= kMaxHeldWrites || queued_extents_ >= kMaxQueuedExtents;
 }
 
 void Session::on_transmitted() {
@@ -339,21 +340,22 @@ void Session::hang_up_unless_drained() {
 }
 
 void Session::queue_disk_read(const Header& request) {
-  const auto can_wait = [](const QueuedRead& read) { return !is_demand(read.request); };
-  queued_reads_.insert(
-      is_demand(request) ? std::ranges::find_if(queued_reads_, can_wait) : queued_reads_.end(),
-      {request, extents_});
+  (is_demand(request) ? queued_demands_ : queued_reads_).push_back({request, extents_});
+  queued_extents_ += extents_.size();
   disk_read_timer_->set_soon();
 }
 
 bool Session::may_start_disk_read() const {
-  return !queued_reads_.empty() && disk_reads_ < kMaxDiskReads &&
+  return queued_extents_ > 0 && disk_reads_ < kMaxDiskReads &&
          channel_.unsent_bytes() <= kMaxUnsentBytes;
 }
 
 void Session::start_disk_reads() {
-  for (; may_start_disk_read(); queued_reads_.pop_front()) {
-    start_disk_read(std::move(queued_reads_.front()));
+  while (may_start_disk_read()) {
+    std::list<QueuedRead>& queue = queued_demands_.empty() ? queued_reads_ : queued_demands_;
+    queued_extents_ -= queue.front().extents.size();
+    start_disk_read(std::move(queue.front()));
+    queue.pop_front();
   }
   channel_.pump();
 }

@@ -99,8 +99,10 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   Outcome write_outcome_ = Outcome::kOk;
 
   size_t writes_held_ = 0;
-  size_t disk_reads_ = 0;               // Those that ParkedReads has.
-  std::list<QueuedRead> queued_reads_;  // The rest, with demands first.
+  size_t disk_reads_ = 0;  // Those that ParkedReads has.
+  std::list<QueuedRead> queued_demands_;
+  std::list<QueuedRead> queued_reads_;  // Those go after the demands.
+  size_t queued_extents_ = 0;           // Of both.
   std::unique_ptr<Timer> disk_read_timer_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Channel channel_;

@@ -84,6 +84,24 @@ TEST_P(SteadilySlowDisks, CostOnlyTime) {
   EXPECT_EQ(volume.lost_pages(), 0);
 }
 
+TEST(ParkedReads, GoOnThoughThousandsWaitForOneSlowDisk) {
+  constexpr uint32_t kBatches = 32;
+  TestCluster cluster({.donors = 2, .racks = 2, .slabs_each = 4 * kMaxBatchPages});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages * kTestSlabPages)));
+  for_each_disk(cluster, [](sim::SimulatedDisk& disk) { disk.latency = 6s; });
+  park_everything(cluster, volume, 0);
+  for (uint32_t batch = 0; batch < kBatches; ++batch) {
+    CheckedVolume::Pages one_in_each_slab;
+    for (uint32_t slab = 0; slab < kMaxBatchPages; ++slab) {
+      one_in_each_slab.push_back(PageNumber{slab * kTestSlabPages + batch});
+    }
+    ASSERT_TRUE(volume.start_read(one_in_each_slab));
+  }
+  cluster.world().run_for(19s);
+  EXPECT_GT(volume.stats().pages_in, 0);
+}
+
 TEST(Repair, OfManyParkedStripesIsOnTimeWhileReadsQueueAtTheDisks) {
   constexpr uint32_t kPages = 24 * 4 * kTestSlabPages;
   TestCluster cluster({.donors = 12, .racks = 12});
