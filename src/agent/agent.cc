@@ -4,6 +4,7 @@
 
 #include "agent/metrics.h"
 #include "base/text.h"
+#include "control/figures.h"
 #include "control/targets.h"
 #include "os/pid_file.h"
 #include "protocol/handshake.h"
@@ -44,6 +45,13 @@ std::vector<Holding> holdings_of(const std::vector<TenantStats>& tenants) {
 // A volume knows a donor by its address, so slabs are of no use to an agent at another.
 Path slab_folder_of(const AgentConfig& config) {
   return config.terms.system.disk_directory / ("slabs-" + config.donor.listen.to_string());
+}
+
+VolumeStats totals_of(VolumeStats counters, const std::vector<BorrowerStatus>& borrowers) {
+  for (const BorrowerStatus& borrower : borrowers) {
+    add_present_state(counters, borrower.volume);
+  }
+  return counters;
 }
 
 }  // namespace
@@ -257,7 +265,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
           .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
           .holdings = holdings_of(tenants),
           .borrowers = borrowers,
-          .totals = roster_->totals()});
+          .totals = totals_of(roster_->totals(), borrowers)});
   });
 }
 

@@ -101,4 +101,20 @@ inline void add_growth(VolumeStats& sum, const VolumeStats& earlier, const Volum
   sum.waits.add_growth(earlier.waits, later.waits);
 }
 
+// Adds to `sum` all of a volume's figures that are not counters.
+inline void add_present_state(VolumeStats& sum, const VolumeStats& volume) {
+  for (const auto& figure : kVolumeFigures) {
+    if (figure.kind == FigureKind::kGauge) {
+      sum.*figure.value += volume.*figure.value;
+    }
+  }
+  sum.waiting_for_room |= volume.waiting_for_room;
+  sum.stalls.faults += volume.stalls.faults;
+  sum.stalls.holds += volume.stalls.holds;
+  if (volume.stalls.longest > sum.stalls.longest) {
+    sum.stalls.longest = volume.stalls.longest;
+    sum.stalls.reason = volume.stalls.reason;
+  }
+}
+
 }  // namespace spillway

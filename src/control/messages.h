@@ -106,7 +106,7 @@ struct HostStatus {
   std::vector<BorrowingHost> lent_to;
   std::vector<Holding> holdings;
   std::vector<BorrowerStatus> borrowers;
-  VolumeStats totals;  // The counters of all this agent's borrowers, also those that have ended.
+  VolumeStats totals;  // Of all this agent's borrowers. The counters keep those that have ended.
 };
 
 // A borrower sends a BorrowRequest, gets the Terms, sends its Enrolment, and stays connected.

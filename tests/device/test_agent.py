@@ -26,6 +26,18 @@ def read_while_steady(lent_bytes, read):
     return wait_until(attempt, "what is lent stands still")
 
 
+def test_a_hosts_totals_are_degraded_while_a_borrower_is(cleanup, start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="256M", slab="4M")
+    for size in (MIB, 2 * MIB):
+        start_device(cluster[0], size).fill()
+    totals = cluster[0].status()["totals"]
+    assert (totals["stored_bytes"], totals["degraded_bytes"]) == (3 * MIB, 0)
+    for donor in (cluster[1], cluster[2]):
+        donor.pause()
+        cleanup.callback(donor.resume)
+    assert cluster[0].status()["totals"]["degraded_bytes"] == 3 * MIB
+
+
 @pytest.mark.sanitized
 def test_status_and_metrics_tell_the_same_true_story(cluster, start_device):
     device = start_device(cluster[0], 16 * MIB)
