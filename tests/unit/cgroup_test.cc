@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 
 #include "container/cgroups/oom_shield.h"
 #include "container/procfs.h"
@@ -65,6 +66,49 @@ TEST(OomShield, ANewcomerKeepsNoScoreBelowTheUsualOne) {
     ::waitpid(child, nullptr, 0);
   }
   std::filesystem::remove_all(path);
+}
+
+// The score that a child ends with, whose fork was under way while the scores were put back.
+std::string score_of_a_late_heir(const std::function<void(OomShield&, Instant lowered_at)>& then) {
+  const Path path = Path(testing::TempDir()) / fmt::format("lowered-{}", ::getpid());
+  make_cgroup(path);
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  const pid_t first = child_with_score("1000");
+  const pid_t heir = child_with_score("999");
+  EXPECT_TRUE(write_file(path / "cgroup.procs", fmt::format("{}\n", first)));
+  OomShield shield(*cgroup);
+  const Instant lowered_at = monotonic_now();
+  shield.lower(lowered_at);
+  EXPECT_TRUE(write_file(path / "cgroup.procs", fmt::format("{}\n{}\n", first, heir)));
+
+  then(shield, lowered_at);
+
+  std::string score = read_file(proc_path(heir, "oom_score_adj")).value_or("");
+  for (const pid_t child : {first, heir}) {
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+  }
+  std::filesystem::remove_all(path);
+  return score;
+}
+
+TEST(OomShield, NorDoesOneThatTurnsUpJustAfterItWasLowered) {
+  const auto look_again = [](OomShield& shield, Instant then) { shield.lower(then + 500ms); };
+  EXPECT_EQ(score_of_a_late_heir(look_again), "1000\n");
+}
+
+TEST(OomShield, NorOneThatTurnsUpJustBeforeItIsRaisedAgain) {
+  const auto raise_again = [](OomShield& shield, Instant then) {
+    shield.extend();
+    shield.lower(then + 10s);
+  };
+  EXPECT_EQ(score_of_a_late_heir(raise_again), "1000\n");
+}
+
+// Bug 325. pager/test_oom_shield.py runs it as an expected failure.
+TEST(OomShield, DISABLED_NorOneThatTurnsUpMuchLater) {
+  const auto look_again = [](OomShield& shield, Instant then) { shield.lower(then + 10s); };
+  EXPECT_EQ(score_of_a_late_heir(look_again), "1000\n");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "container/cgroups/oom_shield.h"
 
-#include <set>
+#include <utility>
 
 #include "base/text.h"
 #include "container/procfs.h"
@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kImmune = -1000;
 constexpr int kMostRounds = 64;
+constexpr Duration kWatchForHeirs = 1s;
+constexpr Duration kLookForHeirsEvery = 4ms;
 
 std::optional<int> score_of(pid_t process) {
   const auto text = read_file(proc_path(process, "oom_score_adj"));
@@ -26,35 +28,60 @@ OomShield::OomShield(const Cgroup& cgroup) : cgroup_(cgroup) {
   extend();
 }
 
-// A privileged write also sets the floor to which a process may lower its own score. So every
-// process gets one, whatever its score has become.
 OomShield::~OomShield() {
-  // A child that is forked meanwhile may inherit the immunity of a parent whose score has yet to be
-  // put back.
-  std::set<pid_t> restored;
-  for (int round = 0; round < kMostRounds; ++round) {
-    const size_t known = restored.size();
-    for (const pid_t process : cgroup_.processes()) {
-      if (restored.insert(process).second) {
-        set_score(process, std::max(score_of(process).value_or(kImmune), usual_score_of(process)));
-      }
-    }
-    if (restored.size() == known) {
-      return;
-    }
+  if (raised_) {
+    lower(monotonic_now());
   }
 }
 
 void OomShield::extend() {
+  const bool was_raised = std::exchange(raised_, true);
+  const bool is_first = scores_.empty();
+  std::set<pid_t> covered;
   for (const pid_t process : cgroup_.processes()) {
-    if (!scores_.contains(process)) {
+    if (!was_raised || !scores_.contains(process)) {
       const int score = score_of(process).value_or(0);
       // A newcomer has inherited the immunity, or any score that its parent could set under that.
-      scores_[process] = raised_ ? std::max(score, usual_score_of(process)) : score;
+      const bool is_its_own = is_first || restored_.contains(process);
+      scores_[process] = is_its_own ? score : std::max(score, usual_score_of(process));
+      covered.insert(process);
       set_score(process, kImmune);
     }
   }
-  raised_ = true;
+  if (!was_raised) {
+    std::erase_if(scores_, [&](const auto& entry) { return !covered.contains(entry.first); });
+    restored_.clear();
+  }
+}
+
+// A child that is forked meanwhile may inherit the immunity of a parent whose score has yet to be
+// put back. If its fork is still under way, no list shows it yet.
+void OomShield::lower(Instant now) {
+  if (std::exchange(raised_, false)) {
+    for (int round = 0; round < kMostRounds && restore_newcomers(now); ++round) {
+    }
+    watch_until_ = now + kWatchForHeirs;
+  } else if (now < watch_until_ && now >= next_look_at_) {
+    next_look_at_ = now + kLookForHeirsEvery;
+    restore_newcomers(now);
+  }
+}
+
+// A privileged write also sets the floor to which a process may lower its own score. So every
+// process gets one, whatever its score has become. False if there was none.
+bool OomShield::restore_newcomers(Instant now) {
+  const size_t known = restored_.size();
+  for (const pid_t process : cgroup_.processes()) {
+    if (restored_.insert(process).second) {
+      const int usual = usual_score_of(process);
+      const int score = score_of(process).value_or(usual);
+      set_score(process, std::max(score, usual));
+      if (score < usual) {
+        watch_until_ = now + kWatchForHeirs;
+      }
+    }
+  }
+  return restored_.size() > known;
 }
 
 // An orphan's parent cannot be asked, but the processes of a container seldom differ.

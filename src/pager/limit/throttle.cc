@@ -20,6 +20,9 @@ bool is_about_to_exec(pid_t process, const TaskStat& stat) {
 
 void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
   note_growth(reading, now);
+  if (shield_ && shield_->is_gone(now)) {
+    shield_.reset();
+  }
   const MemoryBudget::Reserve reserve = budget_.reserve();
   if (cgroup_.version() == 2 && reserve == MemoryBudget::Reserve::kLent) {
     hold_at_limit(reading);
@@ -36,6 +39,8 @@ void Throttle::consider(const MemoryBudget::Reading& reading, Instant now) {
     stop_growing_processes(reading);
   } else if (reading.free > reading.watermarks.admit && scanner_.settled() >= awaited_scan_) {
     release();
+  } else if (shield_ && !shield_->is_raised()) {
+    shield_->lower(now);
   }
 }
 
@@ -60,7 +65,9 @@ void Throttle::raise_shield() {
 }
 
 void Throttle::release() {
-  shield_.reset();
+  if (shield_) {
+    shield_->lower(monotonic_now());
+  }
   stops_.clear();
 }
 
