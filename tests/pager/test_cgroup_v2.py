@@ -185,3 +185,14 @@ def test_no_program_keeps_its_immunity_from_the_oom_killer():
         echo "its score ends as $score"
         [ "$score" -ge 0 ]
         """) == 0
+
+
+@slow
+def test_a_server_outlasts_sockets_that_fill_its_limit():
+    status = run_in_vm("""
+        scenes clients_send_more_than_the_limit 32 &
+        spillway run --memory 32M -- timeout -s KILL 90 scenes server_reads_late 32
+        """)
+    if status == 128 + signal.SIGKILL:
+        pytest.xfail("bug 315: the sockets take the room of all its pages")
+    assert status == 0

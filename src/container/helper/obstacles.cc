@@ -84,7 +84,8 @@ Error changed_pid_namespace() {
 }
 
 Error own_userfaultfd() {
-  return failure("it has a userfaultfd of its own (see docs/limits.md)");
+  return failure(
+      "it has a userfaultfd of its own, or belongs to another cgroup's pager (see docs/limits.md)");
 }
 
 Error ring_in_the_way(std::string_view how) {

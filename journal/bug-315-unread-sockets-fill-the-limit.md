@@ -1,0 +1,20 @@
+# Bug 315: on cgroup v2, a server was killed once its unread sockets had taken the whole limit
+
+Status: open. Found by: an independent tester.
+
+**How it shows.** A server with 500 clients kept up under a limit of 64 MiB. Its donors paused for 15 s while it waited for a page, and its receive queues filled. The evictor sent all of its
+memory away to make room for them. When the donors were back there was no room for the page that it needed in order to read, and the pager killed it, with a message. A server that merely reads late ends the same way.
+
+**The cause.** Cgroup v2 charges socket buffers to the limit, and has no limit for them alone. They stop growing only when a charge fails. The pager keeps a reserve free, so none fails until all pages have left.
+
+**What was tried.**
+
+- The fix of [bug 321](bug-321-reserve-crowds-out-a-small-heap.md) shrinks the reserve once sockets take over half of the limit. That should help a server whose sockets level off below the limit, and which the tester
+  once saw stand still; that case was not run again. With it, the scene above was still killed, in one run of one.
+- In place of the kill, the limit was raised once by the 8 MiB that are allowed. The clients had more to send, so the sockets took that too, and the test's server was killed 3 s later. It was undone.
+
+Leaving the program a last share of its pages was considered and not built. The cgroup would then sit at its hard limit, where each page-in races the sockets for room, and one that loses calls the OOM killer.
+
+**Left to try.** Bounding the sockets themselves, by lowering their `SO_RCVBUF` from outside, which the program could see. Or counting socket memory outside the limit, as cgroup v1 does, which breaks the promise of the limit.
+
+**Test.** `test_a_server_outlasts_sockets_that_fill_its_limit` in `pager/test_cgroup_v2.py` is an expected failure.
