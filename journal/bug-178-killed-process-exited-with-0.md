@@ -13,7 +13,7 @@ A pager that runs outside the host's PID or network namespace, without `CAP_NET_
 from the first thread, and so could still report success. Now it takes that thread's status only if the process has never had another, which shows in the process's clock: that keeps the time of threads that have gone.
 
 **What is left.** Otherwise such a pager kills the process, and logs why. So no status is wrong in silence, but a process that would have ended well can end by `SIGKILL`. That takes a bare `exit` in the last
-thread, where the C libraries use `exit_group`. Threads that an `exec` has ended count too.
+thread, where the C libraries use `exit_group`. Threads that had all ended when the pager attached [do not count](bug-329-deaf-pager-killed-after-an-exec.md).
 
 ## Why no fix is possible
 

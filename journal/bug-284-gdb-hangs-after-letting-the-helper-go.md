@@ -10,7 +10,7 @@ Status: fixed. Found by: an independent tester, attacking the fix of [bug 44](bu
 **Fix.** `gdb` keeps the helper. The pager stops `gdb`, has it call `PTRACE_CONT` on the helper, and evicts. It then sends the helper `SIGSTOP`, which is what `PTRACE_ATTACH` had done, and has `gdb` collect that
 stop if it had collected the first. So `gdb` finds things as it left them (`DebuggerPause`). A pause ends with the shortage, or at the first look after 100 ms. The next comes as soon as that debugger holds up an eviction again.
 
-A tracer that has used `PTRACE_SEIZE`, as `strace` does, has stops that cannot be made again in that way. It is still made to detach.
+A tracer that has used `PTRACE_SEIZE`, as `strace` does, has stops that cannot be made again in that way. It is still made to detach. So is `gdb` [while a `SIGSTOP` is pending](bug-331-gdb-on-a-stopped-process.md).
 
 **Cost.** While the container is short of room that only the debugged process can give, `gdb` stands still for most of the time, and its whole process is traced.
 

@@ -164,6 +164,10 @@ bool has_pending_signal(pid_t thread) {
   return ((set("SigPnd:") | set("ShdPnd:")) & ~set("SigBlk:")) != 0;
 }
 
+bool is_pending_for(pid_t thread, int signal) {
+  return lists_signal(thread, "SigPnd:", signal) || lists_signal(thread, "ShdPnd:", signal);
+}
+
 bool ignores_signal(pid_t thread, int signal) {
   const auto listed = [&](std::string_view label) { return lists_signal(thread, label, signal); };
   const bool by_default =

@@ -73,6 +73,7 @@ bool has_capability(pid_t thread, int capability);
 bool has_seccomp_filter(pid_t thread);
 // One that it does not block.
 bool has_pending_signal(pid_t thread);
+bool is_pending_for(pid_t thread, int signal);
 bool ignores_signal(pid_t thread, int signal);
 // Whether the signal, which a thread of it has just taken, ends the process as a crash does.
 bool is_crashed_by(pid_t process, int signal);

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import MIB
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import PROGRAMS, preloading
 
 SCENES = PROGRAMS / "scenes"
@@ -27,6 +28,34 @@ def test_gdb_can_continue_after_the_container_has_needed_its_helper(contain):
     outcome = container.finish()
     assert outcome.status == 0
     assert "Breakpoint 1," in outcome.output and "SIGSTOP" not in outcome.output
+
+
+VISIT_WHILE_STOPPED = """
+"$0" waits_for_gdb "$1" | {
+  read _
+  program=$(pgrep -P $$ -x scenes)
+  kill -STOP $program
+  until grep -q 'State:.T' /proc/$program/status; do sleep 0.05; done
+  gdb -nx -batch -iex 'maint set worker-threads 0' -iex 'set debug-file-directory /none' \
+    -readnever -p $program -ex "shell $0 neighbour_fills_a_memfd $1 && echo filled" -ex 'shell kill -KILL $PPID'
+  kill -KILL $program
+}
+"""
+
+
+@pytest.mark.idle
+def test_a_neighbour_gets_room_while_gdb_has_a_process_that_was_stopped(contain):
+    limit_mib = 180
+    assert "filled" in contain(limit_mib * MIB, "sh", "-c", VISIT_WHILE_STOPPED, SCENES, limit_mib).finish().output
+
+
+@pytest.mark.repeats
+@pytest.mark.xfail(reason="bug 331: with a SIGSTOP pending, gdb loses the helper", raises=KnownFailure, strict=False)
+def test_gdb_keeps_the_helper_of_a_process_that_was_stopped(contain):
+    limit_mib = 180
+    outcome = contain(limit_mib * MIB, "sh", "-c", VISIT_WHILE_STOPPED, SCENES, limit_mib).finish()
+    assert "filled" in outcome.output
+    known_failure_if("has been made to let go" in outcome.log)
 
 
 ASKING = ("env", "-u", "LD_PRELOAD", SCENES, "newborn_children_ask_to_be_traced", 32)

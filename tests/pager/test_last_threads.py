@@ -30,6 +30,7 @@ def under_a_deaf_pager(contain, scene):
 
 
 @pytest.mark.parametrize("scene", ["only_thread_is_killed_by_its_filter",
+                                   "only_thread_makes_a_bare_exit_after_an_exec",
                                    "processes_end_as_a_whole_after_their_first_threads"])
 def test_a_pager_that_hears_of_no_exit_leaves_a_status_that_it_can_tell(contain, scene):
     outcome = under_a_deaf_pager(contain, scene)

@@ -88,7 +88,9 @@ Status DebuggerPause::let_helper_run(pid_t process, Tracee& debugger) {
   // The kernel shows the signal of a stop until the tracer has collected that.
   stop_was_collected_ = stat.wait_status == 0;
   const bool was_seized = static_cast<bool>(debugger.call(request_on(helper, PTRACE_INTERRUPT)));
-  if (!was_seized && (stop_was_collected_ || stat.wait_status == SIGSTOP)) {
+  // With a SIGSTOP pending, the helper would only get as far as its next stop.
+  if (!was_seized && !is_pending_for(helper.id(), SIGSTOP) &&
+      (stop_was_collected_ || stat.wait_status == SIGSTOP)) {
     TRY(debugger.call(request_on(helper, PTRACE_CONT)));
     must_stop_helper_ = true;
     return {};
@@ -105,6 +107,10 @@ DebuggerPause::~DebuggerPause() {
   const Helper& helper = *injected_->helper;
   const auto has_it = [&](pid_t tracer) { return helper.alive() && tracer_of(helper) == tracer; };
   if (!must_stop_helper_ || !has_it(debugger_)) {
+    return;
+  }
+  // A SIGSTOP for its process has come meanwhile, which the debugger is to hear of.
+  if (thread_stat(helper.id()).value_or(TaskStat{}).state == 't') {
     return;
   }
   (void)send_signal(helper.thread().fd(), SIGSTOP);

@@ -16,7 +16,8 @@ bool free_from_sharer(const ProcessHandle& process, const Helper& helper);
 // debugger stands still for as long as this exists, and the helper runs.
 //
 // gdb cannot go on once it has lost a thread, so the helper is then stopped again as it was. That
-// cannot be done for a tracer that has used PTRACE_SEIZE, as strace does, which loses it for good.
+// cannot be done for a tracer that has used PTRACE_SEIZE, as strace does, nor while a SIGSTOP is
+// pending for the helper. Such a tracer loses it for good.
 class DebuggerPause {
  public:
   // Null if the helper does not run. A debugger outside the container is left alone.

@@ -52,7 +52,7 @@ std::optional<int> LastExits::status_of(pid_t process) const {
 }
 
 // The process's clock keeps the time of threads that have gone, to the nanosecond.
-bool has_had_other_threads(pid_t process, pid_t helper) {
+std::optional<Duration> time_of_other_threads(pid_t process, pid_t helper) {
   const auto time_of = [&](pid_t thread) {
     const Path file = proc_path(process, fmt::format("task/{}/schedstat", thread));
     return std::strtoll(read_file(file).value_or("").c_str(), nullptr, 10);
@@ -62,13 +62,20 @@ bool has_had_other_threads(pid_t process, pid_t helper) {
     clockid_t clock{};
     timespec of_all{};
     if (::clock_getcpuclockid(process, &clock) != 0 || ::clock_gettime(clock, &of_all) < 0) {
-      return true;
+      return std::nullopt;
     }
     if (time_of(process) + time_of(helper) == of_both) {
-      return std::chrono::seconds(of_all.tv_sec) + std::chrono::nanoseconds(of_all.tv_nsec) >
+      return std::chrono::seconds(of_all.tv_sec) + std::chrono::nanoseconds(of_all.tv_nsec) -
              std::chrono::nanoseconds(of_both);
     }
   }
+}
+
+// Asked afterwards, since a thread that has ended while the first lives cannot be the last.
+Duration time_of_earlier_threads(pid_t process, pid_t helper) {
+  const std::optional<Duration> time = time_of_other_threads(process, helper);
+  const auto first = thread_stat(process);
+  return time && first && first->state == 't' && first->threads == 2 ? *time : Duration();
 }
 
 }  // namespace spillway::pager

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/clock.h"
 #include "container/exit_notices.h"
 
 namespace spillway::pager {
@@ -29,7 +30,9 @@ class LastExits {
   std::map<pid_t, std::optional<int>> statuses_;
 };
 
-// For a process of which only the helper and the exited first thread are left. True if in doubt.
-bool has_had_other_threads(pid_t process, pid_t helper);
+// The processor time of all threads but the first and the helper, including those that have ended.
+std::optional<Duration> time_of_other_threads(pid_t process, pid_t helper);
+// The same if all those have ended, as an exec ends a helper, and the first is stopped. Else zero.
+Duration time_of_earlier_threads(pid_t process, pid_t helper);
 
 }  // namespace spillway::pager

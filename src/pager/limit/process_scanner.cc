@@ -254,12 +254,12 @@ void ProcessScanner::visit(pid_t process, Member& member, const MemoryBudget::Re
   }
   if (attached) {
     slack_.note_resize(std::exchange(member.last_size, stat->virtual_bytes), stat->virtual_bytes);
-    dismiss_if_alone(process, *injected->helper);
+    dismiss_if_alone(process, *injected->helper, space->process().time_of_earlier_threads);
   }
 }
 
 // A process whose own threads have all exited must not be kept alive by ours.
-void ProcessScanner::dismiss_if_alone(pid_t process, Helper& helper) {
+void ProcessScanner::dismiss_if_alone(pid_t process, Helper& helper, Duration of_earlier_threads) {
   const auto first = thread_stat(process);
   if (!first || !first->exited() || thread_stat(process).value_or(TaskStat{}).threads != 2) {
     return;
@@ -267,7 +267,8 @@ void ProcessScanner::dismiss_if_alone(pid_t process, Helper& helper) {
   last_exits_.collect();
   if (const auto status = last_exits_.status_of(process)) {
     helper.end_process(*status);
-  } else if (!has_had_other_threads(process, helper.id())) {
+  } else if (const auto time = time_of_other_threads(process, helper.id());
+             time && *time <= of_earlier_threads) {
     helper.end_process(first->wait_status);
   } else if (helper.responds()) {  // Or else the process is ending as a whole, with its own status.
     spdlog::error(
@@ -342,6 +343,10 @@ void ProcessScanner::consider_attaching(pid_t process, Member& member, const Tas
           attach(process, stop, path_.spaces, path_.rings, path_.listener, path_.splices, extent);
       if (space) {
         path_.core_ban.admit(process);
+        ProcessHandle& handle = (*space)->process();
+        if (const auto injected = handle.injected()) {
+          handle.time_of_earlier_threads = time_of_earlier_threads(process, injected->helper->id());
+        }
       }
       path_.gate.leave(process);
       on_attach_ended_();

@@ -107,7 +107,7 @@ class ProcessScanner {
   void note_refusals();
   void review_churn(const MemoryBudget::Reading& reading);
   void visit(pid_t process, Member& member, const MemoryBudget::Reading& reading);
-  void dismiss_if_alone(pid_t process, Helper& helper);
+  void dismiss_if_alone(pid_t process, Helper& helper, Duration of_earlier_threads);
   bool registration_is_due(const Member& member, const TaskStat& stat,
                            const MemoryBudget::Reading& reading, Instant now) const;
   void consider_attaching(pid_t process, Member& member, const TaskStat& stat,

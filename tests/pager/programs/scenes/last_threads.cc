@@ -35,6 +35,17 @@ HAZARD(only_thread_is_killed_by_its_filter) {
   expect_sigsys_to_end(make_a_forbidden_call);
 }
 
+HAZARD(only_thread_makes_a_bare_exit_after_an_exec) {
+  spilled();
+  if (getenv("HAS_CALLED_EXEC") == nullptr) {
+    SYS(setenv("HAS_CALLED_EXEC", "1", 1));
+    const std::string limit = std::to_string(limit_pages() / kPagesPerMiB);
+    SYS(execl("/proc/self/exe", "scenes", "only_thread_makes_a_bare_exit_after_an_exec",
+              limit.c_str(), nullptr));
+  }
+  syscall(SYS_exit, 0);
+}
+
 // The pager's thread inherits this one.
 HAZARD(only_thread_is_killed_by_a_filter_that_it_had_before_it_was_paged) {
   filter_calls({SYS_getppid, SYS_pause}, SECCOMP_RET_KILL_THREAD);
