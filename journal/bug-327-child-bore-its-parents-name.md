@@ -6,10 +6,11 @@ Status: partly fixed. Found by: an independent tester.
 with pages that could not leave.
 
 **Fix.** The filter refuses that advice with `EINVAL` for a range that starts at the name's page or at the pager's page below it. No other range can cover it without a hole.
+It cannot see the ranges of `process_madvise`, so it refuses all of those with that advice, as Linux 6.12 does.
 
 **What is left.** A call across a hole fails, but only after it has done its work, and the filter lets it through. So it does any call in a process whose name is not at the usual address, as without address randomisation.
 Comparing whole ranges in the filter would close the first. Killing a child that is born with a name would end both visibly. Neither was built, since no program is known to make such calls.
 
-**Cost.** Two more rules in the filter. Not timed.
+**Cost.** Three more rules in the filter. Not timed.
 
-**Tests.** In `tests/pager/test_advised_name.py`, `test_after_every_mapping_has_been_advised` hangs on 32d0031, and passes. `test_after_all_addresses_have` is expected to fail.
+**Tests.** In `tests/pager/test_advised_name.py`, `test_after_every_mapping_has_been_advised` hangs on 32d0031, and passes. `test_nor_by_process_madvise` failed without its rule. `test_after_all_addresses_have` is expected to fail.

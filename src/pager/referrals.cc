@@ -71,7 +71,9 @@ void Referrals::let_through_without_helper(const CallListener::Call& call) {
   const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
   if (listener_.is_waiting(call)) {
     gate_.close(process);
-    remove_helper_(process);
+    if (call.number != SYS_mlockall || is_too_large_to_lock(call.thread)) {
+      remove_helper_(process);
+    }
     listener_.let_through(call);
     gate_.reopen(process);
   }

@@ -135,6 +135,8 @@ void keep_name_page_from_children(std::vector<sock_filter>& code) {
     const Argument high{.index = 0, .value = static_cast<uint32_t>(start >> 32), .half = 1};
     add_rule(code, kNative, SYS_madvise, {{2, MADV_KEEPONFORK}, low, high}, refusal(EINVAL));
   }
+  // Its ranges cannot be seen. Linux 6.12 refuses it so too.
+  add_rule(code, kNative, SYS_process_madvise, {{3, MADV_KEEPONFORK}}, refusal(EINVAL));
 }
 
 // A helper would make these fail: they want one thread, one filter on all threads, or a small

@@ -76,4 +76,9 @@ bool helper_could_fail_mlockall(pid_t thread) {
   return limit < size + kMostAdded && size <= limit + kMostAdded;
 }
 
+bool is_too_large_to_lock(pid_t thread) {
+  return thread_stat(thread).value_or(TaskStat{}).virtual_bytes >
+         limit_of(thread, RLIMIT_MEMLOCK).rlim_cur;
+}
+
 }  // namespace spillway

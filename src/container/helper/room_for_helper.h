@@ -29,5 +29,7 @@ class RoomForHelper {
 // The kernel refuses mlockall(MCL_CURRENT) if the whole address space is larger than
 // RLIMIT_MEMLOCK. Whether a helper's coming or going could decide that for this thread.
 bool helper_could_fail_mlockall(pid_t thread);
+// Whether it is larger now.
+bool is_too_large_to_lock(pid_t thread);
 
 }  // namespace spillway
