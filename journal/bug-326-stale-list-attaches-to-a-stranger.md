@@ -6,8 +6,8 @@ Status: fixed. Found by: an independent tester.
 
 **Cause.** A scan listed the cgroup once, and nothing asked again. [Bug 312](bug-312-stale-id-stops-a-stranger.md) was the same mistake in another place.
 
-**Fix.** The cgroup is listed again just before a process is stopped to be attached to. So it is once more just before the helper is made, when the process is traced and its id cannot change hands.
+**Fix.** The cgroup is listed again just before a process is stopped to be attached to. So it is when it has stopped, and just before the helper is made: while the process is traced, its id cannot change hands.
 
-**Cost.** One more listing of the cgroup for each attempt to attach; not measured.
+**Cost.** Two more listings of the cgroup for each attempt to attach; not measured.
 
 **Test.** `test_nor_attached_to_if_it_gets_the_id_in_the_middle_of_a_scan` fails without the fix.

@@ -49,7 +49,6 @@ void Referrals::dispatch(const CallListener::Call& call) {
       });
     case SYS_unshare:
     case SYS_setns:
-    case SYS_setpriority:
     case SYS_seccomp:
       return enqueue(call, [this, call] { let_through_without_helper(call); });
     case SYS_mlockall:

@@ -10,7 +10,6 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
-#include <sys/resource.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -150,7 +149,6 @@ void refer_calls_that_need_no_helper(std::vector<sock_filter>& code) {
   }
   refer(SYS_setns, 1, CLONE_NEWUSER);
   refer(SYS_setns, 1, CLONE_NEWTIME);
-  refer(SYS_setpriority, 0, PRIO_PGRP);  // It would fail for a helper that is another user.
   refer(SYS_mlockall, 0, MCL_CURRENT);
   // The helper's own call would wait for the very attach that makes it.
   add_rule(code, kNative, SYS_seccomp, {kIsPassword}, SECCOMP_RET_ALLOW);

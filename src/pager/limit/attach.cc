@@ -230,6 +230,9 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
   std::unique_ptr<Helper> helper;
   bool filtered = false;
   TRY(stop.with_stopped_thread(kStopPatience, [&](pid_t thread) -> Status {
+    if (!spaces.cgroup().has(process)) {
+      return Error{ECANCELED, "it is not in the container"};
+    }
     filtered = has_seccomp_filter(thread);
     const bool has_handles = spaces.identify(thread) != nullptr;
     if (!has_handles && extent == AttachExtent::kIfForkedFromPaged) {
@@ -244,7 +247,7 @@ Result<SpaceRegistry::Pointer> attach(pid_t process, const Tracer::PtraceStop& s
     splices.note_unheard_process();
   }
   const auto inject = [&](pid_t thread) -> Status {
-    // Only now that we trace it can its id go to no other process.
+    // Again, since it may have died meanwhile. While we trace it, its id can go to no other.
     const std::vector<pid_t> members = spaces.cgroup().processes();
     if (std::ranges::count(members, process) == 0) {
       return Error{ECANCELED, "it is not in the container"};

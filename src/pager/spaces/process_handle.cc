@@ -120,8 +120,9 @@ bool ProcessHandle::container_has(pid_t process) const {
 // They can make more of their kind until they have stopped.
 std::optional<std::vector<Tracer::PtraceStop>> ProcessHandle::stop_sharers() const {
   std::vector<Tracer::PtraceStop> stops;
-  std::set<pid_t> seen{0, pid()};
-  const pid_t thread = live_thread_of(pid()).value_or(pid());
+  const pid_t own = checked_pid();
+  std::set<pid_t> seen{0, own};
+  const pid_t thread = live_thread_of(own).value_or(own);
   for (bool found_more = true; std::exchange(found_more, false);) {
     for (const pid_t sharer : processes_sharing(thread)) {
       if (seen.insert(sharer).second) {
