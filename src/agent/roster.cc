@@ -166,6 +166,10 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
       take_over(member, other);
     }
   }
+  if (is_new) {  // It pages nothing out until it has heard this.
+    member->repair_share = terms_.repair_rate / members_.size();
+    member->channel->send(RepairShare{member->repair_share});
+  }
   send_new_terms(*member);
   reshare_->set_no_later_than(clock_.now() + kReshareDelay);
 }

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kReconnectInterval = 250ms;
 // A job must not fail for being started in the middle of a rolling restart.
 constexpr Duration kRestartPatience = 2s;
+constexpr Duration kEnrolmentPatience = 20s;
 constexpr Duration kRepairCheckInterval = 500ms;
 // For donors to answer before a status report. Less than the agent waits for that report.
 constexpr Duration kDonorPatience = 750ms;
@@ -40,6 +41,23 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     take_life_lock();
     open_channel(std::move(agent).release());
     enrol();
+    return {};
+  }
+
+  // Nobody could free the slabs of a volume that no agent has recorded.
+  Status await_record() {
+    Instant deadline = monotonic_now() + kEnrolmentPatience;
+    while (!is_recorded_) {
+      if (!channel_) {
+        deadline = std::min(deadline, monotonic_now() + kRestartPatience);
+      }
+      if (monotonic_now() >= deadline) {
+        return failure(
+            "the agent at {} did not enrol this borrower; has it ended, or is it paused?",
+            options_.agent_socket.string());
+      }
+      loop_.turn(kReconnectInterval);
+    }
     return {};
   }
 
@@ -238,6 +256,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
         spdlog::info("the agent is back");
       }
     } else if (const auto* repair = std::get_if<RepairShare>(&message)) {
+      is_recorded_ = true;  // An agent gives a share only to those it has enrolled.
       volume_->set_repair_rate(repair->bytes_per_second);
     } else if (const auto* grant = std::get_if<LoanGrant>(&message)) {
       pass_on_grant(*grant);
@@ -285,6 +304,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   std::optional<ControlChannel> channel_;
   std::unique_ptr<Timer> reconnect_;
   std::unique_ptr<Timer> repair_check_;
+  bool is_recorded_ = false;
   bool orphaned_ = false;
   bool closed_ = false;
   VolumeStats reported_;
@@ -311,6 +331,7 @@ Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptio
     started = borrower->start();
   }
   TRY(started);
+  TRY(borrower->await_record());
   return borrower;
 }
 

@@ -30,8 +30,8 @@ struct BorrowerOptions {
 // It starts no thread until the volume first uses the disk.
 class Borrower {
  public:
-  // Blocks for one exchange with the agent. If there is none, even after a moment's wait, the
-  // error gives the remedy.
+  // Turns the loop until the agent has recorded this borrower. If there is no agent, even after a
+  // moment's wait, the error gives the remedy.
   static Result<std::unique_ptr<Borrower>> start(EventLoop& loop, BorrowerOptions options);
 
   // Without close(), the slabs are freed when the process exits or their leases run out.

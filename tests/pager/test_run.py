@@ -64,7 +64,8 @@ def test_the_command_has_the_terminal_and_gets_ctrl_c_once(cluster, cleanup):
     os.write(terminal, b"hello\n")
     assert [screen.readline().strip() for _ in range(2)] == ["hello", "read hello"]
     os.write(terminal, b"\x03")
-    assert [screen.readline().strip() for _ in range(2)] == ["^Cinterrupted", "done"]
+    shown = screen.readline() + screen.readline()  # A terminal signals first, and then echoes.
+    assert shown.count("^C") == 1 and shown.replace("^C", "").split() == ["interrupted", "done"]
     assert pager.wait(timeout=10) == 0
 
 
