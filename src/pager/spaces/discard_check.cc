@@ -129,7 +129,9 @@ void DiscardCheck::await_calls() const {
       const char state = thread_stat(thread).value_or(TaskStat{}).state;
       const bool is_held = workers_.contains(thread) ? process_.is_being_stopped()
                                                      : status_number(thread, "TracerPid") != 0;
-      return (state == 'R' || state == 'D') && is_held;
+      // One that waits for a page has left its discard, and gets none until this has ended.
+      return is_held &&
+             (state == 'R' || (state == 'D' && wait_channel(thread) != "handle_userfault"));
     };
     while (is_busy() && !process_.layout_is_changing() && ++waits < kMostWaitsForCalls) {
       std::this_thread::sleep_for(kPauseBetweenQuestions);
