@@ -13,4 +13,4 @@ which works for an empty one too, and kills the process if the two differ.
 
 **Cost.** A process whose filter forbids `setns` stays resident, as part of bug 62. One whose descriptors are swapped at that moment is killed, with a message.
 
-**Tests.** `tests/pager/test_pid_namespace.py`. The first failed in two runs of two with no check. It now accepts that kill too, which came in two of its first three runs, but never a child outside. The second holds the rule on filters.
+**Tests.** `tests/pager/test_pid_namespace.py`. The first failed in two runs of two with no check. That kill, which came in two of its first three runs, is now its expected failure. A child outside still fails it. The second holds the rule on filters.

@@ -169,3 +169,43 @@ All that was put back was run, and found no new bug.
 Two changes came after that reading, and were checked by someone who made neither. Both undo part of a fix, with tests that had come with it. The `owner` case of
 `test_a_containers_own_cgroups_share_its_pager` is unchanged, but expected to fail ([bug 273](bug-273-a-pager-for-each-of-a-containers-cgroups.md)). The two hazards
 that changed their children's PID namespace are gone, and `new-pids` is as it was at 7fd321d.
+
+## A fifth reading
+
+Someone who wrote none of it read every change to a test, the harness and the checker since 32d0031, and 2879192. The simulator, its planted bugs and `.ci` are unchanged. No seed was changed.
+
+| looser | now |
+|---|---|
+| `test_a_swapped_descriptor_lets_no_child_out` passed though the pager killed the program, which it did not before bug 62's fix came back. | That kill is an expected failure, and [the limits](../docs/limits.md#kills) name it. |
+| Two tests of reboots took away the route to every donor, not only to the first (bug 308). | They try both. With one cut off, the record may change, since the other donor is told at once. |
+| An expected timeout (bugs 44, 189, 262, 281, 327) would have hidden a wrong byte that another process of the container had met before. | `Container.finish` fails on that. |
+
+| change | reading |
+|---|---|
+| 2879192: the timeout of `test_a_process_with_no_mapping_to_spare_is_paged` became an expected failure. | Looser while it lasted. Bug 303 is fixed, and the test is again as it was. |
+| 2879192: three waiting tests run at a time, not two. | Their limits and load are the same, and they have less of the machine. |
+| Bug 189's test in a forked child waits 60 s, not 10. | The 10 s only ended an expected hang. It must now pass, within its sibling's time. |
+| `test_gdb_can_continue_...` waits 120 s, not 15. | Likewise. It also demands the breakpoint, and no `SIGSTOP`. It took 25 s on crowded cores. |
+| Bug 300's test waits 30 s, not 5, and its process is one cgroup deeper. | Likewise. The case that is left waits 3 s, and expects only that timeout. |
+| `newborn_children_ask_to_be_traced` lasts 3 s, not 5. | Its pager now stalls in the gap, so it hits it more surely, and it must pass. |
+| The tests of bugs 151 (two), 298, and 27 through a second mapping | Expected failures that must now pass, with the same limits. |
+| `Presser` repeats, up to 20 times, until a punch has been held up. | It only sets the scene. The tests still fail if none was. |
+| The test of a card that appears pauses its device before the routes go. | Stricter: no last word can free the slabs in the agent's place. |
+| `coded_rest_goes_on` takes up to ten devices until its stripes lie as it assumes. | It chooses before the fault, and the check is the same. |
+| The fuzzed donor's bystander waits until its write is acknowledged. | Only such a write is promised. The checks are the same. |
+| `new-pids` gives up root again. | The case that keeps root is paged now, and two hazards demand that. |
+| The swap test demands `PR_SET_IO_FLUSHER`; bug 255's scene checks its pages; bug 125's reads its answer; bug 30's demands the core's size. | Stricter. |
+| Bug 64's two expected failures became `test_short_discards.py`. | Stricter. They accept the kill, and old bytes beyond the split, which is that bug. Three further scenes may not go on with old bytes, but may be killed. |
+| Bug 98's two expected failures moved to `test_open_layouts.py`. | Stricter. They accept another page's bytes, zeros, or a reported loss, which is that bug, and only in its own scenes. |
+| Bug 101's test under a debugger runs on the host's kernel, not in a guest. | The same scene. It accepts only pages that are not yet resident. Two tests of its growth stay in guests. |
+| Bug 178's expected failure became two tests. | Stricter: a wrong status fails both. One accepts the kill, and the other expects it. |
+| The tests of bugs 152 and 224 wait for the log's line, not 4 s; those of 180 and of `SIGCONT` wait longer. | A timeout is no longer accepted, so it must not come early. |
+| The scenes of bugs 43, 50, 97 and 127 moved to `cold_words.cc`. | Each accepts its own message. Each has three tries, and all three must pass or show the bug. Bug 97's locks its heap so as not to miss its moment. |
+| The expected failures of bugs 28, 30, 32, 38, 46, 49, 59, 77, 78, 113, 118, 125, 151, 170, 171, 179, 217, 254, 262, 273, 281 and 297 | Stricter: each accepted any failure, and now accepts one. |
+| `test_a_server_outlasts_sockets_that_fill_its_limit`, itself new | It takes a stall of 90 s for bug 315 too, whose finder once saw one. Wrong bytes fail it. |
+| `Ring`, `slow_reading.cc`, `slow_scanning.cc`, `stopping.h`, `split_discards.cc`, `mended_mappings.cc`, `pagemap.cc`, `held_helpers.cc` | New settings and helpers. Without them each does what it did, but that the discard's ring has two entries and a memfd beside it. |
+| Bug 255's first scene had to pass for a while, and is expected to fail again. | That fix was undone (bug 335). It accepts only `EPERM`, where at 32d0031 it accepted anything. |
+| The test of Ctrl-C takes the terminal's `^C` anywhere in the two lines. | The kernel signals before it echoes. It still demands one echo, one `interrupted`, and then `done`. |
+| The rest | Moved code, and added cases. |
+
+Older expected failures that still accept any failure, and were not changed: those of bugs 54, 57, 58, 62, 143, 169, 198, 207 and 218, and bug 59's in `test_confining.py`.

@@ -86,5 +86,6 @@ class Container:
             output, _ = self.pager.communicate(timeout=seconds)
         except subprocess.TimeoutExpired:
             print(self.describe())
+            assert "wrong data" not in self.log(), "where a hang is expected, it must not hide that"
             raise
         return Outcome(self.pager.returncode, output, self.log(), self.report())

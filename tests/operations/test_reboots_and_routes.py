@@ -13,6 +13,7 @@ from harness.reboot import PROMISED, await_record, cut_power, held_bytes
 SIZE = 8 * MIB
 
 pytestmark = pytest.mark.idle
+for_one_donor_and_for_all = pytest.mark.parametrize("cut_off", [1, 2], ids=["first donor", "all donors"])
 
 
 def set_unreachable(verb, addresses):
@@ -44,9 +45,10 @@ def test_slabs_are_freed_though_another_network_comes_up_first(cleanup, start_cl
 
 
 @needs_root
+@for_one_donor_and_for_all
 @pytest.mark.parametrize("when", ["before the reboot", "after the reboot"])
 def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup, start_cluster,
-                                                                         start_device, when):
+                                                                         start_device, when, cut_off):
     def add_card():
         (card / "device").mkdir(parents=True)
         (card / "address").write_text("02:00:00:00:00:02\n")
@@ -58,7 +60,7 @@ def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup
     device = start_device(cluster[0], SIZE)
     device.fill()
     record = await_record(cluster[0])
-    donors = donors_of(cluster[0])
+    donors = donors_of(cluster[0])[:cut_off]
     # Or its socket would deliver a last word once the routes are back, as none does after a power cut.
     device.process.send_signal(signal.SIGSTOP)
     cleanup.callback(device.kill)
@@ -73,20 +75,22 @@ def test_slabs_are_freed_though_a_card_appears_while_the_network_is_down(cleanup
     if when == "after the reboot":
         add_card()
         time.sleep(2)  # It looks once a second.
-    assert record.read_text() == evidence
+    if cut_off == 2:  # Or the other donor is told at once.
+        assert record.read_text() == evidence
     set_unreachable("del", donors)
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
 
 
 @needs_root
+@for_one_donor_and_for_all
 def test_slabs_are_freed_though_the_agent_restarted_while_the_network_was_down(cleanup, start_cluster,
-                                                                               start_device):
+                                                                               start_device, cut_off):
     cleanup.enter_context(network.private_network())
     cluster = start_cluster(hosts=3, lend="64M", slab="4M")
     cluster[0].show_cards("02:00:00:00:00:01")
     device = start_device(cluster[0], SIZE)
     device.fill()
-    donors = donors_of(cluster[0])
+    donors = donors_of(cluster[0])[:cut_off]
     set_unreachable("add", donors)
     cluster[0].restart()
     device.status()

@@ -2,6 +2,8 @@
 
 import sys
 
+import pytest
+
 from harness import MIB, wait_until
 
 # A process that shares its descriptors puts the outer namespace in the place of any other.
@@ -44,7 +46,9 @@ def test_a_swapped_descriptor_lets_no_child_out(contain, tmp_path):
     (signs / "tried").mkdir()
     outcome = container.finish()
     assert "outside its namespace" not in outcome.log
-    assert outcome.status == 0 or "has lost its children's PID namespace, so it has been killed" in outcome.log
+    if "has lost its children's PID namespace, so it has been killed" in outcome.log:
+        pytest.xfail("bug 62: the way back lies among the program's own descriptors")
+    assert outcome.status == 0
 
 
 MAY_NOT_STEP_BACK = """
