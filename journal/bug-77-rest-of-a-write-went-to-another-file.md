@@ -14,6 +14,7 @@ when the call ends.
   the thread sleeps on for 50 ms and [a hundred looks](bug-222-slow-reader-cut-a-write-short.md), it waits for another (`replaced_file.h`). This covers pipes and Unix sockets, which count nothing.
 - A regular file must stand as far in as the first part was long, a TCP connection must have carried that much, and a device must be one that cuts writes short.
 - From the stop on, the file must stay the same. It is noted before any thread is let go, and compared again when each further call has entered the kernel.
+- A call that is to return its count is marked so in the thread's registers. A second stop could otherwise come before the thread had left the kernel, and go on with the new file.
 
 **What is left.** Each of those is evidence against a file, and none is proof for it. The rest still goes to a pipe, Unix socket or terminal, or a file or
 connection that has come far enough, if:
@@ -33,6 +34,7 @@ process. A stop that finds a replaced file begins 50 ms late. Of several writers
 has a short count; that was not seen.
 
 **Tests.** The hazards `a_write_stays_with_its_file_despite_stops`, which fails on b583d3d, and `a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops`, which fails on 233727e.
+With two stops in a row, as it has now, that failed 19 runs of 47 on 32d0031, and none of 24 since.
 `writers_that_share_a_pipe_write_all_despite_stops` guards against false alarms. No test aims at the two comparisons after the stop. `descriptor_goes_to_a_full_pipe_during_a_write` in
 `test_stops.py` is expected to fail, as is `a_waiting_call_takes_nothing_from_the_next_file`.
 

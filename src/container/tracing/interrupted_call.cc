@@ -76,6 +76,14 @@ bool restart_advice(Registers& stopped) {
   return true;
 }
 
+bool make_count_final(Registers& stopped) {
+  if (!in_system_call(stopped) || call_result(stopped) <= 0 || call_number(stopped) == SYS_mremap) {
+    return false;
+  }
+  stopped.orig_rax = -1;
+  return true;
+}
+
 bool means_interrupted(long result) {
   return result == -EINTR || result == kRestartIfAsked || result == kRestartUnlessHandled ||
          result == kRestartWithTimeLeft;

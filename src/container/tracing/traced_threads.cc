@@ -289,7 +289,8 @@ void TracedThreads::release() {
       continue;
     }
     if ((thread.repeats_advice && restart_advice(registers)) ||
-        restart_if_interrupted(id, registers)) {
+        restart_if_interrupted(id, registers) ||
+        ((thread.call_is_over || thread.remainder) && make_count_final(registers))) {
       trace(PTRACE_SETREGS, id, 0, &registers);
     }
     ready.push_back(id);

@@ -190,6 +190,14 @@ void await_lasting_wait_for_room(pid_t writer) {
   }
 }
 
+// The second move ends only when the stop for the first has begun. Its own stop follows at once.
+void await_a_stop(const Pages& cold) {
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+  void* const there = reinterpret_cast<void*>(0x3100'0000'0000);
+  SYS(mremap(cold.at(0), cold.bytes(), cold.bytes(), kFlags, there));
+  SYS(mremap(there, cold.bytes(), cold.bytes(), kFlags, cold.at(0)));
+}
+
 // Unlike a file or a new connection, these do not show that the first part never went through them.
 HAZARD(a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops) {
   const std::vector<char> bytes = counting_bytes(16 * kLong);
@@ -210,6 +218,7 @@ HAZARD(a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops) {
       SYS(poll(&begun, 1, -1));
       await_lasting_wait_for_room(id);
       SYS(dup2(other[0], first[0]));
+      await_a_stop(cold);  // Reading would wake the writer.
       const std::jthread mover = provoke_stops(cold);
       const size_t arrived = read_late(first[1]).size();
       pollfd strayed{other[1], POLLIN};
