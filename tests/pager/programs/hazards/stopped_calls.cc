@@ -153,6 +153,18 @@ HAZARD(a_zero_copy_send_takes_one_notification_despite_stops) {
   }
 }
 
+// One that is still copying, or waiting for a page, is what is left of bug 77.
+void await_lasting_wait_for_room(pid_t writer) {
+  constexpr std::array kWaits = {"pipe_write", "sock_alloc_send", "wait_woken", "sk_stream",
+                                 "poll"};
+  for (int looks = 0; looks < 30; usleep(10'000)) {
+    std::string channel;
+    std::ifstream(fmt::format("/proc/self/task/{}/wchan", writer)) >> channel;
+    const auto is_it = [&](const char* name) { return channel.find(name) != channel.npos; };
+    looks = std::ranges::any_of(kWaits, is_it) ? looks + 1 : 0;
+  }
+}
+
 HAZARD(a_write_stays_with_its_file_despite_stops) {
   const std::vector<char> bytes = counting_bytes(kLong);
   const Ends connection = tcp_pair();
@@ -161,9 +173,14 @@ HAZARD(a_write_stays_with_its_file_despite_stops) {
     Ends ends{};
     SYS(pipe(ends.data()));
     size_t written = 0;
-    std::jthread writer([&] { written = SYS(write(ends[1], bytes.data(), bytes.size())); });
+    std::atomic<pid_t> id = 0;
+    std::jthread writer([&] {
+      id = gettid();
+      written = SYS(write(ends[1], bytes.data(), bytes.size()));
+    });
     pollfd begun{ends[0], POLLIN};
     SYS(poll(&begun, 1, -1));
+    await_lasting_wait_for_room(id);
     SYS(dup2(other, ends[1]));
     const std::jthread mover = provoke_stops(pages);
     const size_t arrived = read_late(ends[0]).size();
@@ -176,18 +193,6 @@ Ends pipe_pair() {
   Ends ends{};
   SYS(pipe(ends.data()));
   return {ends[1], ends[0]};
-}
-
-// One that is still copying, or waiting for a page, is what is left of bug 77.
-void await_lasting_wait_for_room(pid_t writer) {
-  constexpr std::array kWaits = {"pipe_write", "sock_alloc_send", "wait_woken", "sk_stream",
-                                 "poll"};
-  for (int looks = 0; looks < 30; usleep(10'000)) {
-    std::string channel;
-    std::ifstream(fmt::format("/proc/self/task/{}/wchan", writer)) >> channel;
-    const auto is_it = [&](const char* name) { return channel.find(name) != channel.npos; };
-    looks = std::ranges::any_of(kWaits, is_it) ? looks + 1 : 0;
-  }
 }
 
 // The second move ends only when the stop for the first has begun. Its own stop follows at once.
