@@ -18,3 +18,4 @@ Every `setsockopt` now runs the filter. Neither was measured.
 
 **Tests.** `test_an_xdp_socket_can_have_any_pages` in `tests/pager/test_own_limits.py`. Its `unheard` case shows the bug, and is expected to fail.
 The other, and `test_an_xdp_socket_can_have_half_the_limit`, passed 12 of 12 each on crowded cores; with the first form the latter failed 3 of 12. The tester's two cases passed 10 of 10 each with the first form.
+`test_an_xdp_socket_can_have_pages_that_are_slow_to_come` pauses the donors for 11 s, and is expected to fail. The bound of 250 ms has no test, and was never seen to matter.

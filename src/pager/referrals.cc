@@ -70,7 +70,9 @@ void Referrals::let_through_without_helper(const CallListener::Call& call) {
   const auto process = static_cast<pid_t>(status_number(call.thread, "Tgid"));
   if (listener_.is_waiting(call)) {
     gate_.close(process);
-    if (call.number != SYS_mlockall || is_too_large_to_lock(call.thread)) {
+    // An mlockall() that fails is better than a process that is never paged again.
+    if (call.number != SYS_mlockall ||
+        (is_too_large_to_lock(call.thread) && !might_get_no_new_helper(call.thread))) {
       remove_helper_(process);
     }
     listener_.let_through(call);

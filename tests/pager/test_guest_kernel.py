@@ -1,9 +1,11 @@
 """What needs a module, a cgroup hierarchy or a capability that only the guest is sure to have."""
 
+import shutil
 import signal
 
 import pytest
 
+from harness.checks import KnownFailure, known_failure_if
 from harness.vm import PROCESSOR, run_in_vm
 
 SLOW_PUNCHING = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_punching.so "
@@ -13,6 +15,22 @@ mkdir /tmp/classes && mount -t cgroup -o net_cls,net_prio none /tmp/classes
 mkdir /tmp/classes/own && echo 42 >/tmp/classes/own/net_cls.classid
 spillway run --memory 32M -- unshare -n sh -c '
   ip link set lo up && echo $$ >/tmp/classes/own/cgroup.procs && exec "$@"' sh """
+NOT_PAGED = 62
+# The job could not choose that class itself, having no more capabilities than its pager.
+IN_THE_DEADLINE_CLASS_FROM_OUTSIDE = f"""
+mkfifo /tmp/in /tmp/pid
+/bin/setpriv --bounding-set=-sys_nice spillway run --memory 32M -- \\
+  sh -c 'echo $$ >/tmp/pid; read _; exec puppet' </tmp/in 2>/tmp/log &
+exec 3>/tmp/in
+/bin/chrt --deadline --sched-runtime 5000000 --sched-period 10000000 --pid 0 "$(cat /tmp/pid)" || exit 1
+printf '\\ngrow 48\\n' >&3
+exec 3>&-
+while kill -0 $!; do
+  grep 'it may not have one more thread' /tmp/log && exit {NOT_PAGED}
+  sleep 1
+done
+wait $!
+"""
 
 # These make the kernel patch its own code, which qemu's other processors can miss: see vm_init.sh.
 ONE_PROCESSOR = "nr_cpus=1"
@@ -42,6 +60,15 @@ def test_memory_that_has_protection_keys_is_paged():
 
 def test_a_process_in_the_deadline_class_is_paged():
     assert run_in_vm("spillway run --memory 32M -- scenes process_in_the_deadline_class_is_paged 32") == 0
+
+
+@pytest.mark.repeats
+@pytest.mark.xfail(reason="bug 324: only with that capability may the pager let it make a thread",
+                   raises=KnownFailure, strict=False)
+def test_it_is_so_by_a_pager_without_cap_sys_nice():
+    status = run_in_vm(IN_THE_DEADLINE_CLASS_FROM_OUTSIDE, programs=map(shutil.which, ["setpriv", "chrt"]))
+    known_failure_if(status == NOT_PAGED)
+    assert status == 0
 
 
 def test_sockets_keep_their_class():

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -112,6 +113,25 @@ def test_a_small_process_can_lock_all_its_memory(contain, options):
     assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 0
 
 
+@pytest.mark.parametrize("sandbox", ["new-pids", "no-files", "no-threads"])
+def test_locking_all_costs_no_helper_that_could_not_come_back(contain, sandbox):
+    expect_paged(contain(48 * MIB, PROGRAMS / "small_locker", sandbox, wrapper=WITHOUT_SYS_RESOURCE))
+
+
+@known("bug 314: a helper that could not come back does not step aside")
+def test_a_small_process_in_a_sandbox_can_lock_all_its_memory(contain):
+    outcome = contain(48 * MIB, PROGRAMS / "small_locker", "no-files", "must-lock").finish(60)
+    known_failure_if("mlockall: Cannot allocate memory" in outcome.log)
+    assert outcome.status == 0
+
+
+@known("bug 337: a signal interrupts the wait for the pager")
+def test_no_signal_fails_the_locking_of_all_memory(contain):
+    outcome = contain(48 * MIB, PROGRAMS / "small_locker", "timer").finish(60)
+    known_failure_if("mlockall: Interrupted system call" in outcome.log)
+    assert outcome.status == 0
+
+
 @known("bug 319: the kernel lets no page out of such memory")
 def test_sealed_read_only_memory_is_paged(python):
     container = python(SEALED)
@@ -132,3 +152,20 @@ def test_an_xdp_socket_can_have_any_pages(contain, options):
 
 def test_an_xdp_socket_can_have_half_the_limit(contain):
     assert contain(64 * MIB, PROGRAMS / "scenes", "half_the_limit_is_registered_for_packets", 64).finish().status == 0
+
+
+@pytest.mark.idle
+@known("bug 313: the pager gives up after 10 s")
+def test_an_xdp_socket_can_have_pages_that_are_slow_to_come(contain, cluster):
+    container = contain(64 * MIB, PROGRAMS / "scenes", "cold_pages_are_registered_for_packets_on_cue", 64)
+    assert container.pager.stdout.readline() == "\n"
+    with contextlib.ExitStack() as pauses:
+        for donor in cluster[1:]:
+            donor.pause()
+            pauses.callback(donor.resume)
+        print(file=container.pager.stdin, flush=True)
+        time.sleep(11)
+    outcome = container.finish()
+    # The second, if it could pin the first pages.
+    known_failure_if(any(f"XDP_UMEM_REG: {error}" in outcome.log for error in ("Bad address", "Cannot allocate memory")))
+    assert outcome.status == 0

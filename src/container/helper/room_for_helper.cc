@@ -1,13 +1,32 @@
 #include "container/helper/room_for_helper.h"
 
 #include <linux/capability.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "container/helper/helper.h"
+#include "container/helper/obstacles.h"
 #include "container/procfs.h"
 
 namespace spillway {
+namespace {
+
+bool has_used_up_its_tasks(pid_t thread) {
+  const uint64_t user = status_number(thread, "Uid");
+  uint64_t tasks = 0;
+  for (const pid_t process : all_processes()) {
+    tasks += status_number(process, "Uid") == user ? status_number(process, "Threads") : 0;
+  }
+  return user != 0 && tasks >= limit_of(thread, RLIMIT_NPROC).rlim_cur;
+}
+
+bool is_being_debugged(pid_t thread) {
+  const auto tracer = static_cast<pid_t>(status_number(thread, "TracerPid"));
+  return tracer != 0 && static_cast<pid_t>(status_number(tracer, "Tgid")) != ::getpid();
+}
+
+}  // namespace
 
 RoomForHelper::RoomForHelper(pid_t process, const Tracer::PtraceStop& stop)
     : addresses_(process, RLIMIT_AS, stop), descriptors_(process, RLIMIT_NOFILE, stop) {
@@ -79,6 +98,12 @@ bool helper_could_fail_mlockall(pid_t thread) {
 bool is_too_large_to_lock(pid_t thread) {
   return thread_stat(thread).value_or(TaskStat{}).virtual_bytes >
          limit_of(thread, RLIMIT_MEMLOCK).rlim_cur;
+}
+
+bool might_get_no_new_helper(pid_t thread) {
+  return is_being_debugged(thread) || obstacles::has_changed_pid_namespace(thread) ||
+         limit_of(thread, RLIMIT_NOFILE).rlim_cur < Helper::kMostDescriptors ||
+         has_used_up_its_tasks(thread);
 }
 
 }  // namespace spillway

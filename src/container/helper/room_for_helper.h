@@ -32,4 +32,7 @@ bool helper_could_fail_mlockall(pid_t thread);
 // Whether it is larger now.
 bool is_too_large_to_lock(pid_t thread);
 
+// Whether /proc shows something that might be in the way if its helper had to be made again.
+bool might_get_no_new_helper(pid_t thread);
+
 }  // namespace spillway

@@ -46,5 +46,19 @@ HAZARD(half_the_limit_is_registered_for_packets) {
   register_for_packets(area);
 }
 
+// Says when they are cold, and waits for a line.
+HAZARD(cold_pages_are_registered_for_packets_on_cue) {
+  SYS(unshare(CLONE_NEWNET));
+  Pages area = Pages::map(limit_pages() / 4);
+  area.write_all();
+  for (int round = 0; round < 20 && area.pages_out() < limit_pages() / 8; ++round) {
+    press_on_memory();
+  }
+  char line = '\n';
+  SYS(write(STDOUT_FILENO, &line, 1));
+  SYS(read(STDIN_FILENO, &line, 1));
+  register_for_packets(area);
+}
+
 }  // namespace
 }  // namespace programs
