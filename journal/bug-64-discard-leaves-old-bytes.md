@@ -30,7 +30,7 @@ It also wrote its zeros over what a linked request had just read into those page
 - By a request that is linked to such a discard in a ring, though not by the program, which is held.
 
 In the first two, a program that undoes the split or begins an `mremap` before the pager has looked is not killed, and keeps the old bytes. And in the first, `MADV_FREE` of a range whose head has no
-resident page is taken for a short discard if the program splits that range at once.
+resident page is taken for a short discard if the program splits that range at once ([bug 339](bug-339-killed-after-a-lazy-free.md)).
 
 ## Why no fix is possible
 
@@ -39,7 +39,7 @@ A worker shows no arguments in `/proc`, so the range is unknown until then. From
 
 For the first, **one fix is left that could work, and it was not built:** faults are read before events, so a fault of the pager's own, queued behind the program's, would keep every such read from
 giving an event. It takes a thread for each process, a wake-up for each fault of every program on that kernel, and keeps the memory of a process alive as it exits. That risk seemed greater than this
-race, which we have only ever staged. These others were judged by reading:
+race, which we had then only ever staged. A tester has since met it unstaged, in bug 339. These others were judged by reading:
 
 | way | why not |
 |---|---|

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from harness import SPILLWAY
 from harness.checks import KnownFailure, known_failure_if
 from harness.vm import PROCESSOR, run_in_vm
 
@@ -69,6 +70,12 @@ def test_it_is_so_by_a_pager_without_cap_sys_nice():
     status = run_in_vm(IN_THE_DEADLINE_CLASS_FROM_OUTSIDE, programs=map(shutil.which, ["setpriv", "chrt"]))
     known_failure_if(status == NOT_PAGED)
     assert status == 0
+
+
+@pytest.mark.repeats
+def test_no_sharer_of_memory_stays_immune_to_the_oom_killer():
+    assert run_in_vm("unit_tests --gtest_filter='OomShield.*InTheSameMemory' | grep 'PASSED.* 1 test'",
+                     programs=[SPILLWAY.with_name("unit_tests")]) == 0
 
 
 def test_sockets_keep_their_class():

@@ -22,6 +22,7 @@ UNHELD_DISCARDS = {
 SCENES = {
     **UNHELD_DISCARDS,
     "linked": f"LINKED=1 {BY_A_RING}",
+    "freed_lazily": f"HIDDEN_CALL={MADVISE} {SPLIT.format('free_lazily')}",
     "missed_and_looked_at_late": "LOOKS_LATE=1 " + UNHELD_DISCARDS["read_in_place_of_a_fault"],
     "debugged_and_looked_at_late": "LOOKS_LATE=1 " + UNHELD_DISCARDS["debugged_without_a_freezer"],
 }
@@ -74,4 +75,11 @@ def test_a_discard_is_whole_though_its_thread_cannot_be_held(console, scene):
     is_beyond_the_split = wrong and int(wrong[1]) >= 32
     if was_killed_for_old_bytes(status, output) or (status in (FAILED, KILLED) and is_beyond_the_split):
         pytest.xfail("bug 64: nothing holds the program while the kernel discards")
+    assert status == 0
+
+
+def test_no_process_is_killed_for_what_it_has_freed_lazily(console):
+    status, output = outcome(console, "freed_lazily")
+    if was_killed_for_old_bytes(status, output):
+        pytest.xfail("bug 339: an event does not give its advice")
     assert status == 0

@@ -1,9 +1,12 @@
 #include "container/cgroups/cgroup.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <functional>
 
@@ -62,6 +65,34 @@ TEST(OomShield, ANewcomerKeepsNoScoreBelowTheUsualOne) {
 
   EXPECT_EQ(read_file(proc_path(newcomer, "oom_score_adj")).value_or(""), "1000\n");
   for (const pid_t child : {first, newcomer}) {
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+  }
+  std::filesystem::remove_all(path);
+}
+
+// Only with CAP_SYS_RESOURCE can this fail, so pager/test_guest_kernel.py runs it too.
+TEST(OomShield, NorDoesOneThatOutlivesAnotherInTheSameMemory) {
+  const Path path = Path(testing::TempDir()) / fmt::format("sharers-{}", ::getpid());
+  make_cgroup(path);
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  const std::string usual = read_file("/proc/self/oom_score_adj").value_or("");
+  alignas(16) static std::array<std::array<char, 65536>, 2> stacks;
+  const auto start_on = [](auto& stack) {
+    const auto wait = [](void*) { return static_cast<int>(::syscall(SYS_poll, 0, 0, 60'000)); };
+    return ::clone(wait, stack.data() + stack.size(), CLONE_VM | SIGCHLD, nullptr);
+  };
+  const pid_t first = start_on(stacks[0]);
+  const pid_t second = start_on(stacks[1]);
+  ASSERT_TRUE(first > 0 && second > 0);
+  EXPECT_TRUE(write_file(path / "cgroup.procs", fmt::format("{}\n{}\n", first, second)));
+  {
+    const OomShield shield(*cgroup);
+    EXPECT_TRUE(write_file(path / "cgroup.procs", fmt::format("{}\n", second)));
+  }
+
+  EXPECT_EQ(read_file(proc_path(second, "oom_score_adj")).value_or(""), usual);
+  for (const pid_t child : {first, second}) {
     ::kill(child, SIGKILL);
     ::waitpid(child, nullptr, 0);
   }

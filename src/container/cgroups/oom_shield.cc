@@ -45,8 +45,11 @@ void OomShield::extend() {
       const bool is_its_own = is_first || restored_.contains(process);
       scores_[process] = is_its_own ? score : std::max(score, usual_score_of(process));
       covered.insert(process);
-      set_score(process, kImmune);
     }
+  }
+  // Only now, since the kernel copies a score to every process that has the same memory.
+  for (const pid_t process : covered) {
+    set_score(process, kImmune);
   }
   if (!was_raised) {
     std::erase_if(scores_, [&](const auto& entry) { return !covered.contains(entry.first); });

@@ -153,6 +153,30 @@ HAZARD(discard_between_two_unmappings_while_its_mapping_is_split) {
   discard_between_two_unmappings(nullptr);
 }
 
+// What is left then looks like a short discard, though nothing has asked for zeros.
+HAZARD(free_lazily_while_another_thread_splits_the_mapping) {
+  constexpr size_t kHalf = 32;
+  const Pages area = Pages::map(2 * kHalf);
+  const Pages ballast = spilled();
+  Pages tail(area.at(kHalf), kHalf);
+  tail.write_all();
+  std::this_thread::sleep_for(200ms);
+  const auto free_lazily = [&] {
+    std::this_thread::sleep_for(50ms);
+    if (const char* trigger = getenv("STALL_TRIGGER")) {
+      close(SYS(creat(trigger, S_IRUSR)));
+    }
+    SYS(madvise(area.at(0), area.bytes(), MADV_FREE));
+  };
+  beside_a_thread(free_lazily, [&] {
+    std::this_thread::sleep_for(200ms);
+    SYS(mprotect(area.at(0), tail.bytes(), PROT_NONE));
+  });
+  tail.write_all();
+  std::this_thread::sleep_for(500ms);
+  tail.check_all();
+}
+
 // A later kernel's pager lets no advice through a ring.
 HAZARD(discard_by_a_ring_while_another_thread_splits_the_mapping) {
   const Ring ring(0, 2);
