@@ -78,6 +78,12 @@ def test_so_does_every_stop(contain, scene):
     expect_pass_or(failure, reason, play(contain, scene, wrapper))
 
 
+def test_a_write_stays_with_its_file_though_it_has_only_just_begun(contain):
+    container = contain(48 * MIB, "env", "AT_ONCE=1", PROGRAMS / "hazards",
+                        "a_write_stays_with_its_file_despite_stops", 48)
+    expect_pass_or("but the pipe got", "bug 77: the writer may not be asleep yet", container.finish())
+
+
 @pytest.mark.parametrize("hazard, failure", [
     ("a_stopped_peek_outlasts_an_ignored_signal_and_a_low_water_mark", "it gave 3"),
     ("a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops", "the rest went to another file")])

@@ -168,6 +168,11 @@ void await_lasting_wait_for_room(pid_t writer) {
 HAZARD(a_write_stays_with_its_file_despite_stops) {
   const std::vector<char> bytes = counting_bytes(kLong);
   const Ends connection = tcp_pair();
+  const bool at_once = getenv("AT_ONCE") != nullptr;
+  if (at_once) {  // A write that strays must end all the same.
+    const int room = 4 * kLong;
+    SYS(setsockopt(connection[0], SOL_SOCKET, SO_SNDBUFFORCE, &room, sizeof room));
+  }
   for (const int other : {scratch_file(), SYS(open("/dev/null", O_WRONLY)), connection[0]}) {
     const Pages pages = spilled();
     Ends ends{};
@@ -180,7 +185,9 @@ HAZARD(a_write_stays_with_its_file_despite_stops) {
     });
     pollfd begun{ends[0], POLLIN};
     SYS(poll(&begun, 1, -1));
-    await_lasting_wait_for_room(id);
+    if (!at_once) {
+      await_lasting_wait_for_room(id);
+    }
     SYS(dup2(other, ends[1]));
     const std::jthread mover = provoke_stops(pages);
     const size_t arrived = read_late(ends[0]).size();
