@@ -179,6 +179,7 @@ Someone who wrote none of it read every change to a test, the harness and the ch
 | `test_a_swapped_descriptor_lets_no_child_out` passed though the pager killed the program, which it did not before bug 62's fix came back. | That kill is an expected failure, and [the limits](../docs/limits.md#kills) name it. |
 | Two tests of reboots took away the route to every donor, not only to the first (bug 308). | They try both. With one cut off, the record may change, since the other donor is told at once. |
 | An expected timeout (bugs 44, 189, 262, 281, 327) would have hidden a wrong byte that another process of the container had met before. | `Container.finish` fails on that. |
+| `a_write_stays_with_its_file_despite_stops` failed on crowded cores, and was made to wait until its writer sleeps. | The first timing is kept, as an expected failure of bug 77. It failed 2 runs of 124, and 1 of 100 on 32d0031, so the bug is not new. |
 
 | change | reading |
 |---|---|
@@ -206,6 +207,9 @@ Someone who wrote none of it read every change to a test, the harness and the ch
 | `Ring`, `slow_reading.cc`, `slow_scanning.cc`, `stopping.h`, `split_discards.cc`, `mended_mappings.cc`, `pagemap.cc`, `held_helpers.cc` | New settings and helpers. Without them each does what it did, but that the discard's ring has two entries and a memfd beside it. |
 | Bug 255's first scene had to pass for a while, and is expected to fail again. | That fix was undone (bug 335). It accepts only `EPERM`, where at 32d0031 it accepted anything. |
 | The test of Ctrl-C takes the terminal's `^C` anywhere in the two lines. | The kernel signals before it echoes. It still demands one echo, one `interrupted`, and then `done`. |
+| `a_waiting_write_goes_to_no_other_pipe_or_socket_despite_stops` causes two stops before its reader begins. | It hits a second stop's bug far more often. A reader that wakes the writer before the first stop is left to the expected failures of bug 77. |
+| Bug 62's expected failures wait for the log's line, not 3 or 4 s. One moved to `make test-repeats`. | Stricter: each accepts only its own message or error. CI runs them all. |
+| Two new guests that are marked `repeats` also ran in `make test`, and one could start before its program was built. | They run in `make test-repeats` alone, which builds it. The reader made this change. |
 | The rest | Moved code, and added cases. |
 
-Older expected failures that still accept any failure, and were not changed: those of bugs 54, 57, 58, 62, 143, 169, 198, 207 and 218, and bug 59's in `test_confining.py`.
+Older expected failures that still accept any failure, and were not changed: those of bugs 54, 57, 58, 143, 169, 198, 207 and 218, and bug 59's in `test_confining.py`.
