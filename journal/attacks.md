@@ -50,5 +50,5 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 - On 6.12 with `shmem_enabled=within_size`, one run on crowded cores stalled for 20 s.
 - With about 1,500 threads, eviction fell to 1 MiB/s. Forty sleeping children of a 90 MiB parent under 64 MiB had not ended after 25 s, on a loaded machine.
 - Under a pager that has a seccomp filter, a forked child whose own filter traps `ioctl` died of `SIGSYS`, which it did not on 7fd321d. That is of the kind of bug 38.
-- By reading: a program could rewrite a filter that the pager installs past its own, and so outrank a verdict of `SECCOMP_RET_TRACE`. See bug 305.
+- By reading: a program could rewrite a filter that the pager installs past its own, and so outrank a verdict of `SECCOMP_RET_TRACE`. See bug 305. That was not tried, but a referral does so with no rewriting: bug 343.
 - KVM's and AF_XDP's memory are untested.

@@ -4,6 +4,7 @@ The test itself plays the accomplice, which could be any process that can write 
 """
 
 import contextlib
+import errno
 import os
 import re
 import struct
@@ -16,6 +17,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import WITHOUT_SYS_RESOURCE
 
 PREAMBLE = """
@@ -26,6 +28,15 @@ def forbid(call):
         "HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, call, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
     assert libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
 held = b"x" * (52 << 20)
+"""
+HANDS_UNSHARE_TO_A_TRACER = """
+import ctypes, struct
+libc = ctypes.CDLL(None, use_errno=True)
+UNSHARE, CLONE_THREAD, TRACE, ALLOW = 272, 0x10000, 0x7ff00000, 0x7fff0000
+code = ctypes.create_string_buffer(struct.pack(
+    "HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, UNSHARE, 6, 0, 0, TRACE, 6, 0, 0, ALLOW))
+assert libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
+print(libc.unshare(CLONE_THREAD) and ctypes.get_errno())
 """
 AT_ITS_ADDRESS_LIMIT = """
 resource.setrlimit(resource.RLIMIT_AS, (int(open("/proc/self/statm").read().split()[0]) * 4096 + (1 << 20), -1))
@@ -119,3 +130,10 @@ def test_a_helper_that_is_taken_over_has_no_use_of_capabilities(start, attach, t
 
     repeat_until(attach(cgroup), take_over)
     assert not (locked / "canary").exists()
+
+
+@pytest.mark.xfail(reason="bug 343: a referral outranks that verdict", raises=KnownFailure, strict=False)
+def test_a_call_that_a_filter_hands_to_a_tracer_is_not_made_without_one(contain):
+    outcome = contain(256 * MIB, sys.executable, "-c", HANDS_UNSHARE_TO_A_TRACER).finish()
+    known_failure_if(outcome.output in ("0\n", f"{errno.EINVAL}\n"))  # The second, beside a new helper.
+    assert outcome.output == f"{errno.ENOSYS}\n"

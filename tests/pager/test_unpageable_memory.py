@@ -21,3 +21,11 @@ def test_so_it_does_beside_pinned_memory(contain):
     if status == NEVER_LEFT_ALONE:
         pytest.xfail("bug 321: pinned pages are taken for pageable")
     assert status == 0
+
+
+def test_so_it_does_for_a_heap_of_over_an_eighth_of_the_limit(contain):
+    status = contain(128 * MIB, "env", "PATIENCE=4", PROGRAMS / "scenes", "larger_heap_beside_locked_memory",
+                     128).finish().status
+    if status == NEVER_LEFT_ALONE:
+        pytest.xfail("bug 321: the rest is kept as a reserve against bursts")
+    assert status == 0

@@ -23,6 +23,11 @@ int64_t bytes_of(uint64_t pages) {
   return static_cast<int64_t>(pages * kPageSize);
 }
 
+// The reserve is at most one of so many parts of what can be paged.
+int64_t parts_for(bool reserve_enlarged) {
+  return reserve_enlarged ? 2 : 4;
+}
+
 }  // namespace
 
 int64_t MemoryBudget::Reading::unpageable() const {
@@ -39,7 +44,7 @@ MemoryBudget::MemoryBudget(const Cgroup& cgroup, uint64_t limit)
 MemoryBudget::Watermarks MemoryBudget::watermarks_for(int64_t limit, int64_t unpageable,
                                                       bool reserve_enlarged) {
   const int64_t wanted = std::max(kUsualReserve, limit / 64);
-  const int64_t parts = reserve_enlarged ? 2 : 4;
+  const int64_t parts = parts_for(reserve_enlarged);
   // In steps of 1 MiB, or the watermarks would change with every reading.
   const auto affordable =
       static_cast<int64_t>(round_up(std::max(limit - unpageable, int64_t{0}) / parts, kMiB));
@@ -73,15 +78,20 @@ MemoryBudget::Reading MemoryBudget::read(const MemoryBreakdown& breakdown) const
       std::max<int64_t>(static_cast<int64_t>(breakdown.shared) - evictable_shared_, 0);
   reading.unpageable_shared = shared;
   const int64_t coming_limit = std::max<int64_t>(reading.limit - reading.excess, 0);
-  const int64_t unpageable =
-      std::max(shared, std::min(unpageable_.load(), reading.limit - reading.free));
-  reading.watermarks = watermarks_for(coming_limit, unpageable, reserve_enlarged());
+  // Beside other kinds than shared memory, the reserve shrinks only so far as to leave an eighth of
+  // the limit for what can be paged: a smaller one loses more bursts.
+  const int64_t rest = coming_limit - std::min(unpageable_.load(), reading.limit - reading.free);
+  const auto watermarks = [&](bool enlarged) {
+    const int64_t room = std::max(rest, parts_for(enlarged) * (rest - coming_limit / 8));
+    return watermarks_for(coming_limit, std::max(shared, coming_limit - room), enlarged);
+  };
+  reading.watermarks = watermarks(reserve_enlarged());
   const int64_t more = allowance_ + overhead_ + core_bytes_ + reading.excess;
   for (const auto level : {&Watermarks::far, &Watermarks::attach, &Watermarks::registration,
                            &Watermarks::plenty, &Watermarks::reserve, &Watermarks::admit}) {
     reading.watermarks.*level += more;
   }
-  reading.usual_watermarks = watermarks_for(coming_limit, unpageable, false);
+  reading.usual_watermarks = watermarks(false);
   return reading;
 }
 

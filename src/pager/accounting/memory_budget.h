@@ -81,7 +81,7 @@ class MemoryBudget {
   }
   // The size of the shared objects that can be evicted from.
   void set_evictable_shared(int64_t bytes) { evictable_shared_ = bytes; }
-  // See UnpageableMemory. The reserve takes no more than its share of the rest of the limit.
+  // See UnpageableMemory. The reserve then leaves room in the rest of the limit.
   void set_unpageable(int64_t bytes) { unpageable_ = bytes; }
   // For a while, lets the reserve take half of a small limit rather than a quarter.
   void enlarge_reserve();

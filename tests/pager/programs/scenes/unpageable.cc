@@ -31,8 +31,8 @@ void fill_slowly(const Pages& pages, const std::function<void(char*, size_t)>& f
 
 // Returns once a small heap has been used for a second with no page of it taken away. Exits with
 // status 99 if that does not come about.
-void use_a_small_heap() {
-  Pages heap = Pages::map(limit_pages() / 16);
+void use_a_small_heap(size_t pages = limit_pages() / 16) {
+  Pages heap = Pages::map(pages);
   const auto now = std::chrono::steady_clock::now;
   const char* patience = std::getenv("PATIENCE");
   const auto deadline =
@@ -59,6 +59,11 @@ void use_a_small_heap() {
 HAZARD(small_heap_beside_locked_memory) {
   fill_slowly(Pages::map(most_of_the_limit()), [](char* at, size_t size) { SYS(mlock(at, size)); });
   use_a_small_heap();
+}
+
+HAZARD(larger_heap_beside_locked_memory) {
+  fill_slowly(Pages::map(most_of_the_limit()), [](char* at, size_t size) { SYS(mlock(at, size)); });
+  use_a_small_heap(limit_pages() * 9 / 64);
 }
 
 HAZARD(small_heap_beside_a_written_private_file) {
