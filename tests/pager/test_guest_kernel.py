@@ -74,7 +74,8 @@ def test_it_is_so_by_a_pager_without_cap_sys_nice():
 
 @pytest.mark.repeats
 def test_no_sharer_of_memory_stays_immune_to_the_oom_killer():
-    assert run_in_vm("unit_tests --gtest_filter='OomShield.*InTheSameMemory' | grep 'PASSED.* 1 test'",
+    assert run_in_vm("unit_tests --gtest_also_run_disabled_tests --gtest_filter='OomShield.*InTheSameMemory' "
+                     "| grep 'PASSED.* 1 test'",
                      programs=[SPILLWAY.with_name("unit_tests")]) == 0
 
 

@@ -90,8 +90,8 @@ TEST(OomShield, ANewcomerKeepsNoScoreBelowTheUsualOne) {
   std::filesystem::remove_all(path);
 }
 
-// Only with CAP_SYS_RESOURCE can this fail, so pager/test_guest_kernel.py runs it too.
-TEST(OomShield, NorDoesOneThatOutlivesAnotherInTheSameMemory) {
+// It needs CAP_SYS_RESOURCE and no sanitizer, so pager/test_guest_kernel.py runs it.
+TEST(OomShield, DISABLED_NorDoesOneThatOutlivesAnotherInTheSameMemory) {
   const Path path = Path(testing::TempDir()) / fmt::format("sharers-{}", ::getpid());
   make_cgroup(path);
   const Result<Cgroup> cgroup = Cgroup::open(path);
