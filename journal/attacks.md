@@ -37,10 +37,21 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 | 44, 101, 178, 189, 224, 273, 290 | Joins and exits, delegated cgroups, and a stopped helper on 6.12. | 290, 296, 299, 300 |
 | 30, 62, 266, 277, 295 | Two generations of late slab files with rollbacks; threads, filters and shared descriptors beside a changed PID namespace; 227 crashes. | 301, 302 |
 
-**Only read, or only their first case run again:** 13, 14, 16, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
-220, 222, 229, 230, 232, 234, 244, 245, 250 to 253, 256, 258 to 260, 264, 268, 269, 274 to 276, 278 to 280, 282, 283, 293, 294.
+Three more looked at 32d0031, and five others attacked the fixes that followed. The machine's load was 100 to 500, and most scenes ran once or a few times.
 
-**Not attacked:** the last change for 151; 247, 262, 285, and the fixes from 296 on.
+| fixes | tried | found |
+|---|---|---|
+| 151, 262, 285, 296, 299, 301 | Odd set-ups of processes on both kernels; five-level paging, swap and servers in a guest. | 313 to 315, 318 to 321, 323, 324, 327 |
+| 14, 16, 252, 253, 256, 258, 276, 282, 293, 294, 302 | Ids that outlive their process, routes that go, upgrades from b583d3d and 7fd321d, and the operator's procedures under load. | 308 to 310, 312, 316, 325, 326, 341 |
+| 178, 284, 286, 297, 311, 322, 327, 330 | Rings, debuggers and deaf pagers under `run`. That on 27 and 124 did not reach its race. | 329 to 331 |
+| 298, 300, 305, 312, 317, 326 | Slow disks that hang or die, six mixes of capabilities and filters, processes that move. The hostile races were not repeated. | 332 to 334 |
+| 62, 64, 101, 189, 255, 303, 323 | Allocators and Go on 6.12, briefly; locked growth; 30,000 mappings. | 335, 338, 339 |
+| 313, 314, 318, 321, 325, 329, 331 to 334, 337, 340 | Bursts beside locked memory, lifted limits, and the first cases again. | 337, 340, 342 |
+
+**Only read, or only their first case run again:** 13, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
+220, 222, 229, 230, 232, 234, 244, 245, 247, 250, 251, 259, 260, 264, 268, 269, 274, 275, 278 to 280, 283, 304, 307 to 309, 320, 324.
+
+**Not attacked:** 306, 316, 335, 336, 339, 341, 342.
 
 ## Leads that nobody has followed
 
@@ -51,4 +62,11 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 - With about 1,500 threads, eviction fell to 1 MiB/s. Forty sleeping children of a 90 MiB parent under 64 MiB had not ended after 25 s, on a loaded machine.
 - Under a pager that has a seccomp filter, a forked child whose own filter traps `ioctl` died of `SIGSYS`, which it did not on 7fd321d. That is of the kind of bug 38.
 - By reading: a program could rewrite a filter that the pager installs past its own, and so outrank a verdict of `SECCOMP_RET_TRACE`. See bug 305. That was not tried, but a referral does so with no rewriting: bug 343.
-- KVM's and AF_XDP's memory are untested.
+- By reading: a neighbour that could be made to hold a container's name at the right address would be taken for its process.
+- By reading: a first spill while the agent is down, and then a power cut, leaves no record on the disk.
+- By reading: VFIO pins pages as AF_XDP does (313), and a library that signals each thread of `/proc/self/task` and waits should hang on the helper.
+- One pinned page keeps its whole huge page resident. Enough of them should get a container killed.
+- In a loaded 6.12 guest, containers of 32 MiB paged out only 1 to 2 MiB/s, and fork bursts beside 80 of 128 MiB locked twice outlasted 50 s, where 32d0031 took 43 s once.
+- With `disk_limit = 0` and donors' disks of 100 to 200 KB/s, 45 MiB were sent for 0.75 MiB that were acknowledged.
+- The hook fails with "No such file" under a cgroup whose name is not UTF-8.
+- KVM's memory is untested.

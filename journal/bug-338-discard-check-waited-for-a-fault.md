@@ -8,4 +8,5 @@ Status: fixed. Found by: an independent tester, in the fix of [bug 64](bug-64-di
 
 **Cost.** One more read in `/proc` for each look at a sleeping thread.
 
-**Tests.** None of the project's shows it. The tester's program stalled in 3 runs of 6 under qemu before, and in none of 5 after; the guest's time ran out during a sixth. The tests of split discards in `test_cgroup_v2.py` that hold a thread still pass.
+**Tests.** `test_no_fault_waits_for_a_thread_that_has_left_its_discard`, in `make test-long`. Run once with five rounds, it passed; on 32d0031 its first two rounds showed the stall.
+The tester's program stalled in 3 runs of 6 under qemu before, and in none of 5 after; the guest's time ran out during a sixth. The tests of split discards in `test_cgroup_v2.py` that hold a thread still pass.

@@ -22,6 +22,12 @@ std::string count_of(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return text;
+}
+
 uint64_t to_number(std::string_view text, int base) {
   uint64_t number = 0;
   std::from_chars(text.begin(), text.end(), number, base);

@@ -15,6 +15,9 @@ std::vector<std::string_view> split(std::string_view text, char separator);
 // "1 volume", "2 volumes".
 std::string count_of(uint64_t count, std::string_view noun);
 
+// With "?" for each byte that could steer a terminal.
+std::string printable(std::string text);
+
 // The number that the text starts with, or zero. For what the kernel has written.
 uint64_t to_number(std::string_view text, int base = 10);
 

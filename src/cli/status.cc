@@ -24,7 +24,7 @@ void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
              "LOCAL LOAN", "CONDITION");
   for (const BorrowerStatus& borrower : borrowers) {
     const VolumeStats& volume = borrower.volume;
-    fmt::print(kRow, borrower.pid, borrower.name, name_width, borrower.protection,
+    fmt::print(kRow, borrower.pid, printable(borrower.name), name_width, borrower.protection,
                format_size(volume.remote_bytes), format_size(volume.disk_bytes),
                format_size(volume.degraded_bytes), format_size(borrower.loan.held),
                borrower.condition());

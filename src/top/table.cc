@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace spillway::top {
 namespace {
 
@@ -12,15 +14,13 @@ constexpr std::string_view kElision = "..";
 constexpr size_t kLinesBesideRows = 3;  // The blank one, the heading, and the count of the rest.
 
 // Names come from other hosts, and must not be able to steer the terminal.
-std::string printable(std::string_view text) {
+std::string fit_for_a_cell(std::string_view text) {
   std::string result(text);
   // Both ends are kept, since pods of one job differ only at the end of their names.
   if (result.size() > kWidestCell) {
     result.replace(kWidestCell / 2, result.size() - kWidestCell + kElision.size(), kElision);
   }
-  std::ranges::replace_if(
-      result, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
-  return result;
+  return printable(std::move(result));
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ void Table::render(size_t room, std::vector<Line>& lines) && {
   std::vector<size_t> widths(columns_.size());
   for (Row& row : rows_) {
     for (size_t i = 0; i < row.cells.size(); ++i) {
-      row.cells[i] = printable(row.cells[i]);
+      row.cells[i] = fit_for_a_cell(row.cells[i]);
       widths[i] = std::max(widths[i], row.cells[i].size());
     }
   }

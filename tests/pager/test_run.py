@@ -82,6 +82,12 @@ def test_the_report_adds_up(spilling):
     assert min(report[f"{name}_seconds"] for name in ("wall", "pager_cpu", "job_cpu")) > 0
 
 
+def test_a_name_cannot_steer_the_terminal_of_who_asks_for_the_status(cluster, contain):
+    contain("64Mi", PUPPET, options=["--name", "a\x1b[2Jb"])
+    wait_until(lambda: cluster[0].status()["borrowers"], "it has enrolled")
+    assert " a?[2Jb " in cluster[0].command("status").stdout
+
+
 def test_the_name_and_the_limits_reach_the_volume(cluster, contain):
     container = contain("64Mi", PUPPET, options=[
         "--name", "nightly", "--borrow-limit", "16Mi", "--disk-limit", "0.0078125G"])

@@ -83,3 +83,11 @@ def test_no_process_is_killed_for_what_it_has_freed_lazily(console):
     if was_killed_for_old_bytes(status, output):
         pytest.xfail("bug 339: an event does not give its advice")
     assert status == 0
+
+
+@pytest.mark.long  # Bug 338 takes a race, so there are several rounds.
+def test_no_fault_waits_for_a_thread_that_has_left_its_discard(capsys):
+    scene = "spillway run --memory 48M -- scenes threads_populate_what_they_have_discarded 48"
+    status = run_in_vm(f"for round in 1 2 3; do {scene} || exit; done", seconds=280)
+    assert not re.search(r"stalled.*one of its threads discards memory", capsys.readouterr().out)
+    assert status == 0
