@@ -56,12 +56,28 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [272](bug-272-loan-on-crowded-cores.md) | open | A local loan is late on crowded cores |
 | [273](bug-273-a-pager-for-each-of-a-containers-cgroups.md) | partly fixed | Under `attach_under`, each cgroup that a container had made for itself got a pager and a borrow limit |
 | [281](bug-281-held-while-shared-pages-trickle-out.md) | open | A job whose limit was mostly page tables stood still for half a minute |
-| [284](bug-284-gdb-hangs-after-letting-the-helper-go.md) | open | `gdb` hangs after it has been made to let the helper go |
-| [286](bug-286-traceme-fails.md) | open | `PTRACE_TRACEME` in a newborn child fails with `EPERM` |
-| [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | open | An ignored `SIGCHLD` fails another thread's wait with `EINTR` |
-| [298](bug-298-large-fallocate-fails.md) | open | A large `fallocate` of a memfd fails with `ENOMEM` |
-| [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | open | Under `attach_under`, a container with all its processes in limitless cgroups of its own gets no pager |
-| [303](bug-303-no-page-leaves-with-no-mapping-to-spare.md) | open | A process with no mapping to spare now and then waits for room for good |
+| [286](bug-286-traceme-fails.md) | partly fixed | `PTRACE_TRACEME` in a newborn child failed with `EPERM` |
+| [296](bug-296-killed-while-a-debugger-has-the-helper.md) | partly fixed | On cgroup v2, a program was killed at its limit while a debugger had its helper |
+| [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | partly fixed | An ignored `SIGCHLD` failed another thread's wait with `EINTR` |
+| [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | partly fixed | Under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager |
+| [310](bug-310-process-moved-between-pagers.md) | open | A paged process that was moved into another paged container was killed |
+| [311](bug-311-outlasting-calls-wrote-to-read-only-memory.md) | partly fixed | A read from a disk, or a ring's worker, wrote to read-only memory |
+| [313](bug-313-xdp-could-not-pin-cold-pages.md) | partly fixed | `XDP_UMEM_REG` failed with `EFAULT` on cold or untouched pages |
+| [314](bug-314-mlockall-and-the-helper.md) | partly fixed | Without privilege, `mlockall` failed, or kept the process from being paged |
+| [315](bug-315-unread-sockets-fill-the-limit.md) | open | On cgroup v2, a server was killed once its unread sockets had taken the whole limit |
+| [318](bug-318-no-descriptors-for-the-helper.md) | partly fixed | A process with a tiny `RLIMIT_NOFILE` was killed at its limit |
+| [319](bug-319-sealed-read-only-memory.md) | open | Sealed read-only memory is not paged |
+| [321](bug-321-reserve-crowds-out-a-small-heap.md) | partly fixed | A program that fitted its limit all but stood still beside memory that cannot be paged |
+| [322](bug-322-recvmmsg-swallowed-an-error.md) | partly fixed | A stop during `recvmmsg` swallowed the socket's error |
+| [324](bug-324-deadline-class-not-paged.md) | partly fixed | A `SCHED_DEADLINE` process was not paged |
+| [325](bug-325-a-late-child-stays-immune.md) | partly fixed | On cgroup v2, a process that kept forking stayed immune to the OOM killer |
+| [327](bug-327-child-bore-its-parents-name.md) | partly fixed | A container hung after `MADV_KEEPONFORK` on every mapping and a `fork` |
+| [328](bug-328-ring-workers-outrun-the-limit.md) | partly fixed | An io_uring's reads into new memory fail at the limit |
+| [331](bug-331-gdb-on-a-stopped-process.md) | partly fixed | `gdb` on a stopped process hung the container |
+| [337](bug-337-mlockall-cost-a-helper.md) | partly fixed | `mlockall` could cost a process its helper for good, and can fail with `EINTR` |
+| [339](bug-339-killed-after-a-lazy-free.md) | open | On Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect` |
+| [342](bug-342-smaller-reserve-lost-bursts.md) | partly fixed | Beside much locked memory, bursts met the limit and calls failed |
+| [343](bug-343-referral-outranks-a-tracer.md) | open | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
 
 ## Fixed
 
@@ -303,6 +319,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [280](bug-280-false-warning-after-a-crash.md) | After a crash, the log said that the process's memory "stays resident" |
 | [282](bug-282-unread-enrolment.md) | A dead borrower's unread enrolment was thrown away, and its slabs were never freed |
 | [283](bug-283-swap-device-is-oom-killed.md) | The OOM killer picked `device --swap`, and with it all of the host's swap |
+| [284](bug-284-gdb-hangs-after-letting-the-helper-go.md) | `gdb` hung after it had been made to let the helper go |
 | [285](bug-285-lease-on-the-board.md) | A local user's lease on `disk_board` held up an agent's start for 45 s |
 | [287](bug-287-recv-wrote-to-read-only-memory.md) | `recv` wrote to read-only memory |
 | [288](bug-288-a-stop-discarded-sigcont.md) | A stop discarded a `SIGCONT` |
@@ -313,7 +330,30 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [293](bug-293-full-control-socket.md) | Slabs were never freed if their borrower died while its agent was stalled |
 | [294](bug-294-random-card-address.md) | A card with a random address kept slabs from being freed after a reboot |
 | [295](bug-295-card-while-network-is-down.md) | A card that appeared while the network was down kept slabs from being freed after a reboot |
-| [296](bug-296-killed-while-a-debugger-has-the-helper.md) | On cgroup v2, a program was killed at its limit while a debugger had its helper |
+| [298](bug-298-large-fallocate-fails.md) | A large `fallocate` of a memfd failed with `ENOMEM` |
 | [299](bug-299-containers-in-a-users-slice.md) | Under `attach_under`, containers in a user's limited slice were killed at their limits |
 | [301](bug-301-way-out-of-pid-namespace.md) | A program could have the pager put its children outside their PID namespace |
 | [302](bug-302-restart-without-a-network-kept-slabs.md) | An agent's restart while the network was down kept slabs from being freed after a later reboot |
+| [303](bug-303-no-page-leaves-with-no-mapping-to-spare.md) | A process with no mapping to spare now and then waited for room for good |
+| [304](bug-304-rewritten-address-limit.md) | A program could have the pager lift its `RLIMIT_AS` past its seccomp filter |
+| [305](bug-305-helper-taken-over-while-confined.md) | A helper that was taken over could use capabilities that the program's filter kept from it |
+| [306](bug-306-send-races-an-exit.md) | A question that raced a borrower's exit threw its last enrolment away |
+| [307](bug-307-older-record-names-a-random-card.md) | After an upgrade, a record that named a card with a random address was another host's |
+| [308](bug-308-first-donor-has-no-route.md) | After a reboot, nothing was freed anywhere if one donor had no route |
+| [309](bug-309-record-never-got-an-address.md) | A record that was first written with no route never got an address |
+| [312](bug-312-stale-id-stops-a-stranger.md) | A container could have its pager stop a process outside it |
+| [316](bug-316-link-in-dev.md) | A link in a container's `/dev` led the pager to a folder of the host's |
+| [317](bug-317-slow-parked-reads-never-end.md) | Reads of parked slabs on steadily slow disks never ended |
+| [320](bug-320-read-ahead-room-starved-the-heap.md) | The room for a large read-ahead had a small heap evicted over and over |
+| [323](bug-323-pages-above-47-bits.md) | With five levels of page tables, cold pages above 47 bits of address became zeros |
+| [326](bug-326-stale-list-attaches-to-a-stranger.md) | A container could have its pager attach to a process outside it, and kill it |
+| [329](bug-329-deaf-pager-killed-after-an-exec.md) | A pager that hears of no exits killed a one-threaded program after an `exec` |
+| [330](bug-330-waiting-request-failed-for-read-only-memory.md) | A ring's waiting request failed again and again, and paging crawled |
+| [332](bug-332-full-read-queue-is-not-heard.md) | A scattered volume got no pages from slow disks that others kept busy |
+| [333](bug-333-totals-never-degraded.md) | The status's `totals` showed nothing degraded while a borrower was |
+| [334](bug-334-slice-taken-for-a-container.md) | A container that moved into a cgroup of its own had its slice taken for a container |
+| [335](bug-335-setpriority-cost-a-helper.md) | `setpriority` of a process group could cost a process its helper for good |
+| [336](bug-336-paged-out-before-it-was-recorded.md) | A borrower paged out before any agent had recorded it, and its slabs were never freed |
+| [338](bug-338-discard-check-waited-for-a-fault.md) | On Linux 6.12, a discard and then `mmap(MAP_POPULATE)` held up all faults for seconds |
+| [340](bug-340-sharer-stayed-immune.md) | On cgroup v2, a process that shared its memory with another stayed immune to the OOM killer |
+| [341](bug-341-status-printed-escape-characters.md) | `spillway status` printed a container's name with its escape characters |
