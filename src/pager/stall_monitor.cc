@@ -21,10 +21,39 @@ constexpr Duration kKillAfter = 4s;
 // A thread that raises its fault again and again is not caught asleep at every look.
 constexpr Duration kForgetWaiterAfter = 2500ms;
 constexpr Duration kLogAgainAfter = 60s;
+constexpr Duration kTimeForOthers = 20ms;
 
 // Whether trying again cannot change the kernel's answer to UFFDIO_COPY.
 bool is_final(int error) {
   return error != ENOMEM && error != ESRCH && error != EINTR;
+}
+
+// In /proc of a process that is exiting, the kernel can spin until a thread that was preempted has
+// run. If that one is pinned, and its processor keeps no time for ordinary threads, it never does.
+// So a real-time thread that has not slept since the last look is an ordinary one for a moment.
+// Takes and gives the running ones, and how often each has slept.
+std::map<pid_t, uint64_t> interrupt_spins(const std::map<pid_t, uint64_t>& before) {
+  constexpr int kRealTime = SCHED_FIFO | SCHED_RESET_ON_FORK;
+  std::map<pid_t, uint64_t> running;
+  std::map<pid_t, sched_param> spinning;
+  for (const pid_t id : threads_of(::getpid())) {
+    if (::sched_getscheduler(id) != kRealTime ||
+        thread_stat(id).value_or(TaskStat{}).state != 'R') {
+      continue;
+    }
+    running[id] = status_number(id, "voluntary_ctxt_switches");
+    if (const sched_param none{}; before.contains(id) && before.at(id) == running[id]) {
+      ::sched_getparam(id, &spinning[id]);
+      ::sched_setscheduler(id, SCHED_OTHER | SCHED_RESET_ON_FORK, &none);
+    }
+  }
+  std::this_thread::sleep_for(spinning.empty() ? 0ms : kTimeForOthers);
+  for (const auto& [id, priority] : spinning) {
+    if (::tgkill(::getpid(), id, 0) == 0) {
+      ::sched_setscheduler(id, kRealTime, &priority);
+    }
+  }
+  return running;
 }
 
 }  // namespace
@@ -47,9 +76,11 @@ void StallMonitor::stop() {
 
 void StallMonitor::work() {
   Duration rest = kLookEvery;
+  std::map<pid_t, uint64_t> running;
   std::unique_lock lock(mutex_);
   while (!stopping_.wait_for(lock, rest, [this] { return stopped_; })) {
     const Duration used = thread_cpu_time();
+    running = interrupt_spins(running);
     std::map<pid_t, Waiter> found;
     for (const SpaceRegistry::Pointer& space : spaces_.all()) {
       find_waiters(space, found);

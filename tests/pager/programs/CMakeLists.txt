@@ -49,7 +49,7 @@ foreach(program beside_fuse nbd_attach ring_advice spliced)
 endforeach()
 
 foreach(preload crowded_host slow_core_search slow_scanning faulty_userfaultfd late_seizing paused_by_a_crash
-        seizing_a_crash awkward_stops slow_counting slow_listing stale_listing
+        seizing_a_crash awkward_stops slow_counting slow_listing stale_listing spinning_scan
         slow_limit_writes slow_marking slow_moving slow_naming slow_punching slow_reading)
   add_library(${preload} MODULE ${preload}.cc)
   set_target_properties(${preload} PROPERTIES
