@@ -68,4 +68,7 @@ ended, at a load of over 100 and with page-outs waiting for the disk. It was not
 On 7fd321d, three at a time on two cores of a machine at a load of 110 to 190, 24 runs passed and 36 were still at work when their 120 s ended. Their logs show passing stalls, and no wrong or lost page.
 On 99e796d, two at a time on those cores, 18 of 18 passed, and on 1979623, three at a time on four cores, 24 of 24.
 
+On 32d0031 and 96e660c, each on two cores that other tests shared, at loads of 100 to 500, 714 runs were made. 664 passed within 120 s. 21 were cut off then, and two at 300 s; their logs show no wrong or lost page.
+27 that were given longer, to tell a late run from a stuck one, passed late. The two seeds above had 43 and 44 of the passes. With all the runs before, over 1,000 have passed, though on many builds and not on one.
+
 On crowded cores, `others_discard_while_many_threads_fault_with_a_signal_pending` now takes two to three times as long. We did not find out why.

@@ -19,6 +19,8 @@ Status: partly fixed. Found by: an independent tester.
 | Children made by `vfork` | 10, 2, 4, 11 | 0, 2, 0, 0 |
 | Children made by `posix_spawn` | 32, 12, 12 | 44, 8, 1 |
 
+A tester also saw `write` and `MSG_WAITALL` come back short in programs with children, before and after this fix.
+
 **What is left.** The second cause, for which no fix is left to try: the kernel holds an unmapping until its event has been read. Of the first:
 
 - A process of over 32 threads is still taken one by one, since the throttle races it. Writers that wait for room are taken [last](bug-77-rest-of-a-write-went-to-another-file.md).

@@ -527,3 +527,10 @@ The last two ran side by side on 3e744d5, on 8 cores at loads of 190 to 290.
 | 42106, with loans | 1,303,000 | 211 s | 2.76 s, on the host with loans (272) | 11.8 s |
 
 In the first three, no reclaim took an agent over 41 ms by its own log. The rest of the time went before the agent began or after it had answered, and the command is an ordinary process (20).
+
+## The review's cases on 2da0832
+
+Once each, three at a time on four cores: 98 held, 3 broke and 4 could not tell. Those of bugs 1 to 19 held, but for one of 14, which patches
+the helper's code at a place that has since moved; a copy adjusted for that held on 32d0031. Three of bug 20 need unsaved pages, which donors no longer have by default.
+Bugs 43 and 59 showed, as known. The storm of bug 20, with 400 runnable tasks on those four cores, lost nothing, but was late: reclaims took up to 8 s as the
+command saw them (0.3 s by the agent's count), and a repair 57 s.
