@@ -159,7 +159,9 @@ void await_lasting_wait_for_room(pid_t writer) {
                                  "poll"};
   for (int looks = 0; looks < 30; usleep(10'000)) {
     std::string channel;
-    std::ifstream(fmt::format("/proc/self/task/{}/wchan", writer)) >> channel;
+    if (!(std::ifstream(fmt::format("/proc/self/task/{}/wchan", writer)) >> channel)) {
+      return;  // Its write was cut short, and it has ended.
+    }
     const auto is_it = [&](const char* name) { return channel.find(name) != channel.npos; };
     looks = std::ranges::any_of(kWaits, is_it) ? looks + 1 : 0;
   }
