@@ -47,6 +47,7 @@ Three more looked at 32d0031, and five others attacked the fixes that followed. 
 | 298, 300, 305, 312, 317, 326 | Slow disks that hang or die, six mixes of capabilities and filters, processes that move. The hostile races were not repeated. | 332 to 334 |
 | 62, 64, 101, 189, 255, 303, 323 | Allocators and Go on 6.12, briefly; locked growth; 30,000 mappings. | 335, 338, 339 |
 | 313, 314, 318, 321, 325, 329, 331 to 334, 337, 340 | Bursts beside locked memory, lifted limits, and the first cases again. | 337, 340, 342 |
+| 77, 297, 338 | Streams checked byte for byte through 3,500 moves, and 132 on 6.12; 21 crowded runs of the tests of stops. That on 338 was weak. | Nothing |
 
 **Only read, or only their first case run again:** 13, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
 220, 222, 229, 230, 232, 234, 244, 245, 247, 250, 251, 259, 260, 264, 268, 269, 274, 275, 278 to 280, 283, 304, 307 to 309, 320, 324.

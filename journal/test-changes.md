@@ -211,6 +211,7 @@ Someone who wrote none of it read every change to a test, the harness and the ch
 | Bug 62's expected failures wait for the log's line, not 3 or 4 s. One moved to `make test-repeats`. | Stricter: each accepts only its own message or error. CI runs them all. |
 | Two new guests that are marked `repeats` also ran in `make test`, and one could start before its program was built. | They run in `make test-repeats` alone, which builds it. The reader made this change. |
 | The unit test of sharers' OOM scores, itself new, is disabled on the host. | It can fail only with `CAP_SYS_RESOURCE`. A guest runs it, and demands that it passed. |
+| Two hazards of bug 77 stop waiting for their writer to sleep once it has ended. | They waited for ever, once in 48 crowded runs under `SIGCONT`. The same checks follow. Another reader read this one. |
 | The rest | Moved code, and added cases. |
 
 Older expected failures that still accept any failure, and were not changed: those of bugs 54, 57, 58, 143, 169, 198, 207 and 218, and bug 59's in `test_confining.py`.
