@@ -41,4 +41,4 @@ gave ordinary threads their turn back.
 ## Tests
 
 `tests/pager/test_spinning_threads_of_the_pager.py` stages the spin in the guest. Its first test hangs on 32d0031 and passes now.
-With the fix, the pinned parent above got past the counts at which it had stuck, in two guests.
+The second is the expected failure for what is left. With the fix, the pinned parent above reaped over 250 children in each of two guests.

@@ -27,7 +27,8 @@ void spin() {
   cpu_set_t last;
   sched_getaffinity(0, sizeof before, &before);
   CPU_ZERO(&last);
-  CPU_SET(CPU_COUNT(&before) - 1, &last);
+  CPU_SET(sysconf(_SC_NPROCESSORS_ONLN) - 1, &last);
+  std::fputs("the spin begins\n", stderr);
   sched_setaffinity(0, sizeof last, &last);
   static std::atomic<bool> has_run = false;
   std::thread([] { has_run = true; }).detach();
