@@ -36,7 +36,7 @@ Neither was measured.
 
 The stall monitor is an ordinary thread. If the whole pager may use only that one processor, it gets no turn either. Giving the
 monitor a higher real-time priority is left to try. Writing 1000000000 to that processor's `period` and 50000000 to its `runtime`
-gave ordinary threads their turn back.
+gave ordinary threads their turn back. The agent's real-time threads are not covered, nor is a spin after the monitor has stopped; neither was seen.
 
 ## Tests
 
