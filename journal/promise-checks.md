@@ -534,3 +534,31 @@ Once each, three at a time on four cores: 98 held, 3 broke and 4 could not tell.
 the helper's code at a place that has since moved; a copy adjusted for that held on 32d0031. Three of bug 20 need unsaved pages, which donors no longer have by default.
 Bugs 43 and 59 showed, as known. The storm of bug 20, with 400 runnable tasks on those four cores, lost nothing, but was late: reclaims took up to 8 s as the
 command saw them (0.3 s by the agent's count), and a repair 57 s.
+
+## Three runs after the later fixes, by someone who wrote none of the code
+
+Scenarios ran side by side, about one for each core or fewer, and were judged together. Other tests shared the machine. In each run the judge caught its 26 planted errors, and every scenario finished.
+**No page was lost, and no read wrong.** The checker runs on cgroup v1 alone, and no scenario was added for these runs.
+
+| commit, seed | scenarios | cores, load | held | broken | not exercised |
+|---|---|---|---|---|---|
+| 07c8c39, 118601 | All 116 | 8, 197 to 514 | 65 | B3, B5, B7, F5, G3, G5, L2 | 0 |
+| feef27b, 118602 | 27, mostly the pager's | 16, 141 to 253 | 34 | B3, B7, G3, G5, L2 | 33 |
+| **50825bd, 118603** | **All 116** | 16, 43 to 87 | **66** | **B3, B5, B7, G3, G5, L2** | 0 |
+
+| broken | by | in |
+|---|---|---|
+| B3, L2 | A loan on a disk that had just turned slow took 5.00, 5.02 and 5.52 s (58) | All three |
+| B3, L2 | Four other loans, in `loans` and `stopped_jobs_loan`, took 2.03 to 2.79 s. Taken for 272, since they held at the lower load | The first two |
+| B5 | A host that never returns (57) | Both whole runs |
+| B7 | `FUTEX_WAKE_OP` (43); an exit word (50); `/proc/PID/mem` (59); a memfd, and a ring under `attach` (62); a short record (170); a fork at the limit of tasks (180); a parent's death (254); the priority of a group (255) | All three |
+| B7 | Two processes that ended thread by thread were killed, with a message: the checker's pagers are outside the host's network namespace (178) | All three |
+| B7, G3 | A ring's wait (171) | All three |
+| G5 | A signal to the group came twice (179) | All three |
+| B7 | An `mremap` after `MAP_FIXED` (78). One `EINTR` from `epoll_wait` beside `vfork`, which matches what is left of 297 | The second |
+| F5 | In `disturb`, `losses`, `double_losses` and `old_disks`, programs did not report for 10 to 18 s, 36 times | The first |
+
+**The cause of those silences was not shown.** Load is likely: all four scenarios held in the two later runs. `disturb` and `losses` were also run again with the first seed, on 07c8c39 and 32d0031 side by side,
+at loads of 239 and 485. Both held on 07c8c39. On 32d0031 `disturb` held, and in `losses` one program was silent for 12 s.
+
+**The simulator,** on 50825bd: all 2,000 seeds from 11860000 passed.
