@@ -17,8 +17,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What the correctness fixes cost two engines. |
-| [engines](engines.md) | Engines at the size of a real job, against each target. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the correctness fixes cost the engines. |
+| [engines](engines.md) | Before those fixes: engines at the size of a real job, against each target. |
 | [speed](speed.md) | Before that: small programs against the first version, and against each aim. |
 | [engine-benchmark](engine-benchmark.md) | Measuring with real engines of 4 to 7 GiB, and where commit aa5b859 stood. |
 | [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum, and how much of its read-ahead is wasted. |

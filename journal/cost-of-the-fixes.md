@@ -1,5 +1,11 @@
 # What the correctness fixes cost
 
+**From b583d3d to f47857c or 50825bd, the mean slowdown of six engines at 20% over their limit went from 1.41 to 1.65.** Their seconds
+under the limit rose by 7%, and the pager's CPU from 20 to 30% of the job's. The runs were noisy, so these sizes are rough.
+[That comparison](#six-engines-b583d3d--f47857c-and-50825bd) is the newest. Before it, three batches of fixes were timed on two engines.
+
+## The first fixes: b583d3d → c72beb3
+
 Between b583d3d and c72beb3 came page-table markers, donors that acknowledge only what their disk has, tags on payloads,
 and most of the other fixes in `bug-*.md`. Two engines were timed on both commits, at 20% over their limit.
 
@@ -15,7 +21,7 @@ CPU is a share of the job's own when unconstrained. DuckDB's fastest run after t
 before (32.8 s), with about as many faults and bytes paged. Three runs give the size only roughly: pair by pair it was 13, 25
 and 46% more time. memcached's ranges overlap, in time and in CPU shares, and its unconstrained time itself went from 24.6 to 32.6 s.
 
-## Each run
+### Each run
 
 The commits took turns, the older first, on a 32-core EPYC virtual machine (Linux 6.18, cgroup v1) that ran nothing else,
 though its host had other tenants. There were two copies, 10 µs on each round trip and no local loan, and all donors shared one disk.
@@ -81,9 +87,74 @@ The same command again; only times were kept. DuckDB was slower in every pair. F
 | memcached, 7fd321d | 53.8 46.9 47.6 | 1.77 1.79 1.75 |
 | memcached, bf24070 | 46.5 49.4 50.0 | 1.61 1.76 1.82 |
 
+## Six engines: b583d3d → f47857c and 50825bd
+
+The same settings, the older commit first, on 32-core EPYC virtual machines (Linux 6.18). `duckdb`, `lucene`, `polars` and `dask`
+ran on one, against f47857c. `xgboost` and `h2` then ran on a fresh one, against 50825bd, which has a few more fixes.
+There was no time for `memcached`. None of the 36 runs failed or was left out, and every output was checked.
+
+| medians, old → new | slowdown | seconds under the limit | unconstrained | CPU: pager | donors | GiB to donors' disks |
+|---|---|---|---|---|---|---|
+| duckdb | 1.65 → 2.07 | 46.6 → 45.6 | 31.2 → 24.6 | 27% → 35% | 8% → 10% | 4.22 → 4.73 |
+| lucene | 1.87 → 2.07 | 61.8 → 68.5 | 33.1 → 37.5 | 34% → 45% | 16% → 18% | 15.61 → 14.12 |
+| polars | 1.16 → 1.47 | 32.6 → 42.8 | 29.9 → 25.6 | 18% → 27% | 6% → 8% | 3.36 → 3.33 |
+| dask | 1.12 → 1.24 | 41.5 → 40.4 | 39.3 → 32.6 | 17% → 25% | 5% → 7% | 3.30 → 3.64 |
+| xgboost | 1.17 → 1.17 | 23.3 → 22.7 | 19.9 → 21.1 | 6% → 9% | 3% → 4% | 2.40 → 2.43 |
+| h2 | 1.67 → 2.19 | 40.1 → 45.4 | 23.5 → 20.3 | 42% → 73% | 26% → 48% | 14.34 → 20.88 |
+| **geometric mean** | 1.41 → 1.65 | 39.2 → 42.1 | 28.8 → 26.3 | 20% → 30% | 8% → 11% | 5.41 → 5.87 |
+
+- The pager's share of CPU was higher after the fixes in all 18 pairs.
+- The ranges of the slowdown do not overlap for `duckdb` and `polars`. For the other four they do. In seconds, they overlap for all six.
+- The mean slowdown rose by 17%, but the seconds under the limit by only 7%: the newer commits' unconstrained runs took 9% less time.
+- The first machine's host was busy at times. Over its six turns, in order, its CPUs waited 143, 26, 3, 111, 5 and 0.7 s for the
+  host's. Unconstrained, `duckdb` took from 19 to 34 s, and one slowdown of `dask` came out below 1.
+  The second machine's CPUs waited 1.4 s at most.
+- `h2` paged more in every pair: its median went from 11.9 to 14.3 GiB in, and from 311,000 to 469,000 faults. Why is not known.
+  For `xgboost` no change in time can be seen.
+
+| | commit | slowdown | seconds | unconstrained | CPU: pager | donors | GiB in | out | donors' disks | faults | µs p50 | p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| duckdb 1 | b583d3d | 1.79 | 60.8 | 34.0 | 27% | 13% | 4.98 | 2.29 | 4.43 | 44,583 | 541 | 4,981 |
+| | f47857c | 1.86 | 45.6 | 24.6 | 34% | 10% | 5.44 | 2.36 | 4.73 | 50,730 | 238 | 2,753 |
+| duckdb 2 | b583d3d | 1.65 | 38.2 | 23.1 | 27% | 8% | 5.36 | 2.17 | 4.22 | 52,080 | 233 | 2,294 |
+| | f47857c | 2.07 | 59.4 | 28.7 | 35% | 9% | 5.12 | 2.12 | 4.24 | 45,845 | 319 | 3,342 |
+| duckdb 3 | b583d3d | 1.49 | 46.6 | 31.2 | 24% | 7% | 5.90 | 2.24 | 4.17 | 55,525 | 279 | 2,490 |
+| | f47857c | 2.13 | 40.9 | 19.2 | 40% | 12% | 5.70 | 2.37 | 4.75 | 52,729 | 205 | 2,359 |
+| lucene 1 | b583d3d | 1.86 | 76.1 | 40.9 | 28% | 14% | 13.15 | 6.89 | 13.47 | 105,405 | 557 | 3,539 |
+| | f47857c | 1.76 | 68.5 | 38.8 | 36% | 15% | 14.90 | 6.77 | 13.97 | 125,210 | 483 | 3,670 |
+| lucene 2 | b583d3d | 2.00 | 60.9 | 30.4 | 36% | 18% | 17.84 | 9.23 | 17.45 | 141,333 | 352 | 1,868 |
+| | f47857c | 2.20 | 82.3 | 37.5 | 45% | 18% | 15.72 | 6.74 | 14.12 | 146,134 | 557 | 4,325 |
+| lucene 3 | b583d3d | 1.87 | 61.8 | 33.1 | 34% | 16% | 16.06 | 8.21 | 15.61 | 133,579 | 360 | 1,802 |
+| | f47857c | 2.07 | 51.9 | 25.0 | 47% | 24% | 18.06 | 7.35 | 15.53 | 161,188 | 311 | 2,556 |
+| polars 1 | b583d3d | 1.16 | 39.5 | 34.0 | 18% | 6% | 4.89 | 1.96 | 3.53 | 10,051 | 573 | 3,342 |
+| | f47857c | 1.67 | 42.8 | 25.6 | 27% | 8% | 4.01 | 1.48 | 2.96 | 8,234 | 467 | 3,408 |
+| polars 2 | b583d3d | 1.27 | 32.2 | 25.4 | 18% | 6% | 4.50 | 1.72 | 3.18 | 9,566 | 442 | 3,211 |
+| | f47857c | 1.37 | 44.4 | 32.4 | 23% | 7% | 4.39 | 1.66 | 3.33 | 9,590 | 541 | 3,670 |
+| polars 3 | b583d3d | 1.09 | 32.6 | 29.9 | 17% | 5% | 4.69 | 1.84 | 3.36 | 9,883 | 434 | 2,818 |
+| | f47857c | 1.47 | 31.9 | 21.7 | 28% | 9% | 4.69 | 1.83 | 3.66 | 10,787 | 360 | 2,425 |
+| dask 1 | b583d3d | 1.12 | 43.9 | 39.3 | 18% | 7% | 6.09 | 1.85 | 3.43 | 15,976 | 336 | 2,884 |
+| | f47857c | 1.24 | 40.4 | 32.6 | 25% | 7% | 5.09 | 1.82 | 3.64 | 12,131 | 352 | 3,080 |
+| dask 2 | b583d3d | 1.24 | 41.5 | 33.3 | 17% | 5% | 4.11 | 1.69 | 2.96 | 11,277 | 336 | 2,818 |
+| | f47857c | 1.25 | 51.4 | 41.2 | 24% | 7% | 6.17 | 1.96 | 3.92 | 15,275 | 393 | 3,015 |
+| dask 3 | b583d3d | 0.94 | 37.9 | 40.5 | 13% | 4% | 5.04 | 1.75 | 3.30 | 13,897 | 270 | 2,753 |
+| | f47857c | 1.22 | 34.7 | 28.3 | 25% | 7% | 5.41 | 1.79 | 3.58 | 12,418 | 303 | 2,949 |
+| xgboost 1 | b583d3d | 1.05 | 24.6 | 23.5 | 6% | 8% | 1.79 | 1.41 | 2.65 | 3,963 | 336 | 4,588 |
+| | 50825bd | 1.18 | 22.4 | 19.1 | 9% | 5% | 1.77 | 1.22 | 2.45 | 4,227 | 328 | 5,112 |
+| xgboost 2 | b583d3d | 1.17 | 23.3 | 19.9 | 6% | 3% | 1.55 | 1.32 | 2.40 | 3,722 | 303 | 3,015 |
+| | 50825bd | 1.17 | 24.6 | 21.1 | 9% | 4% | 1.69 | 1.21 | 2.43 | 3,627 | 377 | 6,291 |
+| xgboost 3 | b583d3d | 1.18 | 22.4 | 18.9 | 7% | 3% | 1.65 | 1.45 | 2.38 | 3,853 | 303 | 2,818 |
+| | 50825bd | 1.06 | 22.7 | 21.5 | 8% | 4% | 1.65 | 1.18 | 2.36 | 4,071 | 344 | 4,063 |
+| h2 1 | b583d3d | 2.00 | 47.1 | 23.5 | 52% | 48% | 12.69 | 8.28 | 16.56 | 387,946 | 115 | 1,278 |
+| | 50825bd | 2.19 | 43.1 | 19.7 | 72% | 45% | 13.84 | 9.00 | 19.61 | 439,544 | 104 | 1,311 |
+| h2 2 | b583d3d | 1.67 | 34.7 | 20.8 | 38% | 23% | 8.73 | 6.31 | 12.14 | 269,177 | 92 | 934 |
+| | 50825bd | 1.95 | 45.4 | 23.3 | 73% | 48% | 14.33 | 9.49 | 20.88 | 468,599 | 113 | 1,409 |
+| h2 3 | b583d3d | 1.67 | 40.1 | 24.0 | 42% | 26% | 11.90 | 7.33 | 14.34 | 311,067 | 104 | 983 |
+| | 50825bd | 2.52 | 51.0 | 20.3 | 96% | 62% | 17.75 | 11.17 | 24.84 | 568,072 | 109 | 1,376 |
+
 ## To repeat it
 
 As root, in about 16 minutes. `bench/` is the same in both commits. For the later fixes, put in 233727e and f181815.
+For the six engines, put in their names and commits, and allow about 50 minutes.
 
 ```sh
 git worktree add --detach ../before b583d3d
@@ -97,11 +168,10 @@ done
 
 ## Not measured
 
-- Which fix costs what. Only the two sums were timed, and nothing was profiled.
-- The fixes between c72beb3 and 233727e, which touch the pager, the donor, the volume and the protocol. The two
-  comparisons ran at different times, so their figures cannot be chained.
-- The fixes after f181815, which touch the pager, the agent and the volume.
-- The other five engines of the README, so there is no new geometric mean. Nor the small programs.
+- Which fix costs what. Only sums were timed, and nothing was profiled.
+- The fixes between the batches, on their own. The comparisons ran at different times, so their figures cannot be chained.
+- The fixes after 50825bd, and for four of the six engines those after f47857c.
+- `memcached` after bf24070, so there is no new mean of all seven engines. Nor the other engines, or the small programs.
 - Programs that fork, discard or share memory a lot; other overruns; 4+2 and three copies; local loans; the device.
 - Slow disks and real networks. A virtual machine's disk is often cached by its host, which would flatter donors that wait for theirs.
 - cgroup v2, and the time that a start, a reclaim or a repair takes.

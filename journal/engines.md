@@ -3,6 +3,7 @@
 [The benchmark](engine-benchmark.md) showed where commit aa5b859 stood. The pager's [data path](data-path.md), [read-ahead](read-ahead.md) and
 [choice of victims](victims.md) were then rebuilt. This is the result. Every run has two copies, sealing, 10 µs and no local loan, is paired with
 an unconstrained run just before it, and has its output checked. **It is faster and cheaper, and most aims are missed.**
+These figures predate the fixes for correctness, which [cost some speed](cost-of-the-fixes.md).
 
 ## Against aa5b859
 
