@@ -37,7 +37,7 @@ Three more looked at 7fd321d: at the promises, at the pager with real runtimes, 
 | 44, 101, 178, 189, 224, 273, 290 | Joins and exits, delegated cgroups, and a stopped helper on 6.12. | 290, 296, 299, 300 |
 | 30, 62, 266, 277, 295 | Two generations of late slab files with rollbacks; threads, filters and shared descriptors beside a changed PID namespace; 227 crashes. | 301, 302 |
 
-Three more looked at 32d0031, and five others attacked the fixes that followed. The machine's load was 100 to 500, and most scenes ran once or a few times.
+Three more looked at 32d0031, and six others attacked the fixes that followed. The machine's load was 100 to 500, and most scenes ran once or a few times.
 
 | fixes | tried | found |
 |---|---|---|
@@ -48,11 +48,12 @@ Three more looked at 32d0031, and five others attacked the fixes that followed. 
 | 62, 64, 101, 189, 255, 303, 323 | Allocators and Go on 6.12, briefly; locked growth; 30,000 mappings. | 335, 338, 339 |
 | 313, 314, 318, 321, 325, 329, 331 to 334, 337, 340 | Bursts beside locked memory, lifted limits, and the first cases again. | 337, 340, 342 |
 | 77, 297, 338 | Streams checked byte for byte through 3,500 moves, and 132 on 6.12; 21 crowded runs of the tests of stops. That on 338 was weak. | Nothing |
+| 336, 342, 344 | 710 starts amid 73 restarts of old and new agents; bursts; forced losses of priority. | What is left of 342 |
 
 **Only read, or only their first case run again:** 13, 28, 63, 75, 76, 95, 99, 115, 118, 119, 129, 131, 134, 136, 141, 142, 146 to 148, 153 to 156, 158, 159, 162, 168, 172, 176, 188, 195, 200, 203 to 206, 208, 211, 214,
 220, 222, 229, 230, 232, 234, 244, 245, 247, 250, 251, 259, 260, 264, 268, 269, 274, 275, 278 to 280, 283, 304, 307 to 309, 320, 324.
 
-**Not attacked:** 306, 316, 335, 336, 339, 341, 342.
+**Not attacked:** 306, 316, 335, 341, 345.
 
 ## Leads that nobody has followed
 

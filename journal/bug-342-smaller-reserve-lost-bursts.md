@@ -13,3 +13,6 @@ Status: partly fixed. Found by: an independent tester, attacking the fix of [bug
 **What is left.** A reserve that is smaller at all loses more races. That is [bug 49](bug-49-paused-pager-fails-calls.md), whose expected failures stand for it.
 
 **Test.** `MemoryBudget.TheReserveShrinksNoFurtherThanItMust`. The tester's case, run side by side: 1 of 32 bursts met the limit and no call failed; without this fix 9 of 32, with failed calls in both runs; before bug 321's fix none.
+
+**An attack on this fix.** With 100 of 128 MiB locked and a pager without real-time priority, the regression remains: 7 of 32 bursts met the limit, and `pipe` failed in 3 runs of 3.
+On 32d0031 none did, and nor with real-time priority. It is kept since bug 321 stopped such programs altogether, with any priority.

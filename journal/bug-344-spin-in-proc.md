@@ -37,6 +37,7 @@ Neither was measured.
 The stall monitor is an ordinary thread. If the whole pager may use only that one processor, it gets no turn either. Giving the
 monitor a higher real-time priority is left to try. Writing 1000000000 to that processor's `period` and 50000000 to its `runtime`
 gave ordinary threads their turn back. The agent's real-time threads are not covered, nor is a spin after the monitor has stopped; neither was seen.
+Nor are the watchdog and the thread for core dumps. A pager that has inherited real-time priority, but may not ask for it, cannot give it back to a thread.
 
 ## Tests
 

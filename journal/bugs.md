@@ -79,6 +79,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The README](../REA
 | [342](bug-342-smaller-reserve-lost-bursts.md) | partly fixed | Beside much locked memory, bursts met the limit and calls failed |
 | [343](bug-343-referral-outranks-a-tracer.md) | open | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
+| [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 
 ## Fixed
 

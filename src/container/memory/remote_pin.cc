@@ -4,12 +4,34 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
+#include <mutex>
+
 #include "os/threads.h"
 
 namespace spillway {
+namespace {
+
+std::mutex pin_count_mutex;
+int pin_count = 0;
+
+void count_pins(int change) {
+  const std::lock_guard lock(pin_count_mutex);
+  pin_count += change;
+}
+
+}  // namespace
 
 void RemotePin::Unmap::operator()(void* page) const {
   ::munmap(page, kPageSize);
+  count_pins(-1);
+}
+
+bool RemotePin::while_there_is_none(const std::function<void()>& stop) {
+  const std::lock_guard lock(pin_count_mutex);
+  if (pin_count == 0) {
+    stop();
+  }
+  return pin_count == 0;
 }
 
 Result<RemotePin> RemotePin::take(pid_t thread, Range range) {
@@ -18,6 +40,7 @@ Result<RemotePin> RemotePin::take(pid_t thread, Range range) {
   if (page == MAP_FAILED) {
     return errno_failure("map a page");
   }
+  count_pins(1);
   RemotePin pin;
   pin.destination_.reset(page);
   TRY_ASSIGN(pin.stall_, Userfaultfd::for_own_faults());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <memory>
 
@@ -16,7 +17,12 @@ class RemotePin {
   // with its userfaultfd, and then this waits for the pager.
   static Result<RemotePin> take(pid_t thread, Range range);
 
+  // A stalled read cannot stop, and no parent hears of a stop until every thread has. So this calls
+  // `stop` only if there is no pin, and lets none be taken meanwhile. Returns whether it did.
+  static bool while_there_is_none(const std::function<void()>& stop);
+
  private:
+  // Also strikes the pin from the count.
   struct Unmap {
     void operator()(void* page) const;
   };

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "container/memory/remote_pin.h"
 #include "container/procfs.h"
 #include "os/fd.h"
 
@@ -39,9 +40,9 @@ void LoanInterlude::review() {
     until_.reset();
     ::killpg(::getpgrp(), SIGCONT);
   } else if (monotonic_now() > *until_) {
-    until_.reset();
-    if (std::ranges::any_of(job_.processes(), is_stopped_in_our_group)) {
-      ::raise(SIGSTOP);
+    if (std::ranges::none_of(job_.processes(), is_stopped_in_our_group) ||
+        RemotePin::while_there_is_none([] { ::raise(SIGSTOP); })) {
+      until_.reset();
     }
   }
 }
