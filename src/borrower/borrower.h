@@ -19,6 +19,9 @@ struct BorrowerOptions {
   uint64_t borrow_limit = INT64_MAX;     // The agent's own limit applies too.
   uint64_t disk_limit = INT64_MAX;       // Likewise.
   PodContainer pod;                      // For the labels of its metrics.
+  // Where the volume's state outlives this process: a folder of its own on a ramfs. start()
+  // revives the volume that it finds there, or else creates one. Empty: it ends with the process.
+  Path state_folder;
 };
 
 // A volume together with its tie to the host's agent, which supplies the secret, the peers and the
