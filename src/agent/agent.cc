@@ -116,6 +116,7 @@ Status Agent::start_lending() {
 }
 
 Status Agent::start_discovery() {
+  swap_.emplace();
   pager_cleanup_.emplace(loop_, config_.socket);
   launcher_.emplace(loop_, config_);
   for (const Path& root : config_.attach_scope.roots) {

@@ -11,6 +11,7 @@
 #include "agent/offer_keeper.h"
 #include "agent/pager_cleanup.h"
 #include "agent/roster.h"
+#include "agent/swap_host.h"
 
 namespace spillway {
 
@@ -59,6 +60,7 @@ class Agent {
   std::optional<Roster> roster_;
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
+  std::optional<SwapHost> swap_;
   std::optional<PagerCleanup> pager_cleanup_;
   std::optional<Launcher> launcher_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;

@@ -160,6 +160,10 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.path("disk_directory", terms.system.disk_directory);
   in.size("disk_limit", terms.system.disk_limit);
   read_parsed<Protection>(in, "protection", terms.protection);
+  in.parsed("engine", [&](std::string_view name) -> Status {
+    TRY_ASSIGN(terms.engine, parse_engine(name));
+    return {};
+  });
   in.size("borrow_limit", terms.borrow_limit);
   in.size("repair_rate", terms.repair_rate);
   if (terms.repair_rate < kMiB) {

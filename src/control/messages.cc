@@ -172,6 +172,7 @@ void describe(Terms& terms, auto&& field) {
   field("read_deadline_ns", terms.read_deadline);
   field("refusal_grace_ns", terms.refusal_grace);
   field("lends_locally", terms.lends_locally);
+  field("engine", terms.engine);
 }
 
 void describe(Enrolment& enrolment, auto&& field) {

@@ -9,6 +9,7 @@
 #include "base/cpus.h"
 #include "base/local_loan.h"
 #include "base/pod_container.h"
+#include "control/engine.h"
 #include "donor/donor.h"
 #include "os/lasting_locks.h"
 #include "os/life_lock.h"
@@ -126,6 +127,7 @@ struct Terms {
   Duration read_deadline = VolumeOptions().read_deadline;
   Duration refusal_grace = VolumeOptions().refusal_grace;
   bool lends_locally = false;
+  EngineKind engine = EngineKind::kUserfaultfd;
 };
 
 // Sent again whenever any of it changes.
