@@ -23,8 +23,8 @@ struct DeviceOptions {
 };
 
 Result<int> serve_device(DeviceOptions options) {
-  if (options.size == 0 || options.size > nbd::BlockDevice::kMaxSize) {
-    return failure("--size must be from 1 byte to {}", format_size(nbd::BlockDevice::kMaxSize));
+  if (options.size == 0 || options.size > block::BlockDevice::kMaxSize) {
+    return failure("--size must be from 1 byte to {}", format_size(block::BlockDevice::kMaxSize));
   }
   if (options.holds_swap) {
     TRY(stay_out_of_swaps_way());

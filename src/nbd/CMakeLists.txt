@@ -1,1 +1,1 @@
-spillway_library(nbd spillway_os)
+spillway_library(nbd spillway_block)

@@ -16,20 +16,20 @@ constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;  // The last request admitted m
 constexpr size_t kMaxSendParts = 64;
 constexpr uint64_t kMaxLoggedFailures = 10;
 
-BlockDevice::Operation operation_of(Command command) {
+block::Operation operation_of(Command command) {
   switch (command) {
     case Command::kRead:
-      return BlockDevice::Operation::kRead;
+      return block::Operation::kRead;
     case Command::kWrite:
-      return BlockDevice::Operation::kWrite;
+      return block::Operation::kWrite;
     default:
-      return BlockDevice::Operation::kZero;
+      return block::Operation::kDiscard;
   }
 }
 
 }  // namespace
 
-Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice& device,
+Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, block::BlockDevice& device,
                        std::function<void()> on_finished)
     : clock_(clock),
       stream_(std::move(stream)),

@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
+#include "block/block_device.h"
 #include "env/environment.h"
-#include "nbd/block_device.h"
 #include "nbd/handshake.h"
 
 namespace spillway::nbd {
@@ -19,7 +19,7 @@ class Connection {
  public:
   // `on_finished` is called once the client has gone and the device has no request of its left. It
   // may destroy the connection.
-  Connection(Clock& clock, std::unique_ptr<Stream> stream, BlockDevice& device,
+  Connection(Clock& clock, std::unique_ptr<Stream> stream, block::BlockDevice& device,
              std::function<void()> on_finished);
 
   // Nothing more is asked of the device afterwards.
@@ -62,7 +62,7 @@ class Connection {
 
   Clock& clock_;
   std::unique_ptr<Stream> stream_;  // None once the client has gone.
-  BlockDevice& device_;
+  block::BlockDevice& device_;
   std::function<void()> on_finished_;
   std::unique_ptr<Timer> pump_;
   std::unique_ptr<Timer> deadline_;

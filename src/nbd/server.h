@@ -20,12 +20,13 @@ class Server {
   void stop();
 
  private:
-  Server(Clock& clock, PageStore& store, uint64_t size) : clock_(clock), device_(store, size) {}
+  Server(Clock& clock, PageStore& store, uint64_t size)
+      : clock_(clock), device_(store, size, block::BlockDevice::Unwritten::kZeros) {}
 
   void accept(std::unique_ptr<Stream> stream);
 
   Clock& clock_;
-  BlockDevice device_;
+  block::BlockDevice device_;
   std::list<std::optional<Connection>> connections_;
   std::unique_ptr<LocalListener> listener_;
 };

@@ -197,7 +197,7 @@ class Scene {
   sim::World world_{0};
   sim::Machine machine_{world_, 0};
   Store store_;
-  BlockDevice device_{store_, kDeviceSize};
+  block::BlockDevice device_{store_, kDeviceSize, block::BlockDevice::Unwritten::kZeros};
   Peer client_;
   std::optional<Connection> connection_;
 

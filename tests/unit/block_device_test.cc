@@ -1,4 +1,4 @@
-#include "nbd/block_device.h"
+#include "block/block_device.h"
 
 #include <gtest/gtest.h>
 
@@ -9,11 +9,10 @@
 
 #include "base/size.h"
 
-namespace spillway::nbd {
+namespace spillway::block {
 namespace {
 
 using Bytes = std::vector<std::byte>;
-using Operation = BlockDevice::Operation;
 
 // Completes batches in any order, has a short queue, and holds its caller to PageStore's rules.
 class ShuffledStore final : public PageStore {
@@ -124,7 +123,7 @@ class BlockDeviceTest : public testing::Test {
   }
 
   ShuffledStore store_;
-  BlockDevice device_{store_, kSize};
+  BlockDevice device_{store_, kSize, BlockDevice::Unwritten::kZeros};
   std::deque<Call> calls_;
 };
 
@@ -152,7 +151,7 @@ TEST_F(BlockDeviceTest, OverlappingRequestsActAsIfDoneInOrder) {
     const uint64_t offset = round_down(random() % kSize, unit);
     const uint64_t longest = std::min(kSize - offset, (random() % 9 == 0 ? 150 : 3) * kPageSize);
     const uint64_t length = round_down(random() % (longest + 1), unit);
-    const auto filling = static_cast<std::byte>(operation == Operation::kZero ? 0 : i | 1);
+    const auto filling = static_cast<std::byte>(operation == Operation::kDiscard ? 0 : i | 1);
     const std::span range(model.data() + offset, length);
     if (operation != Operation::kRead) {
       std::ranges::fill(range, filling);
@@ -184,6 +183,24 @@ TEST_F(BlockDeviceTest, ALostPageFailsReadsAndPartialWritesButCanBeReplaced) {
   EXPECT_EQ(whole.ok, true);
 }
 
+TEST_F(BlockDeviceTest, ForSwapAPageThatHoldsNothingFailsItsReads) {
+  BlockDevice swap(store_, kSize, BlockDevice::Unwritten::kError);
+  const auto succeeds = [&](Operation operation, uint64_t offset, uint64_t length) {
+    Bytes data(length);
+    bool succeeded = false;
+    swap.submit({operation, offset, length, data.data(), [&](bool ok) { succeeded = ok; }});
+    store_.complete_all();
+    return succeeded;
+  };
+  EXPECT_FALSE(succeeds(Operation::kRead, 0, kPageSize));
+  EXPECT_FALSE(succeeds(Operation::kWrite, 0, 512));
+  EXPECT_TRUE(succeeds(Operation::kWrite, 0, kPageSize));
+  EXPECT_TRUE(succeeds(Operation::kRead, 0, kPageSize));
+  EXPECT_FALSE(succeeds(Operation::kRead, 0, 2 * kPageSize));
+  EXPECT_TRUE(succeeds(Operation::kDiscard, 0, 2 * kPageSize + 1));
+  EXPECT_FALSE(succeeds(Operation::kRead, 0, 512));
+}
+
 TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
   submit(Operation::kWrite, 0, Bytes(kPageSize));
   store_.complete_all();
@@ -196,4 +213,4 @@ TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
 }
 
 }  // namespace
-}  // namespace spillway::nbd
+}  // namespace spillway::block

@@ -1,41 +1,32 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <list>
 #include <vector>
 
+#include "block/device.h"
 #include "volume/page_store.h"
 
-namespace spillway::nbd {
+namespace spillway::block {
 
-// A disk of bytes made from a store of pages. What was never written reads as zeros. Requests that
-// share a page take effect in the order submitted; all others run at once. The caller bounds how
-// many there are. It must outlive every batch that it has given to the store.
-class BlockDevice {
+// A disk of bytes made from a store of pages. It must outlive every batch that it has given to the
+// store.
+class BlockDevice final : public Device {
  public:
-  enum class Operation : uint8_t { kRead, kWrite, kZero };
-
-  struct Request {
-    Operation operation;
-    uint64_t offset;
-    uint64_t length;
-    std::byte* data;  // `length` bytes, valid until `done`; unused by kZero.
-    // False if a page that was needed is lost. May be called from inside submit(), and must not
-    // itself submit.
-    std::function<void(bool ok)> done;
-    const void* client = nullptr;
+  // What a request gets that needs the contents of a page that was never written, or was discarded.
+  enum class Unwritten : uint8_t {
+    kZeros,
+    kError,  // For swap, where such a read means that a page has gone missing.
   };
 
   static constexpr uint64_t kMaxSize = uint64_t{1} << 43;
 
   // `size` is at most kMaxSize.
-  BlockDevice(PageStore& store, uint64_t size) : store_(store), size_(size) {}
+  BlockDevice(PageStore& store, uint64_t size, Unwritten unwritten)
+      : store_(store), size_(size), unwritten_(unwritten) {}
 
-  uint64_t size() const { return size_; }
-
-  // The range must lie inside the device.
-  void submit(Request request);
+  uint64_t size() const override { return size_; }
+  void submit(Request request) override;
 
   // These end a client's requests soon, however long they would have waited. Each may fail, and a
   // write may have been carried out in part. No `done` may call them.
@@ -93,6 +84,7 @@ class BlockDevice {
 
   PageStore& store_;
   uint64_t size_;
+  Unwritten unwritten_;
   std::list<Job> jobs_;  // In the order submitted.
   std::deque<Job*> unblocked_;
   // Apart, so that reads go on while writes wait for room.
@@ -100,4 +92,4 @@ class BlockDevice {
   std::deque<Piece*> to_store_;
 };
 
-}  // namespace spillway::nbd
+}  // namespace spillway::block

@@ -1,4 +1,4 @@
-#include "nbd/block_device.h"
+#include "block/block_device.h"
 
 #include <algorithm>
 #include <cstring>
@@ -6,7 +6,7 @@
 #include "base/bits.h"
 #include "base/size.h"
 
-namespace spillway::nbd {
+namespace spillway::block {
 namespace {
 
 constexpr uint64_t kMaxBatchBytes = kMaxBatchPages * kPageSize;
@@ -132,6 +132,8 @@ uint64_t BlockDevice::start_part_of_page(Job& job, uint64_t offset, uint64_t lef
   const uint64_t length = std::min(left, kPageSize - offset % kPageSize);
   if (holds(offset)) {
     to_fetch_.push_back(&add_piece(job, offset, length));
+  } else if (unwritten_ == Unwritten::kError && job.request.operation != Operation::kDiscard) {
+    job.ok = false;
   } else if (job.request.operation == Operation::kWrite) {
     store(add_piece(job, offset, length));
   } else if (job.request.operation == Operation::kRead) {
@@ -146,7 +148,7 @@ uint64_t BlockDevice::start_whole_pages(Job& job, uint64_t offset, uint64_t left
     store(add_piece(job, offset, limit));
     return limit;
   }
-  if (job.request.operation == Operation::kZero) {
+  if (job.request.operation == Operation::kDiscard) {
     store_.discard(page_at(offset));
     return kPageSize;
   }
@@ -154,7 +156,9 @@ uint64_t BlockDevice::start_whole_pages(Job& job, uint64_t offset, uint64_t left
   for (size_t i = 0; i < limit / kPageSize; ++i) {
     holes |= holds(offset + i * kPageSize) ? 0 : bit(i);
   }
-  if (holes == low_bits(limit / kPageSize)) {
+  if (holes != 0 && unwritten_ == Unwritten::kError) {
+    job.ok = false;
+  } else if (holes == low_bits(limit / kPageSize)) {
     std::memset(job.request.data + (offset - job.request.offset), 0, limit);
   } else {
     to_fetch_.push_back(&add_piece(job, offset, limit));
@@ -171,7 +175,7 @@ BlockDevice::Piece& BlockDevice::add_piece(Job& job, uint64_t offset, uint64_t l
 void BlockDevice::store(Piece& piece) {
   if (!piece.whole_page.empty()) {
     std::byte* part = piece.whole_page.data() + piece.offset % kPageSize;
-    if (piece.job.request.operation == Operation::kZero) {
+    if (piece.job.request.operation == Operation::kDiscard) {
       std::memset(part, 0, piece.length);
     } else {
       std::memcpy(part, piece.job_data(), piece.length);
@@ -227,4 +231,4 @@ void BlockDevice::release(Job& job) {
   jobs_.erase(job.position);
 }
 
-}  // namespace spillway::nbd
+}  // namespace spillway::block

@@ -1,0 +1,1 @@
+spillway_library(block spillway_os)
