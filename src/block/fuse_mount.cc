@@ -1,0 +1,75 @@
+#include "block/fuse_mount.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/mount.h>
+
+#include <cstring>
+
+#include "base/bytes.h"
+
+namespace spillway::block {
+namespace {
+
+// From version 7.40 of the protocol, which is newer than Debian 12's header.
+constexpr uint32_t kFuseHasResend = 1U << (39 - 32);  // In flags2.
+constexpr int32_t kFuseNotifyResend = 7;
+
+Status answer_fuse_init(const Fd& connection) {
+  struct {
+    fuse_in_header header;
+    fuse_init_in init;
+  } request{};
+  const Buffer buffer(FUSE_MIN_READ_BUFFER);
+  const ssize_t length = ::read(connection.get(), buffer.data(), buffer.size());
+  if (length < 0) {
+    return errno_failure("read FUSE's first request");
+  }
+  std::memcpy(&request, buffer.data(), std::min<size_t>(length, sizeof(request)));
+  if ((request.init.flags2 & kFuseHasResend) == 0) {
+    return failure(
+        "a loop device needs Linux 6.9 or later to outlive its server: load nbd instead");
+  }
+  const struct {
+    fuse_out_header header;
+    fuse_init_out init;
+  } reply{{.len = sizeof(reply), .unique = request.header.unique},
+          {.major = FUSE_KERNEL_VERSION,
+           .minor = FUSE_KERNEL_MINOR_VERSION,
+           .flags = FUSE_ASYNC_DIO | FUSE_BIG_WRITES | FUSE_MAX_PAGES,
+           .max_background = kMaxFuseTransfers,
+           .congestion_threshold = kMaxFuseTransfers,
+           .max_write = kMaxFuseTransferBytes,
+           .max_pages = kMaxFuseTransferBytes / kPageSize}};
+  if (::write(connection.get(), &reply, sizeof(reply)) < 0) {
+    return errno_failure("answer FUSE's first request");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Fd> mount_fuse_file(const Path& file) {
+  TRY_ASSIGN(Fd connection, open_file("/dev/fuse", O_RDWR | O_NONBLOCK));
+  const std::string options = fmt::format("fd={},rootmode={:o},user_id=0,group_id=0,max_read={}",
+                                          connection.get(), S_IFREG, kMaxFuseTransferBytes);
+  if (::mount("spillway", file.c_str(), "fuse.spillway",
+              MS_NOATIME | MS_NODEV | MS_NOEXEC | MS_NOSUID, options.c_str()) != 0) {
+    return errno_failure("mount {}", file.string());
+  }
+  if (const Status agreed = answer_fuse_init(connection); !agreed) {
+    ::umount2(file.c_str(), MNT_FORCE | MNT_DETACH);
+    return agreed.error();
+  }
+  return connection;
+}
+
+Status resend_fuse_requests(const Fd& connection) {
+  const fuse_out_header notice{.len = sizeof(notice), .error = kFuseNotifyResend};
+  if (::write(connection.get(), &notice, sizeof(notice)) < 0) {
+    return errno_failure("ask FUSE for the unanswered requests");
+  }
+  return {};
+}
+
+}  // namespace spillway::block
