@@ -26,7 +26,7 @@ for each in $programs; do wait $each || exit; done
 @pytest.mark.guest
 @pytest.mark.long
 def test_programs_that_outgrow_their_host_are_swapped_to_it_and_back():
-    assert run_in_vm(SWAP_TO_IT, modules="nbd", kernel_options="mem=256M") == 0
+    assert run_in_vm(SWAP_TO_IT, modules=["nbd"], kernel_options="mem=256M") == 0
 
 
 @pytest.mark.xfail(reason="bug 169: without --swap it does not lock its memory", strict=False)

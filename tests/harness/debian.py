@@ -6,9 +6,11 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from .kernels import KERNELS
 from .program import ROOT
-from .vm import KERNEL_PACKAGE, boot
+from .vm import boot
 
+KERNEL_PACKAGE, _ = KERNELS["6.12"]
 GUEST_PACKAGES = [KERNEL_PACKAGE, "apparmor", "dbus", "procps", "systemd-sysv"]
 UNIT = """\
 [Unit]

@@ -1,32 +1,26 @@
-"""Runs shell commands on Debian's 6.12 kernel with cgroup v2, under qemu's software emulation.
+"""Runs shell commands on one of Debian's kernels, under qemu's software emulation.
 
-The guest has busybox, spillway and the programs of tests/pager/programs on its PATH, and a cluster
-that is already up. For example:
+The guest has busybox, spillway and the programs of build/programs on its PATH. Unless told otherwise
+it runs Linux 6.12 with cgroup v2, and has a cluster that is already up. For example:
 
     python3 -m harness.vm 'spillway run --memory 32M -- hazards write_then_read 32'
+    python3 -m harness.vm --kernel 6.1 --cgroup 1 --module nbd --no-cluster 'ls /dev/nbd0'
 """
 
 import argparse
-import fcntl
-import lzma
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from .program import ROOT, SPILLWAY
+from .kernels import KERNELS, Kernel
+from .program import SPILLWAY
 from .puppet import PROGRAMS
 
-KERNEL_PACKAGE = "linux-image-6.12-cloud-amd64"
-SECURITY_ARCHIVE = "deb http://deb.debian.org/debian-security bookworm-security main\n"
-KERNEL = ROOT / "build" / "vm" / "vmlinuz"
-# Those that a test can ask for, in the order of their loading.
-MODULES = {"tls": ["crypto_null", "gf128mul", "ghash-generic", "gcm", "tls"],
-           "socket_diagnostics": ["inet_diag", "tcp_diag"], "nbd": ["nbd"]}
-MODULE_FOLDER = KERNEL.with_name("modules")
 INIT = Path(__file__).with_name("vm_init.sh")
 # Without RDRAND the kernel seeds its generator, and so patches itself, in the middle of a test.
 PROCESSOR = "Westmere,+rdrand"
@@ -34,36 +28,17 @@ PROCESSOR = "Westmere,+rdrand"
 # otherwise get no more than any one agent or pager that another test has started.
 OWN_SESSION = ["setsid", "setpriv", "--pdeathsig", "KILL"]
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
-
-
-def consult_archive(source, folder):
-    """Returns apt's options for this line of a sources.list. The system's own lists stay as they are."""
-    (folder / "sources.list").write_text(source)
-    (folder / "lists").mkdir()
-    options = [f"-oDir::Etc::SourceList={folder}/sources.list", "-oDir::Etc::SourceParts=/dev/null",
-               f"-oDir::State::Lists={folder}/lists", f"-oDir::Cache={folder}"]
-    subprocess.run(["apt-get", *options, "update", "-qq"], check=True)
-    return options
-
-
-def fetch_kernel():
-    """Unpacks the kernel and those modules from Debian's package, once. Nothing is installed."""
-    KERNEL.parent.mkdir(parents=True, exist_ok=True)
-    with INIT.open() as lock, tempfile.TemporaryDirectory() as folder:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if KERNEL.exists() and (MODULE_FOLDER / "nbd.ko").exists():
-            return
-        known = subprocess.run(["apt-cache", "show", KERNEL_PACKAGE], capture_output=True).stdout
-        apt = [] if known else consult_archive(SECURITY_ARCHIVE, Path(folder))
-        depends = subprocess.check_output(["apt-cache", *apt, "depends", KERNEL_PACKAGE], text=True)
-        package = re.search(r"linux-image-6\.12\.\S+", depends)[0]
-        subprocess.run(["apt-get", *apt, "download", "-qq", package], cwd=folder, check=True)
-        subprocess.run(["dpkg", "--extract", *Path(folder).glob("*.deb"), folder], check=True)
-        MODULE_FOLDER.mkdir(exist_ok=True)
-        for name in sum(MODULES.values(), []):
-            for packed in Path(folder).rglob(f"{name}.ko.xz"):  # None if it is built in.
-                (MODULE_FOLDER / packed.stem).write_bytes(lzma.decompress(packed.read_bytes()))
-        shutil.move(*Path(folder).glob("boot/vmlinuz-*"), KERNEL)
+CLUSTER = {"--hosts": "4", "--racks": "4", "--lend": "256M", "--slab": "4M"}
+ROOT_DISK = "/dev/nvme0n1"
+ROOT_DISK_MODULES = ["nvme", "ext4"]
+EARLY_INIT = """\
+#!/bin/busybox sh
+for module in {modules}; do /bin/busybox insmod $module; done
+/bin/busybox mount -t devtmpfs devtmpfs /dev
+until [ -b {disk} ]; do /bin/busybox usleep 10000; done
+/bin/busybox mount -t ext4 {disk} /root
+exec /bin/busybox switch_root /root /init
+"""
 
 
 def _install(program, root):
@@ -77,21 +52,39 @@ def _install(program, root):
             shutil.copy(library, target)
 
 
-def _make_disk(folder, script, programs, modules=()):
-    root, disk = folder / "root", folder / "disk"
+def _make_root(root, script, programs):
     for name in ("bin", "dev", "proc", "sys", "run", "tmp", "var/tmp"):
         (root / name).mkdir(parents=True)
-    for program in (shutil.which("busybox"), SPILLWAY, *PROGRAMS.iterdir(), *programs):
+    (root / "sbin").symlink_to("bin")  # Where the kernel looks for modprobe.
+    for program in (shutil.which("busybox"), SPILLWAY, *PROGRAMS.glob("*"), *programs):
         _install(program, root)
-    (root / "modules").mkdir()
-    for order, name in enumerate(modules):
-        for module in MODULE_FOLDER.glob(f"{name}.ko"):
-            shutil.copy(module, root / "modules" / f"{order}-{module.name}")
     shutil.copy(INIT, root / "init")
     (root / "script").write_text(script)
-    subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
-                   check=True, stdout=subprocess.DEVNULL)
-    return disk
+
+
+def _cluster_command(options):
+    if options is None:
+        return "true"
+    options = list(map(str, options))
+    usual = [word for option in CLUSTER.items() if option[0] not in options for word in option]
+    return shlex.join(["spillway", "cluster", "up", "--dir", "/var/tmp/cluster", *usual, *options])
+
+
+def _make_initrd(kernel, folder):
+    """Returns None for a kernel that can mount its disk without one."""
+    root, initrd = folder / "early", folder / "initrd"
+    modules = kernel.install_modules(ROOT_DISK_MODULES, root)
+    if not modules:
+        return None
+    for name in ("bin", "dev", "root"):
+        (root / name).mkdir()
+    _install(shutil.which("busybox"), root)
+    (root / "init").write_text(EARLY_INIT.format(modules=" ".join(modules), disk=ROOT_DISK))
+    (root / "init").chmod(0o755)
+    names = "".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*")))
+    initrd.write_bytes(subprocess.check_output(["busybox", "cpio", "-o", "-H", "newc"], cwd=root,
+                                               input=names.encode()))
+    return initrd
 
 
 def _boot(qemu):
@@ -104,13 +97,14 @@ def _boot(qemu):
     return "".join(lines)
 
 
-def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR):
+def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR, processors=None,
+         initrd=None):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
     qemu = [
         "timeout", "--foreground", str(seconds), *OWN_SESSION, "qemu-system-x86_64",
         "-accel", "tcg,thread=multi", "-cpu", processor, "-m", memory,
-        "-smp", str(min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
-        "-serial", "stdio", "-no-reboot", "-kernel", kernel,
+        "-smp", str(processors or min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
+        "-serial", "stdio", "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
         "-device", "nvme,drive=disk,serial=root",
         "-append", "console=ttyS0 quiet panic=-1 mitigations=off "
@@ -118,32 +112,57 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
     for _ in range(MOST_BOOTS):
         console = _boot(qemu)
         # qemu's threads now and then miss the kernel patching its own code as it boots.
-        if "Oops: int3" not in console or re.search(r"^6\.12\.", console, re.MULTILINE):
+        if "Oops: int3" not in console or re.search(r"^\d+\.\d+\.\d", console, re.MULTILINE):
             break
     if ended := re.search(r"^script ended with status (\d+)", console, re.MULTILINE):
         return int(ended[1])
     raise RuntimeError(f"the guest crashed, or had not finished after {seconds} s")
 
 
-def run_in_vm(script, programs=(), seconds=240, kernel_options="", modules=None, processor=PROCESSOR):
-    """Prints the guest's console as it comes, and returns the script's exit status."""
-    fetch_kernel()
+def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),
+              loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=()):
+    """Prints the guest's console as it comes, and returns the script's exit status.
+
+    `modules` are loaded before the script runs; `loadable_modules` are only there for modprobe.
+    `processors` defaults to the cores that this process may use, but four at most.
+    `cluster` lists options for `spillway cluster up`, or is None for no cluster.
+    """
+    chosen = Kernel(kernel)
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
-        disk = _make_disk(Path(folder), script, programs, MODULES[modules] if modules else [])
-        return boot(KERNEL, disk, "/init", seconds, kernel_options=f"maxcpus=1 {kernel_options}",
-                    processor=processor)
+        root, disk = Path(folder, "root"), Path(folder, "disk")
+        _make_root(root, script, programs)
+        chosen.install_modules(loadable_modules, root)
+        settings = {"modules": " ".join(chosen.install_modules(modules, root)), "cgroup": str(cgroup),
+                    "cluster_up": _cluster_command(cluster)}
+        (root / "settings").write_text("".join(f"{name}={shlex.quote(value)}\n"
+                                               for name, value in settings.items()))
+        subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
+                       check=True, stdout=subprocess.DEVNULL)
+        return boot(chosen.image, disk, "/init", seconds, memory, f"maxcpus=1 {kernel_options}", processor,
+                    processors, _make_initrd(chosen, Path(folder)))
 
 
 def main():
     parser = argparse.ArgumentParser(prog="python3 -m harness.vm", description=__doc__,
-                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+                                     formatter_class=argparse.RawDescriptionHelpFormatter,
+                                     argument_default=argparse.SUPPRESS)
     parser.add_argument("script", help="shell commands")
-    parser.add_argument("--with", dest="programs", action="append", default=[], metavar="PROGRAM",
+    parser.add_argument("--with", dest="programs", action="append", metavar="PROGRAM",
+                        type=lambda program: shutil.which(program) or program,
                         help="a further program to copy into the guest")
     parser.add_argument("--seconds", type=int, default=600, help="when to give up")
-    options = parser.parse_args()
-    programs = [shutil.which(program) or program for program in options.programs]
-    return run_in_vm(options.script, programs, options.seconds)
+    parser.add_argument("--kernel", choices=KERNELS)
+    parser.add_argument("--kernel-options", help="more for the kernel's command line")
+    parser.add_argument("--module", dest="modules", action="append", metavar="NAME", help="a module to load")
+    parser.add_argument("--loadable-module", dest="loadable_modules", action="append", metavar="NAME",
+                        help="a module that the guest's modprobe can load")
+    parser.add_argument("--memory", help="such as 512M")
+    parser.add_argument("--processors", type=int)
+    parser.add_argument("--cgroup", type=int, choices=[1, 2], help="the version; only 6.1 has the first")
+    parser.add_argument("--cluster", type=shlex.split, metavar="OPTIONS",
+                        help="for `spillway cluster up`, as in --cluster='--hosts 3'")
+    parser.add_argument("--no-cluster", dest="cluster", action="store_const", const=None)
+    return run_in_vm(**vars(parser.parse_args()))
 
 
 if __name__ == "__main__":

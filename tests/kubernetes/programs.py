@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import ROOT
 from harness.debian import run
-from harness.vm import consult_archive
+from harness.kernels import consult_archive
 
 FOLDER = ROOT / "build/vm/kubernetes"
 SOURCE_ARCHIVE = "deb-src http://deb.debian.org/debian bookworm main\n"

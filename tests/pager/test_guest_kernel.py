@@ -46,7 +46,7 @@ def machine_can_page():
 
 def test_kernel_tls_loses_no_record():
     assert run_in_vm("spillway run --memory 32M -- scenes kernel_tls_decrypts_into_pages_that_have_gone_cold 32",
-                     modules="tls", kernel_options=ONE_PROCESSOR) == 0
+                     modules=["ghash-generic", "gcm", "tls"], kernel_options=ONE_PROCESSOR) == 0
 
 
 def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():
@@ -81,7 +81,7 @@ def test_no_sharer_of_memory_stays_immune_to_the_oom_killer():
 
 def test_sockets_keep_their_class():
     assert run_in_vm(IN_A_CLASS + "scenes sockets_keep_their_class_though_their_calls_are_stopped 32 && "
-                     "rmdir /tmp/classes/own", modules="socket_diagnostics",
+                     "rmdir /tmp/classes/own", modules=["tcp_diag"],
                      kernel_options=ONE_PROCESSOR) == 0
 
 
