@@ -35,6 +35,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [restricted-rings](restricted-rings.md) | Paging programs that use io_uring. |
 | [asking-before-reading](asking-before-reading.md) | Knowing what a call did, and when, before its thread can go on. |
 | [cpu-cap](cpu-cap.md) | Capping the pager's processor time. |
+| [job-cpu-time](job-cpu-time.md) | Counting a job's processor time, with its orphans'. |
 | [holding-the-limit](holding-the-limit.md) | Growth that the pager cannot gate. |
 | [cgroup-v2](cgroup-v2.md) | Why `memory.high` is not a brake. |
 

@@ -48,6 +48,9 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
   }
   const Instant start = monotonic_now();
   TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.unsafe.rings(), options.total));
+  if (!options.report.empty()) {
+    job.count_all_cpu_time();
+  }
   Pager pager(cgroup, *watchdog, options.memory,
               {.total = options.total, .lender = borrower.local_lender()}, options.pager_cpus, loop,
               borrower.store(), std::bind_front(&Borrower::set_stalls, &borrower), options.unsafe,

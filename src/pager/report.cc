@@ -1,5 +1,6 @@
 #include "pager/report.h"
 
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <nlohmann/json.hpp>
@@ -61,7 +62,7 @@ std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outc
       {"pager_cpu_seconds", cpu_seconds(own)},
       {"cpu_cap_wait_seconds", to_seconds(pager.cpu_cap().waited())},
       {"pager_peak_rss_bytes", peak_resident_bytes()},
-      {"job_cpu_seconds", cpu_seconds(outcome.usage)}};
+      {"job_cpu_seconds", to_seconds(outcome.cpu_time)}};
   return report.dump(2) + "\n";
 }
 

@@ -82,6 +82,17 @@ def test_the_report_adds_up(spilling):
     assert min(report[f"{name}_seconds"] for name in ("wall", "pager_cpu", "job_cpu")) > 0
 
 
+BURN_A_SECOND = "/usr/bin/python3 -c 'import time\nwhile time.process_time() < 1: pass'"
+
+
+@pytest.mark.parametrize("script, seconds", [
+    (BURN_A_SECOND, 1), (f"({BURN_A_SECOND} &)", 1), (f"({BURN_A_SECOND} &); {BURN_A_SECOND}", 2),
+], ids=["waited for", "orphaned", "one of each"])
+def test_the_report_counts_the_processor_time_of_every_process_once(contain, script, seconds):
+    report = contain(64 * MIB, "sh", "-c", script).finish().report
+    assert seconds - 0.1 < report["job_cpu_seconds"] < seconds + 0.9
+
+
 def test_a_name_cannot_steer_the_terminal_of_who_asks_for_the_status(cluster, contain):
     contain("64Mi", PUPPET, options=["--name", "a\x1b[2Jb"])
     wait_until(lambda: cluster[0].status()["borrowers"], "it has enrolled")

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -93,6 +94,11 @@ Fd listener_of(pid_t child, const Fd& from_child) {
   ::_exit(error.code == ENOENT ? 127 : 126);
 }
 
+Duration cpu_time_in(const rusage& usage) {
+  return std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
+}
+
 }  // namespace
 
 Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup,
@@ -126,6 +132,14 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   TRY_ASSIGN(Fd handle, open_pidfd(process));
   return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go),
              listener_of(process, from_child));
+}
+
+void Job::count_all_cpu_time() {
+  if (auto clock = ProcessTreeClock::start(process_)) {
+    clock_ = *std::move(clock);
+  } else {
+    spdlog::warn("job_cpu_seconds will leave out orphaned processes: {}", clock.error().message);
+  }
 }
 
 Job::Signal Job::next_signal(LoanInterlude& interlude) const {
@@ -168,8 +182,11 @@ Job::Outcome Job::wait(const Remains& remains) const {
     }
   }
   Outcome outcome;
-  ::wait4(process_, &outcome.wait_status, 0, &outcome.usage);
+  rusage usage{};
+  ::wait4(process_, &outcome.wait_status, 0, &usage);
   wait_for_orphans(remains, interlude);
+  // The first misses orphans, and the second setuid programs.
+  outcome.cpu_time = std::max(cpu_time_in(usage), clock_ ? clock_->used() : Duration{});
   return outcome;
 }
 

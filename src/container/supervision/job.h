@@ -1,15 +1,15 @@
 #pragma once
 
-#include <sys/resource.h>
-
 #include <csignal>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "container/cgroups/cgroup.h"
 #include "container/helper/call_ban.h"
 #include "container/supervision/loan_interlude.h"
+#include "container/supervision/process_tree_clock.h"
 
 namespace spillway {
 
@@ -18,7 +18,7 @@ class Job {
  public:
   struct Outcome {
     int wait_status = 0;
-    rusage usage{};
+    Duration cpu_time{};  // Only of processes that were waited for, unless count_all_cpu_time().
   };
 
   // What the command has left, in its cgroup or out of it.
@@ -35,6 +35,10 @@ class Job {
 
   // The listener of the command's seccomp filter, if it has one. Call it once, before wait().
   Fd take_listener() { return std::move(listener_); }
+
+  // Has the outcome's processor time include orphans, or warns that it cannot. That slows the job's
+  // context switches a little, so call it only if the figure is wanted, and before wait().
+  void count_all_cpu_time();
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.
@@ -63,6 +67,7 @@ class Job {
   Fd signals_;
   Fd go_;
   Fd listener_;
+  std::optional<ProcessTreeClock> clock_;
 };
 
 }  // namespace spillway
