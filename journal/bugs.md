@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each: how it showed, its cause, the fix, what that cost, and its tests. An outside review of b583d3d found 1 to 62, and
-testers the rest, many by [attacking the fixes](attacks.md). [The README](../README.md#known-issues) says how to avoid those that are open.
+testers the rest, many by [attacking the fixes](attacks.md). [The known issues](../docs/known-issues.md) say how to avoid those that are open.
 
 ## Not wholly fixed
 

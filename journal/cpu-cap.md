@@ -3,7 +3,7 @@
 ## The problem
 
 A pager runs outside its container, so that neither the memory limit nor a frozen cgroup can stop it. So its processor
-time is outside the container's quota too, and [can be as much as the job's own](../README.md#how-fast). One container
+time is outside the container's quota too, and [can be as much as the job's own](../docs/speed.md). One container
 that pages hard took cores from its neighbours, and an operator had no way to bound that.
 
 ## The options
