@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   return Command::main(argc, argv, "Measures Spillway's library.", [](Command program) {
     bench::add_raw_command(program);
     bench::add_library_command(program);
+    bench::add_block_command(program);
     bench::add_load_command(program);
     bench::add_replay_command(program);
   });

@@ -10,6 +10,7 @@ namespace spillway::bench {
 // Each prints JSON, for the benchmarks and tests to read.
 void add_raw_command(Command program);
 void add_library_command(Command program);
+void add_block_command(Command program);
 void add_load_command(Command program);
 void add_replay_command(Command program);
 

@@ -1,0 +1,96 @@
+"""A volume behind a kernel device, beside a server that does nothing and beside raw TCP."""
+
+import argparse
+import contextlib
+import shlex
+import statistics
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from harness import MIB, Cluster
+from harness.program import BENCH_TOOL
+
+from .device import SIZE, raw_tcp, run_for_json
+from .table import print_table
+
+WRITE_STREAM = "--name=stream --rw=randwrite --bs=128k --iodepth=16"
+# fio's options. Only the first job is reported.
+PATTERNS = {
+    "read 4K": "--rw=randread --bs=4k",
+    "read 32K": "--rw=randread --bs=32k",
+    "read 4K, every 2 ms": "--rw=randread --bs=4k --thinktime=2000",
+    "read 4K beside bursts": f"--rw=randread --bs=4k {WRITE_STREAM} --thinktime=8000 "
+                             "--thinktime_blocks=16",
+    "read 4K beside writes": f"--rw=randread --bs=4k {WRITE_STREAM}",
+    "read 32K beside writes": f"--rw=randread --bs=32k {WRITE_STREAM}",
+    "read 4K x32": "--rw=randread --bs=4k --iodepth=32",
+    "write 4K x16": "--rw=randwrite --bs=4k --iodepth=16",
+    "write 4K x96": "--rw=randwrite --bs=4k --iodepth=96",
+    "write 128K x16": "--rw=randwrite --bs=128k --iodepth=16",
+}
+
+
+class Figures(NamedTuple):
+    p50_us: float
+    p99_us: float
+    mib_per_second: float
+    others_mib_per_second: float
+
+
+def fio(node: str, options: str) -> Figures:
+    report = run_for_json(["fio", f"--filename={node}", "--direct=1", "--ioengine=libaio",
+                           "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
+                           "--output-format=json", *options.split()])
+    first, *others = (max(job["read"], job["write"], key=lambda side: side["io_bytes"])
+                      for job in report["jobs"])
+    waits = first["lat_ns"]["percentile"]
+    return Figures(waits["50.000000"] / 1000, waits["99.000000"] / 1000, first["bw_bytes"] / MIB,
+                   sum(other["bw_bytes"] for other in others) / MIB)
+
+
+@contextlib.contextmanager
+def filled_device(cluster: Cluster, server: str) -> Iterator[str]:
+    with tempfile.TemporaryDirectory() as folder:
+        command = [*shlex.split(server), f"--folder={folder}", f"--size={SIZE}",
+                   f"--agent={cluster[0].socket}"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stdout
+                node = process.stdout.readline().strip()
+                if not node:
+                    raise RuntimeError(f"{server} did not start")
+                fio(node, "--name=fill --rw=write --bs=128k --iodepth=16")
+                yield node
+            finally:
+                process.terminate()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--delay-us", type=int, default=10)
+    parser.add_argument("--seconds", type=int, default=1, help="for each run")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--only", action="append", choices=PATTERNS, help="a pattern to run")
+    parser.add_argument("servers", nargs="*", help="commands to compare, which take turns",
+                        default=[f"{BENCH_TOOL} block --do-nothing", f"{BENCH_TOOL} block"])
+    options = parser.parse_args()
+    raw = raw_tcp(options.delay_us)
+    print(f"Raw TCP: {raw['p50_us']:.1f} µs for 4K, {raw['stream_bytes_per_second'] / MIB:.0f} MiB/s")
+    rows = []
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(Cluster(hosts=3, lend="4G", delay_us=options.delay_us))
+        nodes = [stack.enter_context(filled_device(cluster, one)) for one in options.servers]
+        for pattern in options.only or PATTERNS:
+            job = f"--time_based --runtime={options.seconds} --name=timed {PATTERNS[pattern]}"
+            rounds = [[fio(node, job) for node in nodes] for _ in range(options.repeats)]
+            for server, runs in zip(options.servers, zip(*rounds)):
+                rows.append([pattern, server.rpartition("/")[2],
+                             *(f"{statistics.median(one):.0f} ({min(one):.0f}-{max(one):.0f})"
+                               for one in zip(*runs))])
+    print_table(["median (range)", "server", "p50 µs", "p99 µs", "MiB/s", "writes' MiB/s"], rows)
+
+
+if __name__ == "__main__":
+    main()
