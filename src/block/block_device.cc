@@ -15,6 +15,13 @@ PageNumber page_at(uint64_t offset) {
   return static_cast<PageNumber>(offset / kPageSize);
 }
 
+uint64_t payload_bytes(const Request& request) {
+  return request.operation == Operation::kWrite && request.data != nullptr ? request.length : 0;
+}
+
+// Never written, and not const only so that it takes no room in the program's file.
+std::array<std::byte, kMaxBatchBytes> batch_of_zeros;
+
 }  // namespace
 
 BlockDevice::Piece::Piece(BlockDevice& owner, Job& parent, uint64_t start, uint64_t bytes)
@@ -25,7 +32,8 @@ BlockDevice::Piece::Piece(BlockDevice& owner, Job& parent, uint64_t start, uint6
       whole_page(bytes < kPageSize ? kPageSize : 0) {}
 
 std::byte* BlockDevice::Piece::job_data() const {
-  return job.request.data + (offset - job.request.offset);
+  const bool has_data = job.request.operation != Operation::kDiscard && job.request.data != nullptr;
+  return has_data ? job.request.data + (offset - job.request.offset) : batch_of_zeros.data();
 }
 
 void BlockDevice::Piece::open_holes() const {
@@ -58,10 +66,36 @@ void BlockDevice::submit(Request request) {
       jobs_, [&](const Job& earlier) { return conflict(earlier.request, request); });
   Job& job = jobs_.emplace_back(Job{.request = std::move(request), .blockers = blockers});
   job.position = std::prev(jobs_.end());
+  pending_write_bytes_ += payload_bytes(job.request);
   if (blockers == 0) {
     unblocked_.push_back(&job);
+  } else if (job.request.operation == Operation::kDiscard) {
+    discard_early(job, job.request);
   }
   advance();
+}
+
+// Frees those whole pages of a blocked discard that `within` touches and no earlier job does.
+void BlockDevice::discard_early(const Job& discard, const Request& within) {
+  const Request& request = discard.request;
+  uint64_t next =
+      std::max(round_up(request.offset, kPageSize), round_down(within.offset, kPageSize));
+  const uint64_t end =
+      std::min(request.offset + request.length, round_up(within.offset + within.length, kPageSize));
+  std::vector<std::pair<uint64_t, uint64_t>> in_use = {{end, end}};
+  for (auto earlier = jobs_.begin(); earlier != discard.position; ++earlier) {
+    const uint64_t start = earlier->request.offset;
+    if (start < end && start + earlier->request.length > next) {
+      in_use.emplace_back(start, round_up(start + earlier->request.length, kPageSize));
+    }
+  }
+  std::ranges::sort(in_use);
+  for (const auto& [start, stop] : in_use) {
+    for (; next + kPageSize <= start; next += kPageSize) {
+      store_.discard(page_at(next));
+    }
+    next = std::max(next, stop);
+  }
 }
 
 // The latest first, so that none of them is unblocked by the end of another.
@@ -174,12 +208,7 @@ BlockDevice::Piece& BlockDevice::add_piece(Job& job, uint64_t offset, uint64_t l
 
 void BlockDevice::store(Piece& piece) {
   if (!piece.whole_page.empty()) {
-    std::byte* part = piece.whole_page.data() + piece.offset % kPageSize;
-    if (piece.job.request.operation == Operation::kDiscard) {
-      std::memset(part, 0, piece.length);
-    } else {
-      std::memcpy(part, piece.job_data(), piece.length);
-    }
+    std::memcpy(&piece.whole_page[piece.offset % kPageSize], piece.job_data(), piece.length);
   }
   piece.storing = true;
   to_store_.push_back(&piece);
@@ -222,13 +251,21 @@ void BlockDevice::release(Job& job) {
   if (--job.unfinished != 0) {
     return;
   }
-  for (auto later = std::next(job.position); later != jobs_.end(); ++later) {
-    if (later->blockers != 0 && conflict(job.request, later->request) && --later->blockers == 0) {
+  const Request request = std::move(job.request);
+  const bool ok = job.ok;
+  pending_write_bytes_ -= payload_bytes(request);
+  for (auto later = jobs_.erase(job.position); later != jobs_.end(); ++later) {
+    if (later->blockers == 0 || !conflict(request, later->request)) {
+      continue;
+    }
+    if (--later->blockers == 0) {
       unblocked_.push_back(&*later);
+    } else if (later->request.operation == Operation::kDiscard &&
+               request.operation != Operation::kDiscard) {
+      discard_early(*later, request);
     }
   }
-  job.request.done(job.ok);
-  jobs_.erase(job.position);
+  request.done(ok);
 }
 
 }  // namespace spillway::block

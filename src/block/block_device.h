@@ -26,7 +26,14 @@ class BlockDevice final : public Device {
       : store_(store), size_(size), unwritten_(unwritten) {}
 
   uint64_t size() const override { return size_; }
+  // A write without data stores zeros. A discard that has to wait for some of its pages frees the
+  // others at once, since what it waits for may be a write that needs the room.
   void submit(Request request) override;
+
+  // Whether writes are waiting because there is no room for them anywhere.
+  bool lacks_room() const { return store_.lacks_room(); }
+  // The data of all writes that have not ended.
+  uint64_t pending_write_bytes() const { return pending_write_bytes_; }
 
   // These end a client's requests soon, however long they would have waited. Each may fail, and a
   // write may have been carried out in part. No `done` may call them.
@@ -72,6 +79,7 @@ class BlockDevice final : public Device {
 
   void abandon(const void* client, bool writes_too);
   void abandon(Job& job);
+  void discard_early(const Job& discard, const Request& within);
   void advance();
   void start(Job& job);
   uint64_t start_part_of_page(Job& job, uint64_t offset, uint64_t left);
@@ -85,6 +93,7 @@ class BlockDevice final : public Device {
   PageStore& store_;
   uint64_t size_;
   Unwritten unwritten_;
+  uint64_t pending_write_bytes_ = 0;
   std::list<Job> jobs_;  // In the order submitted.
   std::deque<Job*> unblocked_;
   // Apart, so that reads go on while writes wait for room.

@@ -13,17 +13,24 @@ constexpr Duration kTimeForLastWrites = 2s;
 constexpr size_t kInboxSize = 256 * kKiB;
 constexpr size_t kMaxUnanswered = 128;
 constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;  // The last request admitted may go over.
+// Zeros that are stored have no payload, but the device keeps a record for each batch of them.
+constexpr uint64_t kZerosPerBufferedByte = 1024;
+// While there is no room. The kernel, qemu and nbdcopy have less than this in flight by default.
+constexpr size_t kMaxWaitingWrites = 4096;
+constexpr uint64_t kMaxWaitingBytesOfAllClients = 256 * kMiB;
+constexpr Duration kRoomCheckInterval = 100ms;
+constexpr Duration kWaitBeforeRefusing = 5s;
 constexpr size_t kMaxSendParts = 64;
 constexpr uint64_t kMaxLoggedFailures = 10;
 
-block::Operation operation_of(Command command) {
-  switch (command) {
+block::Operation operation_of(const RequestHeader& request) {
+  switch (request.command) {
     case Command::kRead:
       return block::Operation::kRead;
     case Command::kWrite:
       return block::Operation::kWrite;
     default:
-      return block::Operation::kDiscard;
+      return (request.flags & kNoHole) != 0 ? block::Operation::kWrite : block::Operation::kDiscard;
   }
 }
 
@@ -37,6 +44,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, block::Bloc
       on_finished_(std::move(on_finished)),
       pump_(clock.new_timer([this] { pump(); })),
       deadline_(clock.new_timer([this] { on_deadline(); })),
+      room_check_(clock.new_timer([this] { check_room(); })),
       handshake_(device.size()),
       inbox_(kInboxSize) {
   deadline_->set(clock.now() + kHandshakeTime);
@@ -64,11 +72,35 @@ void Connection::pump() {
   if (stream_) {
     stream_->want(wants_input(), /*to_send=*/!replies_.empty());
   }
+  if (listening_ && !room_check_->is_set() && is_window_full()) {
+    room_check_->set(clock_.now() + kRoomCheckInterval);
+  }
 }
 
 bool Connection::wants_input() const {
-  return listening_ && (receiving_ || (executing_ + replies_.size() < kMaxUnanswered &&
-                                       buffered_bytes_ < kMaxBufferedBytes));
+  return listening_ && (receiving_ || !is_window_full() || reads_past_window());
+}
+
+bool Connection::is_window_full() const {
+  return executing_ + replies_.size() >= kMaxUnanswered ||
+         read_bytes_ + write_bytes_ >= kMaxBufferedBytes;
+}
+
+bool Connection::reads_past_window() const {
+  return checks_without_room_ > 0 && device_.lacks_room() && read_bytes_ < kMaxBufferedBytes &&
+         executing_ + replies_.size() < kMaxWaitingWrites + kMaxUnanswered &&
+         (can_keep_another_write() ||
+          checks_without_room_ * kRoomCheckInterval >= kWaitBeforeRefusing);
+}
+
+bool Connection::can_keep_another_write() const {
+  return !is_window_full() || (executing_ < kMaxWaitingWrites &&
+                               device_.pending_write_bytes() < kMaxWaitingBytesOfAllClients);
+}
+
+void Connection::check_room() {
+  checks_without_room_ = is_window_full() && device_.lacks_room() ? checks_without_room_ + 1 : 0;
+  pump();
 }
 
 void Connection::receive() {
@@ -139,11 +171,24 @@ Result<size_t> Connection::take_request(std::string_view input) {
       .outcome = check_request(request, device_.size()),
       .payload_left = request.command == Command::kWrite ? uint32_t{request.length} : 0,
   });
-  const bool has_data = request.command == Command::kRead || request.command == Command::kWrite;
-  if (receiving_->outcome && has_data && request.length != 0) {
-    receiving_->data = Buffer(request.length);
-    buffered_bytes_ += request.length;
+  const bool writes = operation_of(request) == block::Operation::kWrite;
+  if (receiving_->outcome && writes && !can_keep_another_write()) {
+    receiving_->outcome =
+        Error{ENOSPC, "there is no room, and too many writes wait for it already"};
   }
+  if (!receiving_->outcome || request.length == 0) {
+    return sizeof(request);
+  }
+  if (request.command == Command::kRead) {
+    receiving_->data = Buffer(request.length);
+    read_bytes_ += request.length;
+  } else if (request.command == Command::kWrite) {
+    receiving_->data = Buffer(request.length);
+    receiving_->write_bytes = request.length;
+  } else if (writes) {
+    receiving_->write_bytes = request.length / kZerosPerBufferedByte;
+  }
+  write_bytes_ += receiving_->write_bytes;
   return sizeof(request);
 }
 
@@ -171,8 +216,8 @@ void Connection::execute(std::shared_ptr<Exchange> exchange) {
     }
     queue_reply(exchange);
   };
-  device_.submit({operation_of(request.command), request.offset, request.length,
-                  exchange->data.data(), done, this});
+  device_.submit(
+      {operation_of(request), request.offset, request.length, exchange->data.data(), done, this});
 }
 
 void Connection::queue_reply(std::shared_ptr<Exchange> exchange) {
@@ -182,8 +227,11 @@ void Connection::queue_reply(std::shared_ptr<Exchange> exchange) {
                  outcome.error().message,
                  failures_ == kMaxLoggedFailures ? " (the last logged for this client)" : "");
   }
-  if (!outcome || exchange->request.command != Command::kRead) {
-    buffered_bytes_ -= std::exchange(exchange->data, {}).size();
+  write_bytes_ -= exchange->write_bytes;
+  if (exchange->request.command != Command::kRead) {
+    exchange->data = {};
+  } else if (!outcome) {
+    read_bytes_ -= std::exchange(exchange->data, {}).size();
   }
   if (stream_) {
     replies_.push_back({encode_reply(exchange->request, outcome, handshake_.structured_replies()),
@@ -221,7 +269,7 @@ void Connection::send() {
   front_sent_ += progress.bytes;
   while (!replies_.empty() && front_sent_ >= replies_.front().size()) {
     front_sent_ -= replies_.front().size();
-    buffered_bytes_ -= replies_.front().data.size();
+    read_bytes_ -= replies_.front().data.size();
     replies_.pop_front();
   }
 }

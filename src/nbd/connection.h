@@ -13,6 +13,9 @@ namespace spillway::nbd {
 // One client, from the greeting to its last reply. It stops reading while too many requests or
 // bytes are unanswered, so its memory is bounded whatever the client does.
 //
+// While writes wait for room it reads much further, because the requests behind them may be reads,
+// or the trims that would make room. Writes past that larger bound are in the end refused.
+//
 // When the client has gone its reads are given up. Its writes, which were never acknowledged, go on
 // unless they wait for long and keep another client waiting too.
 class Connection {
@@ -35,6 +38,7 @@ class Connection {
     Status outcome;
     Buffer data;  // A write's payload, or a read's result.
     size_t payload_left = 0;
+    uint64_t write_bytes = 0;  // Its share of write_bytes_.
 
     std::byte* payload_cursor() const { return data.data() + (data.size() - payload_left); }
   };
@@ -50,6 +54,10 @@ class Connection {
   void part();
   void on_deadline();
   bool wants_input() const;
+  bool is_window_full() const;
+  bool reads_past_window() const;
+  bool can_keep_another_write() const;
+  void check_room();
   void receive();
   Status parse();
   Result<size_t> take(std::string_view input);
@@ -66,6 +74,8 @@ class Connection {
   std::function<void()> on_finished_;
   std::unique_ptr<Timer> pump_;
   std::unique_ptr<Timer> deadline_;
+  std::unique_ptr<Timer> room_check_;
+  unsigned checks_without_room_ = 0;  // In a row, each with a full window.
   Handshake handshake_;
   bool listening_ = true;
 
@@ -77,7 +87,8 @@ class Connection {
   std::deque<Reply> replies_;
   size_t front_sent_ = 0;
 
-  uint64_t buffered_bytes_ = 0;
+  uint64_t read_bytes_ = 0;   // Until they have been sent.
+  uint64_t write_bytes_ = 0;  // Until they have been stored.
   uint64_t failures_ = 0;
 };
 

@@ -35,8 +35,7 @@ Status check_request(const RequestHeader& request, uint64_t device_size) {
   if (name_of(command) == nullptr) {
     return Error{EINVAL, fmt::format("unknown command {}", static_cast<unsigned>(command))};
   }
-  // Both flags come free: every reply is as durable as it gets, and no write fails for want of
-  // room.
+  // Forced unit access comes free: every reply is as durable as it gets.
   const unsigned known_flags = kForceUnitAccess | (command == Command::kWriteZeroes ? kNoHole : 0);
   if (const unsigned unknown = request.flags & ~known_flags; unknown != 0) {
     return Error{EINVAL, fmt::format("unknown flags {:#x}", unknown)};

@@ -5,6 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import MIB, process, wait_until
@@ -90,6 +91,17 @@ def test_trimming_most_pages_gives_slabs_back(cluster, start_device):
     live = size // stride * kept
     wait_until(lambda: cluster.lent_bytes() <= 1.5 * 2 * live + 4 * SLAB, "slabs are compacted")
     assert_same(device.read(), data)
+
+
+def test_zeros_take_room_only_if_the_client_forbids_a_hole(cluster, start_device):
+    device = start_device(cluster[0], 16 * MIB)
+    device.write(b"x" * MIB)
+    client = device.connect()
+    client.zero(8 * MIB - 200, 100, nbd.CMD_FLAG_NO_HOLE)
+    assert_same(device.read(), b"x" * 100 + bytes(device.size - 100))
+    wait_until(lambda: device.status()["stored_bytes"] == 8 * MIB, "the zeros are stored")
+    client.zero(8 * MIB, 0)
+    wait_until(lambda: device.status()["stored_bytes"] == 0, "the pages are freed")
 
 
 @pytest.mark.parametrize("ending", ["terminated", "killed", "killed with its agent"])

@@ -1,19 +1,25 @@
 """Requests that wait, for room or for donors, keep no other client from the device."""
 
+import signal
+import time
+
 import nbd
 import pytest
 
-from harness import MIB, PAGE, wait_until
+from harness import MIB, PAGE, process, wait_until
 
 pytestmark = pytest.mark.sanitized
 
 
-def finishes(client, cookie):
-    def is_done():
+def poll_until(client, condition):
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline, "a request is not answered"
         client.poll(100)
-        return client.aio_command_completed(cookie)
 
-    return wait_until(is_done, "the request is answered", 20)
+
+def finishes(client, cookie):
+    poll_until(client, lambda: client.aio_command_completed(cookie))
 
 
 def start_write(client, data, offset):
@@ -80,3 +86,44 @@ def test_reads_that_wait_for_dead_donors_block_neither_the_rest_nor_a_rewrite(
     del waiter
     finishes(client, start_write(client, b"c" * PAGE, 0))
     assert read(client, PAGE, 0) == b"c" * PAGE
+
+
+@pytest.mark.parametrize("count, size", [(40, MIB), (1000, PAGE)])
+def test_reads_and_trims_pass_their_own_clients_waiting_writes(start_cluster, start_device, count, size):
+    cluster = start_cluster(hosts=3, lend="48M", slab="1M", disk_limit=0)
+    device = start_device(cluster[0], 128 * MIB)
+    device.write(b"k" * 48 * MIB)
+    client = device.connect()
+    writes = [start_write(client, b"x" * size, 64 * MIB + i * size) for i in range(count)]
+    assert read(client, PAGE, MIB) == b"k" * PAGE
+    finishes(client, client.aio_trim(48 * MIB, 0))
+    poll_until(client, lambda: client.aio_in_flight() == 0)
+    assert all(map(client.aio_command_completed, writes))
+    assert device.read()[64 * MIB:].rstrip(b"\0") == b"x" * count * size
+
+
+def test_writes_that_are_too_many_to_keep_are_refused_so_that_a_read_passes(full):
+    device, data = full
+    before = process.resident_bytes(device.process.pid)
+    client = device.connect()
+    payload = nbd.Buffer.from_bytearray(bytearray(b"x" * 4 * MIB))
+    writes = [client.aio_pwrite(payload, 4 * MIB) for _ in range(200)]
+    assert read(client, PAGE, 0) == data[:PAGE]
+    assert not any(map(client.aio_command_completed, writes[:64]))
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        client.aio_command_completed(writes[64])
+    assert process.resident_bytes(device.process.pid) - before < 400 * MIB
+
+
+def test_a_trim_makes_room_for_the_write_that_it_waits_for(full):
+    device, data = full
+    client = device.connect()
+    start_write(client, b"x" * PAGE, 4 * MIB)
+    device.process.send_signal(signal.SIGSTOP)
+    early = nbd.Buffer(2 * MIB)
+    client.aio_pread(early, 0)
+    trim = client.aio_trim(device.size, 0)
+    device.process.send_signal(signal.SIGCONT)
+    finishes(client, trim)
+    assert early.to_bytearray() == data
+    assert read(client, device.size, 0) == bytes(device.size)
