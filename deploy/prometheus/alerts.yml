@@ -27,13 +27,6 @@ groups:
           summary: "{{ $labels.name }} on {{ $labels.instance }} has pages whose donors are all silent."
           runbook: docs/alerts.md#spillwaypagesunreachable
 
-      - alert: SpillwayReclaimDroppedSlabs
-        expr: increase(spillway_donor_dropped_bytes_total[10m]) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "A reclaim on {{ $labels.instance }} destroyed slabs that it had no time to save."
-          runbook: docs/alerts.md#spillwayreclaimdroppedslabs
-
       - alert: SpillwayPagesDamaged
         expr: increase(spillway_host_pages_damaged_total[10m]) > 0
         labels: {severity: warning}
@@ -60,7 +53,7 @@ groups:
           runbook: docs/alerts.md#spillwayplacementmakeshift
 
       - alert: SpillwaySlabsParked
-        expr: spillway_donor_parked_bytes > 0
+        expr: spillway_donor_parked_bytes > 0 or spillway_donor_retained_bytes > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -94,10 +87,10 @@ groups:
           runbook: docs/alerts.md#spillwaytoomuchunsaved
 
       - alert: SpillwayReclaimLate
-        expr: increase(spillway_donor_late_reclaims_total[10m]) > 0
+        expr: increase(spillway_donor_late_reclaims_total[10m]) > 0 or spillway_donor_overdue_bytes > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} got its memory back late, waiting for its disk."
+          summary: "{{ $labels.instance }} gets its memory back late, waiting for its disk or a borrower."
           runbook: docs/alerts.md#spillwayreclaimlate
 
       - alert: SpillwayWritesDelayed

@@ -12,8 +12,6 @@ tests:
     input_series:
       - {series: 'spillway_host_pages_lost_total{instance="sick"}', values: 0 0 3x20}
       - {series: 'spillway_host_pages_lost_total{instance="well"}', values: 7 7 0x20}
-      - {series: 'spillway_donor_dropped_bytes_total{instance="sick"}', values: 0 0 4096x20}
-      - {series: 'spillway_donor_dropped_bytes_total{instance="well"}', values: 4096x22}
       - {series: 'spillway_host_pages_damaged_total{instance="sick"}', values: 0 0 1x20}
       - {series: 'spillway_host_pages_damaged_total{instance="well"}', values: 0x22}
     promql_expr_test:
@@ -22,7 +20,6 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpillwayPagesLost", instance="sick"}', value: 1}
-          - {labels: '{alertname="SpillwayReclaimDroppedSlabs", instance="sick"}', value: 1}
           - {labels: '{alertname="SpillwayPagesDamaged", instance="sick"}', value: 1}
       - {<<: *none, eval_time: 13m}
 
@@ -119,6 +116,20 @@ tests:
           - {labels: '{alertname="SpillwaySlabsParked", instance="sick"}', value: 1}
           - {labels: '{alertname="SpillwayDrainStuck", instance="sick"}', value: 1}
       - {<<: *none, eval_time: 17m}
+
+  - name: overdue memory and a rebooted host's slabs count for as long as they last
+    interval: 1m
+    input_series:
+      - {series: 'spillway_donor_overdue_bytes{instance="sick"}', values: 4096x20 0}
+      - {series: 'spillway_donor_retained_bytes{instance="sick"}', values: 4096x20 0}
+      - {series: 'spillway_donor_retained_bytes{instance="well"}', values: 4096x14 0x6}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpillwayReclaimLate", instance="sick"}', value: 1}
+          - {labels: '{alertname="SpillwaySlabsParked", instance="sick"}', value: 1}
+      - {<<: *none, eval_time: 21m}
 
   - name: a disk may fall behind for a moment, but a late reclaim counts at once
     interval: 1m

@@ -10,6 +10,7 @@ namespace spillway::sim {
 namespace {
 
 constexpr Duration kReclaimPromise = 2s;
+constexpr Duration kTimeToCatchUp = 3s;  // For a late reclaim, once the disk works.
 constexpr Duration kFreeingPromise = 30s;
 
 TenantStats holdings_of(const std::vector<TenantStats>& tenants, const Resident& container) {
@@ -21,6 +22,7 @@ TenantStats holdings_of(const std::vector<TenantStats>& tenants, const Resident&
 
 void Referee::note_destroyed(const Host& host) {
   reclaims_.remove_if([&](const Reclaim& reclaim) { return &reclaim.host == &host; });
+  hosts_[host.index].late_target.reset();
   lying_.erase(&host);
   harmed_.insert(&host);
   excuse_the_unprotected();
@@ -68,10 +70,32 @@ void Referee::reclaim(Host& host, uint64_t bytes) {
 void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
   Host& host = reclaim.host;
   check_deadline(reclaim);
-  demand(host.machine.memory().used() <= std::max(reclaim.target, host.donor->stats().offer_bytes),
+  demand(host.machine.memory().used() <=
+             std::max(reclaim.target + report.overdue_bytes, host.donor->stats().offer_bytes),
          "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
+  if (HostState& state = hosts_[host.index]; report.overdue_bytes != 0) {
+    const bool was_frozen = state.thawed_at >= reclaim.start;
+    demand(host.options.write_behind && (reclaim.may_be_late || was_frozen), "P3",
+           host.options.site.host + " is late with a reclaim that its disk could have served");
+    state.late_target = reclaim.target;
+    state.late_since = now();
+  }
   reclaimed_.parked_bytes += report.parked_bytes;
-  reclaimed_.dropped_bytes += report.dropped_bytes;
+  reclaimed_.overdue_bytes += report.overdue_bytes;
+}
+
+void Referee::check_overdue_memory(const Host& host) {
+  HostState& state = hosts_[host.index];
+  if (!state.late_target) {
+    return;
+  }
+  const DonorStats stats = host.donor->stats();
+  if (host.machine.memory().used() <= std::max(*state.late_target, stats.offer_bytes)) {
+    return state.late_target.reset();
+  }
+  demand(stats.overdue_bytes != 0, "P3", host.options.site.host + " hides that memory is overdue");
+  demand(std::max(state.late_since, state.calm_since) >= now() - kTimeToCatchUp, "P3",
+         host.options.site.host + " has memory overdue although its disk works again");
 }
 
 void Referee::check_deadline(const Reclaim& reclaim) {
@@ -116,20 +140,18 @@ bool Referee::may_lose_pages(const Resident& container) const {
 }
 
 void Referee::check() {
-  for (const Reclaim& reclaim : reclaims_) {
+  for (Reclaim& reclaim : reclaims_) {
     check_deadline(reclaim);
-    // A full disk is no excuse, since room was set aside. One that takes no writes is, for a donor
-    // that writes behind.
-    if (SimulatedDisk& disk = reclaim.host.machine.disk();
-        reclaim.host.options.write_behind && (disk.writes_fail || disk.is_hung())) {
-      harmed_.insert(&reclaim.host);
-      excuse_the_unprotected();
-    }
+    // A full disk is no excuse, since room was set aside. One that takes no writes excuses only
+    // lateness, and never a lost page.
+    SimulatedDisk& disk = reclaim.host.machine.disk();
+    reclaim.may_be_late |= disk.writes_fail || disk.is_hung();
   }
   for (const Resident& container : cluster_.containers()) {
     check_pages(container);
   }
   for (const Host& host : cluster_.hosts()) {
+    check_overdue_memory(host);
     if (host.donor && hosts_[host.index].calm_since < now() - kFreeingPromise) {
       check_leases(host);
     }

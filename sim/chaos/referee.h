@@ -55,15 +55,19 @@ class Referee {
   struct HostState {
     Instant calm_since{};
     Instant thawed_at{};
+    std::optional<uint64_t> late_target;  // Of a reclaim whose memory is not all back yet.
+    Instant late_since{};
   };
   struct Reclaim {
     Host& host;
     Instant start;
     uint64_t target;
+    bool may_be_late = false;
   };
 
   void finish(const Reclaim& reclaim, const ReclaimReport& report);
   void check_deadline(const Reclaim& reclaim);
+  void check_overdue_memory(const Host& host);
   void check_pages(const Resident& container);
   void check_racks(const Resident& container);
   void check_leases(const Host& host);

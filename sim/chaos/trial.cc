@@ -57,6 +57,7 @@ class Trial {
     if (!referee_.violation()) {
       demand_return_from_disk();
       demand_repair_around_a_broken_link();
+      demand_survival_of_doubles();
       wind_down();
     }
     return {referee_.violation(), fingerprint_, count()};
@@ -187,6 +188,35 @@ class Trial {
     wait_for(kDistrust + kRecoveryTime);
   }
 
+  // Every container is suspended, and reported dead from its own address, as by a copy of its host.
+  void demand_survival_of_doubles() {
+    if (anyone_was_lied_to() || !random_.chance(0.1)) {
+      return;
+    }
+    spdlog::info("FAULT every container has a double");
+    std::vector<std::unique_ptr<ReleaseMessage>> reports;
+    for (Resident* container : running()) {
+      const auto suspend = [container] { container->machine().pause(); };
+      reports.push_back(
+          ReleaseMessage::send(container->machine().environment(), container->host.options.secrets,
+                               container->volume().credential(), container->volume().donors(),
+                               kTimeToNotice, suspend, {Death::kAttested}));
+    }
+    wait_for(kRecoveryTime);
+    for (Host& host : cluster_.hosts()) {
+      referee_.demand(host.machine.memory().used() == 0, "P5",
+                      host.options.site.host + " lends memory 30 s after a reboot");
+      cluster_.kill_agent(host);  // The referee is not told, and so excuses no loss.
+      cluster_.start_agent(host);
+      host.donor->set_offer(kAmpleSlabs * host.options.slab_size);
+    }
+    nemesis_.heal();
+    referee_.demand(wait_for_all(is_whole, kRecoveryTime), "P6",
+                    "protection is not whole 30 s after the suspended hosts woke");
+    wait_for(kRecoveryTime);
+    demand_return_from_disk();
+  }
+
   static bool is_whole(const Resident& one) { return stats_of(one).degraded_bytes == 0; }
 
   bool anyone_was_lied_to() {
@@ -308,7 +338,7 @@ class Trial {
     counts_["bouts_within_model"] = bouts_within_model_;
     counts_["bouts_beyond_model"] = bouts_beyond_model_;
     counts_["slabs_parked_by_reclaims"] = referee_.reclaimed().parked_bytes / slab_size;
-    counts_["slabs_dropped_by_reclaims"] = referee_.reclaimed().dropped_bytes / slab_size;
+    counts_["slabs_overdue_in_reclaims"] = referee_.reclaimed().overdue_bytes / slab_size;
     for (const Host& host : cluster_.hosts()) {
       counts_["writes_delayed_for_the_disk"] += host.donor->stats().delayed_writes;
       counts_["leases_expired"] += host.donor->stats().leases_expired;

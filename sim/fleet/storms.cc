@@ -112,13 +112,13 @@ Figures reclaim(Fleet& fleet, const std::vector<Host*>& hosts,
   for (const ReclaimReport& report : reports) {
     total.freed_bytes += report.freed_bytes;
     total.parked_bytes += report.parked_bytes;
-    total.dropped_bytes += report.dropped_bytes;
+    total.overdue_bytes += report.overdue_bytes;
   }
   Figures figures = {{"donors", hosts.size()},
                      {"paused_borrowers", paused.size()},
                      {"freed_gb", gigabytes(total.freed_bytes)},
                      {"parked_gb", gigabytes(total.parked_bytes)},
-                     {"dropped_gb", gigabytes(total.dropped_bytes)},
+                     {"overdue_gb", gigabytes(total.overdue_bytes)},
                      {"median_reclaim_seconds", reports[reports.size() / 2].took / 1.0s},
                      {"longest_reclaim_seconds", reports.back().took / 1.0s}};
   figures.update(await_repair(fleet, start));

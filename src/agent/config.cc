@@ -12,7 +12,6 @@ namespace spillway {
 namespace {
 
 constexpr Duration kShortestLease = 3s;  // An idle volume speaks every 2 s.
-constexpr uint32_t kMaxOvertimeSeconds = 30;
 constexpr const char* kDefaultDiskDirectory = "/var/lib/spillway";
 constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
 constexpr uint64_t kMinSlabSize = 64 * kKiB;
@@ -124,6 +123,9 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
   }
   in.size("park_limit", config.park_limit);
   donor.has_disk = config.park_limit > 0;
+  if (!donor.has_disk) {  // For Ledger::find_disk_for().
+    config.park_limit = config.terms.system.disk_limit;
+  }
   in.flag("write_behind", donor.write_behind);
   in.size("unsaved_floor", donor.unsaved_floor);
   in.path("disk_board", config.disk_board);
@@ -145,9 +147,8 @@ void read_reclaiming(SettingsReader& in, AgentConfig& config) {
   in.flag("keep_active_cache", config.governor.keep_active_cache);
   in.number("pressure_percent", config.governor.pressure_percent, 0, 100);
   in.seconds("calm_seconds", config.governor.calm_period);
-  uint32_t overtime_seconds = 0;
-  in.number("overtime_seconds", overtime_seconds, 0, kMaxOvertimeSeconds);
-  config.donor.reclaim_overtime = std::chrono::seconds(overtime_seconds);
+  uint32_t ignored = 0;  // Accepted so that older files stay valid.
+  in.number("overtime_seconds", ignored, 0, UINT32_MAX);
   in.path("watch_cgroup", config.watched_cgroup);
   if (const auto memory = read_memory(config.watched_cgroup); !memory) {
     in.reject("watch_cgroup", memory.error().message);
@@ -207,10 +208,10 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_identity(in, config);
     in.path("secret_file", config.secret_file);
     read_membership(in, config.membership);
+    read_borrowing(in, config.terms);
     read_lending(in, config);
     read_quotas(in, config);
     read_reclaiming(in, config);
-    read_borrowing(in, config.terms);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);

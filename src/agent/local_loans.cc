@@ -11,7 +11,7 @@ constexpr Duration kLoanDeadline = 2s;
 // The rest of the deadline is for noticing the shortage, for attaching to processes, and slack.
 constexpr Duration kTimeForPagingOut = 1400ms;
 // The host's donor may need 0.8 s of the same disk to save what it has lent: see WriteBehind. It
-// drops pages if it is late, so half as much again is kept for it.
+// is late if it has to wait, so half as much again is kept for it.
 constexpr Duration kMostTimeForOwnDonor = 1200ms;
 constexpr uint64_t kOwnDonorsPercent = 150;
 // The donor's need falls by this part at each note, so that loans do not follow all its swings.

@@ -105,15 +105,17 @@ void OfferKeeper::check_memory() {
     spdlog::warn("with {} available, calling {} of local loans", format_size(memory->available),
                  format_size(local - left));
   }
-  if (verdict.shortage != Governor::Shortage::kNone && affordable_ < lent) {
+  // What a late reclaim still waits for is not asked for twice.
+  const uint64_t staying = lent - donor_.stats().overdue_bytes;
+  if (verdict.shortage != Governor::Shortage::kNone && affordable_ < staying) {
     spdlog::warn("{} with {} available: reclaiming {}",
                  verdict.shortage == Governor::Shortage::kPressure ? "under memory pressure"
                                                                    : "short of memory",
-                 format_size(memory->available), format_size(lent - affordable_));
-    start_reclaim(lent - affordable_, [](const ReclaimReport&) {});
-  } else if (affordable_ < std::min(lent, verdict.affordable)) {
+                 format_size(memory->available), format_size(staying - affordable_));
+    start_reclaim(staying - affordable_, [](const ReclaimReport&) {});
+  } else if (affordable_ < std::min(staying, verdict.affordable)) {
     spdlog::info("making room for this host's own containers");
-    start_reclaim(std::min(lent, verdict.affordable) - affordable_, [](const ReclaimReport&) {});
+    start_reclaim(std::min(staying, verdict.affordable) - affordable_, [](const ReclaimReport&) {});
   }
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kMessagePatience = 5s;
 constexpr Duration kRestAfterFailure = 2s;
-// A donor that stays away for longer deletes the slabs when it needs their room.
+// A donor that stays away for longer keeps the slabs until `spillway forget`.
 constexpr Duration kLongestBacklog = 7 * 24h;
 constexpr size_t kMaxBacklog = 4096;
 // A message that a donor wants again is repeated after a part of its age, within these bounds.
@@ -114,7 +114,11 @@ void Reaper::on_message_ended(Address donor) {
   const std::unique_ptr<ReleaseMessage> message = std::move(backlog.message);
   const bool confirmed = message->is_confirmed();
   const auto age = [&] { return now - backlog.volumes.front()->noticed_at; };
-  if (message->is_wanted_again() && age() < kLongestBacklog && to_repeat_.size() < kMaxRepeats) {
+  // Donors keep the slabs of a volume that is not known to be dead, and forget the report in a
+  // restart.
+  const bool may_repeat =
+      age() < kLongestBacklog || backlog.volumes.front()->report.death != Death::kKnown;
+  if (message->is_wanted_again() && may_repeat && to_repeat_.size() < kMaxRepeats) {
     to_repeat_.emplace(now + std::clamp(age() / kAgeDivisor, kSoonestRepeat, kLatestRepeat),
                        std::pair(donor, backlog.volumes.front()));
     backlog.volumes.pop_front();

@@ -21,6 +21,7 @@ void add_doctor_command(Command program);
 void add_lend_command(Command program);
 void add_reclaim_command(Command program);
 void add_drain_command(Command program);
+void add_forget_command(Command program);
 void add_reload_command(Command program);
 
 }  // namespace spillway

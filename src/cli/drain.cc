@@ -23,9 +23,10 @@ void explain_stall(const std::vector<TenantStats>& tenants) {
   for (const TenantStats& tenant : std::span(tenants).first(std::min(tenants.size(), kMaxNamed))) {
     fmt::print(stderr, "  {} has {}, and {}.\n", tenant.name,
                format_size(tenant.lent_bytes + tenant.parked_bytes),
-               tenant.connected ? "may have nowhere as safe to put it: lend more on other hosts"
-                                : "is paused, cut off or dead: its slabs stay until it returns, "
-                                  "its death is reported, or `park_grace_seconds` have passed");
+               tenant.connected
+                   ? "may have nowhere as safe to put it: lend more on other hosts"
+                   : "is paused, cut off or dead: its slabs stay until it returns, "
+                     "its death is reported, or `spillway forget` is run for its host");
   }
 }
 

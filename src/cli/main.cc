@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
     add_lend_command(program);
     add_reclaim_command(program);
     add_drain_command(program);
+    add_forget_command(program);
     add_reload_command(program);
   });
 }

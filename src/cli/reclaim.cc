@@ -14,9 +14,11 @@ Result<int> reclaim(const ReclaimOptions& options) {
              ask_agent<ReclaimReport>(options.agent, ReclaimRequest{options.bytes}));
   fmt::print("Reclaimed {} in {} ms, of which {} was parked on disk.\n",
              format_size(report.freed_bytes), report.took / 1ms, format_size(report.parked_bytes));
-  if (report.dropped_bytes != 0) {
-    fmt::print(stderr, "spillway: {} was dropped unasked, and may have held last copies\n",
-               format_size(report.dropped_bytes));
+  if (report.overdue_bytes != 0) {
+    return failure(
+        "{} is late: it holds pages that could be neither saved on this host's disk nor moved in "
+        "time. It comes back as soon as they are; `spillway status` shows what is overdue",
+        format_size(report.overdue_bytes));
   }
   return 0;
 }

@@ -47,10 +47,14 @@ void print_for_people(const HostStatus& status) {
   fmt::print("lent     {} of {} offered, to {}{}\n", format_size(donor.lent_bytes),
              format_size(donor.offer_bytes), count_of(donor.volumes, "volume"),
              status.draining ? " (draining)" : "");
+  if (donor.overdue_bytes != 0) {
+    fmt::print("overdue  {} of that is reclaimed, but its pages are not yet saved or moved\n",
+               format_size(donor.overdue_bytes));
+  }
   fmt::print("parked   {}\n", format_size(donor.parked_bytes));
-  if (donor.reusable_bytes != 0) {
-    fmt::print("freed    {}, on disk until the room is needed\n",
-               format_size(donor.reusable_bytes));
+  if (donor.retained_bytes != 0) {
+    fmt::print("retained {} on disk for hosts that have rebooted, until `spillway forget`\n",
+               format_size(donor.retained_bytes));
   }
   if (const LocalLoanStats& loans = status.local_loans; loans.offer_bytes + loans.lent_bytes != 0) {
     fmt::print("local    {} of {} offered to its own containers, {} in use, {} overdue\n",

@@ -29,7 +29,8 @@ inline constexpr std::array kDonorFigures = {
     FIGURE(lent_bytes, kGauge, "Memory in leased slabs."),
     FIGURE(parked_bytes, kGauge, "Slabs parked on this host's disk."),
     FIGURE(abandoned_bytes, kGauge, "Parked slabs whose borrowers seem to have died in a reboot."),
-    FIGURE(reusable_bytes, kGauge, "Slabs freed after a reboot, on disk until the room is needed."),
+    FIGURE(retained_bytes, kGauge, "Slabs of hosts that have rebooted, on disk until forgotten."),
+    FIGURE(overdue_bytes, kGauge, "Lent memory that a late reclaim still waits for."),
     FIGURE(unsaved_bytes, kGauge, "Lent memory that a reclaim would have to write to disk."),
     FIGURE(unsaved_limit_bytes, kGauge, "How much of that a reclaim can save in time, with slack."),
     FIGURE(disk_unfit, kGauge, "1 while the disk fails or is too slow, and borrowers must leave."),
@@ -44,9 +45,9 @@ inline constexpr std::array kDonorFigures = {
     FIGURE(leases_expired, kCounter, "Volumes that fell silent for a whole lease."),
     FIGURE(slabs_ousted, kCounter, "Slabs asked of volumes with more than their fair share."),
     FIGURE(reclaims, kCounter, "Reclaims, whether asked for or automatic."),
-    FIGURE(late_reclaims, kCounter, "Reclaims that overran, waiting for a slow disk."),
-    FIGURE(reclaimed_bytes, kCounter, "Memory given back to the system by reclaims."),
-    FIGURE(dropped_bytes, kCounter, "Slabs destroyed without their volume's consent."),
+    FIGURE(late_reclaims, kCounter, "Reclaims that overran, waiting for a disk or a borrower."),
+    FIGURE(reclaimed_bytes, kCounter, "Memory that reclaims gave back to the system in time."),
+    FIGURE(dropped_bytes, kCounter, "Silent volumes' slabs deleted by forget or by their age."),
     FIGURE(rejected_connections, kCounter, "Connections closed for a wrong secret or a bad frame."),
 };
 #undef FIGURE

@@ -67,7 +67,7 @@ void describe(LoanGrant& grant, auto&& field) {
 void describe(ReclaimReport& report, auto&& field) {
   field("freed_bytes", report.freed_bytes);
   field("parked_bytes", report.parked_bytes);
-  field("dropped_bytes", report.dropped_bytes);
+  field("overdue_bytes", report.overdue_bytes);
   field("took_ns", report.took);
 }
 

@@ -172,7 +172,7 @@ Findings check_disk(const Path& directory, uint64_t lendable_bytes) {
   if (free < lendable_bytes) {
     return {warning(
         fmt::format("{}, too little to park the {} on offer", room, format_size(lendable_bytes)),
-        "make room, or lend less: a slab that cannot be parked is dropped")};
+        "make room, or lend less: a slab that could not be parked is not lent")};
   }
   return {good(room + ", and direct I/O")};
 }

@@ -1,20 +1,18 @@
 #include "doctor/probe.h"
 
-#include <list>
-
+#include "control/call_each.h"
 #include "protocol/call.h"
 
 namespace spillway::doctor {
 namespace {
 
 constexpr Duration kPatience = 2s;
-constexpr size_t kMostAtOnce = 256;
 // The quickest counts: the first wakes the donor, and shares the loop with others' handshakes.
 constexpr int kPings = 5;
 
 class Prober final : private Call::Caller {
  public:
-  Prober(const Environment& env, const std::string& secret, Probe& probe)
+  Prober(const Environment& env, Probe& probe, const std::string& secret)
       : clock_(env.clock),
         probe_(probe),
         deadline_(clock_.now() + kPatience),
@@ -76,18 +74,10 @@ class Prober final : private Call::Caller {
 }  // namespace
 
 Result<std::vector<Probe>> probe_peers(const Terms& terms) {
-  TRY_ASSIGN(const auto loop, EventLoop::create());
-  TRY_ASSIGN(const auto system, SystemEnvironment::create(*loop, {}));
   std::vector<Probe> probes(terms.candidates.size());
-  std::list<Prober> under_way;
-  for (size_t begun = 0; begun < probes.size() || !under_way.empty();) {
-    for (; begun < probes.size() && under_way.size() < kMostAtOnce; ++begun) {
-      probes[begun].address = terms.candidates[begun].address;
-      under_way.emplace_back(system->environment(), terms.secrets.front(), probes[begun]);
-    }
-    loop->turn(kPatience / 20);
-    under_way.remove_if([](const Prober& prober) { return prober.finished(); });
-  }
+  std::ranges::transform(terms.candidates, probes.begin(),
+                         [](const Candidate& peer) { return Probe{.address = peer.address}; });
+  TRY(call_each<Prober>(probes, terms.secrets.front()));
   return probes;
 }
 

@@ -21,10 +21,6 @@ constexpr Duration kTick = 1s;
 constexpr Duration kHandshakeTime = 10s;
 // For a volume that is said to have died.
 constexpr Duration kLastLease = 5s;
-// A volume that runs, and whose address can be reached, has called again well within this time.
-constexpr Duration kTimeToRefute = 8s;
-// Freed slabs go after this, even if nobody needs their room.
-constexpr Duration kLongestSuspension = 7 * 24h;
 // After so long in key exchanges, all else that is due goes first, such as a reclaim.
 constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
@@ -90,14 +86,15 @@ class LeasingDonor final : public Donor, private Session::Host {
     DonorStats stats = ledger_.stats();
     stats.offer_bytes = ledger_.options().offer;
     writes_->add_to(stats);
-    stats.reusable_bytes = ledger_.reusable_bytes();
-    stats.parked_bytes -= stats.reusable_bytes;
+    stats.overdue_bytes = reclaimer_.overdue_bytes();
     // A drain is over only when a restart would find nothing.
     stats.parked_bytes += loading_bytes_;
     stats.parked_bytes += reclaimer_.is_draining() ? ledger_.env().disk.erasing_bytes() : 0;
     for (const auto& [token, tenant] : ledger_.tenants()) {
       stats.abandoned_bytes += tenant.is_abandoned() ? tenant.parked_bytes() : 0;
+      stats.retained_bytes += tenant.is_retained() ? tenant.parked_bytes() : 0;
     }
+    stats.parked_bytes -= stats.retained_bytes;
     stats.connections = sessions_.size();
     stats.volumes = std::ranges::count_if(
         ledger_.tenants(), [](const auto& entry) { return entry.second.holds_slabs(); });
@@ -225,7 +222,6 @@ class LeasingDonor final : public Donor, private Session::Host {
     for (auto& [token, tenant] : ledger_.tenants()) {
       age_lease(tenant);
     }
-    ledger_.trim_reusable();
     std::erase_if(ledger_.tenants(), [](const auto& entry) {
       const Tenant& tenant = entry.second;
       return tenant.slabs.empty() && tenant.sessions == 0 && tenant.need_left == 0s;
@@ -240,14 +236,6 @@ class LeasingDonor final : public Donor, private Session::Host {
   void age_lease(Tenant& tenant) {
     const DonorOptions& options = ledger_.options();
     tenant.silence += kTick;
-    if (tenant.attested_for && (*tenant.attested_for += kTick) >= kTimeToRefute) {
-      spdlog::info("the host of {} has come back without it: freeing its slabs", tenant.name);
-      tenant.attested_for.reset();
-      ledger_.free_all(tenant);
-    }
-    if (tenant.is_freed && tenant.silence > kLongestSuspension) {
-      ledger_.release_all(tenant);
-    }
     const Duration lease = tenant.rumour == Tenant::Rumour::kDead ? kLastLease : options.lease;
     if (tenant.silence <= std::min(lease, options.lease)) {
       return;
@@ -260,15 +248,12 @@ class LeasingDonor final : public Donor, private Session::Host {
       return;
     }
     const std::string held = format_size(tenant.slabs.size() * options.slab_size);
-    // Without a disk there is no room in which to wait for good.
-    const Duration grace = options.park_grace.value_or(
-        options.has_disk ? Duration::max() : Tenant::kLongestLikelyPause);
-    if (tenant.silence - options.lease > grace) {
+    if (options.park_grace && tenant.silence - options.lease > *options.park_grace) {
       spdlog::warn(
           "{} never came back: deleting its {}. If it was only paused or cut off, it has lost "
           "these copies; `park_grace_seconds` sets how long to wait",
           tenant.name, held);
-      ledger_.release_all(tenant);
+      ledger_.drop_all(tenant);
       return;
     }
     if (!std::exchange(tenant.expired, true)) {
@@ -289,6 +274,9 @@ class LeasingDonor final : public Donor, private Session::Host {
         continue;
       }
       for (auto& [id, slab] : tenant.slabs) {
+        if (tenant.is_death_attested) {
+          ledger_.find_disk_for(slab);
+        }
         if (slab.is_writable() && ledger_.can_park(slab)) {
           ledger_.park(slab);
         }

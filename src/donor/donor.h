@@ -27,8 +27,10 @@ class Donor {
   virtual void set_secrets(ClusterSecrets secrets) = 0;
 
   // Takes back `bytes` (in whole slabs; all, if less is lent) and lowers the offer to what is then
-  // lent. `done` is called when the system has the memory, within the reclaim deadline and the
-  // time it takes to unmap, plus any overtime that is allowed. Reclaims may overlap.
+  // lent. `done` is called within the reclaim deadline and the time it takes to unmap. By then the
+  // system has the memory, except for slabs whose pages could be neither saved nor moved. Those are
+  // reported as overdue, and follow as soon as they can, unless the offer is raised to cover them.
+  // Reclaims may overlap.
   virtual void reclaim(uint64_t bytes, std::function<void(const ReclaimReport&)> done) = 0;
 
   // Offers nothing more, and asks the volumes to move their pages away, never lowering their

@@ -121,7 +121,6 @@ Outcome Ledger::lease(Tenant& tenant, SlabId id, const LeaseTerms& terms) {
             .second);
   stats_.lent_bytes += options_.slab_size;
   quotas_.note_lease(tenant.origin);
-  trim_freed_slabs_of(tenant.origin);
   return Outcome::kOk;
 }
 
@@ -129,75 +128,17 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   const SlabLabel label{tenant.token, id, tenant.origin,
                         Name::of_volume(tenant.name, tenant.host, tenant.volume_id)};
   auto disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
-  while (!disk && disk.error().code == ENOSPC && delete_a_freed_slab() != 0) {
-    disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
-  }
-  if (!disk && disk.error().code == ENOSPC && delete_a_slab_of_the_dead()) {
-    disk = env_.disk.allocate_lasting(options_.slab_size, bytes_of(label));
-  }
   if (disk) {
     return *std::move(disk);
   }
   if (const Instant now = env_.clock.now(); now - kLogInterval >= disk_full_logged_at_) {
     disk_full_logged_at_ = now;
-    spdlog::warn("lending no more than {}, since more could not be parked: {}",
-                 format_size(stats_.lent_bytes), disk.error().message);
+    spdlog::warn(
+        "lending no more than {}, since more could not be parked: {}. If some of the {} that is "
+        "parked belongs to hosts that are gone, use `spillway forget`",
+        format_size(stats_.lent_bytes), disk.error().message, format_size(stats_.parked_bytes));
   }
   return nullptr;
-}
-
-// Their volumes may return, so they must fit in its quotas beside what it holds.
-void Ledger::trim_freed_slabs_of(const Origin& origin) {
-  uint64_t bytes = 0;
-  for (const auto& [token, tenant] : tenants_) {
-    bytes += tenant.origin == origin ? tenant.slabs.size() * options_.slab_size : 0;
-  }
-  const uint64_t most = std::min(options_.host_limit, options_.host_park_limit);
-  while (bytes > most && delete_a_freed_slab(origin) != 0) {
-    bytes -= options_.slab_size;
-  }
-}
-
-// Of the volume that has been silent for longest. Returns its size, or zero if there is none.
-uint64_t Ledger::delete_a_freed_slab(std::optional<Origin> origin) {
-  Tenant* oldest = nullptr;
-  for (auto& [token, tenant] : tenants_) {
-    if (tenant.is_freed && !tenant.slabs.empty() &&
-        origin.value_or(tenant.origin) == tenant.origin &&
-        (oldest == nullptr || tenant.silence > oldest->silence)) {
-      oldest = &tenant;
-    }
-  }
-  if (oldest == nullptr) {
-    return 0;
-  }
-  Slab& slab = oldest->slabs.begin()->second;
-  const uint64_t size = slab.size;
-  release(slab);
-  return size;
-}
-
-// Of a volume that has been silent for long enough: an abandoned one, or else the longest silent.
-bool Ledger::delete_a_slab_of_the_dead() {
-  const auto rank = [](const Tenant& one) { return std::pair(one.is_abandoned(), one.silence); };
-  Tenant* oldest = nullptr;
-  for (auto& [token, tenant] : tenants_) {
-    if (tenant.is_presumed_dead() && !tenant.slabs.empty() &&
-        (oldest == nullptr || rank(tenant) > rank(*oldest))) {
-      oldest = &tenant;
-    }
-  }
-  if (oldest == nullptr) {
-    return false;
-  }
-  if (!std::exchange(oldest->is_losing_slabs, true)) {
-    spdlog::warn(
-        "the disk is full, and {} has been silent for {} minutes: deleting its slabs as their room "
-        "is needed. If it was only paused or cut off, it loses these copies",
-        oldest->name, oldest->silence / 1min);
-  }
-  release(oldest->slabs.begin()->second);
-  return true;
 }
 
 void Ledger::set_standing(Slab& slab, Standing standing) {
@@ -228,42 +169,21 @@ void Ledger::release_all(Tenant& tenant) {
   }
 }
 
-// Torn, because a restart would lose them: a volume that returns must not count on them.
-void Ledger::free_all(Tenant& tenant) {
-  if (!options_.has_disk) {
-    return release_all(tenant);
-  }
-  for (auto& [id, slab] : tenant.slabs) {
-    slab.disk->erase();
-    if (slab.memory) {
-      leave_on_disk(slab);
-    }
-    set_standing(slab, Standing::kTorn);
-  }
-  tenant.is_freed = true;
+void Ledger::drop_all(Tenant& tenant) {
+  stats_.dropped_bytes += tenant.held_bytes();
+  release_all(tenant);
 }
 
-uint64_t Ledger::reusable_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [token, tenant] : tenants_) {
-    bytes += tenant.is_freed ? tenant.parked_bytes() : 0;
-  }
-  return bytes;
-}
-
-void Ledger::trim_reusable() {
-  uint64_t reusable = reusable_bytes();
-  for (uint64_t room = reusable == 0 ? 0 : env_.disk.room_for_others(); room < reusable;) {
-    const uint64_t size = delete_a_freed_slab();
-    reusable -= size;
-    room += size;
+void Ledger::find_disk_for(Slab& slab) {
+  if (!slab.disk) {
+    slab.disk = reserve_disk(slab.tenant, slab.id);
   }
 }
 
 bool Ledger::can_park(const Slab& slab) const {
   const uint64_t window = std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
-  return options_.has_disk &&
-         (slab.unsaved_bytes == 0 || (!disk_is_failing() && parking_bytes_ < window));
+  return slab.disk && (slab.unsaved_bytes == 0 ||
+                       (env_.clock.now() >= disk_retry_at_ && parking_bytes_ < window));
 }
 
 void Ledger::park(Slab& slab) {
@@ -291,7 +211,8 @@ void Ledger::continue_parking(Slab& slab) {
 }
 
 void Ledger::seize(Slab& slab) {
-  if (slab.disk && (slab.ever_saved || slab.saving_bytes != 0 || slab.dirty == 0)) {
+  CHECK(slab.unsaved_bytes == 0);
+  if (slab.disk) {
     leave_on_disk(slab);
   } else {
     set_standing(slab, Standing::kGone);
@@ -300,7 +221,6 @@ void Ledger::seize(Slab& slab) {
 }
 
 void Ledger::leave_on_disk(Slab& slab) {
-  const Standing standing = slab.unsaved_bytes == 0 ? Standing::kParked : Standing::kTorn;
   stop_parking(slab);
   saver_.forget(slab);
   wake_write_policy_();
@@ -308,7 +228,7 @@ void Ledger::leave_on_disk(Slab& slab) {
   stats_.lent_bytes -= options_.slab_size;
   stats_.parked_bytes += options_.slab_size;
   bytes_ever_parked_ += options_.slab_size;
-  set_standing(slab, standing);
+  set_standing(slab, Standing::kParked);
 }
 
 void Ledger::on_save_ended(Slab& slab, const Status& saved) {

@@ -63,23 +63,22 @@ class Ledger {
   // Destroys the slab. That is the volume's own wish, so it gets no notice.
   void release(Slab& slab);
   void release_all(Tenant& tenant);
-  // The same for a volume that may yet turn out to live. Its memory goes, and its room on the disk
-  // is for whoever needs it. Until then, or until a restart, the volume can have its slabs back.
-  void free_all(Tenant& tenant);
-  // The part of parked_bytes that has been freed so.
-  uint64_t reusable_bytes() const;
-  // Never lets that be more than what the disk's other users have left.
-  void trim_reusable();
+  // The same without the volume's consent. Only an operator's command or setting may ask for it.
+  void drop_all(Tenant& tenant);
 
   // Whether it has just refused a write, or there is none.
   bool disk_is_failing() const { return !options_.has_disk || env_.clock.now() < disk_retry_at_; }
+  // Lets a donor that uses no disk park this slab all the same, if there is room. After its host's
+  // reboot the memory must be free, and the pages must be kept in case that was no reboot.
+  void find_disk_for(Slab& slab);
   // A slab that is all saved can always be parked; others, unless the disk fails or is busy enough.
   bool can_park(const Slab& slab) const;
   // Saves the rest of a writable slab and frees its memory, at once if there is no rest. If the
   // disk fails, the slab stays as it was.
   void park(Slab& slab);
   void stop_parking(Slab& slab);
-  // Frees a slab's memory now. What is unsaved is lost, and if that is all, the slab is destroyed.
+  // Frees the memory of a slab with nothing unsaved. If it has no disk it is blank, and is
+  // destroyed.
   void seize(Slab& slab);
   uint64_t parking_bytes() const { return parking_bytes_; }
   uint64_t bytes_ever_parked() const { return bytes_ever_parked_; }
@@ -99,9 +98,6 @@ class Ledger {
   void leave_on_disk(Slab& slab);
   void on_save_ended(Slab& slab, const Status& saved);
   std::unique_ptr<DiskSlab> reserve_disk(const Tenant& tenant, SlabId id);
-  void trim_freed_slabs_of(const Origin& origin);
-  uint64_t delete_a_freed_slab(std::optional<Origin> origin = {});
-  bool delete_a_slab_of_the_dead();
 
   Environment env_;
   DonorOptions options_;

@@ -37,23 +37,18 @@ struct DonorOptions {
   std::optional<Duration> park_grace;
   // By when a reclaim must have handed back or parked everything.
   Duration reclaim_deadline = 1600ms;
-  // How much later it may be, rather than drop pages, if the disk works but has turned slow. How
-  // many pages that saves was not measured. Off, because it breaks the promise of 2 s: reclaims
-  // took 3 to 9 s. Set it only with `write_behind`, where a page matters more than the host's own
-  // memory. See journal/write-behind.md.
-  Duration reclaim_overtime = 0s;
 
-  // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim drops the
-  // last copies that their volumes cannot move in time.
+  // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim is late
+  // unless the volumes move their pages in time. See Ledger::find_disk_for() for one exception.
   bool has_disk = true;
   // Acknowledges writes before the disk has them, so that page-outs do not wait for it: on a
-  // saturated disk a lone write took 0.1 ms, against 1.8 to 7. Off,
-  // because a reclaim then drops pages if the disk or the processors are suddenly busy. Turn it on
-  // only for jobs that can be run again. See journal/bug-21-acknowledged-before-saved.md.
+  // saturated disk a lone write took 0.1 ms, against 1.8 to 7. Off, because a reclaim is then late
+  // if the disk is suddenly busy, and a restart loses this donor's unsaved copies. Turn it on where
+  // the host can wait for its memory. See journal/bug-21-acknowledged-before-saved.md.
   bool write_behind = false;
   // Any at all means writing behind. This much may exist only in memory however slow the disk is.
-  // If that is more than the disk writes in the deadline, a reclaim that has to park it all drops
-  // the rest, which is why it is off. With 16 GiB, eight threads rewrote 1.4 GiB/s, against 0.6 to
+  // If that is more than the disk writes in the deadline, a reclaim that has to park it all is
+  // late, which is why it is off. With 16 GiB, eight threads rewrote 1.4 GiB/s, against 0.6 to
   // 0.7 without. Set it only for benchmarks on one shared disk. See journal/write-behind.md and
   // journal/data-path.md.
   uint64_t unsaved_floor = 0;

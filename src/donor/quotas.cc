@@ -49,7 +49,7 @@ void Quotas::recount(const std::map<Token, Tenant>& tenants) {
     account.held_bytes = account.parked_bytes = 0;
   }
   for (const auto& [token, tenant] : tenants) {
-    if (tenant.holds_slabs() && !tenant.is_presumed_dead()) {
+    if (!tenant.slabs.empty()) {
       Account& account = accounts_[tenant.origin];
       account.held_bytes += tenant.slabs.size() * options_.slab_size;
       account.parked_bytes += (tenant.slabs.size() - tenant.slabs_in_memory()) * options_.slab_size;

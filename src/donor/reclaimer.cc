@@ -18,10 +18,8 @@ constexpr Duration kHeadStart = 10ms;
 constexpr Duration kAskingTime = 250ms;
 // With this little left, the disk is no longer counted on while there is anybody to ask.
 constexpr Duration kLastCall = 500ms;
-// A gap this long between steps is no mere overload: the process was stopped.
-constexpr Duration kPause = 1s;
-// After a gap this long, the threads that save have stood still too, and are given the time again.
-constexpr Duration kStall = 100ms;
+// Between steps after the deadline, when the wait may be long.
+constexpr Duration kLateStep = 20ms;
 
 bool is_unanswered(const Slab& slab) {
   return slab.standing == Standing::kRecalled && !slab.kept;
@@ -38,10 +36,8 @@ Reclaimer::Reclaimer(Ledger& ledger)
     : ledger_(ledger), clock_(ledger.env().clock), timer_(clock_.new_timer([this] { step(); })) {}
 
 void Reclaimer::reclaim(uint64_t bytes, Done done) {
-  uint64_t lent = ledger_.stats().lent_bytes;
-  if (requests_.empty()) {
-    last_step_ = clock_.now();
-  } else {
+  uint64_t lent = ledger_.stats().lent_bytes - overdue_bytes();
+  if (!requests_.empty()) {
     lent = std::min(lent, requests_.back().target);
   }
   const uint64_t freed = round_up(std::min(bytes, lent), ledger_.options().slab_size);
@@ -54,6 +50,12 @@ void Reclaimer::reclaim(uint64_t bytes, Done done) {
   ledger_.options().offer = std::min(ledger_.options().offer, lent - freed);
   ledger_.set_reclaiming(true);
   timer_->set_soon();
+}
+
+uint64_t Reclaimer::overdue_bytes() const {
+  const uint64_t offer = round_down(ledger_.options().offer, ledger_.options().slab_size);
+  return minus_or_zero(ledger_.stats().lent_bytes,
+                       std::max(late_target_.value_or(UINT64_MAX), offer));
 }
 
 void Reclaimer::drain() {
@@ -70,44 +72,25 @@ void Reclaimer::stop_draining() {
 
 void Reclaimer::step() {
   const Instant now = clock_.now();
-  // The deadline is as good as missed then, and dropping pages would not bring it back.
-  if (const Duration gap = now - std::exchange(last_step_, now); gap > kPause) {
-    for (Request& request : requests_) {
-      request.deadline = now + ledger_.options().reclaim_deadline;
-    }
-  } else if (gap > kStall && ledger_.saver().unsaved_bytes() != 0) {
-    for (Request& request : requests_) {
-      request.deadline += gap;
-    }
-  }
-  while (!requests_.empty()) {
+  for (; !requests_.empty(); requests_.pop_front()) {
     Request& oldest = requests_.front();
-    if (now >= oldest.deadline && must_drop(oldest, now)) {
-      drop_excess(oldest);
-    }
-    if (ledger_.stats().lent_bytes > oldest.target) {
+    if (now >= oldest.deadline) {
+      seize_saved_slabs(oldest.target);
+    } else if (ledger_.stats().lent_bytes > oldest.target) {
       advance(now);
       timer_->set(now + kStep);
       return;
     }
     finish(std::move(oldest));
-    requests_.pop_front();
+  }
+  if (overdue_bytes() != 0) {
+    pursue_overdue(now);
+    timer_->set(now + kLateStep);
+  } else if (std::exchange(late_target_, std::nullopt)) {
+    spdlog::info("no reclaimed memory is overdue any more");
   }
   review_standings();
   ledger_.set_reclaiming(false);
-}
-
-bool Reclaimer::must_drop(Request& request, Instant now) {
-  const Duration overtime = ledger_.options().reclaim_overtime;
-  if (ledger_.disk_is_failing() || now >= request.deadline + overtime) {
-    return true;
-  }
-  if (ledger_.stats().lent_bytes > request.target && !std::exchange(request.late, true)) {
-    ++ledger_.stats().late_reclaims;
-    spdlog::error("a reclaim is late: the disk is slower than it was, and has {} yet to save",
-                  format_size(ledger_.saver().unsaved_bytes()));
-  }
-  return false;
 }
 
 Reclaimer::Triage Reclaimer::triage(Instant now) {
@@ -217,44 +200,56 @@ void Reclaimer::recall(Slab& slab, Instant now) {
   }
 }
 
-void Reclaimer::drop_excess(Request& request) {
-  std::vector<Slab*> slabs;
+// Not even a slab that its volume called spare may go unsaved: the other copy may have died since.
+void Reclaimer::seize_saved_slabs(uint64_t target) {
+  std::vector<Slab*> saved;
   ledger_.for_each_slab([&](Slab& slab) {
-    if (slab.memory) {
-      slabs.push_back(&slab);
+    if (slab.memory && slab.unsaved_bytes == 0) {
+      saved.push_back(&slab);
     }
   });
-  // What is saved costs nothing, and what is not known to be a last copy seldom does.
-  std::ranges::stable_sort(slabs, std::less(), [](const Slab* slab) {
-    return std::tuple(slab->unsaved_bytes != 0, !slab->spare, slab->kept, slab->unsaved_bytes);
-  });
-  for (size_t i = 0; ledger_.stats().lent_bytes > request.target; ++i) {
-    Slab& slab = *slabs[i];
-    const uint64_t dropped = slab.spare ? 0 : slab.unsaved_bytes;
-    if (slab.kept && dropped != 0) {
-      spdlog::error(
-          "a reclaim dropped pages of {}, which had not confirmed another copy; its `lost_bytes` "
-          "says whether it had one",
-          slab.tenant.name);
+  // Known last copies go last, since they are rescued sooner from memory.
+  std::ranges::stable_sort(saved, std::less(),
+                           [](const Slab* slab) { return std::pair(!slab->spare, slab->kept); });
+  for (Slab* slab : saved) {
+    if (ledger_.stats().lent_bytes > target) {
+      ledger_.seize(*slab);
     }
-    request.report.dropped_bytes += std::min(dropped, ledger_.options().slab_size);
-    ledger_.seize(slab);
   }
 }
 
+// Any slab will do by now, so all are recalled, and the first to be saved or released count.
+void Reclaimer::pursue_overdue(Instant now) {
+  seize_saved_slabs(ledger_.stats().lent_bytes - overdue_bytes());
+  std::vector<Slab*> writable;
+  ledger_.for_each_slab([&](Slab& slab) {
+    if (slab.memory) {
+      recall(slab, now);
+    }
+    if (slab.is_writable()) {
+      writable.push_back(&slab);
+    }
+  });
+  size_t needed =
+      minus_or_zero(overdue_bytes(), ledger_.parking_bytes()) / ledger_.options().slab_size;
+  park_some(std::move(writable), needed, now);
+}
+
 void Reclaimer::finish(Request request) {
-  ReclaimReport& report = request.report;
-  report.parked_bytes = std::min(ledger_.bytes_ever_parked() - request.parked_before,
-                                 report.freed_bytes - report.dropped_bytes);
   DonorStats& stats = ledger_.stats();
+  ReclaimReport& report = request.report;
+  report.overdue_bytes = minus_or_zero(stats.lent_bytes, request.target);
+  report.freed_bytes = minus_or_zero(report.freed_bytes, report.overdue_bytes);
+  report.parked_bytes =
+      std::min(ledger_.bytes_ever_parked() - request.parked_before, report.freed_bytes);
   ++stats.reclaims;
   stats.reclaimed_bytes += report.freed_bytes;
-  stats.dropped_bytes += report.dropped_bytes;
-  if (report.dropped_bytes > 0) {
-    spdlog::error(
-        "a reclaim dropped {} without its borrowers' consent, and pages may be lost: give this "
-        "host a working disk to park on, fast enough for `unsaved_floor`",
-        format_size(report.dropped_bytes));
+  if (report.overdue_bytes != 0) {
+    late_target_ = request.target;
+    ++stats.late_reclaims;
+    spdlog::error("a reclaim is late: {} stays lent until {}its borrowers have moved their pages",
+                  format_size(report.overdue_bytes),
+                  ledger_.options().has_disk ? "the disk has saved it or " : "");
   }
   ledger_.env().memory.after_returns(
       [this, alive = std::weak_ptr(alive_), finished = std::move(request)]() mutable {
@@ -267,7 +262,7 @@ void Reclaimer::finish(Request request) {
 
 // This also takes back the recalls that turned out not to be needed.
 void Reclaimer::review_standings() {
-  if (!requests_.empty()) {
+  if (!requests_.empty() || late_target_) {
     return;
   }
   const bool leave = draining_ || !ledger_.disk_is_fit();

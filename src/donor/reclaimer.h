@@ -3,13 +3,14 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "donor/ledger.h"
 
 namespace spillway {
 
-// Gets lent memory back by a deadline, whatever the borrowers and the disk do:
+// Gets lent memory back by a deadline, and never at the cost of an acknowledged page:
 //
 //   1. It recalls slabs. A volume releases those it can lose and answers "keep" for the rest.
 //   2. In place of those that are kept, or not answered for, it recalls others.
@@ -18,8 +19,8 @@ namespace spillway {
 //      on slabs whose answer may yet come.
 //
 // A donor that writes through has nothing to save first. Otherwise WriteBehind sees to it that the
-// disk can do that in time. If the disk has turned slow since, the
-// deadline wins: what is still unsaved is dropped, known last copies last.
+// disk can do that in time. If the disk has turned slow since, or there is none, the reclaim is
+// late: it reports so at the deadline, and goes on until the rest has been saved or moved.
 class Reclaimer {
  public:
   using Done = std::function<void(const ReclaimReport&)>;
@@ -27,6 +28,8 @@ class Reclaimer {
   explicit Reclaimer(Ledger& ledger);
 
   void reclaim(uint64_t bytes, Done done);
+  // What late reclaims still wait for.
+  uint64_t overdue_bytes() const;
   void drain();
   void stop_draining();
   bool is_draining() const { return draining_; }
@@ -41,7 +44,6 @@ class Reclaimer {
     ReclaimReport report;
     uint64_t parked_before;
     Done done;
-    bool late = false;
   };
 
   // The writable slabs, by what can be done about them.
@@ -60,14 +62,14 @@ class Reclaimer {
   void park_some(std::vector<Slab*> slabs, size_t& needed, Instant now);
   void park_ahead(const std::vector<Slab*>& awaited, Instant now);
   void recall(Slab& slab, Instant now);
-  bool must_drop(Request& request, Instant now);
-  void drop_excess(Request& request);
+  void seize_saved_slabs(uint64_t target);
+  void pursue_overdue(Instant now);
   void finish(Request request);
 
   Ledger& ledger_;
   Clock& clock_;
-  std::deque<Request> requests_;  // Oldest first, so their targets fall.
-  Instant last_step_{};
+  std::deque<Request> requests_;         // Oldest first, so their targets fall.
+  std::optional<uint64_t> late_target_;  // Of the last request that ended with memory overdue.
   bool draining_ = false;
   std::unique_ptr<Timer> timer_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();

@@ -1,6 +1,10 @@
 #include "donor/session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "donor/forgetting.h"
 
 namespace spillway {
 namespace {
@@ -182,6 +186,9 @@ Status Session::on_frame(const Header& header, Bytes body) {
     return read(header, body);
   }
   if (is_witness_ && header.kind == Kind::kFarewell) {
+    if ((header.flags & (kFlagListHost | kFlagForget)) != 0) {
+      return serve_operator(header, body);
+    }
     hear_witness(header);
     return {};
   }
@@ -235,12 +242,30 @@ Status Session::serve_owner(const Header& request, Bytes body) {
 void Session::hear_witness(const Header& request) {
   const bool is_repeated = std::exchange(tenant_->report_id, request.request) == request.request;
   const bool is_refuted = is_repeated && tenant_->rumour == Tenant::Rumour::kRefuted;
-  const bool stands = tenant_->holds_slabs() && !is_refuted;
+  const bool stands = !tenant_->slabs.empty() && !is_refuted;
   tenant_->rumour = stands ? Tenant::Rumour::kDead : Tenant::Rumour::kNone;
   if (stands && (request.flags & kFlagAttested) != 0 && peer().ip == tenant_->origin) {
-    tenant_->attested_for = tenant_->attested_for.value_or(0s);
+    if (!std::exchange(tenant_->is_death_attested, true)) {
+      spdlog::info(
+          "{0} has come back without {1}: keeping its slabs on disk until `spillway forget "
+          "--dead-only {0}` is run there",
+          tenant_->host, tenant_->name);
+    }
   }
   answer_farewell(request, stands);
+}
+
+Status Session::serve_operator(const Header& request, Bytes body) {
+  const std::optional<Name> subject = decode<Name>(body);
+  if (!subject) {
+    return failure("it sent a malformed request to forget a host");
+  }
+  const std::vector<VolumeReport> volumes = (request.flags & kFlagForget) != 0
+                                                ? forget_volume(ledger_, *subject, peer())
+                                                : list_volumes_of_host(ledger_, *subject);
+  channel_.send({.kind = Kind::kReply, .flags = request.flags, .request = request.request},
+                std::as_bytes(std::span(volumes)));
+  return {};
 }
 
 void Session::answer_farewell(const Header& request, bool ask_again) {

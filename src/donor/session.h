@@ -66,6 +66,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void welcome();
   Status serve_owner(const Header& request, Bytes body);
   void hear_witness(const Header& request);
+  Status serve_operator(const Header& request, Bytes body);
   void answer_farewell(const Header& request, bool ask_again);
   void finish_write(const Header& request);
   Load load() const;

@@ -10,9 +10,9 @@
 namespace spillway {
 
 struct ReclaimReport {
-  uint64_t freed_bytes = 0;    // All that the system got back, of which:
-  uint64_t parked_bytes = 0;   // went to disk;
-  uint64_t dropped_bytes = 0;  // was destroyed unsaved and unasked, maybe a last copy.
+  uint64_t freed_bytes = 0;    // What the system got back.
+  uint64_t parked_bytes = 0;   // The part of that which went to disk.
+  uint64_t overdue_bytes = 0;  // Not back by the deadline, since its pages are on no disk here.
   Duration took{};
 };
 
@@ -21,9 +21,10 @@ struct DonorStats {
   uint64_t lent_bytes = 0;           // In memory.
   uint64_t parked_bytes = 0;         // On disk.
   uint64_t abandoned_bytes = 0;      // The part of that whose volumes are said to have died.
-  uint64_t reusable_bytes = 0;       // On disk too, but freed: see Ledger::free_all().
+  uint64_t retained_bytes = 0;       // On disk too, but counted apart: see Tenant::is_retained().
+  uint64_t overdue_bytes = 0;        // Still lent, though a reclaim should have had it back.
   uint64_t unsaved_bytes = 0;        // Lent, written, and not yet on disk.
-  uint64_t unsaved_limit_bytes = 0;  // Beyond this, a reclaim may drop pages.
+  uint64_t unsaved_limit_bytes = 0;  // Beyond this, a reclaim may be late.
   uint64_t disk_unfit = 0;           // 1 while the disk fails, or is too slow for that limit.
   uint64_t volumes = 0;
   uint64_t connections = 0;
@@ -40,7 +41,7 @@ struct DonorStats {
   uint64_t reclaims = 0;
   uint64_t late_reclaims = 0;
   uint64_t reclaimed_bytes = 0;
-  uint64_t dropped_bytes = 0;         // As in ReclaimReport.
+  uint64_t dropped_bytes = 0;         // Of silent volumes, by `park_grace` or by an operator.
   uint64_t rejected_connections = 0;  // For a wrong secret or version, or a bad frame.
 };
 

@@ -26,9 +26,6 @@ class Owner {
 
 // A volume, as a donor knows it.
 struct Tenant {
-  // A volume that has been silent for longer has most likely died with its host.
-  static constexpr Duration kLongestLikelyPause = 1h;
-
   // What a witness has said of its death. Any word from the owner refutes that.
   enum class Rumour : uint8_t { kNone, kDead, kRefuted };
 
@@ -42,13 +39,9 @@ struct Tenant {
   size_t sessions = 0;
   Duration silence{};  // How long since the owner last spoke, not counting the donor's own pauses.
   bool expired = false;
-  bool is_losing_slabs = false;
   Rumour rumour = Rumour::kNone;
-  uint32_t report_id = 0;  // Of the last witness.
-  // How long ago its own host attested its death. Counted like silence.
-  std::optional<Duration> attested_for;
-  // See Ledger::free_all().
-  bool is_freed = false;
+  uint32_t report_id = 0;          // Of the last witness.
+  bool is_death_attested = false;  // That witness was its own host, after a reboot.
 
   Origin origin{};
   Duration need_left{};  // For this long it counts as in need of room.
@@ -56,17 +49,25 @@ struct Tenant {
 
   void hear_owner() {
     silence = {};
-    attested_for.reset();
-    is_freed = false;
+    is_death_attested = false;
     rumour = rumour == Rumour::kNone ? rumour : Rumour::kRefuted;
   }
-  bool holds_slabs() const { return !slabs.empty() && !is_freed; }
+  // Its host has come back without it, and its slabs are all on disk. It is no longer listed as a
+  // borrower, but they stay until an operator forgets it: that host may be a copy of a paused one.
+  bool is_retained() const { return is_death_attested && expired && slabs_in_memory() == 0; }
+  bool holds_slabs() const { return !slabs.empty() && !is_retained(); }
   // No drain waits for it. Its slabs are kept as any silent volume's are: the witness may be wrong.
-  bool is_abandoned() const { return expired && rumour == Rumour::kDead && !is_freed; }
-  bool is_presumed_dead() const { return silence > kLongestLikelyPause; }
+  bool is_abandoned() const { return expired && rumour == Rumour::kDead && !is_retained(); }
   Slab* find(SlabId id) {
     const auto found = slabs.find(id);
     return found == slabs.end() ? nullptr : &found->second;
+  }
+  uint64_t held_bytes() const {
+    uint64_t bytes = 0;
+    for (const auto& [id, slab] : slabs) {
+      bytes += slab.size;
+    }
+    return bytes;
   }
   uint64_t parked_bytes() const {
     uint64_t bytes = 0;

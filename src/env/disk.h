@@ -101,8 +101,6 @@ class Disk {
 
   // How many destroyed slabs wait to be cleared, ahead of any later read or write.
   virtual size_t releases_queued() const { return 0; }
-  // What is left in its file system, whatever the quota.
-  virtual uint64_t room_for_others() const { return UINT64_MAX; }
 
   // Null unless other donors share this disk.
   virtual DiskBoard* board() { return nullptr; }

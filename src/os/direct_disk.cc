@@ -401,13 +401,6 @@ uint64_t DirectDisk::room_for(const SlabFile& file) const {
   return minus_or_zero(usable_bytes(usage), unreserved_);
 }
 
-uint64_t DirectDisk::room_for_others() const {
-  struct statvfs usage {};
-  return ::fstatvfs(folder_lock_.get(), &usage) == 0
-             ? minus_or_zero(usable_bytes(usage), unreserved_)
-             : UINT64_MAX;
-}
-
 Result<uint64_t> DirectDisk::room_in(const Path& directory) {
   struct statvfs usage {};
   if (::statvfs(directory.c_str(), &usage) != 0) {

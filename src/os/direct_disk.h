@@ -33,7 +33,6 @@ class DirectDisk final : public Disk {
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   size_t releases_queued() const override { return releases_queued_; }
-  uint64_t room_for_others() const override;
 
   // What is allocated beyond it stays.
   void set_limit(uint64_t limit) { limit_ = limit; }

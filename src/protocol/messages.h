@@ -57,7 +57,7 @@ enum class Standing : uint32_t {
   kLeaving,   // Move its pages away, in your own time.
   kRecalled,  // Release it or say that it holds pages. It may go at any moment.
   kParked,    // On the donor's disk, readable only.
-  kTorn,      // The same, but it lacks some of its latest writes.
+  kTorn,      // The same, but it may lack some of its latest writes.
   kGone,
 };
 
@@ -79,6 +79,11 @@ constexpr uint16_t kFlagThreaded = 16;   // On a demand: the program has other t
 constexpr uint16_t kFlagSpare = 32;      // On a keep: its pages have enough other copies.
 constexpr uint16_t kFlagAskAgain = 64;   // On a farewell's reply: a restart could undo it.
 constexpr uint16_t kFlagAttested = 128;  // On a witness's farewell: see Death::kAttested.
+// With one of these, a witness's farewell has a Name::of_volume(), and is about that and not its
+// own token. The reply repeats the flag, which shows that the donor knows it, and has
+// VolumeReports.
+constexpr uint16_t kFlagListHost = 256;  // Lists the volumes of that host.
+constexpr uint16_t kFlagForget = 512;    // Deletes that volume's slabs, and lists what it deleted.
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
@@ -108,6 +113,12 @@ struct Welcome {
 struct SlabReport {
   SlabId slab;
   Standing standing;
+};
+
+struct VolumeReport {
+  VolumeId volume;
+  uint64_t bytes;      // Of its slabs, in memory or on disk.
+  uint64_t is_silent;  // 1 if its lease has run out.
 };
 
 constexpr uint64_t kFullStrain = 100;

@@ -11,8 +11,8 @@ namespace spillway {
 
 enum class Death : uint8_t {
   kKnown,  // The volume has closed, or its process was seen to exit. Donors delete its slabs.
-  // Its host has come back without it. Donors free its slabs if they are told so from the address
-  // that it called from, and then do not hear it for some seconds. Otherwise it is only presumed.
+  // Its host has come back without it. As below, but donors that are told so from the address that
+  // it called from also cease to list it as a borrower.
   kAttested,
   kPresumed,  // Donors only park them early and leave them out of drains, so an error does no harm.
 };

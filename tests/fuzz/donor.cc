@@ -97,7 +97,7 @@ class Scene {
     disk_.latency = {};
     bystander_->send({.kind = Kind::kRead}, bytes_of(kBystandersPage));
     world_.run_until([this] { return bystander_->own_bytes_read > 0; }, kLease - 100ms);
-    CHECK(bystander_->own_bytes_read == kTestPageSize || donor_.stats().dropped_bytes > 0);
+    CHECK(bystander_->own_bytes_read == kTestPageSize);
     bystander_.reset();
     attackers_ = {};
     world_.run_for(3 * kLease);

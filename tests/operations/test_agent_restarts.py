@@ -161,8 +161,8 @@ def test_what_only_looks_like_a_reboot_costs_no_page(cleanup, cluster, start_dev
     cluster[0].restart()
     if state == "paused":
         wait_until(lambda: all(host.lent_bytes() == 0 for host in cluster[1:]), "memory is free")
-        time.sleep(5)  # Beyond when an attested death would have had the slabs deleted.
-        assert [host.status()["reusable_bytes"] for host in cluster[1:]] == [0, 0]
+        time.sleep(5)  # Beyond when an attested death would have taken effect.
+        assert [host.status()["retained_bytes"] for host in cluster[1:]] == [0, 0]
         device.process.send_signal(signal.SIGCONT)
     else:
         time.sleep(1)

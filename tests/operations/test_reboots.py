@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 
-import nbd
 import pytest
 
 from harness import MIB, wait_until
@@ -28,9 +27,9 @@ def cluster(start_cluster):
     return cluster
 
 
-def reusable_bytes(cluster):
-    """Slabs that were freed, though their volume can still get them back."""
-    return sum(host.status()["reusable_bytes"] for host in cluster.serving())
+def retained_bytes(cluster):
+    """Slabs that only lie on disk, in case their volume has outlived the reboot after all."""
+    return sum(host.status()["retained_bytes"] for host in cluster.serving())
 
 
 def shown_boot_id(host, text):
@@ -55,18 +54,19 @@ def test_a_reboot_that_renumbers_the_disks_frees_the_slabs(start_cluster, start_
     device.kill()
     cluster[0].restart()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
+    cluster[0].command("forget", "--dead-only", "host0")
     wait_until(lambda: not list((cluster[0].directory / "disk" / "enrolments").iterdir()),
                "the record is gone")
 
 
-@pytest.mark.xfail(reason="bugs 57 and 113: they stay until their room is needed", raises=TimeoutError, strict=False)
+@pytest.mark.xfail(reason="bugs 57 and 113: they stay until `spillway forget`", raises=TimeoutError, strict=False)
 def test_a_rebooted_hosts_slabs_leave_the_donors_disks(cluster, start_device):
     device = start_device(cluster[0], SIZE)
     device.fill()
     cut_power(cluster[0], boot="earlier")
     device.kill()
     cluster[0].restart()
-    wait_until(lambda: held_bytes(cluster) + reusable_bytes(cluster) == 0, "the slabs are gone", seconds=PROMISED)
+    wait_until(lambda: held_bytes(cluster) + retained_bytes(cluster) == 0, "the slabs are gone", seconds=PROMISED)
 
 
 @needs_root
@@ -214,7 +214,7 @@ def test_a_copy_of_the_whole_disk_on_this_kernel_frees_nothing(cleanup, cluster,
     start("second agent")
     wait_until(lambda: "; telling its" in cluster[0].log.read_text(), "it takes that for a reboot")
     time.sleep(BEYOND_DELETION)
-    assert reusable_bytes(cluster) == 0 and held_bytes(cluster) >= 2 * SIZE
+    assert retained_bytes(cluster) == 0 and held_bytes(cluster) >= 2 * SIZE
     device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
 
@@ -266,7 +266,6 @@ def test_a_suspended_machine_outlives_its_double(cleanup, cluster, start_device)
     outlive_a_double(cleanup, cluster, start_device)
 
 
-@pytest.mark.xfail(reason="bug 113: nothing tells a perfect double from a reboot", raises=nbd.Error, strict=False)
 def test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare(
         cleanup, start_cluster, start_device):
     cluster = start_cluster(hosts=3, lend="64M", slab="4M", park_limit="0")
@@ -300,7 +299,7 @@ def test_a_presumed_death_is_not_attested_by_the_next_agent(start_cluster, start
 
 
 @needs_root
-def test_freed_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster, start_device, tmp_path):
+def test_forgotten_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster, start_device, tmp_path):
     disk, image = cluster[1].directory / "disk", tmp_path / "image"
     cluster[1].kill()
     subprocess.run(["truncate", "--size=128M", image], check=True)
@@ -314,8 +313,9 @@ def test_freed_slabs_make_way_for_the_file_systems_other_users(cleanup, cluster,
     device.kill()
     cluster[0].restart()
     wait_until(lambda: held_bytes(cluster) == 0, "the slabs are free", seconds=PROMISED)
-    assert cluster[1].status()["reusable_bytes"] >= SIZE
+    assert cluster[1].status()["retained_bytes"] >= SIZE
     room = shutil.disk_usage(disk).free
+    cluster[0].command("forget", "--dead-only", "host0")
     with open(disk / "other", "wb") as other:
         for size in room - MIB, room + SIZE // 4:
             wait_until(lambda: shutil.disk_usage(disk).free > size - os.fstat(other.fileno()).st_size,

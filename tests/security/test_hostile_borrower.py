@@ -97,8 +97,8 @@ def test_nor_does_attesting_its_own_death(cluster, call):
     assert grab(first) == 5
     witness = call(donor, key=first.key, role=wire.WITNESS)
     witness.send(wire.FAREWELL, flags=wire.ATTESTED)
-    wait_until(lambda: not donor.status()["tenants"], "its slabs are freed")
-    assert grab(call(donor)) == 5
+    wait_until(lambda: not donor.status()["tenants"], "its memory is freed")
+    assert grab(call(donor)) == 0
     call(donor, key=first.key)
     assert donor.lent_bytes() + donor.status()["parked_bytes"] == 5 * SLAB
 

@@ -10,7 +10,7 @@ FURTHER_SLICES = [pytest.param(n * SLICE, marks=pytest.mark.repeats) for n in (1
 PLANTED_BUGS = sorted((ROOT / "sim/planted").glob("*.patch"))
 RARE_PATHS = ("hedged_reads", "rerouted_writes", "pages_repaired", "pages_moved", "leases_expired",
               "damaged_copies_caught", "slabs_parked_by_reclaims", "pages_lost_beyond_model",
-              "writes_delayed_for_the_disk")
+              "writes_delayed_for_the_disk", "slabs_overdue_in_reclaims")
 
 
 @pytest.mark.parametrize("first", [0, *FURTHER_SLICES])

@@ -1,4 +1,4 @@
-"""A reclaim keeps its deadline on a disk that has just turned slow, or hangs."""
+"""A reclaim loses nothing, and by default keeps its deadline, on a disk that has just turned slow, or hangs."""
 
 import contextlib
 import time
@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from bench.storms.outcome import read_back
-from harness import MIB, Cluster
+from harness import MIB, Cluster, wait_until
 from harness.cgroup import Cgroup
 from harness.checks import needs_root
 from harness.cluster import Host
@@ -26,10 +26,13 @@ OVERHEAD = 10 * MIB
 @pytest.mark.parametrize("disk_rate, other_holder, borrowers", [
     (SLOW, "stays", "paused"), (HUNG, "stays", "paused"),
     (HUNG, "crashes", "answer"), (SLOW, "crashes", "paused")])
-def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
-    all_unsaved = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor="2G", overtime_seconds=0,
-                          refusal_grace_seconds=5)
-    with Cgroup.create() as cgroup, all_unsaved as cluster:
+@pytest.mark.parametrize("unsaved_floor", [0, "2G"])
+def test_a_reclaim_waits_only_for_pages_that_are_on_no_disk(disk_rate, other_holder, borrowers,
+                                                            unsaved_floor):
+    cluster = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor=unsaved_floor, overtime_seconds=0,
+                      refusal_grace_seconds=5)
+    must_be_late = unsaved_floor != 0 and borrowers == "paused"
+    with Cgroup.create() as cgroup, cluster:
         borrower, donor, other, *spares = cluster.hosts
         donor.restart(cgroup.wrap([]))
         with Load([borrower] * BORROWERS, SIZE, processes=1) as load:
@@ -46,19 +49,15 @@ def test_a_reclaim_never_waits_for_the_disk(disk_rate, other_holder, borrowers):
                 if other_holder == "crashes":
                     other.kill()
                 start = time.monotonic()
-                donor.reclaim()
+                result = donor.command("reclaim", "1T", check=not must_be_late)
                 assert time.monotonic() - start < 2
-                assert cgroup.uncached_bytes() - idle < OVERHEAD
-                dropped = donor.status()["dropped_bytes"]
+                overdue = donor.status()["overdue_bytes"]
+                assert ("is late" in result.stderr) == (overdue > 0) == must_be_late
+                assert cgroup.uncached_bytes() - idle < overdue + OVERHEAD
+            wait_until(lambda: cgroup.uncached_bytes() - idle < OVERHEAD, "the disk has caught up", 10)
             load.resume()
             figures = read_back(cluster, load)
-    print(figures, dropped)
-    assert (figures["wrong_pages"], figures["crashes"]) == (0, 0)
-    if (other_holder, borrowers) == ("crashes", "paused"):  # Three faults at once.
-        assert dropped > 0 and figures["lost_pages"] > 0
-        pytest.xfail("bug 20: with unsaved_floor, a reclaim drops what only memory holds")
-    else:
-        assert figures["lost_pages"] == 0
+    assert (figures["wrong_pages"], figures["lost_pages"], figures["crashes"]) == (0, 0, 0)
 
 
 @needs_root
@@ -75,7 +74,7 @@ def test_a_reclaim_keeps_a_paused_borrowers_last_copies_on_any_disk(disk_rate):
                 start = time.monotonic()
                 donor.reclaim()
                 assert time.monotonic() - start < 2
-                assert donor.status()["dropped_bytes"] == 0
+                assert donor.status()["overdue_bytes"] == 0
             load.resume()
             figures = read_back(cluster, load)
     assert (figures["wrong_pages"], figures["lost_pages"], figures["crashes"]) == (0, 0, 0)
@@ -99,7 +98,7 @@ def test_disks_that_were_slow_from_the_start_lose_nothing(write_behind):
             with ThreadPoolExecutor() as pool:
                 list(pool.map(Host.reclaim, donors))
             assert time.monotonic() - start < 2
-            assert [donor.status()["dropped_bytes"] for donor in donors] == [0, 0]
+            assert [donor.status()["overdue_bytes"] for donor in donors] == [0, 0]
             throttles.close()
             load.resume()
             figures = read_back(cluster, load)

@@ -47,13 +47,13 @@ INSTANTIATE_TEST_SUITE_P(WriteBehind, AnyLastCopy, testing::Bool());
 TEST_P(AnyLastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
   cluster_.machine(0).set_isolated(true);
   cluster_.crash(0);
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   EXPECT_TRUE(volume_.read_all());
 }
 
 TEST_F(LastCopy, IsNotMadeByAReclaim) {
   volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   cluster_.crash(0);
   EXPECT_TRUE(volume_.read_all());
 }
@@ -61,7 +61,7 @@ TEST_F(LastCopy, IsNotMadeByAReclaim) {
 TEST_F(LastCopy, IsNotMadeByAReclaimWhileTheDiskHangs) {
   volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
   cluster_.machine(1).disk().set_hung(true);
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   cluster_.crash(0);
   cluster_.world().run_for(1min);
   EXPECT_EQ(volume_.stats().lost_bytes, 0);
@@ -77,21 +77,25 @@ class UnsavedLastCopy : public LastCopy {
   }
 };
 
-TEST_F(UnsavedLastCopy, IsDroppedVisiblyWhenNothingElseMeetsTheDeadline) {
+TEST_F(UnsavedLastCopy, MakesAReclaimLateWhenNothingElseMeetsTheDeadline) {
   cluster_.crash(0);
   volume_.machine().pause();
-  EXPECT_GT(reclaim_all(1).dropped_bytes, 0);
+  std::optional<ReclaimReport> report;
+  cluster_.reclaim_all(1, report);
+  ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
+  EXPECT_GT(report->overdue_bytes, 0);
   cluster_.machine(1).disk().writes_fail = true;
   cluster_.machine(1).disk().set_hung(false);
   volume_.machine().resume();
-  cluster_.start(0);  // Until it is back without its copies, they are waited for.
-  EXPECT_FALSE(volume_.read_all());
-  EXPECT_EQ(volume_.lost_pages(), kPages);
+  cluster_.start(0);
+  EXPECT_TRUE(volume_.read_all());
+  cluster_.world().run_for(2s);
+  EXPECT_EQ(cluster_.machine(1).memory().used(), 0);
 }
 
 TEST_F(UnsavedLastCopy, IsNotMadeByAReclaimThatCannotPark) {
   volume_.volume().set_repair_rate(volume_.stored_bytes() / 10);
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   cluster_.crash(0);
   EXPECT_TRUE(volume_.read_all());
 }
@@ -132,7 +136,7 @@ TEST_P(AnyLastCopy, IsNotLeftBesideDamageThatNobodyHasRead) {
 TEST_P(AnyLastCopy, IsHandedOnByADonorWithoutADisk) {
   cluster_.machine(1).disk().limit = 0;
   cluster_.crash(0);
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   EXPECT_TRUE(volume_.read_all());
 }
 
@@ -140,7 +144,7 @@ TEST_F(LastCopy, IsKeptByADiskThatHasStoppedTakingWrites) {
   cluster_.machine(1).disk().writes_fail = true;
   cluster_.crash(0);
   volume_.machine().pause();
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }
@@ -150,7 +154,7 @@ TEST_P(AnyLastCopy, OfAPausedBorrowerGetsNearlyAllTheTimeOnASlowDisk) {
   cluster_.machine(1).disk().rate = volume_.stored_bytes() * 1000 / (disk_time / 1ms);
   cluster_.crash(0);
   volume_.machine().pause();
-  EXPECT_EQ(reclaim_all(1).dropped_bytes, 0);
+  EXPECT_EQ(reclaim_all(1).overdue_bytes, 0);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }
@@ -170,7 +174,7 @@ TEST_P(AnyLastCopy, ThatIsMostlyBlankIsParkedFirst) {
   std::optional<ReclaimReport> report;
   cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
 }
 
 TEST_P(AnyLastCopy, IsSparedWhileOtherSlabsWillDo) {
@@ -184,7 +188,7 @@ TEST_P(AnyLastCopy, IsSparedWhileOtherSlabsWillDo) {
   std::optional<ReclaimReport> report;
   cluster_.donor(1).reclaim(4 * kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
   for (const TenantStats& tenant : cluster_.donor(1).tenants()) {
     EXPECT_TRUE(tenant.name == options.name || tenant.parked_bytes == 0);
   }

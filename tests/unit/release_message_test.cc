@@ -29,6 +29,9 @@ TEST(ReleaseMessage, ThatIsCutOffAfterEachHelloKeepsNoLeaseAlive) {
 
 class PresumedDeath : public testing::Test {
  protected:
+  explicit PresumedDeath(const DonorOptions& donor = {})
+      : cluster_({.donors = 2, .racks = 2, .donor = donor}) {}
+
   void SetUp() override {
     ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8)));
     donors_ = volume_.volume().donors();
@@ -41,7 +44,7 @@ class PresumedDeath : public testing::Test {
                                               credential_, donors_, 5s, [] {}, {death, id});
     for (int step = 0; step < 10'000; ++step) {
       cluster_.world().run_for(1ms);
-      was_freed_ |= reusable_bytes() > 0;
+      was_retained_ |= retained_bytes() > 0;
     }
     EXPECT_TRUE(message->is_confirmed());
     return message->is_wanted_again();
@@ -51,17 +54,17 @@ class PresumedDeath : public testing::Test {
     return cluster_.donor(0).stats().abandoned_bytes + cluster_.donor(1).stats().abandoned_bytes;
   }
 
-  // A volume gets these back too, so its reads do not show that nothing was freed.
-  uint64_t reusable_bytes() {
-    return cluster_.donor(0).stats().reusable_bytes + cluster_.donor(1).stats().reusable_bytes;
+  // A volume gets these back too, so its reads do not show that the report was refuted.
+  uint64_t retained_bytes() {
+    return cluster_.donor(0).stats().retained_bytes + cluster_.donor(1).stats().retained_bytes;
   }
 
-  TestCluster cluster_{{.donors = 2, .racks = 2}};
+  TestCluster cluster_;
   sim::Machine& witness_ = cluster_.add_machine();
   CheckedVolume volume_{cluster_};
   VolumeCredential credential_ = volume_.volume().credential();
   std::vector<Address> donors_;
-  bool was_freed_ = false;
+  bool was_retained_ = false;
 };
 
 TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
@@ -74,7 +77,7 @@ TEST_F(PresumedDeath, IsRefutedByAVolumeThatSpeaks) {
 TEST_F(PresumedDeath, ThatIsAttestedIsRefutedByAVolumeThatSpeaks) {
   report(volume_.machine(), Death::kAttested);
   EXPECT_FALSE(report(volume_.machine(), Death::kAttested));
-  EXPECT_FALSE(was_freed_);
+  EXPECT_FALSE(was_retained_);
   EXPECT_TRUE(volume_.read_all());
 }
 
@@ -88,6 +91,8 @@ TEST_F(PresumedDeath, ThatWasRefutedDoesNotRefuteTheNext) {
 // As if the volume's machine had been suspended, and a double at its address had reported it.
 class AttestedDeath : public PresumedDeath {
  protected:
+  using PresumedDeath::PresumedDeath;
+
   void SetUp() override {
     PresumedDeath::SetUp();
     cluster_.world().run_for(500ms);
@@ -112,31 +117,54 @@ TEST_F(AttestedDeath, CostsASuspendedVolumeNoPageWhileTheDisksHaveRoom) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(AttestedDeath, GivesTheRoomToTheFirstWhoNeedsIt) {
+TEST_F(AttestedDeath, MakesDonorsThatAreShortOfRoomRefuseNewSlabs) {
   for (size_t i = 0; i < cluster_.size(); ++i) {
     cluster_.machine(i).disk().limit = cluster_.machine(i).disk().used();
   }
   CheckedVolume other(cluster_);
   ASSERT_TRUE(other.write(CheckedVolume::range(0, 8)));
-  EXPECT_EQ(other.stats().remote_bytes, other.stored_bytes());
+  cluster_.world().run_for(1min);
+  EXPECT_EQ(cluster_.lent_bytes(), 0);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_TRUE(other.read_all());
 }
 
-TEST_F(AttestedDeath, IsNotUndoneByARestartOfTheDonor) {
-  cluster_.stop(0);
-  cluster_.start(0);
-  EXPECT_EQ(cluster_.machine(0).disk().used(), 0);
+TEST_F(AttestedDeath, CostsNoPageWhenTheDonorsRestart) {
+  for (size_t i = 0; i < cluster_.size(); ++i) {
+    cluster_.stop(i);
+    cluster_.start(i);
+  }
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(AttestedDeath, LeavesNothingOnTheDisksAfterAWeek) {
-  cluster_.world().run_for(7 * 24h);
-  EXPECT_EQ(cluster_.machine(0).disk().used(), 0);
+TEST_F(AttestedDeath, CostsNoPageAfterAWeek) {
+  cluster_.world().run_for(8 * 24h);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+}
+
+class AttestedDeathWithUnsavedPages : public AttestedDeath,
+                                      public testing::WithParamInterface<bool> {
+ protected:
+  AttestedDeathWithUnsavedPages()
+      : AttestedDeath({.has_disk = GetParam(), .unsaved_floor = kGiB}) {}
+};
+INSTANTIATE_TEST_SUITE_P(HasDisk, AttestedDeathWithUnsavedPages, testing::Bool());
+
+TEST_P(AttestedDeathWithUnsavedPages, FreesTheMemoryAndCostsNoPage) {
+  EXPECT_EQ(cluster_.machine(0).memory().used() + cluster_.machine(1).memory().used(), 0);
+  volume_.machine().resume();
+  EXPECT_TRUE(volume_.read_all());
+  EXPECT_TRUE(volume_.becomes_whole());
 }
 
 TEST_F(PresumedDeath, ThatIsAttestedFromAnotherAddressCostsAPausedVolumeNoPage) {
   volume_.machine().pause();
   EXPECT_TRUE(report(witness_, Death::kAttested));
   cluster_.world().run_for(1min);
-  EXPECT_EQ(reusable_bytes(), 0);
+  EXPECT_EQ(retained_bytes(), 0);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }

@@ -200,7 +200,7 @@ TEST_P(Faults, AReclaimOfASpareCopyNeedsNoDisk) {
   cluster_.reclaim_all(victim, report);
   work_for(20ms);
   ASSERT_TRUE(report);
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
   EXPECT_EQ(cluster_.machine(victim).memory().used(), 0);
   expect_no_stall_or_loss();
 }
@@ -212,7 +212,7 @@ TEST_P(Faults, AllHoldersReclaimAtOnce) {
   }
   work_for(2s);
   EXPECT_TRUE(
-      std::ranges::all_of(reports, [](auto& one) { return one && one->dropped_bytes == 0; }));
+      std::ranges::all_of(reports, [](auto& one) { return one && one->overdue_bytes == 0; }));
   EXPECT_EQ(cluster_.lent_bytes(), 0);
   EXPECT_TRUE(volume_.read_all());
   EXPECT_EQ(volume_.lost_pages(), 0);

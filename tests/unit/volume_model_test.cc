@@ -115,7 +115,7 @@ class ModelRun {
         cluster_.donor(i).reclaim(
             random_.below(32 * kTestSlabSize), [this, i](const ReclaimReport& report) {
               EXPECT_LT(std::min(report.took, world_.now() - thawed_at_[i]), 2s);
-              EXPECT_EQ(report.dropped_bytes, 0);
+              EXPECT_EQ(report.overdue_bytes, 0);
             });
       }
     }

@@ -16,10 +16,10 @@ const DonorOptions kBehind{.write_behind = true};
 // Donors 0 and 1 hold everything, and the others have no room.
 class WriteBehind : public testing::Test {
  protected:
-  explicit WriteBehind(Duration overtime = 0s, bool disks_known = true)
-      : cluster_({.donor = {.reclaim_overtime = overtime, .write_behind = true},
-                  .disk_rate = kDiskRate,
-                  .disks_known = disks_known}) {}
+  explicit WriteBehind(bool disks_known = true)
+      : cluster_(
+            {.donor = {.write_behind = true}, .disk_rate = kDiskRate, .disks_known = disks_known}) {
+  }
 
   void SetUp() override { offer_elsewhere(0); }
 
@@ -28,15 +28,17 @@ class WriteBehind : public testing::Test {
     cluster_.donor(3).set_offer(bytes);
   }
 
-  // Returns how long the slower one took.
+  // Returns how long it took until both had all their memory.
   Duration reclaim_both_from_a_paused_volume() {
     volume_.machine().pause();
+    const Instant start = cluster_.world().now();
     std::array<std::optional<ReclaimReport>, 2> reports;
     cluster_.reclaim_all(0, reports[0]);
     cluster_.reclaim_all(1, reports[1]);
-    EXPECT_TRUE(cluster_.world().run_until([&] { return reports[0] && reports[1]; }, 1min));
+    EXPECT_TRUE(cluster_.world().run_until(
+        [&] { return reports[0] && reports[1] && cluster_.lent_bytes() == 0; }, 1min));
     volume_.machine().resume();
-    return std::max(reports[0].value().took, reports[1].value().took);
+    return cluster_.world().now() - start;
   }
 
   DonorStats stats() { return cluster_.donor(0).stats(); }
@@ -116,7 +118,7 @@ TEST_F(WriteBehind, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
 
 class UnknownDisks : public WriteBehind {
  protected:
-  UnknownDisks() : WriteBehind(0s, false) {}
+  UnknownDisks() : WriteBehind(false) {}
 };
 
 TEST_F(UnknownDisks, GetNoMoreThanTheyAreSeenToSave) {
@@ -152,12 +154,7 @@ TEST_F(UnknownDisks, TakeABurstOfHalfTheirBudgetInAThirdOfTheTimeThatSavingItWou
   EXPECT_TRUE(volume_.write(kAll, 130ms));
 }
 
-class Overtime : public WriteBehind {
- protected:
-  Overtime() : WriteBehind(30s) {}
-};
-
-TEST_F(Overtime, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
+TEST_F(WriteBehind, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
   ASSERT_TRUE(volume_.write(kAll, 1min));
   disk(0).rate = disk(1).rate = kDiskRate / 10;
   EXPECT_GT(reclaim_both_from_a_paused_volume(), 2s);
@@ -166,19 +163,19 @@ TEST_F(Overtime, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, KeepsTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAHungDisk) {
+TEST_F(WriteBehind, AnswersByTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAHungDisk) {
   ASSERT_TRUE(volume_.write(kAll, 1min));
   disk(0).set_hung(true);
   volume_.machine().pause();
   std::optional<ReclaimReport> report;
   cluster_.reclaim_all(0, report);
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_GT(report->dropped_bytes, 0);
+  EXPECT_GT(report->overdue_bytes, 0);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, DropsOnlyTheUnsavedPartsOfSlabsWhenNothingElseMeetsTheDeadline) {
+TEST_F(WriteBehind, IsLateOnlyWithTheUnsavedSlabsWhenBothHoldersReclaimOnHungDisks) {
   ASSERT_TRUE(volume_.write(kAll, 1min));
   cluster_.world().run_for(1min);
   disk(0).set_hung(true);
@@ -186,18 +183,20 @@ TEST_F(WriteBehind, DropsOnlyTheUnsavedPartsOfSlabsWhenNothingElseMeetsTheDeadli
   // Holes are first choice once they are a quarter of a slab.
   volume_.discard(CheckedVolume::range(0, kTestSlabPages / 2));
   ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 4)));
-  EXPECT_LT(reclaim_both_from_a_paused_volume(), 2s);
-  disk(0).set_hung(false);
-  disk(1).set_hung(false);
-  EXPECT_FALSE(volume_.read_all(1min));
-  EXPECT_EQ(volume_.lost_pages(), 4);
+  cluster_.world().after(2s, [this] { EXPECT_EQ(cluster_.lent_bytes(), 2 * kTestSlabSize); });
+  cluster_.world().after(3s, [this] {
+    disk(0).set_hung(false);
+    disk(1).set_hung(false);
+  });
+  EXPECT_LT(reclaim_both_from_a_paused_volume(), 4s);
+  EXPECT_TRUE(volume_.read_all(1min));
   EXPECT_EQ(volume_.stats().pages_damaged, 0);
 
-  // The repair ends, with those alone counted as lost, and leaves nothing on the donors' disks.
+  // The repair ends, and leaves nothing on the donors' disks.
   offer_elsewhere(kGiB);
   cluster_.world().run_for(30s);
-  EXPECT_EQ(volume_.stats().lost_bytes, 4 * kTestPageSize);
-  EXPECT_EQ(volume_.stats().degraded_bytes, 4 * kTestPageSize);
+  EXPECT_EQ(volume_.stats().lost_bytes, 0);
+  EXPECT_EQ(volume_.stats().degraded_bytes, 0);
   EXPECT_EQ(stats().parked_bytes, 0);
 }
 
@@ -252,10 +251,8 @@ TEST_F(WriteBehind, DoesNotLetAHungDiskStopPageOuts) {
 }
 
 // Each of two donors has ten seconds' worth unsaved. One crashes, and the other reclaims.
-class UnsavedFloor : public testing::TestWithParam<Duration> {};
-
-TEST_P(UnsavedFloor, KeepsASmallLoanOffTheDiskAndCostsPagesOrElseOvertime) {
-  const DonorOptions options{.reclaim_overtime = GetParam(), .unsaved_floor = 64 * kTestSlabSize};
+TEST(UnsavedFloor, KeepsASmallLoanOffTheDiskAndMakesAReclaimLate) {
+  const DonorOptions options{.unsaved_floor = 64 * kTestSlabSize};
   TestCluster cluster({.donors = 2, .donor = options, .disk_rate = kDiskRate});
   CheckedVolume volume(cluster);
   ASSERT_TRUE(volume.write(kAll));
@@ -264,14 +261,12 @@ TEST_P(UnsavedFloor, KeepsASmallLoanOffTheDiskAndCostsPagesOrElseOvertime) {
   cluster.crash(1);
   std::optional<ReclaimReport> report;
   cluster.reclaim_all(0, report);
-  ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s + GetParam()));
+  ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
+  ASSERT_TRUE(cluster.world().run_until([&] { return cluster.lent_bytes() == 0; }, 10s));
   volume.machine().resume();
-  const bool has_overtime = GetParam() > 0s;
-  EXPECT_EQ(cluster.donor(0).stats().late_reclaims, has_overtime ? 1 : 0);
-  EXPECT_EQ(volume.read_all(1min), has_overtime);
+  EXPECT_EQ(cluster.donor(0).stats().late_reclaims, 1);
+  EXPECT_TRUE(volume.read_all(1min));
 }
-
-INSTANTIATE_TEST_SUITE_P(Overtime, UnsavedFloor, testing::Values<Duration>(0s, 30s));
 
 // With room to gather them on disk, and without.
 class ScatteredPages : public testing::TestWithParam<bool> {};
@@ -321,7 +316,7 @@ TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
   std::optional<ReclaimReport> report;
   cluster.reclaim_all(0, report);
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
 }
 
 TEST(SharedDisk, IsGivenWorkByOnlyAFewDonorsAtATime) {
@@ -360,7 +355,7 @@ TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
   std::optional<ReclaimReport> report;
   cluster.donor(primary).reclaim(kTestSlabSize, [&](const ReclaimReport& done) { report = done; });
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
 }
 
 TEST(Rescue, GetsTheUnsavedPagesAwayWhileReadsOfParkedOnesWaitForAHungDisk) {
@@ -382,7 +377,7 @@ TEST(Rescue, GetsTheUnsavedPagesAwayWhileReadsOfParkedOnesWaitForAHungDisk) {
   std::optional<ReclaimReport> report;
   cluster.reclaim_all(0, report);
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes, 0);
+  EXPECT_EQ(report->overdue_bytes, 0);
   cluster.machine(0).disk().set_hung(false);
   EXPECT_TRUE(volume.read_all(1min));
 }
@@ -396,7 +391,7 @@ TEST(DonorWithoutADisk, LendsAndHandsLastCopiesOn) {
   std::optional<ReclaimReport> report;
   cluster.reclaim_all(holders[1], report);
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes + cluster.machine(holders[1]).disk().used(), 0);
+  EXPECT_EQ(report->overdue_bytes + cluster.machine(holders[1]).disk().used(), 0);
   EXPECT_TRUE(volume.read_all());
 }
 

@@ -55,7 +55,7 @@ TEST_P(WriteThrough, KeepsEveryPageAndTheDeadlineOfAReclaim) {
   std::optional<ReclaimReport> report;
   cluster_.reclaim_all(0, report);
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->dropped_bytes + cluster_.machine(0).memory().used(), 0);
+  EXPECT_EQ(report->overdue_bytes + cluster_.machine(0).memory().used(), 0);
   set_trouble(0, false);
   volume_.machine().resume();
   ASSERT_TRUE(volume_.settle(2min));
@@ -119,7 +119,7 @@ TEST_F(LongPause, CostsNothingWhileTheDisksHaveRoom) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(LongPause, GivesUpOnlyTheRoomThatIsNeededAndOnlyAfterAnHour) {
+TEST_F(LongPause, GivesUpNoRoomEvenAfterAnHour) {
   volume_.machine().pause();
   disk(0).limit = disk(0).used();
   run_for(59min);
@@ -128,8 +128,9 @@ TEST_F(LongPause, GivesUpOnlyTheRoomThatIsNeededAndOnlyAfterAnHour) {
   ASSERT_TRUE(other.write(CheckedVolume::range(0, 1)));
   EXPECT_EQ(stats().parked_bytes, parked);
   run_for(3min);
-  EXPECT_GT(stats().lent_bytes, 0);
-  EXPECT_GE(stats().parked_bytes, parked - 2 * kTestSlabSize);
+  EXPECT_EQ(stats().lent_bytes, 0);
+  EXPECT_EQ(stats().parked_bytes, parked);
+  cluster_.crash(1);
   volume_.machine().resume();
   EXPECT_TRUE(volume_.read_all());
 }

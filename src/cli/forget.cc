@@ -1,0 +1,161 @@
+#include <set>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "control/client.h"
+#include "control/host_inquiry.h"
+
+namespace spillway {
+namespace {
+
+struct ForgetOptions {
+  Path agent;
+  std::string host;
+  bool dead_only = false;
+};
+
+using Inquiries = std::vector<HostInquiry>;
+
+Result<Inquiries> inquiries_to_every_donor(const HostStatus& here, const Terms& terms) {
+  TRY_ASSIGN(const Address own, Address::parse(here.listen));
+  Inquiries inquiries = {{.donor = own}};
+  for (const Candidate& peer : terms.candidates) {
+    inquiries.push_back({.donor = peer.address});
+  }
+  return inquiries;
+}
+
+void name_unanswered(const Inquiries& inquiries) {
+  for (const HostInquiry& inquiry : inquiries) {
+    if (!inquiry.problem.empty()) {
+      fmt::print(stderr, "{} did not answer, and may still hold slabs: {}.\n",
+                 inquiry.donor.to_string(), inquiry.problem);
+    }
+  }
+}
+
+Status check_that_host_is_gone(const std::string& host, const Inquiries& survey) {
+  const auto refusal = [&](const std::string& reason) {
+    return failure(
+        "{0} is not gone: {1}. Nothing was deleted. To free only the slabs of its volumes that "
+        "have died, run `spillway forget --dead-only {0}` on {0} itself",
+        host, reason);
+  };
+  for (const HostInquiry& inquiry : survey) {
+    if (!std::ranges::all_of(inquiry.volumes, &VolumeReport::is_silent)) {
+      return refusal(
+          fmt::format("a volume of its is still talking to {}, or was within `lease_seconds`",
+                      inquiry.donor_name));
+    }
+  }
+  if (std::ranges::count(survey, Name::from(host).escaped(), &HostInquiry::donor_name) != 0) {
+    return refusal("its agent answers, so its volumes may only be paused");
+  }
+  return {};
+}
+
+// Those that any donor hears, and those that this host's agent knows to be alive, even if paused.
+std::set<VolumeId> living_volumes(const HostStatus& here, const Inquiries& survey) {
+  std::set<VolumeId> living;
+  for (const BorrowerStatus& borrower : here.borrowers) {
+    living.insert(borrower.id);
+  }
+  for (const HostInquiry& inquiry : survey) {
+    for (const VolumeReport& report : inquiry.volumes) {
+      if (report.is_silent == 0) {
+        living.insert(report.volume);
+      }
+    }
+  }
+  return living;
+}
+
+Inquiries plan_deletions(const Inquiries& survey, const std::set<VolumeId>& living) {
+  Inquiries deletions;
+  std::set<std::pair<std::string, VolumeId>> planned;  // A donor may be known by two addresses.
+  for (const HostInquiry& inquiry : survey) {
+    HostInquiry deletion{.donor = inquiry.donor};
+    for (const VolumeReport& report : inquiry.volumes) {
+      if (!living.contains(report.volume) &&
+          planned.emplace(inquiry.donor_name, report.volume).second) {
+        deletion.to_forget.push_back(report.volume);
+      }
+    }
+    if (!deletion.to_forget.empty()) {
+      deletions.push_back(std::move(deletion));
+    }
+  }
+  return deletions;
+}
+
+// Fails unless all that was asked for is deleted.
+Status report_deletions(const std::string& host, const Inquiries& deletions) {
+  uint64_t total = 0;
+  size_t unfinished = 0;
+  for (const HostInquiry& deletion : deletions) {
+    uint64_t bytes = 0;
+    for (const VolumeReport& report : deletion.volumes) {
+      bytes += report.bytes;
+    }
+    if (bytes != 0) {
+      fmt::print("{} freed {}, of {}.\n", deletion.donor_name, format_size(bytes),
+                 count_of(deletion.volumes.size(), "volume"));
+    }
+    total += bytes;
+    unfinished += deletion.volumes.size() < deletion.to_forget.size() ? 1 : 0;
+  }
+  fmt::print("Freed {} that was held for {}.\n", format_size(total), host);
+  name_unanswered(deletions);
+  if (unfinished != 0) {
+    return failure("{} did not delete all that was listed: run this again",
+                   count_of(unfinished, "donor"));
+  }
+  return {};
+}
+
+Result<int> forget(const ForgetOptions& options) {
+  const std::string& host = options.host;
+  TRY_ASSIGN(const auto terms, ask_agent<Terms>(options.agent, BorrowRequest{}));
+  TRY_ASSIGN(auto here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
+  if (options.dead_only && here.site.host != host) {
+    return failure("only the agent of {} knows which of its volumes are alive, and this is {}",
+                   host, here.site.host);
+  }
+  TRY_ASSIGN(Inquiries survey, inquiries_to_every_donor(here, terms));
+  TRY(inquire_about_host(host, terms.secrets.front(), survey));
+  name_unanswered(survey);
+  if (options.dead_only) {
+    // Only a list from after the survey has every living volume that the survey found.
+    TRY_ASSIGN(here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
+  } else {
+    TRY(check_that_host_is_gone(host, survey));
+  }
+  Inquiries deletions = plan_deletions(survey, living_volumes(here, survey));
+  if (deletions.empty()) {
+    fmt::print("No donor that answered holds slabs of a dead volume of {}.\n", host);
+    return 0;
+  }
+  TRY(inquire_about_host(host, terms.secrets.front(), deletions));
+  TRY(report_deletions(host, deletions));
+  return 0;
+}
+
+}  // namespace
+
+void add_forget_command(Command program) {
+  const auto options = std::make_shared<ForgetOptions>();
+  Command command =
+      program.subcommand("forget", "Have every donor delete the slabs of a host that is gone");
+  const auto take_host = [options](std::string_view name) -> Status {
+    options->host = name;
+    return name.empty() ? failure("expected the name of a host") : Status();
+  };
+  command.option("HOST", "NAME", take_host, "Its name, as in its setting `host`",
+                 Presence::kRequired);
+  command.flag("--dead-only", options->dead_only,
+               "On HOST itself: forget only the volumes that its agent does not know to be alive");
+  command.agent_socket(options->agent);
+  command.on_run([options] { return forget(*options); });
+}
+
+}  // namespace spillway

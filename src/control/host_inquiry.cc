@@ -1,0 +1,96 @@
+#include "control/host_inquiry.h"
+
+#include "control/call_each.h"
+#include "protocol/call.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kInquiryPatience = 5s;
+
+class Inquirer final : private Call::Caller {
+ public:
+  Inquirer(const Environment& env, HostInquiry& inquiry, const std::string& secret,
+           const std::string& host)
+      : clock_(env.clock),
+        inquiry_(inquiry),
+        host_(host),
+        flag_(inquiry.to_forget.empty() ? kFlagListHost : kFlagForget),
+        deadline_(clock_.now() + kInquiryPatience),
+        call_(env.network.connect(inquiry.donor), secret,
+              {.token = env.random.draw<Token>(),
+               .role = Role::kWitness,
+               .name = Name::from("forget")},
+              env.random, *this) {
+    inquiry_.problem = "it is silent";
+  }
+
+  bool finished() const { return ended_ || clock_.now() > deadline_; }
+
+ private:
+  void ask_about(VolumeId volume) {
+    call_.channel().send({.kind = Kind::kFarewell, .flags = flag_},
+                         bytes_of(Name::of_volume("", host_, volume)));
+    ++replies_due_;
+  }
+
+  Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {
+    inquiry_.donor_name = std::move(donor.host);
+    if (flag_ == kFlagListHost) {
+      ask_about({});
+    }
+    for (const VolumeId volume : inquiry_.to_forget) {
+      ask_about(volume);
+    }
+    return {};
+  }
+
+  Status on_reply(const Header& reply, Bytes body) override {
+    if ((reply.flags & flag_) == 0) {
+      return failure("its agent is too old to forget a host");
+    }
+    std::vector<VolumeReport> volumes;
+    if (replies_due_ == 0 || !decode_list(body, volumes)) {
+      return failure("it sent a malformed reply");
+    }
+    inquiry_.volumes.insert(inquiry_.volumes.end(), volumes.begin(), volumes.end());
+    if (--replies_due_ == 0) {
+      end("");
+    }
+    return {};
+  }
+
+  void on_end(const Channel::Ending& ending) override {
+    if (ending.violation) {
+      end(ending.violation->message);
+    } else if (ending.state == StreamState::kRefused) {
+      end("it refuses connections");
+    } else {
+      end(call_.was_turned_away() ? "it does not accept this host's secret" : "the call broke off");
+    }
+  }
+
+  void end(std::string problem) {
+    if (!std::exchange(ended_, true)) {
+      inquiry_.problem = std::move(problem);
+    }
+  }
+
+  Clock& clock_;
+  HostInquiry& inquiry_;
+  const std::string& host_;
+  uint16_t flag_;
+  Instant deadline_;
+  size_t replies_due_ = 0;
+  bool ended_ = false;
+  Call call_;
+};
+
+}  // namespace
+
+Status inquire_about_host(const std::string& host, const std::string& secret,
+                          std::vector<HostInquiry>& inquiries) {
+  return call_each<Inquirer>(inquiries, secret, host);
+}
+
+}  // namespace spillway

@@ -1,0 +1,29 @@
+#pragma once
+
+// What `spillway forget` says to donors; see docs/wire-format.md.
+
+#include <string>
+#include <vector>
+
+#include "env/address.h"
+#include "protocol/messages.h"
+
+namespace spillway {
+
+// One call to one donor, about the volumes of one host.
+struct HostInquiry {
+  Address donor;
+  std::vector<VolumeId> to_forget;  // With none, the donor only lists them.
+
+  // What came of it.
+  std::string donor_name;             // Empty if the donor never said.
+  std::vector<VolumeReport> volumes;  // Those that it listed, or deleted.
+  std::string problem;                // Empty if it answered in full.
+};
+
+// Makes the calls, many at a time and each for a few seconds at most. Blocks. A donor that fails is
+// no error, but that inquiry's problem.
+Status inquire_about_host(const std::string& host, const std::string& secret,
+                          std::vector<HostInquiry>& inquiries);
+
+}  // namespace spillway

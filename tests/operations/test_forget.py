@@ -1,0 +1,133 @@
+"""`spillway forget` frees the slabs of a host that is gone, and of no other."""
+
+import re
+import shutil
+import signal
+import struct
+
+import pytest
+
+from harness import MIB, wait_until, wire
+from harness.checks import assert_same
+from harness.reboot import PROMISED, await_record, cut_power, held_bytes
+
+SIZE = 8 * MIB
+
+pytestmark = pytest.mark.idle
+
+
+@pytest.fixture
+def cluster(start_cluster, request):
+    return start_cluster(hosts=3, lend="64M", slab="4M", lease_seconds=3,
+                         **getattr(request, "param", {}))
+
+
+def await_silence(cluster):
+    wait_until(lambda: all(host.status()["leases_expired"] for host in cluster[1:]),
+               "the leases have run out")
+
+
+def lose_the_first_host(cluster, start_device):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    cluster[0].kill()
+    device.kill()
+    await_silence(cluster)
+
+
+def bytes_on_disk(host):
+    return sum(file.stat().st_blocks * 512 for file in host.directory.glob("disk/slabs-*/*"))
+
+
+@pytest.mark.parametrize("cluster", [{}, {"park_limit": 0}], ids=["disks", "no_disks"], indirect=True)
+def test_one_command_frees_a_lost_hosts_slabs_everywhere(cluster, start_device):
+    lose_the_first_host(cluster, start_device)
+    bystander = start_device(cluster[1], SIZE)
+    data = bystander.fill()
+    said = cluster[1].command("forget", "host0").stdout
+    for donor in cluster[1:]:
+        status = donor.status()
+        assert status["dropped_bytes"] >= SIZE
+        assert re.search(rf"{status['host']} freed {status['dropped_bytes'] // MIB}(\.0+)? MiB", said)
+        assert "host0" not in [borrowing["host"] for borrowing in status["lent_to"]]
+    wait_until(lambda: bytes_on_disk(cluster[1]) < MIB, "the file system has the room")
+    assert_same(bystander.read(), data)
+    assert "No donor" in cluster[1].command("forget", "host0").stdout
+
+
+def test_it_names_the_donors_that_do_not_answer(cluster, start_device):
+    lose_the_first_host(cluster, start_device)
+    absent = cluster[2].status()["listen"]
+    cluster[2].kill()
+    result = cluster[1].command("forget", "host0")
+    assert "host1 freed" in result.stdout and f"{absent} did not answer" in result.stderr
+    cluster[2].restart(keep_slabs=True)
+    await_silence(cluster)
+    assert "host2 freed" in cluster[1].command("forget", "host0").stdout
+    assert held_bytes(cluster) == 0
+
+
+def test_it_refuses_a_host_with_a_volume_that_talks(cleanup, cluster, start_device):
+    talking, paused = start_device(cluster[0], SIZE), start_device(cluster[0], SIZE)
+    talking.fill()
+    data = paused.fill()
+    ids = [borrower["volume_id"] for borrower in cluster[0].status()["borrowers"]]
+    cluster[0].kill()
+    paused.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(paused.process.send_signal, signal.SIGCONT)
+    await_silence(cluster)
+    result = cluster[1].command("forget", "host0", check=False)
+    assert result.returncode == 1 and "still talking to host" in result.stderr
+
+    # Nor do the donors rely on the command for that.
+    secret = (cluster.directory / "secret").read_bytes().strip()
+    for donor in cluster[1:]:
+        caller = wire.Caller(donor, secret, "127.0.0.3", role=wire.WITNESS)
+        cleanup.callback(caller.socket.close)
+        for volume in ids:
+            caller.send(wire.FAREWELL, flags=wire.FORGET, body=struct.pack("<120sq", b"\0host0", volume))
+            assert caller.receive().body == b""
+    paused.process.send_signal(signal.SIGCONT)
+    assert_same(paused.read(), data)
+
+
+def test_on_a_host_that_has_rebooted_it_spares_the_living(cleanup, cluster, start_device):
+    cluster[0].ensure_hardware()
+    dead = start_device(cluster[0], SIZE)
+    dead.fill()
+    cut_power(cluster[0], boot="earlier")
+    dead.kill()
+    cluster[0].restart()
+    paused = start_device(cluster[0], SIZE)
+    data = paused.fill()
+    paused.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(paused.process.send_signal, signal.SIGCONT)
+    cluster[2].restart(keep_slabs=True)  # It has to be told of the reboot again.
+    wait_until(lambda: all(host.status()["retained_bytes"] and not host.lent_bytes()
+                           for host in cluster[1:]), "both are parked", seconds=PROMISED)
+    assert "its agent answers" in cluster[1].command("forget", "host0", check=False).stderr
+    assert "this is host1" in cluster[1].command("forget", "--dead-only", "host0", check=False).stderr
+    cluster[0].command("forget", "--dead-only", "host0")
+    assert [host.status()["retained_bytes"] for host in cluster[1:]] == [0, 0]
+    paused.process.send_signal(signal.SIGCONT)
+    assert_same(paused.read(), data)
+
+
+def test_it_frees_what_a_rolled_back_disk_has_brought_back(cluster, start_device, tmp_path):
+    device = start_device(cluster[0], SIZE)
+    device.fill()
+    record = await_record(cluster[0])
+    [slabs] = cluster[1].directory.glob("disk/slabs-*")
+    backup = shutil.copytree(slabs, tmp_path / "backup")
+    device.kill()
+    wait_until(lambda: not record.exists(), "the release is confirmed")
+    cluster[0].kill()
+    shutil.rmtree(cluster[0].directory / "disk" / "deaths")
+    cluster[0].restart()
+    cluster[1].wipe()
+    shutil.copytree(backup, slabs)
+    cluster[1].restart(keep_slabs=True)
+    wait_until(lambda: cluster[1].status()["leases_expired"], "the lease has run out")
+    assert held_bytes(cluster) >= SIZE
+    cluster[0].command("forget", "--dead-only", "host0")
+    assert held_bytes(cluster) == 0
