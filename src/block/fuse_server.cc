@@ -2,12 +2,9 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <linux/mempolicy.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <cstring>
 
@@ -19,22 +16,6 @@ namespace {
 // The spare ones are for discards, which come one at a time, and for questions about the file.
 constexpr size_t kFuseSlots = kMaxFuseTransfers + 2;
 constexpr uint64_t kAttributesValidSeconds = uint64_t{1} << 30;
-
-// If the kernel meets a page fault while it copies to or from a process that has just been killed,
-// it fails the request instead of keeping it for the next server. So these pages are present from
-// the start, and neither fork() nor NUMA balancing takes their permissions away.
-Result<void*> map_without_faults(size_t size) {
-  void* const start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0);
-  if (start == MAP_FAILED) {
-    return errno_failure("lock {} of buffers in memory", format_size(size));
-  }
-  ::madvise(start, size, MADV_POPULATE_WRITE);  // MAP_LOCKED does not, after MCL_ONFAULT.
-  ::madvise(start, size, MADV_DONTFORK);
-  ::madvise(start, size, MADV_DONTDUMP);
-  ::syscall(SYS_mbind, start, size, MPOL_LOCAL, nullptr, 0, 0);
-  return start;
-}
 
 }  // namespace
 
@@ -65,28 +46,23 @@ Result<std::unique_ptr<FuseServer>> FuseServer::start(EventLoop& loop, const Fd&
   if (pollfd ended{connection.get()}; !connection || ::poll(&ended, 1, 0) > 0) {
     return failure("the FUSE connection has ended, so the device can only be removed");
   }
-  TRY_ASSIGN(void* const memory, map_without_faults(kFuseSlots * sizeof(Slot)));
-  std::unique_ptr<FuseServer> server(
-      new FuseServer(loop, connection, device, {static_cast<Slot*>(memory), kFuseSlots}));
+  TRY_ASSIGN(LockedBuffer memory, map_without_faults(kFuseSlots * sizeof(Slot)));
+  std::unique_ptr<FuseServer> server(new FuseServer(loop, connection, device, std::move(memory)));
   const auto receive = [self = server.get()](uint32_t) { self->receive(); };
   TRY_ASSIGN(server->watch_, loop.watch(connection.get(), EPOLLIN, receive));
   TRY(resend_fuse_requests(connection));
   return server;
 }
 
-FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, std::span<Slot> slots)
+FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, LockedBuffer slots)
     : loop_(loop),
       connection_(connection),
       device_(device),
-      slots_(slots),
+      slots_(std::move(slots)),
       retry_(loop.new_timer([this] { retry_shortened_reads(); })) {
-  for (Slot& slot : slots_) {
+  for (Slot& slot : std::span(reinterpret_cast<Slot*>(slots_.get()), kFuseSlots)) {
     free_.push_back(&slot);
   }
-}
-
-FuseServer::~FuseServer() {
-  ::munmap(slots_.data(), slots_.size_bytes());
 }
 
 void FuseServer::receive() {

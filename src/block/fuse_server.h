@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "block/device.h"
+#include "block/locked_buffer.h"
 #include "os/event_loop.h"
 
 namespace spillway::block {
@@ -18,12 +19,11 @@ class FuseServer {
   static Result<std::unique_ptr<FuseServer>> start(EventLoop& loop, const Fd& connection,
                                                    Device& device);
   FuseServer(const FuseServer&) = delete;
-  ~FuseServer();
 
  private:
   struct Slot;
 
-  FuseServer(EventLoop& loop, const Fd& connection, Device& device, std::span<Slot> slots);
+  FuseServer(EventLoop& loop, const Fd& connection, Device& device, LockedBuffer slots);
 
   void receive();
   void dispatch(Slot& slot);
@@ -39,7 +39,7 @@ class FuseServer {
   EventLoop& loop_;
   const Fd& connection_;
   Device& device_;
-  std::span<Slot> slots_;
+  LockedBuffer slots_;
   std::vector<Slot*> free_;  // The one used last is used next, as it is in the processor's cache.
   std::vector<Slot*> shortened_reads_;
   std::unique_ptr<Timer> retry_;

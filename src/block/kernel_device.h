@@ -48,7 +48,8 @@ class KernelDevice {
   // thread while the loop turns: it blocks, and the kernel may wait for requests to be answered.
   virtual Status start() = 0;
 
-  // For a device that nobody serves or ever will: has all requests fail, the waiting ones too.
+  // For a device that nobody serves or ever will: has all requests fail, the waiting ones too. Its
+  // node stays. Once this object has been destroyed, requests may wait again.
   virtual Status fail_requests() = 0;
   // For a device that nobody serves or has open: takes it out of the kernel, and empties the
   // folder.

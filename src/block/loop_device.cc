@@ -4,35 +4,23 @@
 #include <linux/loop.h>
 #include <sys/ioctl.h>
 #include <sys/mount.h>
-#include <sys/wait.h>
-
-#include <thread>
 
 #include "base/text.h"
 #include "block/fuse_mount.h"
 #include "block/fuse_server.h"
 #include "block/queue_settings.h"
-#include "os/spawn.h"
+#include "block/retry.h"
+#include "os/run_to_end.h"
 
 namespace spillway::block {
 namespace {
 
 // In the device's folder.
 constexpr const char* kLoopBackingFile = "loop-backing";  // Even stat() waits for the server.
-constexpr const char* kLoopSizeFile = "loop-size";
-constexpr const char* kLoopNumberFile = "loop-number";  // Written before that device is bound.
+constexpr const char* kLoopNumberFile = "loop-number";    // Written before that device is bound.
 
 constexpr const char* kLosetup = "/sbin/losetup";
 constexpr int kMaxBindAttempts = 5;  // Any program may take a loop device that is not bound yet.
-constexpr Duration kLoopRemovalTime = 5s;  // udev opens a device for a moment after each change.
-constexpr Duration kBetweenLoopRemovals = 10ms;
-
-constexpr std::pair<std::string_view, std::string_view> kLoopQueueSettings[] = {
-    {"scheduler", "none"},
-    // Writeback throttling keeps some tags from writes, so reads and discards find one while writes
-    // wait for room. This latency target is never missed, so it throttles no further than that.
-    {"wbt_lat_usec", "1000000000"},
-};
 
 Result<int> control_loop_devices(unsigned command, int number) {
   TRY_ASSIGN(const Fd control, open_file("/dev/loop-control", O_RDWR));
@@ -55,20 +43,12 @@ Result<Path> backing_file_of(int number) {
   return Path(line.substr(0, line.rfind('\n')));
 }
 
-Status retry_while_busy(const std::function<Status()>& attempt) {
-  const Instant deadline = monotonic_now() + kLoopRemovalTime;
-  Status outcome = attempt();
-  while (!outcome && outcome.error().code == EBUSY && monotonic_now() < deadline) {
-    std::this_thread::sleep_for(kBetweenLoopRemovals);
-    outcome = attempt();
-  }
-  return outcome;
-}
-
 class LoopDevice final : public KernelDevice {
  public:
-  LoopDevice(const Path& folder, Fd connection)
-      : folder_(folder), backing_(folder / kLoopBackingFile), connection_(std::move(connection)) {}
+  LoopDevice(DeviceRecord record, Fd connection)
+      : record_(std::move(record)),
+        backing_(record_.folder / kLoopBackingFile),
+        connection_(std::move(connection)) {}
 
   Transport transport() const override { return Transport::kLoop; }
   int kept_descriptor() const override { return connection_.get(); }
@@ -84,14 +64,14 @@ class LoopDevice final : public KernelDevice {
   Status try_to_bind() const;
   Status abort_and_unmount() const;
 
-  Path folder_;
+  DeviceRecord record_;
   Path backing_;
   Fd connection_;
   std::unique_ptr<FuseServer> server_;
 };
 
 std::optional<int> LoopDevice::number_if_backed_by(const Path& file) const {
-  const auto number = parse_number<int>(read_file(folder_ / kLoopNumberFile).value_or(""));
+  const auto number = parse_number<int>(read_file(record_.folder / kLoopNumberFile).value_or(""));
   if (!number) {
     return std::nullopt;
   }
@@ -106,10 +86,7 @@ Path LoopDevice::node() const {
 
 Status LoopDevice::serve(EventLoop& loop, Device& device) {
   CHECK(!server_);
-  TRY_ASSIGN(const std::string size, read_file(folder_ / kLoopSizeFile));
-  if (to_number(size) != device.size()) {
-    return failure("the device in {} has {} bytes, not {}", folder_.string(), size, device.size());
-  }
+  TRY(record_.check_size_of(device));
   TRY_ASSIGN(server_, FuseServer::start(loop, connection_, device));
   return {};
 }
@@ -135,19 +112,11 @@ Status LoopDevice::try_to_bind() const {
   if (!number) {
     // A new one, because the queue's settings outlast a binding.
     TRY_ASSIGN(number, control_loop_devices(LOOP_CTL_ADD, -1));
-    for (const auto& [name, value] : kLoopQueueSettings) {
-      TRY(set_queue_setting(loop_node(*number), name, value));
-    }
-    TRY(set_queue_setting(loop_node(*number), "max_sectors_kb",
-                          std::to_string(kMaxFuseTransferBytes / kKiB)));
-    TRY(replace_file(folder_ / kLoopNumberFile, std::to_string(*number)));
+    TRY(set_up_queue(loop_node(*number), {{"max_sectors_kb", kMaxFuseTransferBytes / kKiB}}));
+    TRY(replace_file(record_.folder / kLoopNumberFile, std::to_string(*number)));
   }
-  TRY_ASSIGN(const Fd nowhere, open_file("/dev/null", O_WRONLY));
-  TRY_ASSIGN(const pid_t binder, spawn_independent({kLosetup, "--direct-io=on",
-                                                    fmt::format("--sector-size={}", kPageSize),
-                                                    loop_node(*number), backing_},
-                                                   nowhere));
-  TEMP_FAILURE_RETRY(::waitpid(binder, nullptr, 0));
+  std::ignore = run_to_end({kLosetup, "--direct-io=on", fmt::format("--sector-size={}", kPageSize),
+                            loop_node(*number), backing_});
   return {};
 }
 
@@ -179,13 +148,7 @@ Status LoopDevice::remove() {
       return {};
     });
   }
-  TRY_ASSIGN(const std::vector<Path> files, list_folder(folder_));
-  for (const Path& file : files) {
-    if (::unlink(file.c_str()) != 0) {
-      return errno_failure("remove {}", file.string());
-    }
-  }
-  return {};
+  return record_.erase();
 }
 
 // As the kernel will name it.
@@ -200,16 +163,15 @@ Result<Path> canonical_folder(const Path& folder) {
 
 }  // namespace
 
-Result<std::unique_ptr<KernelDevice>> create_loop_device(const Path& folder, uint64_t size) {
-  TRY(write_file(folder / kLoopSizeFile, std::to_string(size)));
-  TRY(write_file(folder / kLoopBackingFile, "", S_IRUSR | S_IWUSR));
-  TRY_ASSIGN(Fd connection, mount_fuse_file(folder / kLoopBackingFile));
-  return open_loop_device(folder, std::move(connection));
+Result<std::unique_ptr<KernelDevice>> create_loop_device(const DeviceRecord& record) {
+  TRY(write_file(record.folder / kLoopBackingFile, "", S_IRUSR | S_IWUSR));
+  TRY_ASSIGN(Fd connection, mount_fuse_file(record.folder / kLoopBackingFile));
+  return open_loop_device(record, std::move(connection));
 }
 
-Result<std::unique_ptr<KernelDevice>> open_loop_device(const Path& folder, Fd kept) {
-  TRY_ASSIGN(const Path canonical, canonical_folder(folder));
-  return std::make_unique<LoopDevice>(canonical, std::move(kept));
+Result<std::unique_ptr<KernelDevice>> open_loop_device(DeviceRecord record, Fd kept) {
+  TRY_ASSIGN(record.folder, canonical_folder(record.folder));
+  return std::make_unique<LoopDevice>(std::move(record), std::move(kept));
 }
 
 }  // namespace spillway::block

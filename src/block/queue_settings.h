@@ -1,5 +1,6 @@
 #pragma once
 
+#include <initializer_list>
 #include <string_view>
 
 #include "os/file.h"
@@ -11,10 +12,13 @@ inline Path sysfs_folder_of(const Path& node) {
   return "/sys/block" / node.filename();
 }
 
-// For most settings the kernel first waits, uninterruptibly, until no request is in flight. So the
-// process that serves a device may call this only while the device can have none.
-inline Status set_queue_setting(const Path& node, std::string_view name, std::string_view value) {
-  return write_file(sysfs_folder_of(node) / "queue" / name, value);
-}
+struct QueueSetting {
+  std::string_view name;  // Of a file in the device's `queue` folder.
+  uint64_t value;
+};
+
+// Gives a device's queue the settings that all transports share, and then its own. It may wait
+// until no request is in flight.
+Status set_up_queue(const Path& node, std::initializer_list<QueueSetting> own);
 
 }  // namespace spillway::block

@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "nbd/wire.h"
+#include "block/nbd_wire.h"
 
 namespace spillway::nbd {
 

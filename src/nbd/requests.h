@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "nbd/wire.h"
+#include "block/nbd_wire.h"
 
 namespace spillway::nbd {
 

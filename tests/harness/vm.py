@@ -56,7 +56,7 @@ def _make_root(root, script, programs):
     for name in ("bin", "dev", "proc", "sys", "run", "tmp", "var/tmp"):
         (root / name).mkdir(parents=True)
     (root / "sbin").symlink_to("bin")  # Where the kernel looks for modprobe.
-    for program in (shutil.which("busybox"), SPILLWAY, *PROGRAMS.glob("*"), *programs):
+    for program in (shutil.which("busybox"), "/sbin/losetup", SPILLWAY, *PROGRAMS.glob("*"), *programs):
         _install(program, root)
     shutil.copy(INIT, root / "init")
     (root / "script").write_text(script)

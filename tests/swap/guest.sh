@@ -1,0 +1,82 @@
+# shellcheck shell=dash
+# What the guests' scripts in this folder have in common.
+set -eu
+
+KINDS="anonymous tmpfs memfd fork"
+LONGEST_STALL_MS=2000
+
+fail() {
+  echo "FAILED: $*"
+  grep -l '^State:.D' /proc/*/task/*/status 2>/dev/null | head -n 12 | while read -r status; do
+    cat "${status%status}comm" "${status%status}stack" || true
+  done
+  dmesg | tail -n 20
+  find /var/tmp/cluster/host0 -name '*.log' -exec tail -n 30 {} + 2>/dev/null
+  exit 1
+}
+
+say() {
+  echo "[$(cut -d ' ' -f 1 /proc/uptime)] $*"
+}
+
+# await CONDITION: evaluates it until it is true, for a minute or more.
+await() {
+  local tries=0
+  until eval "$1" 2>/dev/null; do
+    [ $((tries += 1)) -lt 1200 ] || fail "it never came true that $1"
+    usleep 50000
+  done
+}
+
+# start_checker NAME churn|hold KIND MIB WRAPPER...: its files are in /tmp/NAME.
+start_checker() {
+  local folder="/tmp/$1" mode="$2" kind="$3" size="$4"
+  shift 4
+  rm -rf "$folder"
+  mkdir "$folder"
+  (
+    set +e
+    "$@" page_checker "$mode" "$kind" "$size" "$folder" >"$folder/output"
+    echo $? >"$folder/status"
+  ) &
+  await "[ -e $folder/filled ] || [ -s $folder/status ]"
+}
+
+# finish_checker NAME STATUS
+finish_checker() {
+  touch "/tmp/$1/stop"
+  await "[ -s /tmp/$1/status ]"
+  [ "$(cat "/tmp/$1/status")" = "$2" ] || fail "$1 ended with $(cat "/tmp/$1/status"), not $2"
+}
+
+# Returns once a checker of each kind has got further, so that one stall is not added to the next.
+await_progress() {
+  for kind in $KINDS; do
+    : >"/tmp/$kind/progress"
+  done
+  : >/tmp/fork/child-progress
+  for kind in $KINDS; do
+    await "[ -s /tmp/$kind/progress ] || [ -s /tmp/$kind/status ]"
+    [ ! -s "/tmp/$kind/status" ] || fail "$kind ended early, with $(cat "/tmp/$kind/status")"
+  done
+  await "[ -s /tmp/fork/child-progress ]"
+}
+
+finish_churning() {
+  for kind in $KINDS; do
+    touch "/tmp/$kind/stop"
+  done
+  for kind in $KINDS; do
+    finish_checker "$kind" 0
+  done
+}
+
+expect_no_long_stall() {
+  longest=$(for kind in $KINDS; do cat "/tmp/$kind/output"; done | awk '{print $3}' | sort -n | tail -n 1)
+  say "the longest wait for a page was $longest ms"
+  [ "$longest" -le $LONGEST_STALL_MS ] || fail "that is too long"
+}
+
+expect_no_kernel_warning() {
+  ! dmesg | grep -E -A 30 'WARNING:|BUG:|Oops' || fail "the kernel has complained"
+}

@@ -1,0 +1,12 @@
+# Programs for the swap engine's tests in guests.
+if(SPILLWAY_SANITIZE)
+  return()
+endif()
+
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/programs)
+
+add_executable(file_disk file_disk.cc)
+target_link_libraries(file_disk PRIVATE spillway_block)
+
+add_executable(page_checker page_checker.cc)
+target_link_libraries(page_checker PRIVATE program_kit)

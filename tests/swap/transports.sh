@@ -1,0 +1,166 @@
+# shellcheck shell=dash disable=SC2016
+# Checks of one KernelDevice, which file_disk serves as swap. They follow guest.sh.
+
+DISK=/run/disk
+
+# create_device [TRANSPORT]
+create_device() {
+  mkdir -p $DISK
+  mount -t tmpfs tmpfs $DISK
+  mkdir $DISK/device
+  truncate -s 256M $DISK/bytes
+  mkswap $DISK/bytes >/dev/null
+  file_disk keep $DISK "$@" &
+  keeper=$!
+}
+
+await_server() {
+  await 'read -r server <$DISK/serving; kill -0 "${server:-none}"'
+  node=$(cat $DISK/node)
+}
+
+kill_server() {
+  rm $DISK/serving
+  kill -9 "${server:?}"
+}
+
+stop_serving() {
+  kill -9 "$keeper"
+  kill_server
+}
+
+expect_device_gone() {
+  await "[ ! -e $node ]"
+  rmdir $DISK/device
+  await "umount $DISK"
+}
+
+limited() {
+  if [ -d /sys/fs/cgroup/memory ]; then
+    group=/sys/fs/cgroup/memory/limited limit=memory.limit_in_bytes
+  else
+    group=/sys/fs/cgroup/limited limit=memory.max
+  fi
+  mkdir -p $group
+  echo 40M >$group/$limit
+  sh -c 'echo 0 >$0/cgroup.procs && exec "$@"' $group "$@"
+}
+
+# best_transport_is NODE_PREFIX
+best_transport_is() {
+  create_device
+  await_server
+  [ "${node%%[0-9]*}" = "$1" ] || fail "the device is $node"
+  stop_serving
+  file_disk clear $DISK
+  expect_device_gone
+}
+
+# Each server gets a little further than the last, until one has started the device.
+kill_servers_at_every_step() {
+  local delay=0
+  until [ -e $DISK/serving ]; do
+    until [ -e $DISK/pid ]; do :; done
+    usleep $((delay += 3000 + delay / 10))
+    read -r server <$DISK/pid || true
+    rm $DISK/pid
+    kill -9 "$server" || fail "a server could not follow one that was killed"
+    [ $delay -lt 5000000 ] || fail "no server starts the device"
+  done
+  await_server
+}
+
+survives_kills_while_starting() {
+  say "kills during the first start, and during recoveries"
+  create_device "$1"
+  kill_servers_at_every_step
+  swapon -dpages "$node"
+  for kind in $KINDS; do
+    start_checker "$kind" churn "$kind" 12 limited
+  done
+  rm $DISK/pid
+  kill_server
+  kill_servers_at_every_step
+  await_progress
+  finish_churning
+}
+
+read_page() {
+  dd if="$node" of=/dev/null bs=4k count=1 skip="$1" iflag=direct status=none
+}
+
+reads_and_discards_pass_waiting_writes() {
+  say "writes wait"
+  touch $DISK/hold-writes
+  start_checker writer hold anonymous 64 limited &
+  await '[ "$(cat $DISK/held)" -gt 0 ]'
+  await 'held=$(cat $DISK/held); sleep 1; [ "$(cat $DISK/held)" = "$held" ]'
+  say "$(cat $DISK/held) of them"
+  echo mark | dd of=$DISK/bytes bs=4k seek=65535 conv=notrunc status=none
+  (read_page 0 && blkdiscard -o $((65535 * 4096)) -l 4096 "$node" && touch $DISK/passed) &
+  await "[ -e $DISK/passed ]"
+  ! tail -c 4096 $DISK/bytes | grep -q mark || fail "the discard did not arrive"
+  rm $DISK/hold-writes
+  finish_checker writer 0
+}
+
+recovers_with_every_tag_held() {
+  say "a kill with every tag held"
+  touch $DISK/hold-all
+  usleep 200000
+  dd if="$node" of=/dev/null bs=32M count=1 iflag=direct status=none &
+  reader=$!
+  await '[ "$(awk "{print \$1 + \$2}" /sys/block/${node##*/}/inflight)" -ge 127 ]'
+  kill_server
+  before=$(cut -d ' ' -f 1 /proc/uptime | tr -d .)
+  rm $DISK/hold-all
+  await "! kill -0 $reader"
+  wait $reader
+  took=$((($(cut -d ' ' -f 1 /proc/uptime | tr -d .) - before) * 10))
+  say "the reads took $took ms more"
+  [ $took -le "$LONGEST_STALL_MS" ] || fail "that is too long"
+}
+
+# pages_wait_for_a_server SECONDS
+pages_wait_for_a_server() {
+  say "no server for $1 s"
+  start_checker waiter churn anonymous 64 limited
+  touch $DISK/rest
+  kill_server
+  sleep "$1"
+  rm $DISK/rest
+  await_server
+  finish_checker waiter 0
+}
+
+survives_lost_sockets() {
+  say "the socket is lost, and the server lives"
+  start_checker cut churn anonymous 64 limited
+  for _ in 1 2 3; do
+    touch $DISK/cut
+    await "[ ! -e $DISK/cut ]"
+    read_page 0
+  done
+  finish_checker cut 0
+  kill -0 "$server"
+}
+
+dead_device_is_cleared() {
+  say "a dead device"
+  start_checker victim churn anonymous 64 limited
+  stop_serving
+  file_disk clear $DISK /bin/sh -c "until [ -s /tmp/victim/status ]; do usleep 50000; done; swapoff $node"
+  # SIGBUS from a read, or the OOM killer, since writes fail too.
+  grep -qx -e 135 -e 137 /tmp/victim/status || fail "its user ended with $(cat /tmp/victim/status)"
+  expect_device_gone
+}
+
+check_transport() {
+  survives_kills_while_starting "$1"
+  reads_and_discards_pass_waiting_writes
+  recovers_with_every_tag_held
+  pages_wait_for_a_server "$2"
+  [ "$1" != nbd ] || survives_lost_sockets
+  dead_device_is_cleared
+  expect_no_kernel_warning
+}
