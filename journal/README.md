@@ -66,6 +66,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |
 | [placement-and-recalls](placement-and-recalls.md) | Choosing donors, and who lets go of a slab first. |
 | [slow-disks](slow-disks.md) | Writing less behind, and going round a slow disk. |
+| [pages-before-room](pages-before-room.md) | Late reclaims, doubles, and forgetting a host. |
 | [write-behind](write-behind.md) | Saving last copies before anybody asks. |
 | [polling](polling.md) | When a donor polls, and why a volume has a home. |
 | [losing-the-home](losing-the-home.md) | Keeping faults quick when that donor dies, or answers late. |

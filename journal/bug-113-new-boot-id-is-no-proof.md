@@ -1,6 +1,6 @@
 # Bug 113: an agent that was shown a new boot id freed living borrowers' slabs
 
-Status: partly fixed. Found by: an independent tester. It came with the fix of [bug 57](bug-57-missed-release-message.md).
+Status: fixed. Found by: an independent tester. It came with the fix of [bug 57](bug-57-missed-release-message.md).
 
 **How it showed.** The agent's container restarted with a new boot id and an empty runtime folder. A device outside it lost every page.
 
@@ -35,13 +35,8 @@ A witness's farewell has a new flag, within version 5; a donor from before it on
 
 **Tests.** `test_slabs_are_freed_after_a_reboot` and the tests of freeing in `tests/operations/test_reboots.py` fail on 233727e. The rest of that file,
 `test_what_only_looks_like_a_reboot_costs_no_page` and the unit tests `PresumedDeath.*` hold the table above. `test_a_suspended_machine_outlives_its_double` was expected to fail, and now passes.
-`AttestedDeath.*` and `test_freed_slabs_make_way_for_the_file_systems_other_users` show that the room is really free.
 They model reboots on one kernel. Before the third fix a tester also reset a real 6.12 guest: slabs were free 7 to 8 s after its agent returned, on ext4, xfs, btrfs and overlayfs. That found bugs 238, 239 and 241.
 
-## Why no fix is possible
-
-What is left is the same double, when one of those four has come first or the donors have no disk. Every byte that the double reads, and every packet that a donor gets, is the same as
-if the first machine had lost power and booted. In that history B5 demands that the room be given to whoever needs it, and room that has been written over holds no page.
-The week and the restart could be dropped, but only by keeping every rebooted host's slabs for good. Nor does it help to have the double copy them to its own disk first: after real reboots that disk would fill in the same way.
-Any store of a bounded size must at some time drop the pages of a machine that may yet wake. An address that the kernel draws for a card at each boot is no evidence either, since it differs in both histories. No other fix is left to try.
-`test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare` shows it, and is expected to fail.
+**Last fix.** The same double still cost pages when one of those four came first, or the donors had no disk. Nothing tells it from a reboot, so
+[an attested death now deletes nothing](pages-before-room.md): the memory is freed, and the slabs stay on disk until `spillway forget`.
+`AttestedDeath*`, `test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare` and the planted bug `double_believed` hold that.

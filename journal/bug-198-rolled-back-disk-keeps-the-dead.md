@@ -11,7 +11,8 @@ are in `disk_directory/deaths`, and a new agent reminds their donors after 10 s.
 Slabs that come back can stay for as long again as their container had been dead.
 
 **What remains.** Older deaths, those beyond 32,768 reminders, and those in a reboot, which the volume may have refuted since.
-Leave `disk_directory` out of backups, or [remove the slabs](../docs/maintenance.md#slabs-of-a-host-that-is-gone).
+Leave `disk_directory` out of backups, or run [`spillway forget --dead-only`](../docs/maintenance.md#slabs-of-a-host-that-is-gone)
+(`test_it_frees_what_a_rolled_back_disk_has_brought_back`).
 
 **Tests.** `test_a_disk_that_is_rolled_back_keeps_no_slabs_of_the_dead`. Its case with a restarted agent was expected to fail, and now passes. The case of a week later is expected to fail.
 

@@ -21,8 +21,9 @@ peer once for each container that it had, 128 at a time. Each change of a record
 
 A host that never returns sends its donors exactly what a paused or cut-off one does, which is nothing, for any length of time.
 Whatever they delete after 30 s for B5, a paused host would lose against B1. The same goes for a host that returns as a stranger, with another address or name, or without its records.
-So its slabs leave the donors' memory after the lease, and their disks when the room is needed. A donor with no working disk has nowhere to park them, and keeps the memory:
-for an hour if it has no disk, and otherwise until its disk works. A reclaim still takes it. `test_the_slabs_of_a_host_that_never_returns_are_freed` shows this, and is expected to fail.
+So its slabs leave the donors' memory after the lease, and their disks when an operator runs [`spillway forget`](pages-before-room.md#forgetting-a-host)
+(`operations/test_forget.py`). A donor with no working disk keeps the memory until then. Without that command,
+`test_the_slabs_of_a_host_that_never_returns_are_freed` shows this, and is expected to fail.
 
 The promise check's `freed` is the experiment: of two volumes that have both been silent for 30 s, F15 demands that one is still parked and B5 that the other is gone. Only there does the paused one's agent still run; a host that is
-cut off has none that answers either. Giving the room to whoever needs it, as [after a reboot](bug-113-new-boot-id-is-no-proof.md), would let a partition of 30 s and a full disk lose pages, against F1. No fix is left to try.
+cut off has none that answers either. Giving the room to whoever needs it would let a partition of 30 s and a full disk lose pages, against F1. Only an operator can know.

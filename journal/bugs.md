@@ -7,7 +7,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 
 | | | what first showed |
 |---|---|---|
-| [20](bug-20-reclaim-drops-on-a-sound-disk.md) | partly fixed | A reclaim dropped last copies on a sound disk |
 | [27](bug-27-pipes-missed-writes.md) | partly fixed | A pipe gave stale bytes after `vmsplice` |
 | [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
 | [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core was cut short, empty, or had zeros for cold pages |
@@ -29,7 +28,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [97](bug-97-join-of-a-brief-thread-hung.md) | partly fixed | The join of a brief thread hung |
 | [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
 | [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2 |
-| [113](bug-113-new-boot-id-is-no-proof.md) | partly fixed | An agent that was shown a new boot id freed living borrowers' slabs |
 | [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
 | [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
@@ -104,6 +102,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [17](bug-17-passed-socket-hangs-agent.md) | Any local user could hang the agent |
 | [18](bug-18-helper-opens-privileged-process.md) | The helper opened a privileged process to its user |
 | [19](bug-19-bits-flipped-in-flight.md) | Bits that were flipped in flight lost acknowledged pages |
+| [20](bug-20-reclaim-drops-on-a-sound-disk.md) | A reclaim dropped last copies on a sound disk |
 | [21](bug-21-acknowledged-before-saved.md) | Reclaims on disks that had just turned slow lost acknowledged pages |
 | [22](bug-22-long-pause.md) | A borrower that was paused for an hour lost every page |
 | [23](bug-23-restart-discards-slabs.md) | A restart discarded slabs that were wholly on disk |
@@ -177,6 +176,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [110](bug-110-clone-of-an-idle-borrower.md) | A clone of a host whose borrower had no donor yet freed that borrower's slabs |
 | [111](bug-111-park-quota-deadlock.md) | Parked copies used up the quota that their own repair needed |
 | [112](bug-112-started-read-only.md) | A donor that started on a read-only disk never recovered |
+| [113](bug-113-new-boot-id-is-no-proof.md) | An agent that was shown a new boot id freed living borrowers' slabs |
 | [114](bug-114-top-forgets-a-paused-borrower.md) | `top` forgot an unlisted host's borrower once that was paused past its lease |
 | [115](bug-115-becoming-the-helpers-user.md) | Whoever could become the helper's user could read and write a privileged paged process |
 | [116](bug-116-out-by-the-helpers-root.md) | A paged service that later confined itself could get out through the helper's root |

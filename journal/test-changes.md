@@ -215,3 +215,29 @@ Someone who wrote none of it read every change to a test, the harness and the ch
 | The rest | Moved code, and added cases. |
 
 Older expected failures that still accept any failure, and were not changed: those of bugs 54, 57, 58, 143, 169, 198, 207 and 218, and bug 59's in `test_confining.py`.
+
+## With the last fixes of bugs 20 and 113
+
+Listed by their author, for someone else to check. [The decision](pages-before-room.md) is that a deadline or room yields to a page.
+
+| test | change |
+|---|---|
+| Each unit test's `dropped_bytes` of a reclaim's report | Now `overdue_bytes`, with the same expectation. Zero is stricter, since spare slabs were dropped uncounted. |
+| `UnsavedLastCopy.IsDroppedVisibly...`, now `MakesAReclaimLate...` | It demanded the loss. It demands an answer in 2 s, every page, and then the memory. |
+| `WriteBehind.DropsOnlyTheUnsavedParts...`, now `IsLateOnlyWithTheUnsavedSlabs...` | It demanded four lost pages. Now none; one slab on each donor is late, until 1 s after the disks work. |
+| `WriteBehind.KeepsTheDeadline...`, now `AnswersByTheDeadline...` | Looser in time: the memory that was dropped is overdue. |
+| `Overtime.*`, `UnsavedFloor.*` | No `overtime`, and the case that demanded a loss is gone. They and `reclaim_both_from_a_paused_volume` wait for the memory, not only the report. |
+| `LongPause.GivesUpOnlyTheRoom...`, now `GivesUpNoRoomEvenAfterAnHour` | Reversed. It also kills the other holder. |
+| `AttestedDeath.GivesTheRoom...`, `IsNotUndoneByARestart...`, `LeavesNothing...AfterAWeek` | Reversed, and renamed: each demanded a deletion, and demands every page. Their set-up still demands that nothing is lent after 10 s. |
+| `reusable_bytes`, in `release_message_test`, `test_reboots` and `test_agent_restarts` | Renamed `retained_bytes`. |
+| `test_a_reboot_that_renumbers_the_disks_frees_the_slabs` | The 30 s are unchanged, with and without disks. The record now goes only after `forget`. |
+| `test_freed_slabs_make_way...`, now `test_forgotten_slabs_...` | The 30 s are unchanged. The file system gets the room after `forget`, not by itself. |
+| `test_a_suspended_machine_outlives_its_double_on_donors_with_no_room_to_spare` | No longer expected to fail. Another expected failure has a new reason. |
+| `test_nor_does_attesting_its_own_death` | The host gets no new slabs, where its old ones made way. The limit is the same. |
+| `test_a_reclaim_never_waits_for_the_disk`, now `..._waits_only_for_pages_that_are_on_no_disk` | With `unsaved_floor` and paused borrowers it demands lateness, then the memory, and no loss. All four cases also run with the defaults, under the old limits. That file's other tests read `overdue_bytes` for `dropped_bytes`. |
+| `bench/storms/reclaim.py`, which `test_storms` uses | It times a late reclaim until the memory is back, and has no `dropped_mib`. |
+| The checker's `reclaim_without_a_disk` | Looser in time: the command must say in 2 s that it is late, and the memory be back 2 s after the borrower wakes. |
+| The fuzzed donor | Stricter: the bystander's page is never excused. |
+| The referee | A reclaim that writes behind to a hung or failing disk no longer counts as a loss. It may be late instead, as may one that writes behind and was frozen; that must show, and end 3 s after the faults. A tenth of the trials end with doubles and a restart of every donor, after all their old faults. `test_chaos` demands that some reclaim was late. |
+| The planted bug `reclaim_waits` | Refreshed. `unsaved_slab_dropped` and `double_believed` are new. |
+| `alerts_test.yml` | Without `SpillwayReclaimDroppedSlabs`, and with a case for overdue and retained bytes. |

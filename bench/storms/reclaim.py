@@ -26,6 +26,12 @@ def _fill(load, donor, other, spares):
     return fill_seconds
 
 
+def _reclaim_all(host: Host) -> None:
+    """Returns when the memory is back, even if that is late."""
+    if host.command("reclaim", "1024T", check=False).returncode != 0:
+        wait_until(lambda: host.lent_bytes() == 0, "the overdue memory is back", 120)
+
+
 def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays", one_disk=False,
             **settings):
     """Two donors hold a copy of every page. The other one "stays", "reclaims" too, or "crashes".
@@ -51,7 +57,7 @@ def reclaim(borrowers, volume_size, slab, paused_tenths=1, other_holder="stays",
 
         start = time.monotonic()
         with ThreadPoolExecutor() as pool:
-            list(pool.map(Host.reclaim, [donor, other] if other_holder == "reclaims" else [donor]))
+            list(pool.map(_reclaim_all, [donor, other] if other_holder == "reclaims" else [donor]))
         seconds = time.monotonic() - start
         kept = process.resident_bytes(donor.pid) - idle
         status = donor.status()

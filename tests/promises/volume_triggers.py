@@ -8,7 +8,7 @@ from time import sleep
 
 from .donor_disks import roll_back, snapshot
 from .nbd_rules import READ, TRIM, WRITE, Connection
-from .rig import M, Device, Host, shell, together, until
+from .rig import M, Device, Host, now, shell, together, until
 from .scenarios import PROTECTIONS, hold, load
 from .triggers import reclaims_in_time
 
@@ -322,8 +322,14 @@ def reclaim_without_a_disk(rig):
     """A donor that has no disk reclaims while its borrower is paused."""
     _, (donor, _) = rig.cluster([0, 1, 2], special={1: {"park_limit": 0}})
     with Device(rig, 16 * M).do("fill").paused():
-        reclaims_in_time(rig, donor, "S1", "no disk and a paused borrower")
-        donor.restart()
+        began = now()
+        rig.log("fault", kind="reclaim", who=donor.name)
+        said = donor.command("reclaim", "1024T").stderr
+        rig.saw("F9", "seconds until a late reclaim answers", now() - began, "<=", 2)
+        rig.saw("F9", "a late reclaim says so", "is late" in said, "==", True)
+    until(lambda: not donor.status()["lent_bytes"], 2)
+    rig.saw("S1", "what is lent 2 s after the borrower woke", donor.status()["lent_bytes"], "==", 0)
+    donor.restart()
     rig.settle()
 
 
