@@ -14,6 +14,7 @@ constexpr Duration kRememberTrouble = 30s;
 constexpr Duration kRememberDebts = 7 * 24h;  // A donor that restarts still has its slabs.
 // Trying such a donor again costs a fraction of a second.
 constexpr Duration kRememberSlowDisk = 10s;
+constexpr int kDiskReadsRemembered = 4;
 
 }  // namespace
 
@@ -39,8 +40,10 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
   const size_t size = call_->channel().send(header, body, payload, handover);
   flush_timer_->set_soon();
   context_.totals.sent_bytes += size;
-  requests_.push_back(
-      {header.request, header.kind, last_sent_, ticks_, size, reply_size, std::move(done)});
+  const auto read = header.kind == Kind::kRead ? members_.find(header.slab) : members_.end();
+  const bool reads_disk = read != members_.end() && read->second->standing >= Standing::kParked;
+  requests_.push_back({header.request, header.kind, last_sent_, ticks_, size, reply_size,
+                       reads_disk, std::move(done)});
 }
 
 void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
@@ -75,6 +78,26 @@ void DonorLink::suspect(Reach reach, Duration quiet) {
 
 void DonorLink::distrust(Duration time) {
   distrusted_until_ = std::max(distrusted_until_, context_.now() + time);
+}
+
+Duration DonorLink::disk_wait() const {
+  return std::max(usual_disk_wait(), current_disk_wait());
+}
+
+// A slow disk gets no reads by which to show that it has recovered, so it is forgotten.
+Duration DonorLink::usual_disk_wait() const {
+  return context_.now() < last_disk_read_ + kRememberSlowDisk ? mean_disk_wait_ : Duration{};
+}
+
+Duration DonorLink::current_disk_wait() const {
+  const auto oldest = std::ranges::find_if(requests_, &Request::reads_disk);
+  return oldest == requests_.end() ? Duration{} : context_.now() - oldest->sent_at;
+}
+
+void DonorLink::note_disk_read(Duration took) {
+  const Duration usual = usual_disk_wait();
+  mean_disk_wait_ = usual == 0s ? took : usual + (took - usual) / kDiskReadsRemembered;
+  last_disk_read_ = context_.now();
 }
 
 void DonorLink::condemn() {
@@ -283,6 +306,9 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
   const Request request = std::move(*found);
   requests_.erase(found);
   confirmed_at_ = std::max(confirmed_at_, request.sent_at);
+  if (request.reads_disk && reply.outcome == Outcome::kOk) {
+    note_disk_read(context_.now() - request.sent_at);
+  }
   if (request.kind == Kind::kWrite && reply.outcome == Outcome::kOk) {
     failed_writes_ = 0;
   } else if (request.kind == Kind::kRead && reply.outcome == Outcome::kGarbled) {

@@ -46,6 +46,8 @@ class DonorLink final : private Call::Caller {
   void distrust(Duration time = 20s);
   // It has lately held up a page-out for its disk. Pages go elsewhere, if there is anywhere else.
   bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
+  // How long reads of its parked slabs have lately taken, or the oldest has waited so far.
+  Duration disk_wait() const;
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
   void condemn();
   // The pages of a read or a write have changed on their way. It hangs up, and calls again.
@@ -78,6 +80,7 @@ class DonorLink final : private Call::Caller {
     uint64_t sent_in_tick;
     size_t sent_bytes;
     size_t reply_size;
+    bool reads_disk;
     Member::Done done;
   };
 
@@ -101,6 +104,9 @@ class DonorLink final : private Call::Caller {
   void note_slow_progress();
   void note_answer();
   void note_hang_up();
+  void note_disk_read(Duration took);
+  Duration usual_disk_wait() const;
+  Duration current_disk_wait() const;
   void note_failed_transfers();
   bool has_overdue_request() const;
   bool is_flapping() const;
@@ -136,6 +142,8 @@ class DonorLink final : private Call::Caller {
   std::optional<Duration> awaited_for_;  // While refused. Counted like silence.
   Instant distrusted_until_ = Instant::min();
   Instant slow_disk_until_ = Instant::min();
+  Duration mean_disk_wait_{};
+  Instant last_disk_read_{};
   bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.
   Duration silence_{};
   Duration call_silence_{};  // The same, since the current connection was started.

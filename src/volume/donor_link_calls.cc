@@ -153,6 +153,9 @@ void DonorLink::tick() {
   if (now >= slow_disk_until_) {
     slow_disk_until_ = Instant::min();
   }
+  if (current_disk_wait() >= kTick) {
+    note_change();  // The reads that wait may do better elsewhere.
+  }
   ++ticks_;
   if (is_up() && requests_.empty()) {
     overdue_calls_ = 0;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "volume/donor_link.h"
+#include "volume/slow_copies.h"
 
 namespace spillway {
 namespace {
@@ -80,10 +81,11 @@ void Layout::vacate(Place place) {
 }
 
 void Layout::publish(const Stripe& stripe) {
-  const MemberMask good = stripe.members_where([](const Member& member) {
+  const MemberMask answering = stripe.members_where([](const Member& member) {
     return member.link() != nullptr && member.reach() == Reach::kGood && !member.damaged &&
            member.standing != Standing::kGone;
   });
+  const MemberMask good = answering & ~slow_copies(stripe, answering);
   for (uint32_t column = 0; column < stripe.shape().data; ++column) {
     std::optional<Directory::ReadRoutes> read_routes;
     if (const MemberMask holders = good & stripe.holders_of(column)) {
@@ -115,6 +117,12 @@ uint64_t Layout::quick_room() const {
 
 uint64_t Layout::holes_being_filled() const {
   return current_ != nullptr && !is_roomy(*current_) ? current_->offered_pages : 0;
+}
+
+void Layout::set_lowest_open_grade(Grade grade) {
+  if (std::exchange(lowest_open_grade_, grade) != grade) {
+    for_each_stripe([this](Stripe& stripe) { recount(stripe); });
+  }
 }
 
 Stripe* Layout::pick(Grade floor) {
@@ -263,7 +271,8 @@ void Layout::free_idle(uint64_t reserve) {
 }
 
 void Layout::recount(Stripe& stripe) {
-  const bool open = &stripe != source_ || source_takes_writes_;
+  const bool open =
+      (&stripe != source_ || source_takes_writes_) && stripe.grade() >= lowest_open_grade_;
   set_offer(stripe, open && stripe.is_sound() ? stripe.free_pages() : 0);
 }
 

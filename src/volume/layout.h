@@ -38,6 +38,9 @@ class Layout {
   uint64_t quick_room() const;
   bool is_newest_stripe_quick() const { return newest_ != nullptr && !newest_->slow; }
   uint32_t stripe_capacity() const { return stripe_capacity_; }
+  // Stripes of a lower grade take no writes and count as no room, so that a better one is leased
+  // in time instead.
+  void set_lowest_open_grade(Grade grade);
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
   // The same, but not a stripe that is reserved for moves.
@@ -111,6 +114,7 @@ class Layout {
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;
   bool has_reservations_ = false;
+  Grade lowest_open_grade_ = kAnyGrade;
 };
 
 }  // namespace spillway

@@ -6,6 +6,7 @@
 
 #include "base/bits.h"
 #include "volume/donor_link.h"
+#include "volume/slow_copies.h"
 
 namespace spillway {
 namespace {
@@ -29,6 +30,11 @@ constexpr Duration kLossLogPause = 1s;
 
 Duration patience_of(PageIns::Client client) {
   return client == PageIns::Client::kMover ? kHedgeMovesAfter : kHedgeAfter;
+}
+
+// From then on every copy is asked, whatever that costs the disks.
+bool is_long_overdue(PageIns::Client client, Duration waited) {
+  return waited >= kHedgeDisksAfter + 3 * patience_of(client);
 }
 
 // Whether this member is parked, on a donor that still talks, and memory could not stand in for it.
@@ -161,7 +167,7 @@ void PageIns::hedge(Batch& batch, Instant now) {
       const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
       const Member& member = stripe.member(*SetBits(page.asked));
       if (batch.client != Client::kRescuer && is_up_to_disks(stripe, member) &&
-          batch.waited < kHedgeDisksAfter + 3 * patience) {
+          !is_long_overdue(batch.client, batch.waited)) {
         continue;
       }
       DonorLink* const link = member.link();
@@ -226,7 +232,10 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
     batch.to_plan |= bit(index);
     context_.wake();
   } else if (is_readable) {
-    for (const unsigned member : SetBits(choose(page, location, usable, is_stranded))) {
+    const MemberMask worth_asking = is_long_overdue(batch.client, batch.waited)
+                                        ? usable
+                                        : without_slow_copies(page, location, usable);
+    for (const unsigned member : SetBits(choose(page, location, worth_asking, is_stranded))) {
       page.asked |= bit(member);
       add_request(stripe, member, index, location.cell.row, page.is_asked_alone);
     }
@@ -258,14 +267,20 @@ bool PageIns::can_read(const Page& page, const Layout::Location& location, Membe
          (location.stripe.is_enough(from) && from != page.gathered);
 }
 
-// Whom to ask now.
+MemberMask PageIns::without_slow_copies(const Page& page, const Layout::Location& location,
+                                        MemberMask usable) {
+  const MemberMask quick = (usable & ~slow_copies(location.stripe, usable)) | page.gathered;
+  return can_read(page, location, quick) ? quick : usable;
+}
+
+// Whom to ask now. A request to a member that is not among the usable is not waited for.
 MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberMask usable,
                            bool is_stranded) {
   const Stripe& stripe = location.stripe;
   const MemberMask connected = usable & stripe.members_where(std::mem_fn(&Member::can_ask));
   const MemberMask fresh = connected & ~page.asked & ~page.gathered;
   const MemberMask holders = fresh & stripe.holders_of(location.cell.column);
-  if (!page.widened && page.asked != 0) {
+  if (!page.widened && (page.asked & usable) != 0) {
     return 0;
   }
   if (!page.widened && holders != 0) {

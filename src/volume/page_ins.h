@@ -87,6 +87,8 @@ class PageIns {
   void plan_page(Batch& batch, unsigned index);
   void note_failure(const Page& page, Client client);
   static bool can_read(const Page& page, const Layout::Location& location, MemberMask from);
+  static MemberMask without_slow_copies(const Page& page, const Layout::Location& location,
+                                        MemberMask usable);
   MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable,
                     bool is_stranded);
   void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row,

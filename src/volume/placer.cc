@@ -232,6 +232,10 @@ void Placer::carry_out(Plan plan) {
   end_search();
   if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > context_.options.borrow_limit) {
     layout_.reserve_for_moves(stripe);
+  } else {
+    // Rewritten pages leave holes on local disk as fast as new ones fill them. If those counted as
+    // room, a busy volume would never ask the donors for more.
+    layout_.set_lowest_open_grade(std::min(plan.grade, Grade::kUncoded));
   }
 }
 
@@ -248,6 +252,7 @@ void Placer::remember(std::vector<Offer*>& donors) {
 }
 
 void Placer::fail(Grade floor) {
+  layout_.set_lowest_open_grade(kAnyGrade);
   const Instant now = context_.now();
   // A page-out that fails for the borrow limit says nothing of what a replacement would find.
   const bool only_this =

@@ -15,6 +15,7 @@ constexpr Duration kLaggingLasts = 2s;
 }  // namespace
 
 Stripe* UrgentWrites::pick() {
+  layout_.set_lowest_open_grade(kAnyGrade);
   Stripe* const on_donors = disk_is_lagging() ? layout_.pick_for_page_out(kOnDonors) : nullptr;
   return on_donors != nullptr ? on_donors : pick_on_disk();
 }

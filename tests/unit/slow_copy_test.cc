@@ -1,0 +1,76 @@
+// Every page is parked, and the disk of one of its holders is far slower than the others'.
+
+#include <gtest/gtest.h>
+
+#include "support/checked_volume.h"
+#include "volume/directory.h"
+
+namespace spillway {
+namespace {
+
+// The parameter is the protection.
+class OneSlowDisk : public testing::TestWithParam<const char*> {
+ protected:
+  static constexpr uint32_t kPages = 48 * kTestSlabPages;
+
+  void SetUp() override {
+    volume.machine().disk().limit = 0;
+    ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+    slow = cluster.holders().front();
+    for (size_t i = 0; i < cluster.size(); ++i) {
+      cluster.donor(i).reclaim(UINT64_MAX, [](const ReclaimReport&) {});
+    }
+    cluster.world().run_for(2s);
+    ASSERT_EQ(cluster.lent_bytes(), 0);
+    cluster.machine(slow).disk().latency = 200ms;
+  }
+
+  void read_for(Duration duration) {
+    sim::World& world = cluster.world();
+    for (const Instant end = world.now() + duration; world.now() < end; world.run_for(5ms)) {
+      volume.start_read(CheckedVolume::range(world.random().below(kPages), 1));
+    }
+  }
+
+  TestCluster cluster{{.donors = 7, .racks = 7}};
+  CheckedVolume volume{cluster, GetParam()};
+  size_t slow = 0;
+};
+INSTANTIATE_TEST_SUITE_P(ParkedReads, OneSlowDisk, testing::Values("2", "4+2"));
+
+TEST_P(OneSlowDisk, HoldsUpNoRead) {
+  read_for(30s);
+  EXPECT_TRUE(volume.settle(50ms));
+  EXPECT_LT(volume.longest_read() / 1ms, 50);
+  EXPECT_EQ(volume.lost_pages(), 0);
+}
+
+TEST_P(OneSlowDisk, HoldsUpNoRepair) {
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.donor(i).set_offer(i == slow ? 0 : kGiB);
+  }
+  cluster.world().run_for(2s);
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST_P(OneSlowDisk, IsNotWhereReadersOnOtherThreadsAreSent) {
+  read_for(2s);
+  for (const PageNumber page : CheckedVolume::range(0, kPages)) {
+    for (const Urgency urgency : {Urgency::kDemand, Urgency::kReadAhead}) {
+      if (Ticket ticket{}; volume.volume().locate({&page, 1}, urgency, &ticket)) {
+        ASSERT_NE(std::get<Address>(Whereabouts::from(ticket).source),
+                  cluster.donor(slow).address());
+      }
+    }
+  }
+}
+
+TEST_P(OneSlowDisk, IsStillReadWhenAnotherHolderIsLost) {
+  read_for(2s);
+  cluster.crash((slow + 1) % cluster.size());
+  EXPECT_TRUE(volume.read_all(5min));
+}
+
+}  // namespace
+}  // namespace spillway
