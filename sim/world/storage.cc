@@ -71,7 +71,7 @@ class SimulatedDisk::Slab final : public DiskSlab {
     return spare_ > 0;
   }
 
-  void abandon_saves() override { saves_wanted_.reset(); }
+  void abandon_saves() override { saves_wanted_ = std::make_shared<bool>(); }
 
  private:
   using Extents = std::span<const Extent>;

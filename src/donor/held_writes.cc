@@ -47,6 +47,12 @@ void HeldWrites::abandon(const Writer& writer) {
   std::erase_if(queue_, [&](const auto& entry) { return entry.second.writer == &writer; });
 }
 
+bool HeldWrites::holds_write_to(const Slab& slab) const {
+  return std::ranges::any_of(queue_, [&](const auto& entry) {
+    return entry.second.tenant == &slab.tenant && entry.second.request.slab == slab.id;
+  });
+}
+
 std::optional<Outcome> HeldWrites::decide(Slab* slab, std::span<const Extent> extents,
                                           bool has_turn) {
   if (slab == nullptr) {

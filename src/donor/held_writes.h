@@ -24,6 +24,7 @@ class HeldWrites final : public WritePolicy, private WriteBehind::Host {
   std::optional<Outcome> submit(Writer& writer, Tenant& tenant, const Header& request,
                                 std::span<const Extent> extents) override;
   void abandon(const Writer& writer) override;
+  bool holds_write_to(const Slab& slab) const override;
   void wake() override { write_behind_.wake(); }
   void note_disk_read() override { write_behind_.look_soon(); }
   uint64_t strain() const override { return write_behind_.strain(); }

@@ -64,6 +64,7 @@ void Ledger::restore() {
 
 void Ledger::set_reclaiming(bool reclaiming) {
   reclaiming_ = reclaiming;
+  unparker_.cancel_all();
   wake_write_policy_();
 }
 
@@ -74,13 +75,16 @@ uint64_t Ledger::quota_of(const Tenant& tenant) const {
   return std::min(minus_or_zero(most, tenant.slabs.size() * size), quotas_.room_for(tenant));
 }
 
+uint64_t Ledger::free_memory_for(const Tenant& tenant) const {
+  const bool at_share = tenant.at_share || origins_at_share_.contains(tenant.origin);
+  const uint64_t taken = stats_.lent_bytes + unparker_.bytes() + (at_share ? reserved_bytes_ : 0);
+  return is_leasing() ? round_down(minus_or_zero(options_.offer, taken), options_.slab_size) : 0;
+}
+
 Load Ledger::load_for(const Tenant& tenant) const {
   const uint64_t size = options_.slab_size;
-  const bool at_share = tenant.at_share || origins_at_share_.contains(tenant.origin);
-  const uint64_t free =
-      minus_or_zero(options_.offer, stats_.lent_bytes + (at_share ? reserved_bytes_ : 0));
-  const uint64_t room = std::min(free, quota_of(tenant));
-  return {size, options_.offer, stats_.lent_bytes, is_leasing() ? round_down(room, size) : 0};
+  const uint64_t room = std::min(free_memory_for(tenant), round_down(quota_of(tenant), size));
+  return {size, options_.offer, stats_.lent_bytes, room};
 }
 
 void Ledger::note_need(Tenant& tenant) {
@@ -154,9 +158,8 @@ void Ledger::release(Slab& slab) {
   stop_parking(slab);
   saver_.forget(slab);
   wake_write_policy_();
-  if (!slab.memory) {
-    parked_reads_.forget(slab);
-  }
+  unparker_.cancel(slab);
+  parked_reads_.forget(slab);
   (slab.memory ? stats_.lent_bytes : stats_.parked_bytes) -= slab.size;
   quotas_.note_release(slab.tenant.origin);
   const SlabId id = slab.id;
@@ -229,6 +232,17 @@ void Ledger::leave_on_disk(Slab& slab) {
   stats_.parked_bytes += options_.slab_size;
   bytes_ever_parked_ += options_.slab_size;
   set_standing(slab, Standing::kParked);
+}
+
+void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
+  CHECK(slab.standing == Standing::kParked);
+  slab.memory = std::move(memory);
+  slab.while_in_memory = std::make_shared<bool>();
+  slab.kept = slab.spare = false;
+  slab.ousted_for.reset();
+  stats_.parked_bytes -= slab.size;
+  stats_.lent_bytes += slab.size;
+  set_standing(slab, Standing::kLent);
 }
 
 void Ledger::on_save_ended(Slab& slab, const Status& saved) {

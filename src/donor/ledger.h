@@ -13,6 +13,7 @@
 #include "donor/saver.h"
 #include "donor/stats.h"
 #include "donor/tenant.h"
+#include "donor/unparker.h"
 #include "env/environment.h"
 #include "protocol/handshake.h"
 
@@ -40,6 +41,7 @@ class Ledger {
   Saver& saver() { return saver_; }
   const Saver& saver() const { return saver_; }
   ParkedReads& parked_reads() { return parked_reads_; }
+  Unparker& unparker() { return unparker_; }
 
   bool is_reclaiming() const { return reclaiming_; }
   void set_reclaiming(bool reclaiming);
@@ -51,6 +53,8 @@ class Ledger {
   // current, so they are torn: a volume counts on them for nothing, and checks each page it reads.
   void restore();
 
+  // The memory that it may have now, in whole slabs. Its quotas may allow fewer new ones.
+  uint64_t free_memory_for(const Tenant& tenant) const;
   Load load_for(const Tenant& tenant) const;
   // The volume has found too little room anywhere, and is asking here.
   void note_need(Tenant& tenant);
@@ -80,6 +84,8 @@ class Ledger {
   // Frees the memory of a slab with nothing unsaved. If it has no disk it is blank, and is
   // destroyed.
   void seize(Slab& slab);
+  // Lends a parked slab again. The memory must hold what the disk does.
+  void return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory);
   uint64_t parking_bytes() const { return parking_bytes_; }
   uint64_t bytes_ever_parked() const { return bytes_ever_parked_; }
 
@@ -109,6 +115,7 @@ class Ledger {
   std::function<void()> wake_write_policy_;
   Saver saver_;
   ParkedReads parked_reads_;
+  Unparker unparker_{*this, env_.clock};
   std::map<Token, Tenant> tenants_;
   bool reclaiming_ = false;
   bool disk_fit_ = true;

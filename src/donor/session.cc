@@ -175,7 +175,7 @@ std::span<const iovec> Session::payload_space() {
     write_outcome_ = slab == nullptr ? Outcome::kNoSuchSlab : Outcome::kReadOnly;
     return {};
   }
-  return extents_within(*slab);
+  return extents_within(*slab, extents_);
 }
 
 Status Session::on_frame(const Header& header, Bytes body) {
@@ -222,6 +222,10 @@ Status Session::serve_owner(const Header& request, Bytes body) {
       }
       break;
     case Kind::kKeep:
+      if ((request.flags & kFlagUnpark) != 0) {
+        unpark(request, slab);
+        return {};
+      }
       if (slab != nullptr) {
         slab->kept = slab->standing == Standing::kRecalled;
         slab->spare = slab->kept && (request.flags & kFlagSpare) != 0;
@@ -319,6 +323,17 @@ Status Session::lease(const Header& request, Bytes body) {
   return {};
 }
 
+void Session::unpark(const Header& request, Slab* slab) {
+  Outcome outcome = Outcome::kNoSuchSlab;
+  if (slab != nullptr) {
+    outcome = writes_.holds_write_to(*slab) ? Outcome::kNoRoom : ledger_.unparker().start(*slab);
+    writes_.note_disk_read();
+  }
+  Load answer = load();
+  answer.room = ledger_.free_memory_for(*tenant_);  // The quotas count parked slabs already.
+  reply(request, outcome, bytes_of(answer));
+}
+
 Status Session::read(const Header& request, Bytes body) {
   TRY(take_extents(request.slab, body));
   if (is_demand(request)) {
@@ -333,7 +348,7 @@ Status Session::read(const Header& request, Bytes body) {
   ++slab->reads;
   ledger_.stats().read_bytes += total_size(extents_);
   if (slab->memory) {
-    reply(request, Outcome::kOk, {}, extents_within(*slab), choose_handover());
+    reply(request, Outcome::kOk, {}, extents_within(*slab, extents_), choose_handover());
   } else {
     queue_disk_read(request);
   }
@@ -389,9 +404,12 @@ void Session::start_disk_read(QueuedRead read) {
   const Header request = read.request;
   // It may have been released meanwhile, and its number used for another.
   Slab* const slab = tenant_->find(request.slab);
-  if (slab == nullptr || slab->memory ||
+  if (slab == nullptr ||
       std::ranges::any_of(read.extents, [slab](Extent one) { return one.end() > slab->size; })) {
     return reply(request, Outcome::kNoSuchSlab);
+  }
+  if (slab->memory) {
+    return reply(request, Outcome::kOk, {}, extents_within(*slab, read.extents));  // Unparked.
   }
   const auto done = [this, request, alive = std::weak_ptr(alive_)](Outcome outcome, Bytes data) {
     if (!alive.expired()) {
@@ -419,10 +437,10 @@ Status Session::take_extents(SlabId id, Bytes body) {
   return {};
 }
 
-std::span<const iovec> Session::extents_within(Slab& slab) {
+std::span<const iovec> Session::extents_within(Slab& slab, std::span<const Extent> extents) {
   const MutableBytes memory = slab.memory->bytes();
   parts_.clear();
-  for (const Extent& extent : extents_) {
+  for (const Extent& extent : extents) {
     parts_.push_back(to_iovec(memory.subspan(extent.offset, extent.size)));
   }
   return parts_;

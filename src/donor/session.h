@@ -71,6 +71,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void finish_write(const Header& request);
   Load load() const;
   Status lease(const Header& request, Bytes body);
+  void unpark(const Header& request, Slab* slab);
   Status read(const Header& request, Bytes body);
   Handover choose_handover();
   void hang_up_unless_drained();
@@ -79,7 +80,7 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   void start_disk_reads();
   void start_disk_read(QueuedRead read);
   Status take_extents(SlabId id, Bytes body);
-  std::span<const iovec> extents_within(Slab& slab);
+  std::span<const iovec> extents_within(Slab& slab, std::span<const Extent> extents);
   void reply(const Header& request, Outcome outcome, Bytes body = {},
              std::span<const iovec> payload = {}, Handover handover = Handover::kCopy);
 

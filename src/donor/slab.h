@@ -46,6 +46,8 @@ struct Slab {
   bool spare = false;  // And they have enough other copies.
   // For FairShare: how long since it was asked to leave.
   std::optional<Duration> ousted_for;
+  // For the Unparker: the disk has failed to read it, and is not asked again before this.
+  Instant unreadable_until{};
 
   bool is_writable() const { return memory && !parking; }
 };

@@ -33,6 +33,7 @@ class WritePolicy {
                                         std::span<const Extent> extents) = 0;
   // Its writes are never answered.
   virtual void abandon(const Writer& writer) = 0;
+  virtual bool holds_write_to(const Slab& slab) const = 0;
 
   // A save has ended, a slab has left memory, or a reclaim begins or ends.
   virtual void wake() = 0;

@@ -63,6 +63,13 @@ void WriteThrough::abandon(const Writer& writer) {
   }
 }
 
+bool WriteThrough::holds_write_to(const Slab& slab) const {
+  return std::ranges::count(saves_, &slab, &Save::slab) > 0 ||
+         std::ranges::any_of(waiting_, [&](const auto& entry) {
+           return entry.second.tenant == &slab.tenant && entry.second.request.slab == slab.id;
+         });
+}
+
 uint64_t WriteThrough::strain() const {
   if (is_disk_shared() || longest_wait_ < kWaitWithoutStrain) {
     return 0;

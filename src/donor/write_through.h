@@ -22,6 +22,7 @@ class WriteThrough final : public WritePolicy {
   std::optional<Outcome> submit(Writer& writer, Tenant& tenant, const Header& request,
                                 std::span<const Extent> extents) override;
   void abandon(const Writer& writer) override;
+  bool holds_write_to(const Slab& slab) const override;
   void wake() override { review_timer_->set_soon(); }
   uint64_t strain() const override;
   void add_to(DonorStats& stats) const override;

@@ -62,7 +62,7 @@ class DiskSlab {
   // Takes as much room again, unless that is scarce. From then on a save costs about as much as
   // its bytes, and at least a block, however they are scattered; write() and place() are of no use.
   [[nodiscard]] virtual bool start_gathering() = 0;
-  // Ends all saves at once and for good, however the disk is doing, and silences their callbacks.
+  // Ends all saves so far at once, however the disk is doing, and silences their callbacks.
   // Each page is left as it was, or as it was to be.
   virtual void abandon_saves() = 0;
 

@@ -129,6 +129,9 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   void save(std::span<const Extent> extents, Bytes memory, Written done) override {
+    if (!*saves_wanted_) {
+      saves_wanted_ = std::make_shared<std::atomic<bool>>(true);
+    }
     submit([area = area_, list = copy_of(extents), memory,
             wanted = saves_wanted_] { return area->save(list, memory, *wanted); },
            std::move(done), saves_wanted_);

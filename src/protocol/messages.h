@@ -85,6 +85,8 @@ constexpr uint16_t kFlagAttested = 128;  // On a witness's farewell: see Death::
 constexpr uint16_t kFlagListHost = 256;  // Lists the volumes of that host.
 constexpr uint16_t kFlagForget = 512;    // Deletes that volume's slabs, and lists what it deleted.
 
+constexpr uint16_t kFlagUnpark = 1024;  // On a keep: bring this parked slab back to memory.
+
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
 constexpr size_t kMaxSlabsPerTenant = 65536;

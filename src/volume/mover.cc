@@ -51,6 +51,7 @@ Mover::Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page
       placer_(placer) {}
 
 void Mover::step(bool look_around) {
+  unparking_.step(look_around);
   if (stripes_seen_ != layout_.stripes_ever_added()) {
     stripes_seen_ = layout_.stripes_ever_added();
     look_around |= should_compact(context_.now());
@@ -106,7 +107,7 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
       return;
     }
     backlog_pages += job ? stripe.live_pages() : 0;
-    if (job && (!best || rank(*job) > rank(*best))) {
+    if (job && !unparking_.is_worth_waiting_for(stripe) && (!best || rank(*job) > rank(*best))) {
       best = job;
     }
   });
@@ -156,6 +157,10 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
   if (context_.hurry.is_disks_turn(context_.now())) {
     return std::nullopt;  // What follows can wait, and would compete for the disk.
   }
+  const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
+  if (stripe.grade() <= Grade::kPartlyLocal && is_possible(better)) {
+    return Job{&stripe, Reason::kOffLocalDisk, better, -static_cast<int>(better)};
+  }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
   const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();
   if (compact && static_cast<double>(waste) > kTolerableWaste * stripe.live_pages() &&
@@ -163,11 +168,8 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
       (fits || (stripe.shape().is_coded() && is_possible(stripe.grade())))) {
     return Job{&stripe, Reason::kCompaction, stripe.grade(), waste};
   }
-  if (stripe.grade() < Grade::kWhole) {
-    const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
-    if (is_possible(better)) {
-      return Job{&stripe, Reason::kUpgrade, better, -static_cast<int>(better)};
-    }
+  if (stripe.grade() < Grade::kWhole && is_possible(better)) {
+    return Job{&stripe, Reason::kUpgrade, better, -static_cast<int>(better)};
   }
   return std::nullopt;
 }
@@ -198,7 +200,7 @@ void Mover::begin(std::optional<Job> job) {
   }
   job_ = job;
   // An upgrade's stripe stays open, since there may turn out to be nothing better.
-  layout_.set_source(job ? job->stripe : nullptr, job && job->reason == Reason::kUpgrade);
+  layout_.set_source(job ? job->stripe : nullptr, job && job->seeks_better_grade());
 }
 
 void Mover::work(Instant now) {
@@ -285,7 +287,7 @@ void Mover::wait_for_room() {
   if (job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) {
     begin(std::nullopt);
     choose_at_ = context_.now() + kShortestRest;
-  } else if (job_->has_deadline()) {
+  } else if (job_->replaces_slabs()) {
     placer_.want_replacement(job_->floor);
   } else {
     placer_.want(job_->floor);
@@ -361,9 +363,9 @@ void Mover::Move::write(PageMask lost) {
   });
   std::ranges::sort(versions_, {}, &PageOuts::Version::page);  // Runs stay side by side.
   mover_->pages_being_read_ -= size_;
-  mover_->page_outs_.submit_move(versions_, job_.floor,
-                                 job_.has_deadline() ? Precedence::kRepair : Precedence::kOrdinary,
-                                 job_.reason == Reason::kRescue, *this);
+  mover_->page_outs_.submit_move(
+      versions_, job_.floor, job_.replaces_slabs() ? Precedence::kRepair : Precedence::kOrdinary,
+      job_.reason == Reason::kRescue, *this);
   mover_->context_.return_buffer(std::move(data_));
 }
 

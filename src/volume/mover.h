@@ -7,12 +7,14 @@
 #include "volume/page_ins.h"
 #include "volume/page_outs.h"
 #include "volume/placer.h"
+#include "volume/unpark_requests.h"
 
 namespace spillway {
 
 // Empties stripes that should not stay, one at a time, by paging their live pages in and out
 // again. Repair, handing on a last copy, leaving a draining donor, coming back from disk and
-// compaction are all this one act; they differ only in how urgent they are.
+// compaction are all this one act; they differ only in how urgent they are. A stripe that is merely
+// parked first gets a chance to come back as it is.
 class Mover {
  public:
   Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs, Placer& placer);
@@ -22,7 +24,7 @@ class Mover {
 
  private:
   // From least to most urgent.
-  enum class Reason { kUpgrade, kCompaction, kLeaving, kRepair, kRescue };
+  enum class Reason { kUpgrade, kCompaction, kOffLocalDisk, kLeaving, kRepair, kRescue };
 
   struct Job {
     Stripe* stripe;
@@ -30,7 +32,11 @@ class Mover {
     Grade floor;  // For where the pages go.
     int64_t priority;
 
-    bool has_deadline() const { return reason >= Reason::kLeaving; }
+    bool has_deadline() const { return reason >= Reason::kOffLocalDisk; }
+    bool replaces_slabs() const { return reason >= Reason::kLeaving; }
+    bool seeks_better_grade() const {
+      return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk;
+    }
   };
 
   // How much may be on its way.
@@ -81,6 +87,7 @@ class Mover {
   PageIns& page_ins_;
   PageOuts& page_outs_;
   Placer& placer_;
+  UnparkRequests unparking_{context_, layout_};
 
   std::optional<Job> job_;
   Pace pace_;
