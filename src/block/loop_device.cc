@@ -98,7 +98,12 @@ Status LoopDevice::start() {
     }
     TRY(try_to_bind());
   }
-  return {};
+  // A dead server's losetup may still be at work. The kernel shows the file before the size.
+  return retry_while_busy([this]() -> Status {
+    TRY_ASSIGN(const std::string sectors, read_file(sysfs_folder_of(node()) / "size"));
+    return to_number(sectors) != 0 ? Status()
+                                   : Error{EBUSY, node().string() + " is still being bound"};
+  });
 }
 
 // Binding waits for answers from the server, and not even SIGKILL ends such a wait. A thread of
@@ -112,9 +117,11 @@ Status LoopDevice::try_to_bind() const {
   if (!number) {
     // A new one, because the queue's settings outlast a binding.
     TRY_ASSIGN(number, control_loop_devices(LOOP_CTL_ADD, -1));
-    TRY(set_up_queue(loop_node(*number), {{"max_sectors_kb", kMaxFuseTransferBytes / kKiB}}));
     TRY(replace_file(record_.folder / kLoopNumberFile, std::to_string(*number)));
   }
+  TRY(set_up_queue(loop_node(*number), {{"max_sectors_kb", kMaxFuseTransferBytes / kKiB}}));
+  // Linux 6.12 takes the size that it last heard of, and does not ask.
+  TRY(run_to_end({"/bin/sh", "-c", "test -s \"$0\"", backing_}));
   std::ignore = run_to_end({kLosetup, "--direct-io=on", fmt::format("--sector-size={}", kPageSize),
                             loop_node(*number), backing_});
   return {};

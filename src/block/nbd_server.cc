@@ -126,7 +126,7 @@ void NbdServer::dispatch(Slot& slot) {
   };
   switch (slot.request.command) {
     case nbd::Command::kRead:
-      loop_.stay_alert(Waiter::kOneOfMany);
+      loop_.stay_alert(Waiter::kWholeProgram);
       return submit(Operation::kRead);
     case nbd::Command::kWrite:
       return submit(Operation::kWrite);

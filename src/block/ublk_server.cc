@@ -95,7 +95,7 @@ void UblkServer::dispatch(uint16_t tag) {
   };
   switch (ublksrv_get_op(&request)) {
     case UBLK_IO_OP_READ:
-      loop_.stay_alert(Waiter::kOneOfMany);
+      loop_.stay_alert(Waiter::kWholeProgram);
       return submit(Operation::kRead);
     case UBLK_IO_OP_WRITE:
       return submit(Operation::kWrite);

@@ -7,10 +7,10 @@ LONGEST_STALL_MS=2000
 
 fail() {
   echo "FAILED: $*"
-  grep -l '^State:.D' /proc/*/task/*/status 2>/dev/null | head -n 12 | while read -r status; do
-    cat "${status%status}comm" "${status%status}stack" || true
+  grep -l '^State:.D' /proc/*/task/*/status 2>/dev/null | head -n 4 | while read -r status; do
+    cat "${status%status}comm" "${status%status}stack" | head -n 12
   done
-  dmesg | tail -n 20
+  dmesg | tail -n 10
   find /var/tmp/cluster/host0 -name '*.log' -exec tail -n 30 {} + 2>/dev/null
   exit 1
 }

@@ -15,7 +15,8 @@ create_device() {
 }
 
 await_server() {
-  await 'read -r server <$DISK/serving; kill -0 "${server:-none}"'
+  await "cmp -s $DISK/pid $DISK/serving"
+  server=$(cat $DISK/pid)
   node=$(cat $DISK/node)
 }
 
@@ -91,15 +92,18 @@ read_page() {
 
 reads_and_discards_pass_waiting_writes() {
   say "writes wait"
+  start_checker leaver hold anonymous 64 limited
+  leaver=$(pidof page_checker)
   touch $DISK/hold-writes
   start_checker writer hold anonymous 64 limited &
   await '[ "$(cat $DISK/held)" -gt 0 ]'
   await 'held=$(cat $DISK/held); sleep 1; [ "$(cat $DISK/held)" = "$held" ]'
   say "$(cat $DISK/held) of them"
-  echo mark | dd of=$DISK/bytes bs=4k seek=65535 conv=notrunc status=none
-  (read_page 0 && blkdiscard -o $((65535 * 4096)) -l 4096 "$node" && touch $DISK/passed) &
+  (read_page 0 && touch $DISK/passed) &
   await "[ -e $DISK/passed ]"
-  ! tail -c 4096 $DISK/bytes | grep -q mark || fail "the discard did not arrive"
+  blocks=$(stat -c %b $DISK/bytes)
+  kill -9 "$leaver"
+  await "[ \$(stat -c %b $DISK/bytes) -lt $blocks ]"
   rm $DISK/hold-writes
   finish_checker writer 0
 }
@@ -119,6 +123,7 @@ recovers_with_every_tag_held() {
   took=$((($(cut -d ' ' -f 1 /proc/uptime | tr -d .) - before) * 10))
   say "the reads took $took ms more"
   [ $took -le "$LONGEST_STALL_MS" ] || fail "that is too long"
+  await_server
 }
 
 # pages_wait_for_a_server SECONDS
