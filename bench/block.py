@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import re
 import shlex
 import statistics
 import subprocess
@@ -73,6 +74,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=1, help="for each run")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--only", action="append", choices=PATTERNS, help="a pattern to run")
+    parser.add_argument("--no-disks", action="store_true", help="donors do not write through")
     parser.add_argument("servers", nargs="*", help="commands to compare, which take turns",
                         default=[f"{BENCH_TOOL} block --do-nothing", f"{BENCH_TOOL} block"])
     options = parser.parse_args()
@@ -80,13 +82,14 @@ def main() -> None:
     print(f"Raw TCP: {raw['p50_us']:.1f} µs for 4K, {raw['stream_bytes_per_second'] / MIB:.0f} MiB/s")
     rows = []
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(Cluster(hosts=3, lend="4G", delay_us=options.delay_us))
+        cluster = stack.enter_context(Cluster(hosts=3, lend="4G", delay_us=options.delay_us,
+                                              park_limit=0 if options.no_disks else "1T"))
         nodes = [stack.enter_context(filled_device(cluster, one)) for one in options.servers]
         for pattern in options.only or PATTERNS:
             job = f"--time_based --runtime={options.seconds} --name=timed {PATTERNS[pattern]}"
             rounds = [[fio(node, job) for node in nodes] for _ in range(options.repeats)]
             for server, runs in zip(options.servers, zip(*rounds)):
-                rows.append([pattern, server.rpartition("/")[2],
+                rows.append([pattern, re.sub(r"\S*/", "", server),
                              *(f"{statistics.median(one):.0f} ({min(one):.0f}-{max(one):.0f})"
                                for one in zip(*runs))])
     print_table(["median (range)", "server", "p50 µs", "p99 µs", "MiB/s", "writes' MiB/s"], rows)
