@@ -13,9 +13,10 @@ from typing import NamedTuple
 from harness import MIB, Cluster
 from harness.program import BENCH_TOOL
 
-from .device import SIZE, raw_tcp, run_for_json
+from .device import raw_tcp, run_for_json
 from .table import print_table
 
+SIZE = 256 * MIB
 WRITE_STREAM = "--name=stream --rw=randwrite --bs=128k --iodepth=16"
 # fio's options. Only the first job is reported.
 PATTERNS = {
@@ -71,8 +72,8 @@ def filled_device(cluster: Cluster, server: str) -> Iterator[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--delay-us", type=int, default=10)
-    parser.add_argument("--seconds", type=int, default=1, help="for each run")
-    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--milliseconds", type=int, default=400, help="for each run")
+    parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--only", action="append", choices=PATTERNS, help="a pattern to run")
     parser.add_argument("--no-disks", action="store_true", help="donors do not write through")
     parser.add_argument("servers", nargs="*", help="commands to compare, which take turns",
@@ -86,7 +87,7 @@ def main() -> None:
                                               park_limit=0 if options.no_disks else "1T"))
         nodes = [stack.enter_context(filled_device(cluster, one)) for one in options.servers]
         for pattern in options.only or PATTERNS:
-            job = f"--time_based --runtime={options.seconds} --name=timed {PATTERNS[pattern]}"
+            job = f"--time_based --runtime={options.milliseconds}ms --name=timed {PATTERNS[pattern]}"
             rounds = [[fio(node, job) for node in nodes] for _ in range(options.repeats)]
             for server, runs in zip(options.servers, zip(*rounds)):
                 rows.append([pattern, re.sub(r"\S*/", "", server),

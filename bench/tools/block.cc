@@ -2,7 +2,7 @@
 #include <future>
 
 #include "block/block_device.h"
-#include "block/loop_device.h"
+#include "block/kernel_device.h"
 #include "borrower/borrower.h"
 #include "os/signal_watch.h"
 #include "tools.h"
@@ -37,7 +37,8 @@ Status serve_until_signalled(const BlockOptions& options) {
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
   block::BlockDevice volume(borrower->store(), options.size, block::BlockDevice::Unwritten::kZeros);
   IdleDevice idle(options.size);
-  TRY_ASSIGN(const auto kernel, block::create_loop_device(options.folder, options.size));
+  TRY_ASSIGN(const auto kernel,
+             block::KernelDevice::create(options.folder, options.size, std::nullopt));
   TRY(kernel->serve(*loop, options.does_nothing ? static_cast<block::Device&>(idle) : volume));
   auto started = std::async(std::launch::async, [&] { return kernel->start(); });
   while (started.wait_for(0s) != std::future_status::ready) {
@@ -55,7 +56,7 @@ Status serve_until_signalled(const BlockOptions& options) {
 
 Result<int> serve_block_device(const BlockOptions& options) {
   const Status served = serve_until_signalled(options);
-  TRY_ASSIGN(const auto kernel, block::open_loop_device(options.folder, Fd()));
+  TRY_ASSIGN(const auto kernel, block::KernelDevice::open(options.folder, Fd()));
   TRY(kernel->remove());
   TRY(served);
   return 0;
