@@ -6,6 +6,7 @@
 #include "env/memory.h"
 #include "env/network.h"
 #include "env/random.h"
+#include "env/state_store.h"
 
 namespace spillway {
 
@@ -19,6 +20,7 @@ struct Environment {
   Memory& memory;
   Random& random;
   LinkModel* link_model = nullptr;  // None in production.
+  StateStore* state = nullptr;      // None unless its one volume is to outlast the process.
 };
 
 }  // namespace spillway

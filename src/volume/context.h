@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "env/environment.h"
-#include "protocol/messages.h"
+#include "protocol/handshake.h"
 #include "volume/hurry.h"
 #include "volume/options.h"
 #include "volume/page_store.h"
 #include "volume/racks.h"
+#include "volume/slab_ids.h"
 #include "volume/stats.h"
+#include "volume/volume_state.h"
 
 namespace spillway {
 
@@ -19,10 +21,11 @@ namespace spillway {
 // step, so no part is ever entered twice at once.
 class Context {
  public:
-  Context(const Environment& environment, VolumeOptions volume_options, std::function<void()> step)
+  Context(const Environment& environment, VolumeOptions volume_options, VolumeState volume_state,
+          std::function<void()> step)
       : env(environment),
         options(std::move(volume_options)),
-        credential(env.random.draw<VolumeCredential>()),
+        state(std::move(volume_state)),
         timer_(env.clock.new_timer(std::move(step))) {}
 
   Instant now() const { return env.clock.now(); }
@@ -35,8 +38,16 @@ class Context {
     wake();
   }
 
-  SlabId new_slab_id() { return SlabId{++last_slab_id_}; }
-  uint32_t new_epoch() { return ++last_epoch_; }
+  // For a new call. It is higher than any of an earlier process, and no lower than any of this one.
+  uint32_t epoch() {
+    CheckedNumber& epoch = state.counters().epoch;
+    if (now() >= next_epoch_at_) {
+      next_epoch_at_ = now() + kShortestEpoch;
+      epoch.increment();
+    }
+    CHECK(epoch.value() < kLastEpoch);
+    return epoch.value();
+  }
 
   // Room for one batch of pages. The few that are kept stay warm in the cache.
   Buffer take_buffer() {
@@ -55,7 +66,9 @@ class Context {
 
   const Environment env;
   VolumeOptions options;
-  const VolumeCredential credential;
+  VolumeState state;
+  const VolumeCredential credential = state.constants().credential;
+  SlabIds slab_ids{state.counters().last_slab_id};
   Racks racks{options};
   VolumeStats totals;
   uint64_t hosts_slab_size = options.slab_size;
@@ -63,6 +76,8 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
+  bool disk_is_loading = false;     // The slabs that an earlier process has left.
+  bool keeps_disk_slabs = false;    // The volume is being destroyed, and may be revived.
   unsigned stalled_disk_slabs = 0;  // While there are any, the disk is given nothing new.
   Hurry hurry;
   std::atomic<uint64_t> pages_demanded = 0;  // Since the mover last looked.
@@ -70,9 +85,10 @@ class Context {
 
  private:
   static constexpr size_t kMaxSpareBuffers = 16;
+  // So that 32 bits last for 34 years, however many donors are called.
+  static constexpr Duration kShortestEpoch = 250ms;
 
-  uint32_t last_slab_id_ = 0;
-  uint32_t last_epoch_ = 0;
+  Instant next_epoch_at_ = Instant::min();
   std::vector<Buffer> spare_buffers_;
   std::unique_ptr<Timer> timer_;
 };

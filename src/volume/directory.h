@@ -46,18 +46,24 @@ class Directory {
     ReadRoute for_read_ahead;
   };
 
-  Directory(uint32_t rows, uint32_t page_size) : rows_(rows), page_size_(page_size) {}
+  Directory(uint32_t rows, uint32_t page_size) : page_size_(page_size), pages_(rows) {}
 
   const PageTable& pages() const { return pages_; }
 
-  void set(PageNumber page, const PageEntry& entry) {
+  // These three are PageTable's.
+  std::optional<Place> set(PageNumber page, Place place) {
     const std::lock_guard lock(mutex_);
-    pages_.set(page, entry);
+    return pages_.set(page, place);
   }
 
-  void erase(PageNumber page) {
+  std::optional<Place> erase(PageNumber page) {
     const std::lock_guard lock(mutex_);
-    pages_.erase(page);
+    return pages_.erase(page);
+  }
+
+  void set_column(Place place, const CellRecord* cells) {
+    const std::lock_guard lock(mutex_);
+    pages_.set_column(place, cells);
   }
 
   // For the column in which `place` lies.
@@ -71,8 +77,8 @@ class Directory {
   bool can_read(std::span<const PageNumber> pages) const {
     const std::lock_guard lock(mutex_);
     return std::ranges::all_of(pages, [&](PageNumber page) {
-      const PageEntry* entry = pages_.find(page);
-      return entry != nullptr && read_routes_[column_of(entry->place)];
+      const std::optional<PageEntry> entry = pages_.find(page);
+      return entry && read_routes_[column_of(entry->place)];
     });
   }
 
@@ -80,13 +86,13 @@ class Directory {
   bool locate(std::span<const PageNumber> pages, Urgency urgency, Ticket* tickets) const {
     const std::lock_guard lock(mutex_);
     for (const PageNumber page : pages) {
-      const PageEntry* entry = pages_.find(page);
-      if (entry == nullptr || !read_routes_[column_of(entry->place)]) {
+      const std::optional<PageEntry> entry = pages_.find(page);
+      if (!entry || !read_routes_[column_of(entry->place)]) {
         return false;
       }
       const ReadRoutes& both = *read_routes_[column_of(entry->place)];
       const ReadRoute& route = urgency == Urgency::kDemand ? both.for_demand : both.for_read_ahead;
-      const uint32_t row = static_cast<uint32_t>(entry->place) % rows_;
+      const uint32_t row = pages_.row_of(entry->place);
       const Whereabouts found{route.source, route.slab, row * page_size_, page, entry->seal};
       std::memcpy(tickets++, &found, sizeof found);
     }
@@ -94,9 +100,8 @@ class Directory {
   }
 
  private:
-  size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
+  size_t column_of(Place place) const { return pages_.column_of(place); }
 
-  const uint32_t rows_;
   const uint32_t page_size_;
 
   mutable SpinMutex mutex_;

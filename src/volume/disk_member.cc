@@ -10,11 +10,37 @@ constexpr Duration kDiskStallsAfter = 1s;
 
 }  // namespace
 
-DiskMember::DiskMember(Context& context, std::unique_ptr<DiskSlab> disk)
+Result<std::unique_ptr<DiskMember>> DiskMember::allocate(Context& context, uint64_t size) {
+  if (context.disk_is_loading) {
+    return failure("it is still being read");
+  }
+  SlabIds::Held id = context.slab_ids.take_next();
+  TRY_ASSIGN(auto disk, context.env.disk.allocate_lasting(size, bytes_of(id.get())));
+  return std::make_unique<DiskMember>(context, std::move(id), std::move(disk));
+}
+
+DiskMember::DiskMember(Context& context, SlabIds::Held id, std::unique_ptr<DiskSlab> disk)
     : context_(context),
-      id_(context.new_slab_id()),
+      id_(std::move(id)),
       disk_(std::move(disk)),
-      tick_timer_(context.env.clock.new_timer([this] { tick(); })) {}
+      tick_timer_(context.env.clock.new_timer([this] { tick(); })) {
+  if (!disk_) {
+    note_request();
+  }
+}
+
+DiskMember::~DiskMember() {
+  set_silence({});
+  if (disk_ && !context_.keeps_disk_slabs) {
+    disk_->erase();
+  }
+}
+
+void DiskMember::end_wait(std::unique_ptr<DiskSlab> disk) {
+  note_answer();
+  disk_ = std::move(disk);
+  standing = disk_ ? Standing::kLent : Standing::kGone;
+}
 
 void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Done done) {
   note_request();
@@ -44,7 +70,7 @@ Reach DiskMember::reach() const {
   if (silence_ >= context_.options.repair_after) {
     return Reach::kSilent;
   }
-  return context_.stalled_disk_slabs > 0 ? Reach::kStalled : Reach::kGood;
+  return context_.stalled_disk_slabs > 0 || !disk_ ? Reach::kStalled : Reach::kGood;
 }
 
 void DiskMember::note_request() {

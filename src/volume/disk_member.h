@@ -11,18 +11,27 @@ namespace spillway {
 // anybody still waits for. A disk that hangs is gone round like a donor that is silent.
 class DiskMember final : public Member {
  public:
-  DiskMember(Context& context, std::unique_ptr<DiskSlab> disk);
-  ~DiskMember() override { set_silence({}); }
+  // A new slab, labelled with its id. Fails as Disk::allocate() does.
+  static Result<std::unique_ptr<DiskMember>> allocate(Context& context, uint64_t size);
+
+  // Without `disk`, it waits for the slab that an earlier process has left.
+  DiskMember(Context& context, SlabIds::Held id, std::unique_ptr<DiskSlab> disk);
+  ~DiskMember() override;
+
+  // Null if that slab was not found.
+  void end_wait(std::unique_ptr<DiskSlab> disk);
 
   void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
              Precedence precedence, Done done) override;
-  bool can_ask() const override { return true; }
+  bool can_ask() const override { return disk_ != nullptr; }
   Reach reach() const override;
-  SlabId slab() const override { return id_; }
+  SlabId slab() const override { return id_.get(); }
   uint64_t size() const override { return context_.options.slab_size; }
   DonorLink* link() const override { return nullptr; }
-  std::optional<FilePlace> place_on_disk() const override { return disk_->place(); }
+  std::optional<FilePlace> place_on_disk() const override {
+    return disk_ ? disk_->place() : std::nullopt;
+  }
 
  private:
   void note_request();
@@ -32,7 +41,7 @@ class DiskMember final : public Member {
   Outcome report(const Error& error) const;
 
   Context& context_;
-  SlabId id_;
+  SlabIds::Held id_;
   std::unique_ptr<DiskSlab> disk_;
   unsigned unanswered_ = 0;
   Duration silence_{};  // In ticks, as a donor's is.

@@ -117,6 +117,23 @@ bool DonorLink::confirm(Instant time) {
   return confirmed_at_ >= time;
 }
 
+bool DonorLink::save_record() {
+  if (is_recorded_) {
+    return true;
+  }
+  const Status saved = context_.state.save_donor(address_, record());
+  if (!saved) {
+    spdlog::error("{} cannot be recorded: {}", describe(), saved.error().message);
+  }
+  return is_recorded_ = static_cast<bool>(saved);
+}
+
+void DonorLink::restore(const DonorRecord& donor) {
+  site_ = donor.site;
+  suite_ = donor.suite;
+  is_recorded_ = has_leased_ = owes_releases_ = context_.donors_changed = true;
+}
+
 void DonorLink::adopt(Member& member) {
   failed_reads_ = members_.empty() ? 0 : failed_reads_;  // There was nothing left to try.
   members_.emplace(member.slab(), &member);
@@ -214,8 +231,12 @@ Status DonorLink::check_identity(const Site& donor, std::span<const SlabReport> 
 // have slabs whose release, or whose grant, was lost with an earlier connection.
 Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   TRY(check_identity(donor, slabs));
+  is_recorded_ &= suite_ == call_->suite() && site_.host == donor.host && site_.rack == donor.rack;
   suite_ = call_->suite();
   site_ = std::move(donor);
+  if (has_leased_) {
+    std::ignore = save_record();  // Or the earlier one stays, which is enough to call it by.
+  }
   context_.changed |= context_.racks.note(address_, site_);
   refused_ = owes_releases_ = false;
   awaited_for_.reset();

@@ -59,6 +59,13 @@ class DonorLink final : private Call::Caller {
   // The same, but it sends nothing. False without a connection: the donor may have restarted.
   bool is_confirmed(Instant time) const { return is_up() && confirmed_at_ >= time; }
 
+  // Notes the donor in the volume's state, so that a later process calls it. It must have succeeded
+  // before a lease is asked for.
+  [[nodiscard]] bool save_record();
+  DonorRecord record() const { return {site_, suite_}; }
+  // For a new link, to a donor at which an earlier process may have left any slabs.
+  void restore(const DonorRecord& donor);
+
   void adopt(Member& member);
   // Frees the member's slab, now or on reconnecting.
   void release(Member& member);
@@ -123,6 +130,7 @@ class DonorLink final : private Call::Caller {
   Address address_;
   Site site_;
   std::map<SlabId, Member*> members_;
+  bool is_recorded_ = false;
   bool has_leased_ = false;
   bool owes_releases_ = false;
   Instant last_used_;

@@ -30,7 +30,7 @@ constexpr unsigned kTurnedAwayOnPurpose = 2;
 }  // namespace
 
 void DonorLink::connect() {
-  const Claim claim{token_for(context_.credential, address_), context_.new_epoch(), Role::kOwner,
+  const Claim claim{token_for(context_.credential, address_), context_.epoch(), Role::kOwner,
                     Name::of_volume(context_.options.name, context_.options.site.host,
                                     volume_id_for(context_.credential))};
   Call::Caller& caller = *this;

@@ -11,7 +11,26 @@ constexpr Duration kRememberFormerDonors = 7 * 24h;
 
 }  // namespace
 
-void DonorLinks::note_departure(const Address& donor) {
+void DonorLinks::restore(const Address& address, const DonorRecord& donor) {
+  context_.racks.note(address, donor.site);
+  donor.is_former ? plan_visits(address) : open(address)->restore(donor);
+}
+
+void DonorLinks::note_departure(const DonorLink& link) {
+  DonorRecord donor = link.record();
+  donor.is_former = true;
+  std::ignore = context_.state.save_donor(link.address(), donor);  // Or a revival calls it at once.
+  plan_visits(link.address());
+}
+
+void DonorLinks::forget(const Address& donor) {
+  if (const auto link = links_.find(donor);
+      link == links_.end() || !link->second->may_hold_slabs()) {
+    context_.state.remove_donor(donor);
+  }
+}
+
+void DonorLinks::plan_visits(const Address& donor) {
   const Instant now = context_.now();
   former_donors_[donor] = {now, now + kFirstVisitAfter};
   next_visit_ = std::min(next_visit_, now + kFirstVisitAfter);
@@ -20,8 +39,12 @@ void DonorLinks::note_departure(const Address& donor) {
 
 void DonorLinks::revisit_former_donors() {
   if (const Instant now = context_.now(); now >= next_visit_) {
-    std::erase_if(former_donors_, [now](const auto& entry) {
-      return now - entry.second.left_at > kRememberFormerDonors;
+    std::erase_if(former_donors_, [this, now](const auto& entry) {
+      const bool is_long_gone = now - entry.second.left_at > kRememberFormerDonors;
+      if (is_long_gone) {
+        forget(entry.first);
+      }
+      return is_long_gone;
     });
     next_visit_ = Instant::max();
     for (auto& [address, former] : former_donors_) {

@@ -21,12 +21,15 @@ class DonorLinks {
     return link;
   }
 
+  // For a donor that an earlier process has recorded.
+  void restore(const Address& address, const DonorRecord& donor);
+
   void close_unused() {
     std::erase_if(links_, [this](const auto& entry) {
       const bool unused = entry.second.use_count() == 1 && entry.second->is_dispensable();
       if (unused && entry.second->may_hold_slabs()) {
         context_.donors_changed = true;
-        note_departure(entry.first);
+        note_departure(*entry.second);
       }
       return unused;
     });
@@ -74,7 +77,9 @@ class DonorLinks {
     Instant next_visit;
   };
 
-  void note_departure(const Address& donor);
+  void note_departure(const DonorLink& link);
+  void plan_visits(const Address& donor);
+  void forget(const Address& donor);
 
   Context& context_;
   std::map<Address, std::shared_ptr<DonorLink>> links_;

@@ -1,5 +1,7 @@
 #include "volume/layout.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 #include <numeric>
 
@@ -9,7 +11,7 @@
 namespace spillway {
 namespace {
 
-constexpr uint64_t kPlaces = uint64_t{1} << 32;
+constexpr uint64_t kPlaces = UINT32_MAX;
 // With less than a quarter of a stripe free, its holes are too scattered to be first choice. Donors
 // save slabs in large blocks, so filling them costs their disks many times the pages' size.
 constexpr uint32_t kRoomyFraction = 4;
@@ -59,23 +61,23 @@ Place Layout::place_of(const Stripe& stripe, Cell cell) const {
   return Place{stripe.index() * stripe_capacity_ + cell.column * rows_ + cell.row};
 }
 
+// The new cell is live before the old one is not, so a kill leaves one of them or both.
 void Layout::commit(PageNumber page, const Seal& seal, Stripe& stripe, Cell cell) {
-  stripe.fill(cell, page);
-  if (const PageEntry* old = pages().find(page)) {
-    vacate(old->place);
-  }
-  directory_.set(page, {place_of(stripe, cell), seal});
+  stripe.fill(cell, {page, seal});
+  vacate(directory_.set(page, place_of(stripe, cell)));
 }
 
 void Layout::discard(PageNumber page) {
-  if (const PageEntry* old = pages().find(page)) {
-    vacate(old->place);
-    directory_.erase(page);
+  if (pages().find(page)) {  // Most pages of a large trim hold nothing, and need no lock.
+    vacate(directory_.erase(page));
   }
 }
 
-void Layout::vacate(Place place) {
-  const auto [stripe, cell] = find(place);
+void Layout::vacate(std::optional<Place> place) {
+  if (!place) {
+    return;
+  }
+  const auto [stripe, cell] = find(*place);
   stripe.vacate(cell);
   recount(stripe);
 }
@@ -215,19 +217,46 @@ bool Layout::is_short_of_stripes() const {
   return (stripes_.size() - unused_indexes_.size()) * stripe_capacity_ > kPlaces / 8 * 7;
 }
 
-Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
+Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   CHECK(can_add());
-  if (unused_indexes_.empty()) {
-    unused_indexes_.push_back(stripes_.size());
-    stripes_.emplace_back();
-  }
-  const uint32_t index = unused_indexes_.back();
-  unused_indexes_.pop_back();
-  uint32_t rows = rows_;
+  const uint32_t index = unused_indexes_.empty() ? stripes_.size() : unused_indexes_.back();
+  StripeDescription description{index, rows_, shape, grade};
   for (const auto& member : members) {
-    rows = std::min<uint64_t>(rows, member->size() / page_size_);
+    description.rows = std::min<uint64_t>(description.rows, member->size() / page_size_);
+    const DonorLink* link = member->link();
+    description.members.push_back({link != nullptr ? std::optional(link->address()) : std::nullopt,
+                                   member->slab(), member->size()});
   }
-  stripes_[index] = std::make_unique<Stripe>(index, shape, grade, std::move(members), rows);
+  Result<StripeRecord> record = context_.state.add_stripe(description);
+  if (!record) {
+    spdlog::error("{}: a new stripe cannot be recorded: {}", context_.options.name,
+                  record.error().message);
+    return nullptr;
+  }
+  if (index < stripes_.size()) {
+    unused_indexes_.pop_back();
+  }
+  return &insert(*std::move(record), std::move(members));
+}
+
+void Layout::restore(StripeRecord record, Stripe::Members members) {
+  for (uint32_t index = stripes_.size(); index < record.description().index; ++index) {
+    unused_indexes_.push_back(index);
+  }
+  Stripe& stripe = insert(std::move(record), std::move(members));
+  // A page that is in two cells was being committed, and not yet acknowledged. Either will do.
+  stripe.for_each_page(
+      [&](Cell cell, PageNumber page) { vacate(directory_.set(page, place_of(stripe, cell))); });
+}
+
+Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {
+  const uint32_t index = record.description().index;
+  stripes_.resize(std::max<size_t>(stripes_.size(), index + 1));
+  stripes_[index] = std::make_unique<Stripe>(std::move(record), std::move(members));
+  for (uint32_t column = 0; column < stripes_[index]->shape().data; ++column) {
+    directory_.set_column(place_of(*stripes_[index], {column, 0}),
+                          stripes_[index]->cells_of(column));
+  }
   note_disks(*stripes_[index]);
   recount(*stripes_[index]);
   if (current_ != nullptr && current_->slow) {
@@ -242,6 +271,7 @@ Stripe& Layout::add(Protection shape, Grade grade, Stripe::Members members) {
 
 void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
+    stripe.record_damage();
     stripe.forget_overdue_if_all_are_back();
     stripe.exposed = context_.racks.suffice() && stripe.depends_on_one_rack();
     note_disks(stripe);
@@ -301,6 +331,7 @@ void Layout::free(Stripe& stripe) {
   if (newest_ == &stripe) {
     newest_ = nullptr;
   }
+  context_.state.remove_stripe(stripe.index());  // Before its slabs go.
   unused_indexes_.push_back(stripe.index());
   stripes_[unused_indexes_.back()].reset();
 }

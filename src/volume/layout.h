@@ -64,7 +64,11 @@ class Layout {
   bool can_add() const;
   // Stripes of small slabs have taken most of the places. The rest are left for local disk.
   bool is_short_of_stripes() const;
-  Stripe& add(Protection shape, Grade grade, Stripe::Members members);
+  // Null, and the members are freed, if the stripe cannot be recorded. The log says why.
+  Stripe* add(Protection shape, Grade grade, Stripe::Members members);
+  // Takes up a stripe that an earlier process has left, with its pages. They must come in the
+  // order of their indexes, and before any add().
+  void restore(StripeRecord record, Stripe::Members members);
   uint64_t stripes_ever_added() const { return stripes_ever_added_; }
   // Takes account of changes in the members, and frees the stripes that are empty and unfit.
   void review();
@@ -88,7 +92,8 @@ class Layout {
 
  private:
   Place place_of(const Stripe& stripe, Cell cell) const;
-  void vacate(Place place);
+  Stripe& insert(StripeRecord record, Stripe::Members members);
+  void vacate(std::optional<Place> place);
   // Tells the directory which members to read.
   void publish(const Stripe& stripe);
   // Keeps room_ right. Call it whenever a stripe may have changed.

@@ -198,8 +198,8 @@ void PageIns::plan(Batch& batch) {
 
 void PageIns::plan_page(Batch& batch, unsigned index) {
   Page& page = batch.pages[index];
-  const PageEntry* entry = layout_.pages().find(page.number);
-  if (entry == nullptr) {
+  const std::optional<PageEntry> entry = layout_.pages().find(page.number);
+  if (!entry) {
     give_up(batch, index, nullptr);
     return;
   }
@@ -373,7 +373,7 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
 void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
                         const std::byte* copy) {
   Page& page = batch.pages[index];
-  const PageEntry& entry = *layout_.pages().find(page.number);
+  const PageEntry entry = *layout_.pages().find(page.number);
   const auto [stripe, cell] = layout_.find(entry.place);
   const size_t page_size = context_.options.page_size;
   std::byte* const plain = batch.data + index * page_size;

@@ -11,8 +11,7 @@
 
 namespace spillway {
 
-// A page's name within one volume. Callers choose the numbers, and should keep them dense: the
-// page table costs memory for the neighbourhoods of numbers in use.
+// A page's name within one volume. Callers choose the numbers, which may be scattered.
 enum class PageNumber : uint32_t {};
 
 // Bit i stands for the i-th page of a batch.

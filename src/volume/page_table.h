@@ -1,75 +1,57 @@
 #pragma once
 
-#include <array>
-#include <unordered_map>
-
-#include "volume/seal.h"
+#include "volume/page_index.h"
+#include "volume/stripe_record.h"
 
 namespace spillway {
 
-// A stripe and a cell in it, in one number.
-enum class Place : uint32_t {};
-
-struct [[gnu::packed]] PageEntry {
+struct PageEntry {
   Place place;
   Seal seal;
 };
-static_assert(sizeof(PageEntry) == 22);
 
-// Where each page's latest acknowledged contents are.
+// Where each page's latest acknowledged contents are. It is only an index into the stripes'
+// records, from which a revival builds it anew.
 class PageTable {
  public:
-  // Null if the page holds nothing. Valid until the table next changes.
-  const PageEntry* find(PageNumber page) const {
-    const auto leaf = leaves_.find(leaf_of(page));
-    if (leaf == leaves_.end()) {
-      return nullptr;
+  // Each column of each stripe has `rows` places, whether or not it has that many cells.
+  explicit PageTable(uint32_t rows) : rows_(rows) {}
+
+  // None if the page holds nothing.
+  std::optional<PageEntry> find(PageNumber page) const {
+    const std::optional<Place> place = index_.find(page);
+    if (!place) {
+      return std::nullopt;
     }
-    const PageEntry& entry = leaf->second.entries[index_of(page)];
-    return is_used(entry) ? &entry : nullptr;
+    return PageEntry{*place, columns_[column_of(*place)][row_of(*place)].seal};
   }
 
   // Whether the page still holds that very write.
   bool is_current(PageNumber page, uint64_t write_number) const {
-    const PageEntry* entry = find(page);
-    return entry != nullptr && entry->seal.write_number == write_number;
+    const std::optional<PageEntry> entry = find(page);
+    return entry && entry->seal.write_number == write_number;
   }
 
-  void set(PageNumber page, const PageEntry& entry) {
-    Leaf& leaf = leaves_[leaf_of(page)];
-    if (!is_used(std::exchange(leaf.entries[index_of(page)], entry))) {
-      ++leaf.used;
-      ++size_;
-    }
+  // Both return where the page was before.
+  std::optional<Place> set(PageNumber page, Place place) { return index_.set(page, place); }
+  std::optional<Place> erase(PageNumber page) { return index_.erase(page); }
+
+  // The cells of the column in which `place` lies. They must last while any page is there.
+  void set_column(Place place, const CellRecord* cells) {
+    columns_.resize(std::max(columns_.size(), column_of(place) + 1));
+    columns_[column_of(place)] = cells;
   }
 
-  // The page must hold something.
-  void erase(PageNumber page) {
-    const auto leaf = leaves_.find(leaf_of(page));
-    leaf->second.entries[index_of(page)] = {};
-    --size_;
-    if (--leaf->second.used == 0) {
-      leaves_.erase(leaf);
-    }
-  }
+  size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
+  uint32_t row_of(Place place) const { return static_cast<uint32_t>(place) % rows_; }
 
-  uint64_t size() const { return size_; }
-  uint64_t memory_bytes() const { return leaves_.size() * sizeof(Leaf); }
+  uint64_t size() const { return index_.size(); }
+  uint64_t memory_bytes() const { return index_.memory_bytes(); }
 
  private:
-  static constexpr uint32_t kLeafPages = 256;
-
-  struct Leaf {
-    std::array<PageEntry, kLeafPages> entries{};
-    uint16_t used = 0;
-  };
-
-  static uint32_t leaf_of(PageNumber page) { return static_cast<uint32_t>(page) / kLeafPages; }
-  static uint32_t index_of(PageNumber page) { return static_cast<uint32_t>(page) % kLeafPages; }
-  static bool is_used(const PageEntry& entry) { return entry.seal.write_number != 0; }
-
-  std::unordered_map<uint32_t, Leaf> leaves_;
-  uint64_t size_ = 0;
+  const uint32_t rows_;
+  PageIndex index_;
+  std::vector<const CellRecord*> columns_;
 };
 
 }  // namespace spillway

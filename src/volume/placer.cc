@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "volume/disk_member.h"
-
 namespace spillway {
 namespace {
 
@@ -160,7 +158,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     }
   }
   if (plan && plan->grade >= floor && layout_.can_add()) {
-    carry_out(*std::move(plan));
+    carry_out(*std::move(plan), floor);
   } else {
     fail(floor);
   }
@@ -199,7 +197,7 @@ bool Placer::reserve_disk(const Plan& plan) {
     disk_.reset();
   }
   if (!disk_ && context_.now() >= disk_retry_at_) {
-    if (auto disk = context_.env.disk.allocate(size)) {
+    if (auto disk = DiskMember::allocate(context_, size)) {
       disk_ = *std::move(disk);
     } else {
       disk_problem_ = disk.error().message;
@@ -208,7 +206,7 @@ bool Placer::reserve_disk(const Plan& plan) {
   return disk_ != nullptr;
 }
 
-void Placer::carry_out(Plan plan) {
+void Placer::carry_out(Plan plan, Grade floor) {
   bool leased = true;
   for (Offer* offer : plan.donors) {
     if (offer->stage == Offer::Stage::kOpen) {
@@ -219,19 +217,22 @@ void Placer::carry_out(Plan plan) {
   if (!leased) {
     return;
   }
-  report(plan);
   remember(plan.donors);
   Stripe::Members members;
   for (Offer* offer : plan.donors) {
     members.push_back(std::move(offer->member));
   }
   if (plan.needs_disk()) {
-    members.push_back(std::make_unique<DiskMember>(context_, std::move(disk_)));
+    members.push_back(std::move(disk_));
   }
-  Stripe& stripe = layout_.add(plan.shape, plan.grade, std::move(members));
+  Stripe* const stripe = layout_.add(plan.shape, plan.grade, std::move(members));
+  if (stripe == nullptr) {
+    return fail(floor);
+  }
+  report(plan);
   end_search();
   if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > context_.options.borrow_limit) {
-    layout_.reserve_for_moves(stripe);
+    layout_.reserve_for_moves(*stripe);
   } else {
     // Rewritten pages leave holes on local disk as fast as new ones fill them. If those counted as
     // room, a busy volume would never ask the donors for more.

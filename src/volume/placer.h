@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "volume/disk_member.h"
 #include "volume/layout.h"
 #include "volume/plan.h"
 
@@ -12,7 +13,7 @@ namespace spillway {
 class Placer {
  public:
   Placer(Context& context, DonorLinks& links, Layout& layout)
-      : context_(context), links_(links), layout_(layout) {}
+      : context_(context), links_(links), layout_(layout), highest_limit_(links.leased_bytes()) {}
 
   // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
   // the next step().
@@ -37,7 +38,7 @@ class Placer {
   bool may_decide(Instant now);
   bool may_settle() const;
   bool reserve_disk(const Plan& plan);
-  void carry_out(Plan plan);
+  void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);
   void fail(Grade floor);
   void end_search();
@@ -63,10 +64,10 @@ class Placer {
   std::optional<Survey> survey_;
   uint64_t max_bytes_ = 0;
   size_t max_slabs_ = 0;
-  uint64_t highest_limit_ = 0;  // What was leased before the limit was lowered may be replaced.
+  uint64_t highest_limit_;  // What was leased before the limit was lowered may be replaced.
   bool replacing_ = false;
   Instant decide_at_{};
-  std::unique_ptr<DiskSlab> disk_;
+  std::unique_ptr<DiskMember> disk_;
   uint64_t disk_size_ = 0;
 };
 

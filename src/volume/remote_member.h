@@ -9,36 +9,40 @@ namespace spillway {
 // A slab leased from a donor.
 class RemoteMember final : public Member {
  public:
-  // Asks for the lease. The member is of no use unless `done` reports kOk.
-  RemoteMember(std::shared_ptr<DonorLink> link, SlabId id, const LeaseTerms& terms,
-               DonorLink::LoadDone done)
-      : link_(std::move(link)), id_(id), size_(terms.slab_size) {
+  // For a slab that an earlier process has leased.
+  RemoteMember(std::shared_ptr<DonorLink> link, SlabIds::Held id, uint64_t size)
+      : link_(std::move(link)), id_(std::move(id)), size_(size) {
     link_->adopt(*this);
-    link_->ask_load({.kind = Kind::kLease, .slab = id_}, bytes_of(terms), std::move(done));
+  }
+  // Asks for the lease. The member is of no use unless `done` reports kOk.
+  RemoteMember(std::shared_ptr<DonorLink> link, SlabIds::Held id, const LeaseTerms& terms,
+               DonorLink::LoadDone done)
+      : RemoteMember(std::move(link), std::move(id), terms.slab_size) {
+    link_->ask_load({.kind = Kind::kLease, .slab = slab()}, bytes_of(terms), std::move(done));
   }
   ~RemoteMember() override { link_->release(*this); }
 
   void read(std::span<const Extent> extents, Urgency urgency, Done done) override {
     const uint16_t flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
-    link_->request({.kind = Kind::kRead, .flags = flags, .slab = id_}, std::as_bytes(extents), {},
-                   total_size(extents), std::move(done));
+    link_->request({.kind = Kind::kRead, .flags = flags, .slab = slab()}, std::as_bytes(extents),
+                   {}, total_size(extents), std::move(done));
   }
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
              Precedence precedence, Done done) override {
     const uint16_t flags = precedence == Precedence::kRepair ? kFlagRepair : 0;
-    link_->request({.kind = Kind::kWrite, .flags = flags, .slab = id_}, std::as_bytes(extents),
+    link_->request({.kind = Kind::kWrite, .flags = flags, .slab = slab()}, std::as_bytes(extents),
                    data, 0, std::move(done), handover);
   }
 
   bool can_ask() const override { return link_->is_up(); }
   Reach reach() const override { return link_->reach(); }
-  SlabId slab() const override { return id_; }
+  SlabId slab() const override { return id_.get(); }
   uint64_t size() const override { return size_; }
   DonorLink* link() const override { return link_.get(); }
 
  private:
   std::shared_ptr<DonorLink> link_;
-  SlabId id_;
+  SlabIds::Held id_;
   uint64_t size_;
 };
 

@@ -91,7 +91,7 @@ void Scrubber::ask(Stripe& stripe) {
   std::vector<Extent> extents;
   std::optional<uint32_t> last_row;
   for (uint32_t cursor = cursor_; const auto page = stripe.next_live(cursor); cursor_ = cursor) {
-    const PageEntry& entry = *layout_.pages().find(*page);
+    const PageEntry entry = *layout_.pages().find(*page);
     if (const uint32_t row = layout_.find(entry.place).cell.row; row != last_row) {
       if (sample.rows == kRowsPerSample) {
         break;
@@ -132,7 +132,7 @@ void Scrubber::check_page(Sample& sample, const Page& page, MutableBytes scratch
   if (!layout_.pages().is_current(page.number, page.write_number)) {
     return;
   }
-  const PageEntry& entry = *layout_.pages().find(page.number);
+  const PageEntry entry = *layout_.pages().find(page.number);
   const auto [stripe, cell] = layout_.find(entry.place);
   for (const unsigned i : SetBits(sample.erred)) {
     blame(context_, stripe.member(i), page.number);

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <memory>
 
 #include "base/bytes.h"
 #include "volume/page_store.h"
+#include "volume/state_file.h"
 
 struct gcry_cipher_handle;
 
@@ -16,20 +16,30 @@ using SealKey = std::array<std::byte, 16>;
 // All that is needed to tell one write of a page from anything else. It stays with the volume, so
 // a sealed page is no larger than a plain one.
 struct [[gnu::packed]] Seal {
-  uint64_t write_number : 48;  // Never zero, and never repeats within a volume.
+  uint64_t write_number : 48;  // Never zero, and never repeats: it lasts 12 years at 3 GB/s.
   std::array<std::byte, 12> tag;
 };
 
 // Encrypts and authenticates pages with AES-128-OCB, whose nonce is the page number and the write
 // number. A page that is stale, another's or damaged fails the one check. Not thread-safe.
+//
+// The cipher's key is derived from the volume's and from the write number's generation, so it
+// changes long before it has sealed the 2^48 blocks that RFC 7253 allows.
 class Sealer {
  public:
-  Sealer(const SealKey& key, size_t page_size) : key_(key), page_size_(page_size) {}
+  // Siblings take write numbers in blocks, so that they seldom touch the same cache line.
+  static constexpr uint64_t kWritesPerBlock = 1024;
+  // 2^44 blocks of AES, or a day at 3 GB/s.
+  static constexpr uint64_t kWritesPerGeneration = bit(36);
+
+  // All the sealers with one key must count in the same `blocks_taken`. Without it, it only
+  // unseals.
+  Sealer(const SealKey& key, size_t page_size, CheckedNumber* blocks_taken = nullptr)
+      : key_(key), page_size_(page_size), blocks_taken_(blocks_taken) {}
 
   // Another sealer, for another thread, that never uses the same write number. Thread-safe.
-  Sealer sibling() const;
+  Sealer sibling() const { return {key_, page_size_, blocks_taken_}; }
 
-  // Of the sealers with one key, only one and its siblings may seal.
   Seal seal(PageNumber page, const std::byte* plain, std::byte* sealed);
   // The two may be the same. On failure `plain` holds garbage.
   [[nodiscard]] bool unseal(PageNumber page, Seal seal, const std::byte* sealed, std::byte* plain);
@@ -39,15 +49,20 @@ class Sealer {
     void operator()(gcry_cipher_handle* cipher) const;
   };
 
-  void begin(PageNumber page, uint64_t write_number);
+  struct Cipher {
+    std::unique_ptr<gcry_cipher_handle, Close> handle;
+    uint64_t generation = 0;
+  };
+
+  Cipher new_cipher(uint64_t generation) const;
+  gcry_cipher_handle* begin(PageNumber page, uint64_t write_number);
 
   SealKey key_;
   size_t page_size_;
-  // Siblings take write numbers in blocks, so that they seldom touch the same cache line.
-  std::shared_ptr<std::atomic<uint64_t>> blocks_taken_ = std::make_shared<std::atomic<uint64_t>>();
+  CheckedNumber* blocks_taken_;
   uint64_t last_write_number_ = 0;
-  // Made on first use, since most volumes never store a page.
-  std::unique_ptr<gcry_cipher_handle, Close> cipher_;
+  // By the generation's low bits. Made on first use, since most volumes never store a page.
+  std::array<Cipher, 16> ciphers_;
 };
 
 }  // namespace spillway

@@ -13,17 +13,29 @@ constexpr uint32_t kRunSearch = 8;
 
 }  // namespace
 
-Stripe::Stripe(uint32_t index, Protection shape, Grade grade, Members members, uint32_t rows)
-    : index_(index),
-      shape_(shape),
-      grade_(grade),
+Stripe::Stripe(StripeRecord record, Members members)
+    : record_(std::move(record)),
+      index_(record_.description().index),
+      shape_(record_.description().shape),
+      grade_(record_.description().grade),
       members_(std::move(members)),
-      rows_(rows),
-      taken_(rows),
-      live_(capacity()),
-      owners_(capacity()),
-      free_rows_(rows) {
-  CHECK(members_.size() == shape.width());
+      rows_(record_.description().rows),
+      taken_(rows_),
+      free_rows_(rows_) {
+  CHECK(members_.size() == shape_.width());
+  for (const unsigned i : SetBits(record_.damaged_members() & low_bits(members_.size()))) {
+    members_[i]->damaged = true;
+  }
+  for_each_page([this](Cell cell, PageNumber) {
+    free_rows_ -= taken_[cell.row] ? 0 : 1;
+    taken_[cell.row] = true;
+    ++live_pages_;
+    rows_ever_taken_ = next_row_ = std::max(next_row_, cell.row + 1);
+  });
+}
+
+void Stripe::record_damage() {
+  record_.set_damaged_members(members_where(std::mem_fn(&Member::damaged)));
 }
 
 MemberMask Stripe::holders_of(uint32_t column) const {
@@ -32,10 +44,7 @@ MemberMask Stripe::holders_of(uint32_t column) const {
 
 MemberMask Stripe::holders_of_live_pages() const {
   MemberMask holders = 0;
-  for (uint32_t column = 0; column < shape_.data; ++column) {
-    const auto first = live_.begin() + static_cast<ptrdiff_t>(position_of({column, 0}));
-    holders |= std::find(first, first + rows_, true) != first + rows_ ? bit(column) : 0;
-  }
+  for_each_page([&](Cell cell, PageNumber) { holders |= bit(cell.column); });
   return holders;
 }
 
@@ -118,17 +127,16 @@ std::optional<uint32_t> Stripe::find_run(uint32_t count) const {
   return std::nullopt;
 }
 
-void Stripe::fill(Cell cell, PageNumber page) {
-  CHECK(taken_[cell.row] && !live_[position_of(cell)]);
-  live_[position_of(cell)] = true;
-  owners_[position_of(cell)] = page;
+void Stripe::fill(Cell cell, const CellRecord& contents) {
+  CHECK(taken_[cell.row] && !record_.is_live(position_of(cell)));
+  record_.fill(position_of(cell), contents);
   ++live_pages_;
 }
 
 void Stripe::settle(uint32_t row) {
   CHECK(taken_[row]);
   for (uint32_t column = 0; column < shape_.data; ++column) {
-    if (live_[position_of({column, row})]) {
+    if (record_.is_live(position_of({column, row}))) {
       return;
     }
   }
@@ -137,8 +145,8 @@ void Stripe::settle(uint32_t row) {
 }
 
 void Stripe::vacate(Cell cell) {
-  CHECK(live_[position_of(cell)]);
-  live_[position_of(cell)] = false;
+  CHECK(record_.is_live(position_of(cell)));
+  record_.vacate(position_of(cell));
   unreadable_.erase(position_of(cell));
   --live_pages_;
   settle(cell.row);
@@ -158,9 +166,10 @@ bool Stripe::are_all_pages_lost() const {
 
 std::optional<PageNumber> Stripe::next_live(uint32_t& cursor) const {
   for (; cursor < capacity(); ++cursor) {
-    if (const size_t at = position_of({cursor % shape_.data, cursor / shape_.data}); live_[at]) {
+    const size_t at = position_of({cursor % shape_.data, cursor / shape_.data});
+    if (record_.is_live(at)) {
       ++cursor;
-      return owners_[at];
+      return PageNumber{record_.cells()[at].page};
     }
   }
   return std::nullopt;
@@ -175,7 +184,7 @@ uint64_t Stripe::leased_bytes() const {
 }
 
 uint64_t Stripe::memory_bytes() const {
-  return sizeof(Stripe) + owners_.size() * sizeof(PageNumber) + (taken_.size() + live_.size()) / 8;
+  return sizeof(Stripe) + record_.memory_bytes() + taken_.size() / 8;
 }
 
 }  // namespace spillway

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "volume/member.h"
-#include "volume/protection.h"
+#include "volume/stripe_record.h"
 
 namespace spillway {
 
@@ -24,9 +24,6 @@ enum class Grade : uint8_t {
 constexpr Grade kAnyGrade = Grade::kLocal;
 constexpr size_t kGrades = static_cast<size_t>(Grade::kWhole) + 1;
 
-// Bit i stands for a stripe's i-th member.
-using MemberMask = uint64_t;
-
 // The room for one page in a stripe.
 struct Cell {
   uint32_t column;
@@ -42,7 +39,8 @@ class Stripe {
  public:
   using Members = std::vector<std::unique_ptr<Member>>;
 
-  Stripe(uint32_t index, Protection shape, Grade grade, Members members, uint32_t rows);
+  // `members` are those that the record describes, and the record may have live cells already.
+  Stripe(StripeRecord record, Members members);
 
   uint32_t index() const { return index_; }
   Protection shape() const { return shape_; }
@@ -69,6 +67,9 @@ class Stripe {
   // The one that should be read first. `among` must not be empty.
   unsigned best_to_read(MemberMask among) const;
 
+  // Tells the record which members are damaged: unlike their standing, no donor could say.
+  void record_damage();
+
   bool is_sound() const;  // Every member would take a write now.
   bool has_slow_disk() const;
   bool is_degraded() const;
@@ -84,9 +85,20 @@ class Stripe {
   // Whether as many rows have been taken as it has, so that what is free now lies in holes.
   bool has_been_filled() const { return rows_ever_taken_ >= rows_; }
 
+  const CellRecord* cells_of(uint32_t column) const {
+    return &record_.cells()[position_of({column, 0})];
+  }
+  // Calls `visit` with each live cell and its page.
+  template <typename Visit>
+  void for_each_page(Visit visit) const {
+    record_.for_each_live([&](uint32_t at) {
+      visit(Cell{at / rows_, at % rows_}, record_.cells()[at].page);
+    });
+  }
+
   // Takes up to `count` free rows, side by side if there is such a run.
   std::vector<uint32_t> take_rows(uint32_t count);
-  void fill(Cell cell, PageNumber page);
+  void fill(Cell cell, const CellRecord& contents);
   // Ends the write that took the row, which is free again if nothing was filled in.
   void settle(uint32_t row);
   void vacate(Cell cell);
@@ -126,15 +138,14 @@ class Stripe {
   size_t position_of(Cell cell) const { return size_t{cell.column} * rows_ + cell.row; }
   std::optional<uint32_t> find_run(uint32_t count) const;
 
+  StripeRecord record_;
   uint32_t index_;
   Protection shape_;
   Grade grade_;
   Members members_;
   uint32_t rows_;
 
-  std::vector<bool> taken_;         // By row.
-  std::vector<bool> live_;          // By cell, column after column.
-  std::vector<PageNumber> owners_;  // Likewise.
+  std::vector<bool> taken_;  // By row.
   std::map<size_t, Outlook> unreadable_;
   uint32_t free_rows_;
   uint32_t live_pages_ = 0;

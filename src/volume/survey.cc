@@ -181,6 +181,10 @@ bool Survey::is_fit(Offer& offer) {
 }
 
 void Survey::lease(Offer& offer) {
+  if (!offer.link->save_record()) {
+    offer.stage = Stage::kOut;
+    return;
+  }
   const uint64_t size = offer.load.slab_size;
   const uint64_t max_lent =
       offer.times_outdated == kMaxTimesOutdated
@@ -202,7 +206,7 @@ void Survey::lease(Offer& offer) {
   };
   offer.stage = Stage::kLeasing;
   offer.leasing_since = context_.now();
-  offer.member = std::make_unique<RemoteMember>(offer.link, context_.new_slab_id(),
+  offer.member = std::make_unique<RemoteMember>(offer.link, context_.slab_ids.take_next(),
                                                 LeaseTerms{size, max_lent}, done);
 }
 

@@ -49,16 +49,20 @@ Stripe* UrgentWrites::add_stripe() {
   if (context_.now() < retry_at_ || context_.stalled_disk_slabs > 0 || !layout_.can_add()) {
     return nullptr;
   }
-  auto disk = context_.env.disk.allocate(context_.options.slab_size);
+  auto disk = DiskMember::allocate(context_, context_.options.slab_size);
   if (!disk) {
     retry_at_ = context_.now() + kUrgentDiskRetry;
     return nullptr;
   }
   Stripe::Members members;
-  members.push_back(std::make_unique<DiskMember>(context_, *std::move(disk)));
-  Stripe& stripe = layout_.add({.data = 1, .spare = 0}, Grade::kLocal, std::move(members));
-  stripe.takes_urgent_writes = true;
-  return &stripe;
+  members.push_back(*std::move(disk));
+  Stripe* const stripe = layout_.add({.data = 1, .spare = 0}, Grade::kLocal, std::move(members));
+  if (stripe == nullptr) {
+    retry_at_ = context_.now() + kUrgentDiskRetry;
+    return nullptr;
+  }
+  stripe->takes_urgent_writes = true;
+  return stripe;
 }
 
 }  // namespace spillway

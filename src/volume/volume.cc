@@ -4,6 +4,7 @@
 #include "volume/mover.h"
 #include "volume/recalls.h"
 #include "volume/release_message.h"
+#include "volume/revival.h"
 #include "volume/scrubber.h"
 
 namespace spillway {
@@ -19,10 +20,11 @@ constexpr Duration kConfirmationStep = 1ms;
 // The parts, each of which uses only those above it.
 struct Parts {
   Parts(Context& context, const SealKey& key)
-      : sealer(key, context.options.page_size),
+      : sealer(key, context.options.page_size, &context.state.counters().write_blocks_taken),
         code(context.options.protection, context.options.page_size),
         links(context),
         layout(context),
+        revival(context, links, layout),
         page_ins(context, layout, sealer, code),
         page_outs(context, layout, sealer, code),
         recalls(context, layout),
@@ -34,6 +36,7 @@ struct Parts {
   ErasureCode code;
   DonorLinks links;
   Layout layout;
+  Revival revival;
   PageIns page_ins;
   PageOuts page_outs;
   Recalls recalls;
@@ -44,10 +47,14 @@ struct Parts {
 
 class StripedVolume final : public Volume {
  public:
-  StripedVolume(const Environment& env, VolumeOptions options)
-      : context_(env, std::move(options), [this] { step(); }),
-        keys_(context_.credential, env.random.draw<SealKey>(), context_.options.secrets.front()),
+  StripedVolume(const Environment& env, VolumeOptions options, VolumeState state)
+      : context_(env, std::move(options), std::move(state), [this] { step(); }),
+        keys_(context_.credential, context_.state.constants().seal_key,
+              context_.options.secrets.front()),
         parts_(std::in_place, context_, keys_.seal_key) {}
+  ~StripedVolume() override { context_.keeps_disk_slabs = context_.env.state != nullptr; }
+
+  Protection protection() const override { return context_.options.protection; }
 
   bool page_out(std::span<const PageNumber> pages, const std::byte* data,
                 Completion& done) override {
@@ -77,7 +84,7 @@ class StripedVolume final : public Volume {
   }
 
   bool holds(PageNumber page) const override {
-    return parts_->layout.pages().find(page) != nullptr;
+    return parts_->layout.pages().find(page).has_value();
   }
 
   void note_wait(Duration wait) override { waits_.record(wait); }
@@ -213,6 +220,7 @@ class StripedVolume final : public Volume {
       }
     } else if (parts_) {
       const std::vector<Address> holders = donors();
+      context_.state.erase();
       parts_.reset();
       release_message_ =
           ReleaseMessage::send(context_.env, context_.options.secrets, context_.credential, holders,
@@ -222,6 +230,7 @@ class StripedVolume final : public Volume {
 
   void work(Parts& parts) {
     const Instant now = context_.now();
+    parts.revival.step();
     parts.page_outs.collect();
     const bool changed = std::exchange(context_.changed, false);
     if (changed) {
@@ -323,7 +332,11 @@ Result<std::unique_ptr<Volume>> Volume::create(const Environment& env, VolumeOpt
   if (!options.candidates) {
     options.candidates = std::make_shared<std::vector<Candidate>>();
   }
-  return std::make_unique<StripedVolume>(env, std::move(options));
+  TRY_ASSIGN(VolumeState state, VolumeState::open(env, options));
+  options.protection = state.constants().protection;
+  options.slab_size = state.constants().slab_size;
+  options.page_size = state.constants().page_size;
+  return std::make_unique<StripedVolume>(env, std::move(options), std::move(state));
 }
 
 }  // namespace spillway

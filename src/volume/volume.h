@@ -23,9 +23,14 @@ struct StripePlacement {
 // page-out it has no connections, buffers or timers. No callback may destroy it.
 //
 // Destroying it without close() is to its donors the same as a crash, and calls no completions.
+// If the environment has a StateStore, all that it has acknowledged outlasts that, or a kill.
 class Volume : public PageStore {
  public:
+  // Revives the volume that `env.state` holds, if any, with its own protection and slab size.
+  // Fails, and leaves that state as it is, if it is damaged or of an unknown version.
   static Result<std::unique_ptr<Volume>> create(const Environment& env, VolumeOptions options);
+
+  virtual Protection protection() const = 0;
 
   // Slabs stay on a donor that has left the list, for as long as it answers.
   virtual void set_candidates(Candidates candidates) = 0;
@@ -55,8 +60,8 @@ class Volume : public PageStore {
   virtual const VolumeCredential& credential() const = 0;
   virtual std::vector<Address> donors() const = 0;
 
-  // Abandons what is in flight and frees every slab. Calls `done` when the donors have confirmed
-  // it, or after `patience`. The only call allowed afterwards is the destructor.
+  // Abandons what is in flight and frees every slab and the state. Calls `done` when the donors
+  // have confirmed it, or after `patience`. The only call allowed afterwards is the destructor.
   virtual void close(Duration patience, std::function<void()> done) = 0;
 };
 

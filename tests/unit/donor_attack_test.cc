@@ -8,7 +8,7 @@
 namespace spillway {
 namespace {
 
-constexpr SlabId kFirstSlab{1};
+constexpr SlabId kFirstSlab{2};  // On the donor. The victim has numbered its local disk's before.
 constexpr Extent kFirstPage{0, kTestPageSize};
 
 // The victim has one copy on the only donor and one on disk. No attack may harm the first.

@@ -59,7 +59,8 @@ TEST(InPlace, APeerThatHasGoneRaisesNoSignal) {
 
 TEST(InPlace, ASlowPeerNeverSeesWhatTheHeapHoldsNext) {
   const std::vector<std::byte> secret(kPageSize, std::byte{'s'});
-  Sealer sealer({}, kPageSize);
+  CheckedNumber blocks_taken;
+  Sealer sealer({}, kPageSize, &blocks_taken);
   const Sockets sockets;
   // Until the heap has seen one go, it maps such buffers afresh each time.
   for (int round = 0; round < 3; ++round) {

@@ -17,7 +17,8 @@ class Sealing : public testing::Test {
   const Page plain_{std::byte{1}};
   Page sealed_{};
   Page result_{};
-  Sealer sealer_{SealKey{std::byte{1}}, kPageSize};
+  CheckedNumber blocks_taken_;
+  Sealer sealer_{SealKey{std::byte{1}}, kPageSize, &blocks_taken_};
   const Seal seal_ = sealer_.seal(kPage, plain_.data(), sealed_.data());
 };
 

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace spillway {
+
+// A file's bytes, aligned for any integer. They stay valid for as long as a copy of this lasts,
+// even if the file is removed or replaced.
+struct MappedFile {
+  std::shared_ptr<void> mapping;
+  MutableBytes bytes;
+};
+
+// Named files in memory, for one volume's state. They outlast the process but not a reboot. A
+// process that is killed leaves exactly the stores to mapped bytes that it had executed, and each
+// call below has either happened or not. No call waits for a disk.
+class StateStore {
+ public:
+  virtual ~StateStore() = default;
+
+  // In alphabetical order.
+  virtual Result<std::vector<std::string>> list() const = 0;
+  // Creates the file, or replaces it.
+  virtual Status write(const std::string& name, Bytes contents) = 0;
+  virtual Result<MappedFile> map(const std::string& name) = 0;
+  virtual void remove(const std::string& name) = 0;
+};
+
+// A store on the heap: for a volume that ends with its process, and for simulated processes.
+class HeapStateStore final : public StateStore {
+ public:
+  Result<std::vector<std::string>> list() const override;
+  Status write(const std::string& name, Bytes contents) override;
+  Result<MappedFile> map(const std::string& name) override;
+  void remove(const std::string& name) override { files_.erase(name); }
+
+ private:
+  std::map<std::string, std::shared_ptr<std::vector<std::byte>>> files_;
+};
+
+}  // namespace spillway

@@ -1,0 +1,113 @@
+#include "volume/stripe_record.h"
+
+#include "volume/stripe.h"
+
+namespace spillway {
+namespace {
+
+static_assert(kGrades == 21, "grades are stored by number, so a new one needs a new kStateVersion");
+
+// The fixed part is one of these, and then a StoredMember for each member.
+struct StoredStripe {
+  uint32_t index;
+  uint32_t rows;
+  uint16_t data;
+  uint16_t spare;
+  uint32_t grade;
+};
+
+struct StoredMember {
+  Address donor;
+  uint16_t is_remote;
+  SlabId id;
+  uint64_t size;
+};
+
+size_t words_for(size_t bits) {
+  return (bits + 63) / 64;
+}
+
+uint64_t hash_of(size_t cell, const CellRecord& contents) {
+  std::array<uint64_t, 3> words{};
+  std::memcpy(words.data(), &contents, sizeof contents);
+  return scramble(scramble(scramble(scramble(cell) ^ words[0]) ^ words[1]) ^ words[2]);
+}
+
+std::optional<StripeDescription> decode_description(Bytes fixed) {
+  const auto stripe = decode_front<StoredStripe>(fixed);
+  std::vector<StoredMember> members;
+  if (!stripe || !decode_list(fixed.subspan(sizeof *stripe), members) ||
+      members.size() != size_t{stripe->data} + stripe->spare || stripe->grade >= kGrades) {
+    return std::nullopt;
+  }
+  StripeDescription description{
+      stripe->index, stripe->rows, {stripe->data, stripe->spare}, Grade(stripe->grade)};
+  for (const auto& [donor, is_remote, id, size] : members) {
+    description.members.push_back({is_remote != 0 ? std::optional(donor) : std::nullopt, id, size});
+  }
+  return description;
+}
+
+}  // namespace
+
+size_t StripeRecord::changing_size(size_t cell_count) {
+  return sizeof(Totals) + words_for(cell_count) * sizeof(uint64_t) +
+         cell_count * sizeof(CellRecord);
+}
+
+Status StripeRecord::write(StateStore& store, const std::string& name,
+                           const StripeDescription& stripe) {
+  std::vector<std::byte> fixed(sizeof(StoredStripe) + stripe.members.size() * sizeof(StoredMember));
+  const StoredStripe stored{stripe.index, stripe.rows, static_cast<uint16_t>(stripe.shape.data),
+                            static_cast<uint16_t>(stripe.shape.spare),
+                            static_cast<uint32_t>(stripe.grade)};
+  auto next = std::ranges::copy(bytes_of(stored), fixed.begin()).out;
+  for (const auto& [donor, id, size] : stripe.members) {
+    const StoredMember member{donor.value_or(Address()), donor.has_value(), id, size};
+    next = std::ranges::copy(bytes_of(member), next).out;
+  }
+  std::vector<std::byte> changing(changing_size(stripe.cell_count()));
+  std::ranges::copy(bytes_of(Totals{CheckedNumber()}), changing.begin());
+  return StateFile::write(store, name, fixed, changing);
+}
+
+Result<StripeRecord> StripeRecord::open(StateStore& store, const std::string& name) {
+  StripeRecord record;
+  TRY_ASSIGN(record.file_, StateFile::open(store, name));
+  std::optional<StripeDescription> description = decode_description(record.file_.fixed());
+  const MutableBytes changing = record.file_.changing();
+  if (!description || changing.size() != changing_size(description->cell_count())) {
+    return damaged_state(name);
+  }
+  const size_t count = description->cell_count();
+  record.description_ = *std::move(description);
+  record.totals_ = reinterpret_cast<Totals*>(changing.data());
+  record.live_ = {reinterpret_cast<uint64_t*>(record.totals_ + 1), words_for(count)};
+  record.cells_ = {reinterpret_cast<CellRecord*>(std::to_address(record.live_.end())), count};
+
+  bool all_exist = true;
+  record.for_each_live([&](uint32_t cell) {
+    all_exist &= cell < count;
+    record.sum_when_opened_ += all_exist ? hash_of(cell, record.cells_[cell]) : 0;
+  });
+  if (!all_exist || !record.totals_->checksum.vouches_for(record.sum_when_opened_) ||
+      !record.totals_->damaged_members.is_sound()) {
+    return damaged_state(name);
+  }
+  return record;
+}
+
+void StripeRecord::fill(size_t cell, const CellRecord& contents) {
+  cells_[cell] = contents;
+  totals_->checksum.will_add(hash_of(cell, contents));
+  store_in_order(live_[cell / 64], live_[cell / 64] | bit(cell % 64));
+  totals_->checksum.settle();
+}
+
+void StripeRecord::vacate(size_t cell) {
+  totals_->checksum.will_remove(hash_of(cell, cells_[cell]));
+  store_in_order(live_[cell / 64], live_[cell / 64] & ~bit(cell % 64));
+  totals_->checksum.settle();
+}
+
+}  // namespace spillway

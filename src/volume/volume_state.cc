@@ -1,0 +1,155 @@
+#include "volume/volume_state.h"
+
+#include <algorithm>
+
+namespace spillway {
+namespace {
+
+constexpr const char* kRootFile = "volume";
+constexpr std::string_view kStripeFilePrefix = "stripe-";
+constexpr std::string_view kDonorFilePrefix = "donor-";
+
+// A donor's fixed part is one of these, then its host's name, and then its rack's.
+struct StoredDonor {
+  Address address;
+  Suite suite;
+  uint8_t is_former;
+  uint32_t host_size;
+};
+
+std::string stripe_file(uint32_t index) {
+  return fmt::format("{}{}", kStripeFilePrefix, index);
+}
+
+std::string donor_file(const Address& address) {
+  return fmt::format("{}{}", kDonorFilePrefix, address.to_string());
+}
+
+// Whoever owns the volume may keep files of its own in the store.
+bool is_volumes_file(const std::string& name) {
+  return name == kRootFile || name.starts_with(kStripeFilePrefix) ||
+         name.starts_with(kDonorFilePrefix);
+}
+
+}  // namespace
+
+Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOptions& options) {
+  VolumeState state;
+  state.own_store_ = env.state == nullptr ? std::make_unique<HeapStateStore>() : nullptr;
+  state.store_ = env.state == nullptr ? state.own_store_.get() : env.state;
+  TRY_ASSIGN(const std::vector<std::string> names, state.store_->list());
+  const bool is_new = std::ranges::none_of(names, is_volumes_file);
+  if (is_new) {
+    const Constants constants{env.random.draw<VolumeCredential>(), env.random.draw<SealKey>(),
+                              options.slab_size, options.page_size, options.protection};
+    TRY(StateFile::write(*state.store_, kRootFile, bytes_of(constants), bytes_of(Changing())));
+  }
+  TRY(state.open_root());
+  if (!is_new) {
+    TRY(state.read_remains(names));
+  }
+  return state;
+}
+
+Status VolumeState::open_root() {
+  TRY_ASSIGN(root_, StateFile::open(*store_, kRootFile));
+  const auto constants = decode<Constants>(root_.fixed());
+  if (!constants || root_.changing().size() != sizeof(Changing)) {
+    return damaged_state(kRootFile);
+  }
+  constants_ = *constants;
+  changing_ = reinterpret_cast<Changing*>(root_.changing().data());
+  const auto& [write_blocks_taken, epoch, last_slab_id] = counters();
+  if (!write_blocks_taken.is_sound() || !epoch.is_sound() || !last_slab_id.is_sound()) {
+    return damaged_state(kRootFile);
+  }
+  return {};
+}
+
+Status VolumeState::read_remains(const std::vector<std::string>& names) {
+  remains_.emplace();
+  uint64_t sum = 0;
+  for (const std::string& name : names) {  // The donors come first.
+    if (name.starts_with(kDonorFilePrefix)) {
+      TRY(read_donor(name));
+    } else if (name.starts_with(kStripeFilePrefix)) {
+      TRY_ASSIGN(StripeRecord stripe, StripeRecord::open(*store_, name));
+      if (name != stripe_file(stripe.description().index) || !fits(stripe.description())) {
+        return failure("its state file `{}` does not fit the others", name);
+      }
+      sum += scramble(stripe.description().index);
+      remains_->stripes.push_back(std::move(stripe));
+    }
+  }
+  if (!changing_->stripes.vouches_for(sum)) {
+    return failure("its state lacks a stripe's file, or has one too many");
+  }
+  changing_->stripes.settle_on(sum);
+  std::ranges::for_each(remains_->stripes, &StripeRecord::settle);
+  std::ranges::sort(remains_->stripes, {}, [](const auto& one) { return one.description().index; });
+  return {};
+}
+
+Status VolumeState::read_donor(const std::string& name) {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, name));
+  const auto stored = decode_front<StoredDonor>(file.fixed());
+  if (!stored || sizeof *stored + stored->host_size > file.fixed().size()) {
+    return damaged_state(name);
+  }
+  const Bytes rest = file.fixed().subspan(sizeof *stored);
+  const std::string text(reinterpret_cast<const char*>(rest.data()), rest.size());
+  const Site site{text.substr(0, stored->host_size), text.substr(stored->host_size)};
+  remains_->donors[stored->address] = {site, stored->suite, stored->is_former != 0};
+  return {};
+}
+
+bool VolumeState::fits(const StripeDescription& stripe) const {
+  const auto has_known_holder = [this](const StripeDescription::Slab& slab) {
+    return !slab.donor || remains_->donors.contains(*slab.donor);
+  };
+  return stripe.rows * constants_.page_size <= constants_.slab_size &&
+         (!stripe.shape.is_coded() || stripe.shape == constants_.protection) &&
+         std::ranges::all_of(stripe.members, has_known_holder);
+}
+
+Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
+  const std::string name = stripe_file(stripe.index);
+  changing_->stripes.will_add(scramble(stripe.index));
+  TRY(StripeRecord::write(*store_, name, stripe));
+  changing_->stripes.settle();
+  Result<StripeRecord> record = StripeRecord::open(*store_, name);
+  if (!record) {
+    remove_stripe(stripe.index);
+  }
+  return record;
+}
+
+void VolumeState::remove_stripe(uint32_t index) {
+  changing_->stripes.will_remove(scramble(index));
+  store_->remove(stripe_file(index));
+  changing_->stripes.settle();
+}
+
+Status VolumeState::save_donor(const Address& address, const DonorRecord& donor) {
+  const StoredDonor stored{address, donor.suite, donor.is_former,
+                           static_cast<uint32_t>(donor.site.host.size())};
+  const std::string fixed = std::string(reinterpret_cast<const char*>(&stored), sizeof stored) +
+                            donor.site.host + donor.site.rack;
+  return StateFile::write(*store_, donor_file(address), std::as_bytes(std::span(fixed)));
+}
+
+void VolumeState::remove_donor(const Address& address) {
+  store_->remove(donor_file(address));
+}
+
+// The root goes first, so that no part of the volume can pass for the whole.
+void VolumeState::erase() {
+  store_->remove(kRootFile);
+  for (const std::string& name : store_->list().value_or({})) {
+    if (is_volumes_file(name)) {
+      store_->remove(name);
+    }
+  }
+}
+
+}  // namespace spillway

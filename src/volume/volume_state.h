@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "env/environment.h"
+#include "protocol/crypto.h"
+#include "volume/options.h"
+#include "volume/stripe_record.h"
+
+namespace spillway {
+
+// What a volume remembers of a donor that it has asked for a lease.
+struct DonorRecord {
+  Site site;
+  Suite suite = Suite::kStandard;
+  bool is_former = false;  // It has confirmed every release.
+};
+
+// All of a volume that outlasts its process, if the environment has a StateStore. The volume works
+// on these very bytes, so nothing is ever flushed: see docs/state-format.md. Destroying this keeps
+// the files.
+class VolumeState {
+ public:
+  // What is settled when a volume is made.
+  struct Constants {
+    VolumeCredential credential;
+    SealKey seal_key;
+    uint64_t slab_size;
+    uint64_t page_size;
+    Protection protection;
+  };
+  // Each is raised before the new value is used.
+  struct Counters {
+    CheckedNumber write_blocks_taken{0};
+    CheckedNumber epoch{0};
+    CheckedNumber last_slab_id{0};
+  };
+  // What an earlier process has left. Each member's donor is among the donors.
+  struct Remains {
+    std::map<Address, DonorRecord> donors;
+    std::vector<StripeRecord> stripes;  // In the order of their indexes.
+  };
+
+  // Opens the volume that the store holds, or makes one as `options` say if the store is empty.
+  // Fails, and changes nothing, if what it holds is damaged or of an unknown version.
+  static Result<VolumeState> open(const Environment& env, const VolumeOptions& options);
+
+  const Constants& constants() const { return constants_; }
+  Counters& counters() const { return changing_->counters; }
+  // None for a new volume, and after the first call.
+  std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
+
+  // These two fail only for want of memory or descriptors, or if the store has been deleted.
+  Result<StripeRecord> add_stripe(const StripeDescription& stripe);
+  Status save_donor(const Address& address, const DonorRecord& donor);
+
+  void remove_stripe(uint32_t index);
+  void remove_donor(const Address& address);
+  // Removes every file. The counters can still be used.
+  void erase();
+
+ private:
+  struct Changing {
+    Counters counters;
+    SetChecksum stripes;  // Of their indexes, so that a missing file is noticed.
+  };
+
+  Status open_root();
+  Status read_remains(const std::vector<std::string>& names);
+  Status read_donor(const std::string& name);
+  bool fits(const StripeDescription& stripe) const;
+
+  std::unique_ptr<HeapStateStore> own_store_;  // If the environment has none.
+  StateStore* store_ = nullptr;
+  StateFile root_;
+  Constants constants_{};
+  Changing* changing_ = nullptr;  // In the root file.
+  std::optional<Remains> remains_;
+};
+
+}  // namespace spillway
