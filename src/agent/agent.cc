@@ -132,6 +132,7 @@ Status Agent::start_serving() {
   TRY_ASSIGN(records_, BorrowerRecords::open(config_.socket, config_.terms.system.disk_directory,
                                              fmt::format("{} at {}", config_.donor.site.host,
                                                          config_.donor.listen.to_string())));
+  folder_cleanup_.emplace(loop_, config_.terms.system.disk_directory);
   roster_.emplace(system_->environment(), local_loans_, *records_);
   membership_.emplace(
       loop_, config_.membership, Candidate{donor_->address(), config_.donor.site.rack},

@@ -12,6 +12,7 @@
 #include "agent/pager_cleanup.h"
 #include "agent/roster.h"
 #include "agent/swap_host.h"
+#include "agent/volume_folder_cleanup.h"
 
 namespace spillway {
 
@@ -58,6 +59,7 @@ class Agent {
   std::optional<OfferKeeper> offer_;
   std::unique_ptr<BorrowerRecords> records_;
   std::optional<Roster> roster_;
+  std::optional<VolumeFolderCleanup> folder_cleanup_;
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
   std::optional<SwapHost> swap_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "control/lasting_volumes.h"
 #include "os/machine_identity.h"
 #include "os/system_random.h"
 #include "os/tcp.h"
@@ -111,6 +112,17 @@ std::map<BorrowerRecords::Key, BorrowerRecord> BorrowerRecords::load() const {
 }
 
 std::optional<Death> BorrowerRecords::death_of(const BorrowerRecord& record) const {
+  if (const Enrolment& said = record.enrolment; !said.marker.empty() && !said.closed) {
+    // Whichever process has the volume now holds the same lock on the disk.
+    if (!is_marker_gone(said.marker) || disk_locks_.is_held(disk_lock_number(said))) {
+      return std::nullopt;
+    }
+    // Its process may live on, with other volumes.
+    if (said.life_lock.state_in(runtime_ / kLifeLockFile) == LifeLock::State::kReleased &&
+        record.process.is_in_sight()) {
+      return Death::kKnown;
+    }
+  }
   if (record.enrolment.closed || record.process.has_exited()) {
     return Death::kKnown;
   }

@@ -73,7 +73,11 @@ void ControlServer::receive(SessionId id, const Result<Message>& request) {
     session.awaits_shared_status = true;
     return share_status();
   }
-  if (std::holds_alternative<BorrowRequest>(*request)) {
+  if (const auto* borrow = std::get_if<BorrowRequest>(&*request)) {
+    if (!borrow->marker.empty() && ::access(borrow->marker.c_str(), F_OK) != 0) {
+      return refuse(id,
+                    "it cannot see the state folder, so it could not tell when that is deleted");
+    }
     if (is_short_of_descriptors()) {
       return refuse(id, "it is short of descriptors; raise its `ulimit -Hn`");
     }

@@ -279,7 +279,9 @@ void Roster::check_absent() {
 void Roster::reap(Members::iterator dead, Death death) {
   BorrowerRecord& record = dead->record;
   if (record.enrolled && !std::exchange(record.exited, true)) {
-    if (dead->may_have_more_donors) {
+    // Another process may have revived the volume, and died before it could enrol.
+    if (dead->may_have_more_donors ||
+        (!record.enrolment.marker.empty() && !record.enrolment.closed)) {
       std::vector<Address> peers(terms_.candidates.size());
       std::ranges::transform(terms_.candidates, peers.begin(), &Candidate::address);
       add_donors(record.enrolment.donors, peers);

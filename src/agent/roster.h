@@ -17,7 +17,8 @@ namespace spillway {
 //
 // A borrower stays on it until its process is seen to have exited, also if it hangs up, or has yet
 // to return from an earlier agent. Meanwhile it is absent: it counts as degraded, and as holding
-// its local loan.
+// its local loan. One with a state folder also stays until that is deleted, or another process
+// enrols with its volume.
 class Roster {
  public:
   using Surveyed = std::function<void(const std::vector<BorrowerStatus>&)>;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "borrower/state_folder.h"
 #include "control/client.h"
 #include "control/control_channel.h"
 #include "os/local_socket.h"
@@ -28,15 +29,25 @@ Candidates share(std::vector<Candidate> candidates) {
 
 class EnrolledBorrower final : public Borrower, private LocalLender {
  public:
-  EnrolledBorrower(EventLoop& loop, BorrowerOptions options)
+  EnrolledBorrower(EventLoop& loop, BorrowerOptions options, std::unique_ptr<StateFolder> folder)
       : loop_(loop),
         options_(std::move(options)),
+        folder_(std::move(folder)),
         reconnect_(loop.new_timer([this] { reconnect(); })),
         repair_check_(loop.new_timer([this] { check_repair(); })) {}
 
+  // The agent may be away or paused, so nothing here waits for it.
+  Status revive() {
+    TRY(create_volume(*folder_->terms()));
+    take_life_lock();
+    reconnect();
+    return {};
+  }
+
   Status start() {
     TRY_ASSIGN(AgentClient agent, AgentClient::connect(options_.agent_socket));
-    TRY_ASSIGN(Terms terms, agent.ask<Terms>(BorrowRequest{}));
+    TRY_ASSIGN(Terms terms, agent.ask<Terms>(BorrowRequest{marker()}));
+    TRY(folder_ ? folder_->save_terms(terms) : Status());
     TRY(create_volume(std::move(terms)));
     take_life_lock();
     open_channel(std::move(agent).release());
@@ -58,6 +69,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
       }
       loop_.turn(kReconnectInterval);
     }
+    if (folder_) {
+      folder_->finish();
+    }
     return {};
   }
 
@@ -73,6 +87,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   // The channel stays open, so that the agent finishes with any donor that was too slow.
   void close() override {
+    if (folder_) {
+      folder_->erase();  // First, or a kill could leave a volume whose slabs have been freed.
+    }
     final_stats_ = stats();
     report(final_stats_);
     closed_ = enrolment_.closed = true;
@@ -135,22 +152,43 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     }
   }
 
+  Path marker() const { return folder_ ? folder_->marker() : Path(); }
+
+  Status create_system(SystemOptions system) {
+    if (folder_) {
+      const Result<Path> slab_folder = folder_->link_disk_folder(system.disk_directory);
+      if (!slab_folder) {
+        spdlog::error("{}: doing without local disk: {}", options_.name,
+                      slab_folder.error().message);
+      }
+      system.slab_folder = slab_folder.value_or({});
+    }
+    TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
+    set_disk_limit(system.disk_limit);
+    return {};
+  }
+
+  // A volume that outlasts this process must have no slabs that vanish with it.
+  void set_disk_limit(uint64_t agents_limit) {
+    const bool is_usable = !folder_ || system_->keeps_slabs();
+    system_->set_disk_limit(is_usable ? std::min(agents_limit, options_.disk_limit) : 0);
+  }
+
   Status create_volume(Terms terms) {
     lends_locally_ = terms.lends_locally;
-    terms.system.disk_limit = std::min(terms.system.disk_limit, options_.disk_limit);
-    TRY_ASSIGN(system_, SystemEnvironment::create(loop_, terms.system));
+    TRY(create_system(terms.system));
     enrolment_.name = options_.name;
     enrolment_.pod = options_.pod;
     const ProcessIdentity self = ProcessIdentity::of(::getpid());
     enrolment_.own_pid = self.pid;
     enrolment_.own_start = self.started;
     enrolment_.own_namespace = self.pid_namespace();
-    enrolment_.protection = options_.protection.value_or(terms.protection);
+    enrolment_.marker = marker();
     VolumeOptions volume{.name = options_.name,
                          .site = terms.system.site,
                          .secrets = std::move(terms.secrets),
                          .candidates = share(std::move(terms.candidates)),
-                         .protection = enrolment_.protection,
+                         .protection = options_.protection.value_or(terms.protection),
                          .slab_size = terms.slab_size,
                          .borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
                          .repair_rate = terms.repair_rate,
@@ -158,7 +196,11 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
                          .read_deadline = terms.read_deadline,
                          .refusal_grace = terms.refusal_grace,
                          .on_donors_changed = [this] { note_donors(); }};
-    TRY_ASSIGN(volume_, Volume::create(system_->environment(), std::move(volume)));
+    Environment env = system_->environment();
+    env.state = folder_ ? &folder_->store() : nullptr;
+    TRY_ASSIGN(volume_, Volume::create(env, std::move(volume)));
+    enrolment_.protection = volume_->protection();
+    enrolment_.donors = volume_->donors();
     enrolment_.credential = volume_->credential();
     disk_lock_.emplace(terms.system.disk_directory / kLifeLockFile,
                        LastingLocks::IfMissing::kDoWithout);
@@ -246,9 +288,13 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   void apply(Message message) {
     if (auto* terms = std::get_if<Terms>(&message)) {
+      if (const Status saved = folder_ ? folder_->save_terms(*terms) : Status(); !saved) {
+        spdlog::error("{}: a revival would use old settings: {}", options_.name,
+                      saved.error().message);
+      }
       volume_->set_limits({std::min(terms->borrow_limit, options_.borrow_limit),
                            terms->read_deadline, terms->refusal_grace});
-      system_->set_disk_limit(std::min(terms->system.disk_limit, options_.disk_limit));
+      set_disk_limit(terms->system.disk_limit);
       volume_->set_host(std::move(terms->system.site.host), terms->slab_size);
       volume_->set_secrets(std::move(terms->secrets));
       volume_->set_candidates(share(std::move(terms->candidates)));
@@ -295,6 +341,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   EventLoop& loop_;
   BorrowerOptions options_;
+  std::unique_ptr<StateFolder> folder_;  // None if the volume ends with this process.
   // Before the volume, so that they are held for longer. An old record may name an old one.
   std::vector<Fd> life_locks_;
   std::optional<LastingLocks> disk_lock_;
@@ -323,7 +370,23 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
 Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptions options) {
   start_log_thread();
-  auto borrower = std::make_unique<EnrolledBorrower>(loop, std::move(options));
+  const std::string refusal =
+      fmt::format("cannot use the volume in {}", options.state_folder.string());
+  Result<std::unique_ptr<StateFolder>> folder = nullptr;
+  if (!options.state_folder.empty()) {
+    folder = StateFolder::open(options.state_folder);
+  }
+  if (!folder) {
+    return folder.error().within(refusal);
+  }
+  const bool is_revival = *folder && (*folder)->terms();
+  auto borrower = std::make_unique<EnrolledBorrower>(loop, std::move(options), *std::move(folder));
+  if (is_revival) {
+    if (const Status revived = borrower->revive(); !revived) {
+      return revived.error().within(refusal);
+    }
+    return borrower;
+  }
   const Instant deadline = monotonic_now() + kRestartPatience;
   Status started = borrower->start();
   while (!started && started.error().code == kAgentAway && monotonic_now() < deadline) {

@@ -34,10 +34,13 @@ struct BorrowerOptions {
 class Borrower {
  public:
   // Turns the loop until the agent has recorded this borrower. If there is no agent, even after a
-  // moment's wait, the error gives the remedy.
+  // moment's wait, the error gives the remedy. A revival needs no agent. It waits only for the
+  // earlier Borrower to be gone, and fails with EWOULDBLOCK if that takes over 5 s. State that is
+  // damaged, or of an unknown version, is refused and left as it is.
   static Result<std::unique_ptr<Borrower>> start(EventLoop& loop, BorrowerOptions options);
 
   // Without close(), the slabs are freed when the process exits or their leases run out.
+  // With a state folder everything is kept instead, until that folder is deleted.
   virtual ~Borrower() = default;
 
   virtual PageStore& store() = 0;
@@ -48,8 +51,8 @@ class Borrower {
   // Null unless the agent made local loans when this borrower started.
   virtual LocalLender* local_lender() = 0;
 
-  // Abandons what is in flight and frees every slab, turning the loop until the donors have
-  // confirmed it or a moment has passed. Call it last, and not from inside a turn.
+  // Abandons what is in flight and frees every slab and the state, turning the loop until the
+  // donors have confirmed it or a moment has passed. Call it last, and not from inside a turn.
   virtual void close() = 0;
 };
 

@@ -57,6 +57,12 @@ void add_device_command(Command program) {
   device.size("--size", options->size, "The device's size", Presence::kRequired);
   device.path("--nbd", options->socket, "The Unix socket to serve on", Presence::kRequired);
   device.flag("--swap", options->holds_swap, "This host's own swap will be on it");
+  // Off by default, since the slabs of a device that is killed then stay until someone revives it
+  // or deletes the folder. Use it where a supervisor restarts the device. See
+  // journal/lasting-state.md.
+  device.path(
+      "--state", options->borrower.state_folder,
+      "A folder on a ramfs, from which the next device revives the volume if this one is killed");
   device.protection(options->borrower.protection);
   device.agent_socket(options->borrower.agent_socket);
   device.on_run([options] { return serve_device(*options); });

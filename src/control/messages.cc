@@ -154,6 +154,10 @@ void describe(Candidate& candidate, auto&& field) {
   field("rack", candidate.rack);
 }
 
+void describe(BorrowRequest& request, auto&& field) {
+  field("marker", request.marker);
+}
+
 void describe(Terms& terms, auto&& field) {
   describe(terms.system.site, field);
   field("disk_directory", terms.system.disk_directory);
@@ -187,6 +191,7 @@ void describe(Enrolment& enrolment, auto&& field) {
   field("own_pid", enrolment.own_pid);
   field("own_start", enrolment.own_start);
   field("own_namespace", enrolment.own_namespace);
+  field("marker", enrolment.marker);
   field("closed", enrolment.closed);
 }
 

@@ -112,7 +112,9 @@ struct HostStatus {
 
 // A borrower sends a BorrowRequest, gets the Terms, sends its Enrolment, and stays connected.
 
-struct BorrowRequest {};
+struct BorrowRequest {
+  Path marker;  // Of a new volume that is to outlast its process. The agent must be able to see it.
+};
 
 // All that a volume needs of its host. Sent again when the secrets or the candidates change.
 struct Terms {
@@ -143,6 +145,7 @@ struct Enrolment {
   pid_t own_pid = 0;
   uint64_t own_start = 0;
   std::string own_namespace;
+  Path marker;          // If set, its volume outlasts its process: see lasting_volumes.h.
   bool closed = false;  // Its volume is no more.
 };
 

@@ -21,10 +21,12 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
       !shared) {
     spdlog::warn("doing without `disk_board`: {}", shared.error().message);
   }
-  if (const Status kept =
-          options.slab_folder.empty() ? Status() : disk->keep_in(options.slab_folder);
-      !kept) {
-    spdlog::error("slabs will not survive a restart: {}", kept.error().message);
+  if (!options.slab_folder.empty()) {
+    const Status kept = disk->keep_in(options.slab_folder);
+    system->keeps_slabs_ = static_cast<bool>(kept);
+    if (!kept) {
+      spdlog::error("slabs will not survive a restart: {}", kept.error().message);
+    }
   }
   system->disk_ = std::move(disk);
   system->random_ = std::make_unique<SystemRandom>();

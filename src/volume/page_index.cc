@@ -56,7 +56,7 @@ void PageIndex::resize(Shard& shard, uint32_t pages) {
   const Shard old = std::exchange(shard, Shard::with_room_for(pages));
   for (size_t slot = 0; slot < old.places.size(); ++slot) {
     if (old.places[slot] != kEmpty) {
-      shard.put(old.keys.empty() ? slot : old.keys[slot], old.places[slot]);
+      shard.put(old.key_in(slot), old.places[slot]);
     }
   }
   slot_bytes_ += shard.bytes() - old.bytes();
@@ -93,6 +93,17 @@ std::optional<Place> PageIndex::erase(PageNumber page) {
     shards_ = std::vector<Shard>();
   }
   return before;
+}
+
+void PageIndex::for_each_page(const std::function<void(PageNumber)>& visit) const {
+  for (size_t high = 0; high < shards_.size(); ++high) {
+    const Shard& shard = shards_[high];
+    for (size_t slot = 0; slot < shard.places.size(); ++slot) {
+      if (shard.places[slot] != kEmpty) {
+        visit(static_cast<PageNumber>(high * kKeys + shard.key_in(slot)));
+      }
+    }
+  }
 }
 
 }  // namespace spillway

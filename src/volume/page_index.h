@@ -27,6 +27,8 @@ class PageIndex {
   std::optional<Place> set(PageNumber page, Place place);
   std::optional<Place> erase(PageNumber page);
 
+  void for_each_page(const std::function<void(PageNumber)>& visit) const;
+
   uint64_t size() const { return size_; }
   uint64_t memory_bytes() const { return shards_.capacity() * sizeof(Shard) + slot_bytes_; }
 
@@ -58,6 +60,7 @@ class PageIndex {
       }
       return slot;
     }
+    Key key_in(size_t slot) const { return keys.empty() ? slot : keys[slot]; }
     Place put(Key key, Place place);
     void close_gap(size_t gap);
     bool is_crowded() const;

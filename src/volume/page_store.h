@@ -106,6 +106,8 @@ class PageStore {
 
   // Whether the page has acknowledged contents (which may since have been lost).
   virtual bool holds(PageNumber page) const = 0;
+  // Each such page, in any order. `visit` must not call the store.
+  virtual void for_each_page(const std::function<void(PageNumber)>& visit) const = 0;
 
   // Whether page-outs are waiting because no donor or disk has room for them.
   virtual bool lacks_room() const { return false; }

@@ -45,6 +45,10 @@ class PageTable {
   size_t column_of(Place place) const { return static_cast<uint32_t>(place) / rows_; }
   uint32_t row_of(Place place) const { return static_cast<uint32_t>(place) % rows_; }
 
+  void for_each_page(const std::function<void(PageNumber)>& visit) const {
+    index_.for_each_page(visit);
+  }
+
   uint64_t size() const { return index_.size(); }
   uint64_t memory_bytes() const { return index_.memory_bytes(); }
 

@@ -87,6 +87,10 @@ class StripedVolume final : public Volume {
     return parts_->layout.pages().find(page).has_value();
   }
 
+  void for_each_page(const std::function<void(PageNumber)>& visit) const override {
+    parts_->layout.pages().for_each_page(visit);
+  }
+
   void note_wait(Duration wait) override { waits_.record(wait); }
 
   bool lacks_room() const override {

@@ -36,6 +36,11 @@ class Store final : public PageStore {
     pages_.erase(page);
   }
   bool holds(PageNumber page) const override { return pages_.contains(page); }
+  void for_each_page(const std::function<void(PageNumber)>& visit) const override {
+    for (const auto& [page, contents] : pages_) {
+      visit(page);
+    }
+  }
   bool locate(std::span<const PageNumber>, Urgency, Ticket*) const override { return false; }
   std::unique_ptr<PageReader> new_reader() override { return nullptr; }
   std::unique_ptr<PageWriter> new_writer() override { return nullptr; }

@@ -23,7 +23,7 @@ def fio_command(uri, size, *options):
 class Device:
     """One volume on `host`, served over NBD for the length of a `with` block."""
 
-    def __init__(self, host, size, protection=None, wrapper=(), agent=None):
+    def __init__(self, host, size, protection=None, wrapper=(), agent=None, state=None):
         self.host = host
         self.size = size
         directory = Path(tempfile.mkdtemp(prefix="nbd", dir=host.directory))
@@ -32,7 +32,8 @@ class Device:
         self.uri = f"nbd+unix:///?socket={self.socket}"
         self._command = [*wrapper, SPILLWAY, "device", "--agent", agent or host.socket,
                          "--size", str(size), "--nbd", self.socket,
-                         *(["--protection", protection] if protection else [])]
+                         *(["--protection", protection] if protection else []),
+                         *(["--state", state] if state else [])]
         self.process = None
 
     def __repr__(self):

@@ -48,6 +48,11 @@ class ShuffledStore final : public PageStore {
   }
 
   bool holds(PageNumber page) const override { return pages_.contains(page); }
+  void for_each_page(const std::function<void(PageNumber)>& visit) const override {
+    for (const auto& [page, contents] : pages_) {
+      visit(page);
+    }
+  }
   bool locate(std::span<const PageNumber> /*pages*/, Urgency /*urgency*/,
               Ticket* /*tickets*/) const override {
     return false;

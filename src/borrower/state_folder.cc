@@ -1,0 +1,103 @@
+#include "borrower/state_folder.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "control/lasting_volumes.h"
+#include "os/system_random.h"
+#include "volume/state_file.h"
+
+namespace spillway {
+namespace {
+
+// While this file exists, the others are being made or removed, and mean nothing.
+constexpr const char* kUnfinishedFile = "unfinished";
+constexpr const char* kTermsFile = "terms";
+constexpr std::string_view kMarkerPrefix = "id-";
+
+}  // namespace
+
+Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder) {
+  TRY_ASSIGN(auto store, MappedStateStore::open(folder));
+  TRY_ASSIGN(std::vector<std::string> names, store->list());
+  std::erase(names, MappedStateStore::kDraftFile);
+  std::unique_ptr<StateFolder> opened(new StateFolder(std::move(store)));
+  const bool holds_volume = !names.empty() && std::ranges::count(names, kUnfinishedFile) == 0;
+  TRY(holds_volume ? opened->read(names) : opened->begin());
+  return opened;
+}
+
+StateFolder::~StateFolder() {
+  if (is_unfinished_) {
+    erase();
+  }
+}
+
+Status StateFolder::begin() {
+  TRY(store_->write(kUnfinishedFile, {}));
+  is_unfinished_ = true;
+  remove_contents();
+  marker_name_ = fmt::format("{}{:016x}", kMarkerPrefix, SystemRandom().draw<uint64_t>());
+  return store_->write(marker_name_, {});
+}
+
+Status StateFolder::read(const std::vector<std::string>& names) {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kTermsFile));
+  TRY_ASSIGN(Message message, decode_message({reinterpret_cast<const char*>(file.fixed().data()),
+                                              file.fixed().size()}));
+  if (!std::holds_alternative<Terms>(message)) {
+    return damaged_state(kTermsFile);
+  }
+  terms_ = std::get<Terms>(std::move(message));
+  const auto marker = std::ranges::find_if(
+      names, [](const std::string& name) { return name.starts_with(kMarkerPrefix); });
+  if (marker == names.end()) {
+    return failure("its marker has been deleted, so the agent may have freed its slabs");
+  }
+  marker_name_ = *marker;
+  return {};
+}
+
+Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
+  TRY(make_private_directory(volume_folders_in(disk_directory)));
+  disk_folder_ = volume_folders_in(disk_directory) / marker_name_;
+  const Path link = Path(disk_folder_) += kMarkerLinkExtension;
+  if (::symlink(marker().c_str(), link.c_str()) != 0 && errno != EEXIST) {
+    return errno_failure("create {}", link.string());
+  }
+  return disk_folder_;
+}
+
+Status StateFolder::save_terms(Terms terms) {
+  if (terms_) {
+    terms.system.disk_directory = terms_->system.disk_directory;
+  }
+  const std::string line = encode_message(terms);
+  terms_ = std::move(terms);
+  return StateFile::write(*store_, kTermsFile, std::as_bytes(std::span(line)));
+}
+
+void StateFolder::finish() {
+  store_->remove(kUnfinishedFile);
+  is_unfinished_ = false;
+}
+
+void StateFolder::erase() {
+  std::ignore = store_->write(kUnfinishedFile, {});  // Or a kill now leaves what is refused.
+  remove_contents();
+  finish();
+  if (!disk_folder_.empty()) {
+    std::ignore = remove_volume_folder(disk_folder_);  // Or the agent does.
+  }
+}
+
+void StateFolder::remove_contents() {
+  for (const std::string& name : store_->list().value_or({})) {
+    if (name != kUnfinishedFile) {
+      store_->remove(name);
+    }
+  }
+}
+
+}  // namespace spillway

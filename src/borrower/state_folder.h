@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "control/messages.h"
+#include "os/mapped_state_store.h"
+
+namespace spillway {
+
+// The folder in which a borrower outlasts its process: its volume's files, the agent's last terms,
+// and the marker by which the agent tells that it lives. See docs/state-format.md.
+class StateFolder {
+ public:
+  // If it holds no volume, one is begun. Fails, and changes nothing, if it holds anything else.
+  static Result<std::unique_ptr<StateFolder>> open(const Path& folder);
+
+  // Empties the folder if a volume has been begun and not finished.
+  ~StateFolder();
+
+  StateStore& store() const { return *store_; }
+  Path marker() const { return store_->folder() / marker_name_; }
+  // None unless the folder holds a volume.
+  const std::optional<Terms>& terms() const { return terms_; }
+
+  // Returns the folder for the volume's slabs on local disk, which the agent removes once the
+  // marker is gone.
+  Result<Path> link_disk_folder(const Path& disk_directory);
+
+  // The disk directory stays that of the first terms, since the slabs do.
+  Status save_terms(Terms terms);
+  // From now on the next process revives the volume. Its terms must have been saved.
+  void finish();
+  // Removes everything, on local disk too. Once this has begun, no process revives the volume.
+  void erase();
+
+ private:
+  explicit StateFolder(std::unique_ptr<MappedStateStore> store) : store_(std::move(store)) {}
+
+  Status begin();
+  Status read(const std::vector<std::string>& names);
+  void remove_contents();
+
+  std::unique_ptr<MappedStateStore> store_;
+  std::string marker_name_;
+  std::optional<Terms> terms_;
+  Path disk_folder_;
+  bool is_unfinished_ = false;
+};
+
+}  // namespace spillway

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "env/state_store.h"
+#include "os/file.h"
+
+namespace spillway {
+
+// A StateStore that is a folder on a ramfs or a tmpfs. One process at a time has it open.
+class MappedStateStore final : public StateStore {
+ public:
+  // Makes the folder if need be. A process that has been killed keeps it until its last thread has
+  // ended, and so until none of its writes can land any more. That is waited for, but only for some
+  // seconds: then the error's code is EWOULDBLOCK.
+  static Result<std::unique_ptr<MappedStateStore>> open(const Path& folder);
+
+  const Path& folder() const { return folder_; }  // Absolute.
+
+  Result<std::vector<std::string>> list() const override;
+  Status write(const std::string& name, Bytes contents) override;
+  Result<MappedFile> map(const std::string& name) override;
+  void remove(const std::string& name) override;
+
+  // What a process leaves that is killed in write(). The next write() replaces it.
+  static constexpr const char* kDraftFile = "draft";
+
+ private:
+  MappedStateStore(Path folder, Fd lock) : folder_(std::move(folder)), lock_(std::move(lock)) {}
+
+  // In the folder that was locked, even if another has taken its place.
+  Path path_of(const std::string& name) const { return path_to(lock_) / name; }
+
+  const Path folder_;
+  const Fd lock_;
+};
+
+}  // namespace spillway
