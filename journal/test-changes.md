@@ -238,6 +238,6 @@ Listed by their author, for someone else to check. [The decision](pages-before-r
 | `bench/storms/reclaim.py`, which `test_storms` uses | It times a late reclaim until the memory is back, and has no `dropped_mib`. |
 | The checker's `reclaim_without_a_disk` | Looser in time: the command must say in 2 s that it is late, and the memory be back 2 s after the borrower wakes. |
 | The fuzzed donor | Stricter: the bystander's page is never excused. |
-| The referee | A reclaim that writes behind to a hung or failing disk no longer counts as a loss. It may be late instead, as may one that writes behind and was frozen; that must show, and end 3 s after the faults. A tenth of the trials end with doubles and a restart of every donor, after all their old faults. `test_chaos` demands that some reclaim was late. |
-| The planted bug `reclaim_waits` | Refreshed. `unsaved_slab_dropped` and `double_believed` are new. |
+| The referee | A reclaim that writes behind to a hung or failing disk no longer counts as a loss. It may be late instead, as may one that writes behind and was frozen; that must show, and end 3 s after the faults. A tenth of the trials end with doubles and a restart of every donor, and those that write behind with late reclaims by all, after all their old faults. `test_chaos` demands that some reclaim was late. |
+| The planted bug `reclaim_waits` | Refreshed, and now caught by a fifth of the seeds. `unsaved_slab_dropped` and `double_believed` are new. |
 | `alerts_test.yml` | Without `SpillwayReclaimDroppedSlabs`, and with a case for overdue and retained bytes. |

@@ -58,6 +58,7 @@ class Trial {
       demand_return_from_disk();
       demand_repair_around_a_broken_link();
       demand_survival_of_doubles();
+      demand_survival_of_late_reclaims();
       wind_down();
     }
     return {referee_.violation(), fingerprint_, count()};
@@ -214,6 +215,28 @@ class Trial {
     referee_.demand(wait_for_all(is_whole, kRecoveryTime), "P6",
                     "protection is not whole 30 s after the suspended hosts woke");
     wait_for(kRecoveryTime);
+    demand_return_from_disk();
+  }
+
+  // Every disk hangs under unsaved pages, and every donor then reclaims from paused containers.
+  void demand_survival_of_late_reclaims() {
+    if (!cluster_.hosts().front().options.write_behind || anyone_was_lied_to()) {
+      return;
+    }
+    spdlog::info("FAULT every disk hangs, and every host reclaims");
+    for (Host& host : cluster_.hosts()) {
+      referee_.note_trouble(host);
+      host.machine.disk().set_hung(true);
+    }
+    work_for(kTimeInFlight);
+    for (Resident* container : running()) {
+      container->machine().pause();
+    }
+    for (Host& host : cluster_.hosts()) {
+      referee_.reclaim(host, INT64_MAX);
+    }
+    wait_for(kTimeToNotice);
+    recover();
     demand_return_from_disk();
   }
 

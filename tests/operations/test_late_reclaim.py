@@ -1,6 +1,7 @@
 """A reclaim that cannot save or move pages says that it is late, and loses none."""
 
 import signal
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,3 +31,26 @@ def test_all_holders_reclaim_without_disks_from_a_paused_borrower(cleanup, start
     wait_until(lambda: not any(donor.lent_bytes() for donor in donors), "the memory is back", 10)
     assert [donor.status()["overdue_bytes"] for donor in donors] == [0, 0]
     assert_same(device.read(), data)
+
+
+def test_a_host_that_stays_short_does_not_ask_twice_for_what_is_overdue(cleanup, start_cluster, start_device,
+                                                                        tmp_path):
+    def show_cgroup(**files):
+        for name, text in files.items():
+            (tmp_path / "next").write_text(f"{text}\n")
+            (tmp_path / "next").rename(tmp_path / f"memory.{name}")
+
+    borrower, donor, _ = start_cluster(hosts=3, lend="64M", slab="1M", park_limit=0)
+    show_cgroup(max=1024 * MIB, current=0, pressure="some total=0", stat="anon 0\nactive_file 0\ninactive_file 0")
+    donor.configure(watch_cgroup=str(tmp_path), headroom="2M")
+    donor.restart()
+    device = start_device(borrower, SIZE)
+    device.fill()
+    wait_until(lambda: donor.lent_bytes() == SIZE, "the slabs that were leased ahead are back")
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    show_cgroup(current=1024 * MIB)
+    overdue = wait_until(lambda: donor.status()["overdue_bytes"], "its reclaim is late")
+    time.sleep(2.5)
+    status = donor.status()
+    assert status["late_reclaims"] == 1 and status["overdue_bytes"] == overdue < SIZE
