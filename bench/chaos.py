@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BUILD
 
 SEEDS_A_PROCESS = 25
+FIRST_WITH_REVIVALS = 1_000_000_000  # As in sim/chaos/trial.h.
 
 
 def run_seeds(seeds, simulator="spillway_sim"):
@@ -52,13 +53,16 @@ def total_counts(verdicts):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--first", type=int,
+                        help=f"by default half start at 0, and half at {FIRST_WITH_REVIVALS}")
     parser.add_argument("--seeds", type=int, default=10000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--simulator", default="spillway_sim", help="or one with a planted bug")
     options = parser.parse_args()
-    verdicts = run_all(range(options.first, options.first + options.seeds), options.simulator,
-                       options.jobs)
+    firsts = [0, FIRST_WITH_REVIVALS] if options.first is None else [options.first]
+    count = max(options.seeds // len(firsts), 1)
+    verdicts = [verdict for first in firsts
+                for verdict in run_all(range(first, first + count), options.simulator, options.jobs)]
     for name, count in sorted(total_counts(verdicts).items()):
         print(f"{count:>14,} {name}")
     failed = failures(verdicts)

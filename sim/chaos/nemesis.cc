@@ -122,6 +122,14 @@ void Nemesis::disturb() {
   (this->*repertoire_[random_.below(repertoire_.size())])();
 }
 
+// If the container is paused, that stands for a revival that is long in coming.
+void Nemesis::kill_and_revive() {
+  if (Resident* container = running_container()) {
+    spdlog::info("FAULT {} is killed and revived", container->name());
+    container->kill_and_revive();
+  }
+}
+
 void Nemesis::heal() {
   spdlog::info("all faults end");
   referee_.note_healed();

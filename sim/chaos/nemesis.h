@@ -15,6 +15,8 @@ class Nemesis {
   void destroy();
   // Does something that may cost time, but by itself never a page.
   void disturb();
+  // Kills one container's process and revives its volume, which must be revivable.
+  void kill_and_revive();
   // Ends every fault, and restarts every agent.
   void heal();
   // Has one donor welcome its callers and hang up on them, until the next heal().

@@ -164,6 +164,7 @@ void Referee::check_pages(const Resident& container) {
   forgiven = may_lose_pages(container) ? record.lost_pages : forgiven;
   demand(record.wrong_pages == 0, "P2", container.name() + " read a wrong page");
   demand(record.lost_pages == forgiven, "P1", container.name() + " lost a page");
+  demand(record.forgotten_pages == 0, "P1", container.name() + " was revived without a page");
   demand(record.failed_page_outs == 0, "P4", container.name() + " had a page-out dropped");
   if (container.is_running()) {
     // These notice at once what a read might never come to, before it is overwritten.
@@ -241,6 +242,8 @@ void Referee::check_accounts() {
     if (container.is_running()) {
       demand(held_for(container) == container.volume().stats().leased_bytes, "P5",
              container.name() + " and its donors disagree on what it has leased");
+      demand(container.machine().disk().left.empty(), "P5",
+             container.name() + " has left slabs on its disk that no process knows of");
     } else {
       demand(held_for(container) == 0, "P5", container.name() + " has slabs although it is dead");
     }

@@ -35,6 +35,9 @@ T one_of(Random& random, std::initializer_list<T> choices) {
 class Trial {
  public:
   explicit Trial(uint64_t seed) : world_(seed), cluster_(world_, draw_cluster()) {
+    if (seed >= kFirstSeedWithRevivals) {
+      revival_chance_ = one_of(random_, {0.01, 0.05, 0.3});
+    }
     world_.conditions.short_transfers = one_of(random_, {0.0, 0.0, 0.3});
     world_.conditions.window = one_of(random_, {2 * kKiB, kMiB, kMiB});
     world_.conditions.jitter = one_of<Duration>(random_, {5us, 20us, 200us, 3ms});
@@ -97,7 +100,9 @@ class Trial {
     options.repair_rate = one_of(random_, {options.repair_rate, 8 * slab_pages_ * page_size_});
     options.read_deadline = random_.chance(0.05) ? kShortDeadline : options.read_deadline;
     options.candidates = random_.chance(0.5) ? hosts_without_racks() : nullptr;
-    Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_);
+    const auto lifetime =
+        revival_chance_ > 0 ? Container::Lifetime::kRevivable : Container::Lifetime::kProcess;
+    Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_, lifetime);
     spdlog::info("{} starts on host{} with protection {}", container.name(), host.index,
                  options.protection.to_string());
   }
@@ -276,6 +281,9 @@ class Trial {
   }
 
   void start_some_work() {
+    if (revival_chance_ > 0 && random_.chance(revival_chance_)) {
+      nemesis_.kill_and_revive();
+    }
     for (Resident* container : running()) {
       if (!container->machine().is_paused()) {
         start_something(*container);
@@ -366,6 +374,9 @@ class Trial {
       counts_["writes_delayed_for_the_disk"] += host.donor->stats().delayed_writes;
       counts_["leases_expired"] += host.donor->stats().leases_expired;
     }
+    for (const Resident& container : cluster_.containers()) {
+      counts_["revivals"] += container.record().revivals;
+    }
     return counts_;
   }
 
@@ -381,6 +392,7 @@ class Trial {
   Referee referee_{cluster_};
   Nemesis nemesis_{cluster_, referee_};
 
+  double revival_chance_ = 0;  // Before each burst of work, while the last may still be in flight.
   uint64_t fingerprint_ = 0;
   uint64_t bouts_within_model_ = 0;  // Each container's bouts count apart.
   uint64_t bouts_beyond_model_ = 0;

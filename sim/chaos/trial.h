@@ -7,6 +7,9 @@
 
 namespace spillway::sim {
 
+// From this seed on, volumes are also killed and revived, in the midst of the other faults.
+constexpr uint64_t kFirstSeedWithRevivals = 1'000'000'000;
+
 struct Verdict {
   std::optional<std::string> violation;
   uint64_t fingerprint;  // Of every byte that was sent, and when.

@@ -68,13 +68,14 @@ void Cluster::cut_power(Host& host) {
   }
 }
 
-Resident& Cluster::launch(Host& host, VolumeOptions options, uint32_t page_count) {
+Resident& Cluster::launch(Host& host, VolumeOptions options, uint32_t page_count,
+                          Container::Lifetime lifetime) {
   options.name = fmt::format("container{}", containers_.size());
   options.site = host.options.site;
   options.secrets = host.options.secrets;
   options.slab_size = host.options.slab_size;
   options.candidates = options.candidates ? options.candidates : everyone_;
-  containers_.emplace_back(host, add_machine(host.index), std::move(options), page_count);
+  containers_.emplace_back(host, add_machine(host.index), std::move(options), page_count, lifetime);
   return *host.residents.emplace_back(&containers_.back());
 }
 

@@ -14,8 +14,9 @@ struct Host;
 
 // A container where it runs.
 struct Resident : Container {
-  Resident(Host& its_host, Machine& machine, VolumeOptions options, uint32_t page_count)
-      : Container(machine, std::move(options), page_count), host(its_host) {}
+  Resident(Host& its_host, Machine& machine, VolumeOptions options, uint32_t page_count,
+           Lifetime lifetime)
+      : Container(machine, std::move(options), page_count, lifetime), host(its_host) {}
 
   Host& host;
   Instant ended_at = Instant::max();
@@ -62,7 +63,8 @@ class Cluster {
   void cut_power(Host& host);
 
   // Fills in the name, site, secret and slab size; and all hosts as candidates, if none are given.
-  Resident& launch(Host& host, VolumeOptions options, uint32_t page_count);
+  Resident& launch(Host& host, VolumeOptions options, uint32_t page_count,
+                   Container::Lifetime lifetime = Container::Lifetime::kProcess);
   void exit(Resident& container);
   void kill(Resident& container);
 

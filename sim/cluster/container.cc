@@ -20,16 +20,25 @@ static_assert(sizeof(Stamp) == kStampSize);
 
 }  // namespace
 
-Container::Container(Machine& machine, VolumeOptions options, uint32_t page_count)
+Container::Container(Machine& machine, VolumeOptions options, uint32_t page_count,
+                     Lifetime lifetime)
     : machine_(machine),
       name_(options.name),
       protection_(options.protection),
       page_size_(options.page_size),
       read_deadline_(options.read_deadline),
       versions_(page_count),
-      busy_(page_count) {
-  options.on_donors_changed = [this] { donors_ = volume_->donors(); };
-  volume_ = *Volume::create(machine.environment(), std::move(options));
+      busy_(page_count),
+      options_(std::move(options)),
+      state_(lifetime == Lifetime::kRevivable ? std::make_unique<HeapStateStore>() : nullptr) {
+  options_.on_donors_changed = [this] { donors_ = volume_->donors(); };
+  open_volume();
+}
+
+void Container::open_volume() {
+  Environment env = machine_.environment();
+  env.state = state_.get();
+  volume_ = *Volume::create(env, options_);
   credential_ = volume_->credential();
 }
 
@@ -45,6 +54,7 @@ void Container::discard(const Pages& pages) {
   for (const PageNumber page : pages) {
     if (const auto index = static_cast<size_t>(page); !busy_[index]) {
       versions_[index] = 0;
+      cut_short_.erase(page);
       volume_->discard(page);
     }
   }
@@ -61,6 +71,28 @@ void Container::kill() {
   running_ = false;
   volume_.reset();
   operations_.clear();
+}
+
+void Container::kill_and_revive() {
+  CHECK(state_ != nullptr);
+  volume_.reset();
+  for (const Operation& operation : std::exchange(operations_, {})) {
+    for (const PageNumber page : operation.pages) {
+      busy_[static_cast<size_t>(page)] = false;
+      if (operation.version != 0) {
+        cut_short_[page].insert(operation.version);
+      }
+    }
+  }
+  open_volume();
+  ++record_.revivals;
+  for (const PageNumber page : page_range(0, page_count())) {
+    if (!volume_->holds(page)) {
+      record_.forgotten_pages += holds(page) ? 1 : 0;
+    } else if (!holds(page) && !cut_short_.contains(page)) {
+      ++record_.wrong_pages;
+    }
+  }
 }
 
 bool Container::start(Pages pages, uint32_t version, std::function<void()> done) {
@@ -95,10 +127,11 @@ void Container::finish(Operation& operation, PageMask lost) {
     if (operation.version != 0) {
       record_.failed_page_outs += failed || !volume_->holds(page) ? 1 : 0;
       versions_[static_cast<size_t>(page)] = operation.version;
+      cut_short_.erase(page);
     } else if (failed) {
       const bool is_overdue = machine_.now() - operation.start >= read_deadline_;
       (is_overdue ? record_.overdue_pages : record_.lost_pages) += holds(page) ? 1 : 0;
-    } else if (!is_latest(page, std::span(operation.data).subspan(i * page_size_, page_size_))) {
+    } else if (!accept(page, std::span(operation.data).subspan(i * page_size_, page_size_))) {
       ++record_.wrong_pages;
     }
   }
@@ -116,11 +149,22 @@ void Container::stamp(PageNumber page, uint32_t version, MutableBytes contents) 
   }
 }
 
-bool Container::is_latest(PageNumber page, Bytes contents) const {
+bool Container::is_version(PageNumber page, uint32_t version, Bytes contents) const {
   std::array<std::byte, kPageSize> space;
   const MutableBytes expected = std::span(space).first(page_size_);
-  stamp(page, versions_[static_cast<size_t>(page)], expected);
-  return holds(page) && std::ranges::equal(contents, expected);
+  stamp(page, version, expected);
+  return version != 0 && std::ranges::equal(contents, expected);
+}
+
+// Whether the page may hold this. If so, it may hold nothing else from now on.
+bool Container::accept(PageNumber page, Bytes contents) {
+  uint32_t& latest = versions_[static_cast<size_t>(page)];
+  if (const auto possible = cut_short_.extract(page)) {
+    for (const uint32_t version : possible.mapped()) {
+      latest = is_version(page, version, contents) ? version : latest;
+    }
+  }
+  return is_version(page, latest, contents);
 }
 
 Container::Pages page_range(uint32_t first, uint32_t count) {

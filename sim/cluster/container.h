@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <list>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "sim/world/machine.h"
@@ -23,9 +25,13 @@ class Container {
     uint64_t lost_pages = 0;     // Were acknowledged, and then failed visibly.
     uint64_t overdue_pages = 0;  // The same, but only once the read had waited out its deadline.
     uint64_t failed_page_outs = 0;
+    uint64_t forgotten_pages = 0;  // Were acknowledged, and held nothing after a revival.
+    uint64_t revivals = 0;
   };
 
-  Container(Machine& machine, VolumeOptions options, uint32_t page_count);
+  enum class Lifetime : uint8_t { kProcess, kRevivable };
+
+  Container(Machine& machine, VolumeOptions options, uint32_t page_count, Lifetime lifetime);
 
   Machine& machine() const { return machine_; }
   const std::string& name() const { return name_; }
@@ -47,6 +53,8 @@ class Container {
   // Closes the volume, and calls `gone` when the process would exit.
   void exit(std::function<void()> gone);
   void kill();
+  // Kills the process, and has another take up its volume. What was in flight never completes.
+  void kill_and_revive();
 
   // As its agent was last told.
   const VolumeCredential& credential() const { return credential_; }
@@ -64,10 +72,12 @@ class Container {
     std::function<void()> done;
   };
 
+  void open_volume();
   bool start(Pages pages, uint32_t version, std::function<void()> done);
   void finish(Operation& operation, PageMask lost);
   void stamp(PageNumber page, uint32_t version, MutableBytes contents) const;
-  bool is_latest(PageNumber page, Bytes contents) const;
+  bool is_version(PageNumber page, uint32_t version, Bytes contents) const;
+  bool accept(PageNumber page, Bytes contents);
 
   Machine& machine_;
   std::string name_;
@@ -77,6 +87,8 @@ class Container {
   bool running_ = true;
 
   std::vector<uint32_t> versions_;  // Zero for a page that holds nothing.
+  // What a page may hold instead, until it is next read: the page-outs that a kill has cut short.
+  std::map<PageNumber, std::set<uint32_t>> cut_short_;
   std::vector<bool> busy_;
   uint32_t last_version_ = 0;
   std::list<Operation> operations_;
@@ -84,6 +96,8 @@ class Container {
 
   VolumeCredential credential_;
   std::vector<Address> donors_;
+  VolumeOptions options_;
+  std::unique_ptr<StateStore> state_;  // None unless it is revivable.
   std::unique_ptr<Volume> volume_;
 };
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.chaos import failures, run_all, run_seeds, total_counts
+from bench.chaos import FIRST_WITH_REVIVALS, failures, run_all, run_seeds, total_counts
 from harness import ROOT
 
 SLICE = 150
@@ -19,6 +19,12 @@ def test_mixed_faults_break_no_promise(first):
     assert failures(verdicts) == []
     counts = total_counts(verdicts)
     assert [path for path in RARE_PATHS if counts[path] == 0] == []
+
+
+def test_kills_and_revivals_among_them_break_no_promise():
+    verdicts = run_all(range(FIRST_WITH_REVIVALS, FIRST_WITH_REVIVALS + SLICE // 2))
+    assert failures(verdicts) == []
+    assert total_counts(verdicts)["revivals"] > 1000
 
 
 def test_many_lost_pages_of_a_code_fail_instead_of_being_gathered_for_ever():
@@ -38,7 +44,8 @@ def test_a_seed_replays_whatever_ran_before_it():
 def test_a_planted_bug_is_caught(patch):
     """By the check of the promise that it breaks, though in some seeds another is there first."""
     promise = patch.read_text().partition(":")[0]
-    seeds = range(3000)
+    first = FIRST_WITH_REVIVALS if patch.stem.endswith("_revived") else 0
+    seeds = range(first, first + 3000)
     while seeds:
         last = run_seeds(seeds, f"planted_{patch.stem}")[-1]
         assert " is broken" in last["violation"]
