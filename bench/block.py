@@ -8,6 +8,7 @@ import statistics
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from operator import itemgetter
 from typing import NamedTuple
 
 from harness import MIB, Cluster
@@ -45,7 +46,7 @@ def fio(node: str, options: str) -> Figures:
     report = run_for_json(["fio", f"--filename={node}", "--direct=1", "--ioengine=libaio",
                            "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
                            "--output-format=json", *options.split()])
-    first, *others = (max(job["read"], job["write"], key=lambda side: side["io_bytes"])
+    first, *others = (max(job["read"], job["write"], key=itemgetter("io_bytes"))
                       for job in report["jobs"])
     waits = first["lat_ns"]["percentile"]
     return Figures(waits["50.000000"] / 1000, waits["99.000000"] / 1000, first["bw_bytes"] / MIB,

@@ -4,6 +4,8 @@
 #include <linux/fuse.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -59,7 +61,9 @@ FuseServer::FuseServer(EventLoop& loop, const Fd& connection, Device& device, Lo
       connection_(connection),
       device_(device),
       slots_(std::move(slots)),
-      retry_(loop.new_timer([this] { retry_shortened_reads(); })) {
+      retry_(loop.new_timer([this] { retry_shortened_reads(); })),
+      after_replies_(loop.new_timer([this] { run_soft_interrupts(); })),
+      unbound_socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
   for (Slot& slot : std::span(reinterpret_cast<Slot*>(slots_.get()), kFuseSlots)) {
     free_.push_back(&slot);
   }
@@ -167,7 +171,16 @@ void FuseServer::reply(Slot& slot, int error, uint32_t length) {
   if (::write(connection_.get(), start, header.len) < 0 && errno != ENOENT) {
     spdlog::error(errno_failure("answer a FUSE request").message);
   }
+  after_replies_->set_soon();
   free(slot);
+}
+
+// The kernel ends a request in a soft interrupt, which a reply only raises on this processor.
+// ksoftirqd cannot run it while a real-time thread polls here. Any call that takes a socket's lock
+// runs it at once, which more than halves a read's wait. See journal/block-speed.md.
+void FuseServer::run_soft_interrupts() const {
+  int ignored = 0;
+  ::ioctl(unbound_socket_.get(), FIONREAD, &ignored);
 }
 
 void FuseServer::free(Slot& slot) {

@@ -35,6 +35,7 @@ class FuseServer {
   // Sends the first `length` bytes of the slot's data, and frees the slot.
   void reply(Slot& slot, int error, uint32_t length = 0);
   void free(Slot& slot);
+  void run_soft_interrupts() const;
 
   EventLoop& loop_;
   const Fd& connection_;
@@ -43,6 +44,8 @@ class FuseServer {
   std::vector<Slot*> free_;  // The one used last is used next, as it is in the processor's cache.
   std::vector<Slot*> shortened_reads_;
   std::unique_ptr<Timer> retry_;
+  std::unique_ptr<Timer> after_replies_;
+  Fd unbound_socket_;
   std::unique_ptr<EventLoop::Watch> watch_;  // None once the connection has ended.
 };
 

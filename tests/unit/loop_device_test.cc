@@ -1,10 +1,10 @@
-#include "block/loop_device.h"
-
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <cstring>
 #include <future>
+
+#include "block/kernel_device.h"
 
 namespace spillway::block {
 namespace {
@@ -54,7 +54,7 @@ class LoopDeviceTest : public testing::Test {
       GTEST_SKIP() << "needs root, loop devices and FUSE";
     }
     ASSERT_NE(::mkdtemp(folder_.data()), nullptr);
-    auto created = create_loop_device(folder_, kLoopDiskSize);
+    auto created = KernelDevice::create(folder_, kLoopDiskSize, Transport::kLoop);
     ASSERT_TRUE(created) << created.error().message;
     kernel_ = *std::move(created);
     EXPECT_EQ(kernel_->node(), "");
@@ -64,14 +64,14 @@ class LoopDeviceTest : public testing::Test {
   void TearDown() override {
     if (kernel_) {
       kernel_.reset();
-      EXPECT_TRUE((*open_loop_device(folder_, Fd()))->remove());
+      EXPECT_TRUE((*KernelDevice::open(folder_, Fd()))->remove());
       EXPECT_EQ(::rmdir(folder_.c_str()), 0);
     }
   }
 
   void hand_over() {
     kernel_ =
-        *open_loop_device(folder_, Fd(::fcntl(kernel_->kept_descriptor(), F_DUPFD_CLOEXEC, 0)));
+        *KernelDevice::open(folder_, Fd(::fcntl(kernel_->kept_descriptor(), F_DUPFD_CLOEXEC, 0)));
     disk_.waiting.clear();
     ASSERT_TRUE(kernel_->serve(*loop_, disk_));
     ASSERT_TRUE(succeeds(begin([this] { return static_cast<bool>(kernel_->start()); })));
@@ -155,7 +155,7 @@ TEST_F(LoopDeviceTest, AnotherProcessCanFailTheWaitingRequests) {
   disk_.out_of_room = true;
   const auto write = shell("! dd if=/dev/zero of=$D bs=4k count=1 oflag=direct 2>/dev/null");
   ASSERT_TRUE(serve_until([&] { return !disk_.waiting.empty(); }));
-  const auto other = *open_loop_device(folder_, Fd());
+  const auto other = *KernelDevice::open(folder_, Fd());
   EXPECT_FALSE(other->serve(*loop_, disk_));
   EXPECT_TRUE(other->fail_requests());
   EXPECT_TRUE(succeeds(write));
