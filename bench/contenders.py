@@ -4,6 +4,7 @@ A record has `seconds` and `failure`: None, or why the run does not count. If it
 wrong, it also has `output` and `expected_output`.
 """
 
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -11,7 +12,7 @@ import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from harness import GIB, SPILLWAY, Cluster
+from harness import GIB, SPILLWAY, Cluster, machine_swap
 from harness.cgroup import Cgroup
 from harness.container import Container
 
@@ -83,9 +84,17 @@ def _kill_a_donor_near_the_peak(trial, cluster, container):
     return True
 
 
-def run_spillway(trial, program=SPILLWAY, kill_donor=False):
-    with trial.start_cluster(program) as cluster:
-        idle = {host: agent_usage(host) for host in cluster.hosts}
+def _swap_engine_usage(host):
+    """The server and the agent, which has the adviser, stand where the other engine has a pager."""
+    return {"pager_cpu_seconds": cpu_seconds(machine_swap.server_pid()) + cpu_seconds(host.pid)}
+
+
+def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
+    swaps = engine == "swap"
+    trial = replace(trial, settings={"engine": engine} | trial.settings)
+    with (machine_swap.reserved() if swaps else contextlib.nullcontext(),
+          trial.start_cluster(program) as cluster):
+        idle = {host: agent_usage(host) for host in cluster.hosts[1:]}
         start = time.monotonic()
         with Container(cluster[0], trial.limit, trial.command, trial.protection,
                        on_cores(trial.cores), trial.options) as container:
@@ -99,18 +108,20 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False):
         verdict = trial.verdict(outcome.status, outcome.output)
         if kill_donor and not killed:
             verdict["failure"] = verdict["failure"] or "ended before the kill"
-        donors = usage_since(idle)
-    return outcome.report | verdict | donors | {"seconds": seconds, "log": outcome.log}
+        usage = usage_since(idle)
+        if swaps and outcome.report:
+            usage |= _swap_engine_usage(cluster[0])
+    return outcome.report | verdict | usage | {"seconds": seconds, "log": outcome.log}
 
 
-def run_with_local_loan(trial):
+def run_with_local_loan(trial, engine=None):
     """The job's own host has memory to spare, and lends it.
 
     The job is shown a total, or Node.js would size its young generation for the resident size.
     """
     total = ["--total", str(TOTAL_OVER_LIMIT * trial.limit)]
     return run_spillway(replace(trial, settings={"lend_locally": "8G"} | trial.settings,
-                                options=[*total, *trial.options]))
+                                options=[*total, *trial.options]), engine=engine)
 
 
 def _run_in_limit(trial, environment=None):

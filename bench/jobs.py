@@ -40,8 +40,10 @@ def parse_options():
         help=f"any of {', '.join([*KINDS, *PROGRAMS])}")
     add("--overrun", type=float, default=1.2, help="peak over limit")
     add("--repeats", type=int, default=1, help="runs of each contender, taken in turn")
+    add("--engine", choices=("swap", "userfaultfd"),
+        help="this build's, if not its default; swap is on for the whole machine during each run")
     add("--against", type=named_build, action="append", default=[], metavar="[NAME=]BUILD",
-        help="also time this program, build directory or commit")
+        help="also time this program, build directory or commit, with its default engine")
     add("--rivals", default="none",
         help=f"any of {','.join([OWN_SPILL, *RIVALS])}; all but the first turn swap on for the "
              "whole machine, and the last two can hang it")
@@ -72,7 +74,9 @@ def parse_options():
     if unknown := (set(options.programs) - {*KINDS, *PROGRAMS}
                    | set(options.rivals) - {OWN_SPILL, *RIVALS}):
         parser.error(f"unknown: {', '.join(unknown)}")
-    if options.parallel > 1 and (options.confine or set(options.rivals) & set(RIVALS)):
+    options.engine = options.set.pop("engine", options.engine)
+    swaps = options.engine == "swap" or set(options.rivals) & set(RIVALS)
+    if options.parallel > 1 and (options.confine or swaps):
         parser.error("--parallel goes with neither --confine nor swap")
     options.workloads = [workload for workload in PROGRAMS.values()
                          if {workload.name, workload.kind} & set(options.programs)]
@@ -84,13 +88,14 @@ def parse_options():
 
 def contenders_for(workload, options):
     """Maps each name to a function that runs a trial."""
-    contenders = {} if options.no_spillway else {"spillway": run_spillway}
+    ours = partial(run_spillway, engine=options.engine)
+    contenders = {} if options.no_spillway else {"spillway": ours}
     for name, program in options.against:
         contenders[name] = partial(run_spillway, program=program)
     if options.kill_donor:
-        contenders["donor-killed"] = partial(run_spillway, kill_donor=True)
+        contenders["donor-killed"] = partial(ours, kill_donor=True)
     if options.local_loan:
-        contenders["local-loan"] = run_with_local_loan
+        contenders["local-loan"] = partial(run_with_local_loan, engine=options.engine)
     for rival in options.rivals:
         if rival != OWN_SPILL:
             contenders[rival] = partial(run_swap, rival=rival)
@@ -156,8 +161,8 @@ def print_progress(result, contender, run):
 
 def main():
     options = parse_options()
-    shown = ("overrun", "seed", "percent", "delay_us", "link_gbit", "confine", "protection",
-             "run_options", "set", "parallel", "reuse")
+    shown = ("engine", "overrun", "seed", "percent", "delay_us", "link_gbit", "confine",
+             "protection", "run_options", "set", "parallel", "reuse")
     settings = {name: getattr(options, name) for name in shown if getattr(options, name)}
     settings |= {"kernel": platform.release(), "cores": len(os.sched_getaffinity(0))}
     results = {"settings": settings, "programs": []}

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,13 +16,26 @@ from .contenders import CUT_OFF
 from .table import print_table
 
 
+def _nulls_as_nan(value):
+    if isinstance(value, dict):
+        return {key: _nulls_as_nan(each) for key, each in value.items()}
+    return math.nan if value is None else value
+
+
 @dataclass
 class Figure:
     """A column of the table of paging."""
     heading: str
     layout: str
-    of_run: Callable
+    compute: Callable
     adds_up: bool = False
+
+    def of_run(self, run):
+        """Not a number where the run's engine cannot know the figure."""
+        return self.compute(_nulls_as_nan(run))
+
+    def show(self, value):
+        return "-" if math.isnan(value) else format(value, self.layout)
 
     def of_program(self, program, contender):
         return statistics.median(map(self.of_run, slowdown.finished(program, contender)))
@@ -39,7 +53,7 @@ def _cpu_share(heading, key):
 SLOWDOWN = Figure("slowdown", ".2f", slowdown.of_run)
 PAGED_IN = _gib("GiB in", "paged_in_bytes")
 DONOR_DISKS = _gib("donors' disks", "donor_disk_bytes")
-PAGER_CPU = _cpu_share("CPU pager", "pager_cpu_seconds")
+PAGER_CPU = _cpu_share("CPU engine", "pager_cpu_seconds")
 FIGURES = [
     SLOWDOWN, PAGER_CPU, _cpu_share("donors", "donor_cpu_seconds"),
     _cpu_share("job", "job_cpu_seconds"),
@@ -64,7 +78,7 @@ def one_line(program, contender, run):
             f"{program['peak_bytes'] / GIB:.2f} in {program['limit_bytes'] / GIB:.2f} GiB)")
     if "faults" not in run:
         return line
-    return " ".join([line, *(f"{figure.heading} {figure.of_run(run):{figure.layout}}"
+    return " ".join([line, *(f"{figure.heading} {figure.show(figure.of_run(run))}"
                              for figure in FIGURES[1:-1])])
 
 
@@ -87,13 +101,13 @@ def _paging_rows(kind, programs, contender):
     columns = [(figure, [figure.of_program(program, contender) for program in programs])
                for figure in FIGURES]
     for row, program in enumerate(programs):
-        yield [program["name"], *(format(values[row], each.layout) for each, values in columns)]
+        yield [program["name"], *(each.show(values[row]) for each, values in columns)]
     if len(programs) > 1:
         for name, summary in (("geomean", _geomean), ("worst", max)):
             yield [f"{kind}: {name}",
-                   *(format(summary(values), each.layout) for each, values in columns)]
+                   *(each.show(summary(values)) for each, values in columns)]
         yield [f"{kind}: sum",
-               *(format(sum(values), each.layout) * each.adds_up for each, values in columns)]
+               *(each.show(sum(values)) * each.adds_up for each, values in columns)]
 
 
 def _print_paging(programs, contender):

@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import Device, wait_until
+from harness import Device, machine_swap, wait_until
 
 ZSWAP_SWITCH = Path("/sys/module/zswap/parameters/enabled")
 NBDKIT_PORT = "10899"
@@ -82,7 +82,7 @@ RIVALS = {"disk": _file, "zram": _zram, "zswap": _file, "nbdkit": _nbdkit, "devi
 
 @contextlib.contextmanager
 def swapping_to(rival, size, start_cluster):
-    with contextlib.ExitStack() as stack:
+    with machine_swap.reserved(), contextlib.ExitStack() as stack:
         _set_zswap(stack, rival == "zswap")
         area = RIVALS[rival](stack, size, start_cluster)
         _run("mkswap", area)
