@@ -116,7 +116,10 @@ Status Agent::start_lending() {
 }
 
 Status Agent::start_discovery() {
-  swap_.emplace();
+  swap_.emplace(loop_, config_.swap);
+  if (config_.terms.engine == EngineKind::kSwap && !config_.swap.modelled) {
+    swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
+  }
   pager_cleanup_.emplace(loop_, config_.socket);
   launcher_.emplace(loop_, config_);
   for (const Path& root : config_.attach_scope.roots) {

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "agent/settings_reader.h"
+#include "block/kernel_device.h"
 
 namespace spillway {
 namespace {
@@ -17,6 +18,10 @@ constexpr uint64_t kDefaultDiskLimit = 64 * kGiB;
 constexpr uint64_t kMinSlabSize = 64 * kKiB;
 constexpr uint64_t kHostsToFillParking = 4;
 constexpr size_t kMinSecretLength = 16;
+constexpr uint32_t kMaxSwapAreas = 16;  // The kernel has room for little over twenty in all.
+constexpr uint64_t kLeastDefaultSwap = 4 * kGiB;
+constexpr uint64_t kMinAreaSize = 8 * kMiB;
+constexpr uint64_t kMaxAreaSize = 8192 * kGiB;
 constexpr uint32_t kMaxTotalMultiple = 100;
 constexpr uint32_t kMaxDelayMicroseconds = 1'000'000;
 
@@ -175,6 +180,28 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.seconds("refusal_grace_seconds", terms.refusal_grace);
 }
 
+void read_swap(SettingsReader& in, AgentConfig& config) {
+  swap::Settings& swap = config.swap;
+  swap.host = config.donor.site.host;
+  swap.agent_socket = config.socket;
+  swap.borrow_limit = config.terms.borrow_limit;
+  swap.disk_limit = config.terms.system.disk_limit;
+  swap.size = std::max<uint64_t>(kLeastDefaultSwap, ::sysconf(_SC_PHYS_PAGES) * kPageSize);
+  in.number("swap_areas", swap.areas, 1, kMaxSwapAreas);
+  in.size("swap_size", swap.size);
+  if (swap.area_size() < kMinAreaSize || swap.area_size() > kMaxAreaSize) {
+    in.reject("swap_size",
+              fmt::format("expected {} to {} for each of {} areas", format_size(kMinAreaSize),
+                          format_size(kMaxAreaSize), swap.areas));
+  }
+  in.parsed("swap_transport", [&](std::string_view name) -> Status {
+    TRY(block::parse_transport(name));
+    swap.transport = name;
+    return {};
+  });
+  in.flag("modelled", swap.modelled);
+}
+
 void read_attach_scope(SettingsReader& in, AttachScope& scope) {
   in.path("containerd_state", scope.containerd_state);
   std::string text;
@@ -212,6 +239,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_lending(in, config);
     read_quotas(in, config);
     read_reclaiming(in, config);
+    read_swap(in, config);
     read_attach_scope(in, config.attach_scope);
     in.number("total_multiple", config.total_multiple, 0, kMaxTotalMultiple);
     read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);

@@ -7,6 +7,7 @@
 #include "agent/local_loans.h"
 #include "control/messages.h"
 #include "membership/membership.h"
+#include "swap/settings.h"
 
 namespace spillway {
 
@@ -24,6 +25,7 @@ struct AgentConfig {
   // because a real host has one agent; `cluster up` turns it on. See journal/write-behind.md.
   Path disk_board;
   Terms terms;  // But for the candidates, which membership supplies.
+  swap::Settings swap;
   MembershipOptions membership;
   Governor::Settings governor;
   LocalLoans::Settings local_loans;

@@ -1,21 +1,47 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
-#include "agent/config.h"
+#include "os/event_loop.h"
+#include "swap/settings.h"
 
 namespace spillway {
 
-// The agent's hold on this host's swap.
+// The agent's hold on this host's swap. It has `spillway swap on` and `spillway swap recover` do
+// all that blocks. The swap stays on when this is destroyed, so that the agent can be restarted.
 class SwapHost {
  public:
   using Done = std::function<void(const Status&)>;
 
+  // Recovers a swap that has lost its server: anybody's now, and from then on this host's. If this
+  // host's is on, its server is replaced by this program. The loop must outlive this.
+  SwapHost(EventLoop& loop, swap::Settings settings);
+
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
-  void need_swap(const Done& done) {
-    const bool is_on = std::ranges::count(read_file("/proc/swaps").value_or(""), '\n') > 1;
-    done(is_on ? Status() : failure("this host has no swap"));
-  }
+  void need_swap(Done done);
+
+ private:
+  struct Command {
+    pid_t pid = 0;
+    Fd process;
+    Fd output;
+    std::unique_ptr<EventLoop::Watch> exit_watch;
+    std::vector<Done> waiters;
+  };
+
+  bool is_ours() const;
+  void check_server();
+  void run(Command& command, std::vector<std::string> arguments, Done done);
+  Status spawn(Command& command, std::vector<std::string> arguments);
+  static void finish(Command& command, const Status& status);
+
+  EventLoop& loop_;
+  const swap::Settings settings_;
+  const std::string program_;
+  Command turning_on_;
+  Command recovering_;
+  std::unique_ptr<Timer> server_check_;
 };
 
 }  // namespace spillway

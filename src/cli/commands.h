@@ -15,6 +15,7 @@ void add_run_command(Command program);
 void add_attach_command(Command program);
 void add_hook_command(Command program);
 void add_device_command(Command program);
+void add_swap_command(Command program);
 void add_status_command(Command program);
 void add_top_command(Command program);
 void add_doctor_command(Command program);

@@ -27,7 +27,8 @@ Result<int> serve_device(DeviceOptions options) {
     return failure("--size must be from 1 byte to {}", format_size(block::BlockDevice::kMaxSize));
   }
   if (options.holds_swap) {
-    TRY(stay_out_of_swaps_way());
+    TRY(lock_all_memory());
+    TRY(become_able_to_serve_swap());
   }
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the volume.

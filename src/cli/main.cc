@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
     add_attach_command(program);
     add_hook_command(program);
     add_device_command(program);
+    add_swap_command(program);
     add_status_command(program);
     add_top_command(program);
     add_doctor_command(program);

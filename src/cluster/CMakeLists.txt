@@ -1,1 +1,1 @@
-spillway_library(cluster spillway_control spillway_membership)
+spillway_library(cluster spillway_control spillway_membership spillway_swap)

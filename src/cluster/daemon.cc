@@ -1,7 +1,6 @@
 #include "cluster/daemon.h"
 
 #include <fcntl.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <csignal>
@@ -36,9 +35,7 @@ void signal_all(const std::vector<Fd>& processes, int signal) {
 bool await_exits(const std::vector<Fd>& processes) {
   const Instant deadline = monotonic_now() + kStopPatience;
   return std::ranges::all_of(processes, [deadline](const Fd& process) {
-    const auto left = static_cast<int>((deadline - monotonic_now()) / 1ms);
-    pollfd exited = {.fd = process.get(), .events = POLLIN};
-    return ::poll(&exited, 1, std::max(left, 0)) == 1;
+    return await_exit(process, deadline - monotonic_now());
   });
 }
 

@@ -148,6 +148,7 @@ std::string shared_settings(const ClusterPlan& plan, const Addresses& addresses)
   }
   // The machine's pressure says nothing about any one of the hosts that it models.
   text += "pressure_percent = 0\n";
+  text += "modelled = true\n";
   text += plan.settings + "\n";
   if (plan.serf) {
     return text;

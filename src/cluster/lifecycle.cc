@@ -9,6 +9,8 @@
 #include "membership/serf_client.h"
 #include "os/limits.h"
 #include "os/pid_file.h"
+#include "swap/folder.h"
+#include "swap/switch.h"
 
 namespace spillway {
 namespace {
@@ -116,6 +118,23 @@ std::vector<pid_t> running_daemons(const std::vector<HostFiles>& hosts) {
   return pids;
 }
 
+Status turn_off_swap_of(const std::vector<HostFiles>& hosts) {
+  const Result<swap::Settings> present = swap::folder::read_settings();
+  const auto has_the_swap = [&](const HostFiles& host) {
+    std::error_code gone;
+    return std::filesystem::equivalent(host.directory, present->agent_socket.parent_path(), gone);
+  };
+  if (!present || std::ranges::none_of(hosts, has_the_swap)) {
+    return {};
+  }
+  for (const pid_t daemon : running_daemons(hosts)) {
+    if (const Result<Fd> process = open_pidfd(daemon)) {
+      (void)send_signal(*process, SIGCONT);  // A paused one may hold pages.
+    }
+  }
+  return swap::turn_off(swap::Stranded::kLose);
+}
+
 }  // namespace
 
 Status start_cluster(const ClusterPlan& plan) {
@@ -141,11 +160,12 @@ Status start_cluster(const ClusterPlan& plan) {
 Status stop_cluster(const Path& directory) {
   raise_descriptor_limit();
   TRY_ASSIGN(const std::vector<HostFiles> hosts, find_hosts(directory));
+  TRY(turn_off_swap_of(hosts));
   if (!stop_daemons(running_daemons(hosts))) {
     return failure("some agents in {} would not stop; are they yours?", directory.string());
   }
   remove_shared_tables(directory);
-  return {};
+  return turn_off_swap_of(hosts);  // A container may have started meanwhile.
 }
 
 }  // namespace spillway

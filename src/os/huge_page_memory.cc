@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/drop_pages.h"
+
 namespace spillway {
 namespace {
 
@@ -99,7 +101,7 @@ void HugePageMemory::populate(Worker& worker, MutableBytes rest, std::weak_ptr<v
 void HugePageMemory::give_back(Worker& worker, MutableBytes space) {
   worker.add_task([this, space] {
     // This is also what clears the slab for its next tenant.
-    CHECK(::madvise(space.data(), space.size(), MADV_DONTNEED) == 0);
+    CHECK(drop_pages(space));
     const std::lock_guard lock(mutex_);
     free_[space.size()].push_back(space.data());
   });

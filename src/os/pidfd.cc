@@ -1,5 +1,6 @@
 #include "os/pidfd.h"
 
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -29,6 +30,11 @@ Result<uint64_t> serial_number_of(pid_t pid) {
     return errno_failure("open process {}", pid);
   }
   return file.st_ino;
+}
+
+bool await_exit(const Fd& pidfd, Duration patience) {
+  pollfd exited = {.fd = pidfd.get(), .events = POLLIN};
+  return ::poll(&exited, 1, std::max(static_cast<int>(patience / 1ms), 0)) == 1;
 }
 
 Status send_signal(const Fd& pidfd, int signal) {

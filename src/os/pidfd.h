@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "os/fd.h"
 
@@ -14,6 +15,9 @@ Result<Fd> open_pidfd(pid_t pid);
 // Tells a process from all others that have had its id, or will have, and keeps no descriptor.
 // The error's code is ESRCH if there is no such process.
 Result<uint64_t> serial_number_of(pid_t pid);
+
+// Whether the process has exited, or does so within `patience`.
+bool await_exit(const Fd& pidfd, Duration patience);
 
 Status send_signal(const Fd& pidfd, int signal);
 

@@ -15,12 +15,25 @@ std::vector<char*> to_argv(const std::vector<std::string>& words) {
   return argv;
 }
 
-Result<pid_t> spawn_independent(const std::vector<std::string>& words, const Fd& output) {
+Result<pid_t> spawn_independent(const std::vector<std::string>& words, const Fd& output,
+                                std::span<const Fd> passed) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  // By way of numbers above them all, or one could be overwritten before its own turn.
+  const int count = static_cast<int>(passed.size());
+  int spare = kFirstPassedDescriptor + count;
+  for (const Fd& descriptor : passed) {
+    spare = std::max(spare, descriptor.get() + 1);
+  }
+  for (int i = 0; i < count; ++i) {
+    posix_spawn_file_actions_adddup2(&files, passed[i].get(), spare + i);
+  }
+  for (int i = 0; i < count; ++i) {
+    posix_spawn_file_actions_adddup2(&files, spare + i, kFirstPassedDescriptor + i);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&files, kFirstPassedDescriptor + count);
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);

@@ -17,6 +17,7 @@ namespace {
 
 // For the requests in flight, several times over. The kernel's reserve is far smaller than those.
 constexpr size_t kHeapInAdvance = 48 * kMiB;
+constexpr const char* kNeedsFlusher = "holding swap needs CAP_SYS_RESOURCE, for PR_SET_IO_FLUSHER";
 
 // All threads share one heap, which never shrinks.
 void set_heap_aside() {
@@ -27,37 +28,45 @@ void set_heap_aside() {
   ::explicit_bzero(heap.data(), heap.size());
 }
 
+}  // namespace
+
 // Under a limit, an allocation would one day fail. With a limit of zero the call itself does,
 // unless this process is exempt.
-Status lock_memory_without_limit() {
+Status lock_all_memory() {
+  if (!can_drop_locked_pages()) {
+    return failure("holding swap needs Linux 5.18 or later");
+  }
   rlimit usual{};
   ::getrlimit(RLIMIT_MEMLOCK, &usual);
   const rlimit trial{usual.rlim_cur == RLIM_INFINITY ? RLIM_INFINITY : 0, usual.rlim_max};
   const bool locked = ::setrlimit(RLIMIT_MEMLOCK, &trial) == 0 &&
                       ::mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0;
   ::setrlimit(RLIMIT_MEMLOCK, &usual);
-  return locked ? Status() : failure("--swap needs CAP_IPC_LOCK");
+  return locked ? Status() : failure("holding swap needs CAP_IPC_LOCK");
 }
 
-}  // namespace
-
-Status stay_out_of_swaps_way() {
-  if (!can_drop_locked_pages()) {
-    return failure("--swap needs Linux 5.18 or later");
-  }
-  TRY(lock_memory_without_limit());
-  set_heap_aside();
-  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) != 0) {
-    return failure("--swap needs CAP_SYS_RESOURCE");
-  }
-  // With its heap it may be the largest process, and all of the swap would die with it.
-  TRY(write_file("/proc/self/oom_score_adj", "-1000"));
-  // The kernel lets only real-time threads allocate below its lowest watermark.
-  constexpr sched_param kLowestPriority{.sched_priority = 1};
-  if (::sched_setscheduler(0, SCHED_RR, &kLowestPriority) != 0) {
-    return errno_failure("take the real-time priority that --swap needs");
+Status check_may_serve_swap() {
+  if (::prctl(PR_GET_IO_FLUSHER, 0, 0, 0, 0) < 0) {
+    return failure(kNeedsFlusher);
   }
   return {};
+}
+
+Status become_able_to_serve_swap() {
+  set_heap_aside();
+  const bool is_flusher = ::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0;
+  // With its heap it may be the largest process, and all of the swap would die with it.
+  Status spared = write_file("/proc/self/oom_score_adj", "-1000");
+  // The kernel lets only real-time threads allocate below its lowest watermark.
+  constexpr sched_param kLowestPriority{.sched_priority = 1};
+  const bool is_real_time = ::sched_setscheduler(0, SCHED_RR, &kLowestPriority) == 0;
+  if (!is_flusher) {
+    return failure(kNeedsFlusher);
+  }
+  if (!is_real_time) {
+    return errno_failure("take the real-time priority that holding swap needs");
+  }
+  return spared;
 }
 
 }  // namespace spillway

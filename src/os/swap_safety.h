@@ -4,9 +4,16 @@
 
 namespace spillway {
 
-// For a process that is to hold its own host's swap: none of its pages is ever swapped out,
-// none of its allocations waits for I/O, and those that its heap cannot serve may use part of the
-// kernel's reserve. Call it before any thread is started.
-Status stay_out_of_swaps_way();
+// Keeps every page that this process has or will have from being swapped out.
+Status lock_all_memory();
+
+// Fails if this process lacks the capability that become_able_to_serve_swap() needs most.
+Status check_may_serve_swap();
+
+// The rest of what a process needs to hold its own host's swap: none of its allocations waits for
+// I/O, those that its heap cannot serve may use part of the kernel's reserve, and the OOM killer
+// spares it. It takes all that it is granted, and reports the first refusal. Call it before any
+// thread is started.
+Status become_able_to_serve_swap();
 
 }  // namespace spillway

@@ -13,39 +13,13 @@ import pytest
 from bench.catalog import WORKLOADS
 from bench.reference import run_reference
 from harness import MIB, wait_until
+from harness.host_faults import FAULTS, fill_the_pool, kill_a_donor, pause_a_donor
 
 SEED = 7
 PERCENT = 8
 PROMISED = ["sort", "pandas", "sqlite", "matmul", "redis", "jvm", "go", "pool", "bgsave"]
 OTHERS = [w.name for w in WORKLOADS.values() if w.name not in PROMISED and w.kind != "held-out"]
 EXHAUSTIVE = "SPILLWAY_TEST_EXHAUSTIVE" in os.environ
-
-
-def kill_a_donor(cluster):
-    cluster.fullest_donor().kill()
-
-
-def pause_a_donor(cluster):
-    cluster.fullest_donor().pause()
-
-
-def reclaim_from_a_donor(cluster):
-    cluster.fullest_donor().reclaim()
-
-
-def restart_own_agent(cluster):
-    cluster[0].restart()
-
-
-def fill_the_pool(cluster):
-    """Takes all but two slabs away, so that most pages must go to the local disk."""
-    for donor in cluster.hosts[1:]:
-        donor.reclaim()
-    for donor in cluster.hosts[1:3]:
-        donor.lend("4M")
-
-
-FAULTS = [kill_a_donor, pause_a_donor, reclaim_from_a_donor, restart_own_agent, fill_the_pool]
 PAIRS = itertools.product(PROMISED, FAULTS) if EXHAUSTIVE else zip(PROMISED + ["sort"], 2 * FAULTS)
 REPEATS = [("jvm", kill_a_donor), ("go", pause_a_donor), ("sort", fill_the_pool)]
 

@@ -1,0 +1,91 @@
+#include "agent/swap_host.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include "os/pidfd.h"
+#include "os/spawn.h"
+#include "swap/folder.h"
+
+namespace spillway {
+namespace {
+
+constexpr Duration kServerCheckInterval = 500ms;
+
+bool swap_has_lost_its_server() {
+  return swap::folder::is_created() && !swap::folder::has_server();
+}
+
+}  // namespace
+
+SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
+    : loop_(loop),
+      settings_(std::move(settings)),
+      program_(std::filesystem::read_symlink("/proc/self/exe")),
+      server_check_(loop.new_timer([this] { check_server(); })) {
+  if (is_ours()) {
+    run(turning_on_, {"on", "--settings", settings_.to_string()}, [](const Status&) {});
+  } else if (swap_has_lost_its_server()) {
+    run(recovering_, {"recover"}, [](const Status&) {});
+  }
+}
+
+void SwapHost::need_swap(Done done) {
+  if (is_ours() && swap::folder::has(swap::folder::kOn) && swap::folder::has_server()) {
+    return done({});
+  }
+  run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
+}
+
+bool SwapHost::is_ours() const {
+  const Result<swap::Settings> present = swap::folder::read_settings();
+  return present && present->agent_socket == settings_.agent_socket;
+}
+
+void SwapHost::check_server() {
+  if (turning_on_.pid == 0 && is_ours() && swap_has_lost_its_server()) {
+    run(recovering_, {"recover"}, [](const Status&) {});
+  }
+  server_check_->set(loop_.now() + kServerCheckInterval);
+}
+
+void SwapHost::run(Command& command, std::vector<std::string> arguments, Done done) {
+  server_check_->set(loop_.now() + kServerCheckInterval);
+  command.waiters.push_back(std::move(done));
+  if (command.pid != 0) {
+    return;
+  }
+  if (const Status spawned = spawn(command, std::move(arguments)); !spawned) {
+    finish(command, spawned);
+  }
+}
+
+// The command logs its own errors, and prints the one that it fails with.
+Status SwapHost::spawn(Command& command, std::vector<std::string> arguments) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) {
+    return errno_failure("start `spillway swap`");
+  }
+  command.output.reset(ends[0]);
+  arguments.insert(arguments.begin(), {program_, "swap"});
+  TRY_ASSIGN(command.pid, spawn_independent(arguments, Fd(ends[1])));
+  TRY_ASSIGN(command.process, open_pidfd(command.pid));
+  TRY_ASSIGN(command.exit_watch, loop_.watch(command.process.get(), EPOLLIN, [&command](uint32_t) {
+    int status = 0;
+    ::waitpid(command.pid, &status, 0);
+    std::array<char, PIPE_BUF> reason{"`spillway swap` died"};
+    const ssize_t got = ::read(command.output.get(), reason.data(), reason.size());
+    const std::string text = got > 0 ? std::string(reason.data(), got) : reason.data();
+    finish(command, status == 0 ? Status() : failure("{}", text));
+  }));
+  return {};
+}
+
+void SwapHost::finish(Command& command, const Status& status) {
+  const Command ended = std::exchange(command, {});
+  for (const Done& done : ended.waiters) {
+    done(status);
+  }
+}
+
+}  // namespace spillway

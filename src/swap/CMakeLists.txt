@@ -1,0 +1,1 @@
+spillway_library(swap spillway_block spillway_borrower spillway_control)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "block/kernel_device.h"
+#include "swap/settings.h"
+
+namespace spillway::swap {
+
+// One swap area in the server: a thread that serves a kernel device from a volume. It lasts until
+// the process exits, which leaves the device and the volume for the next server.
+class Area {
+ public:
+  Area(Settings settings, uint32_t number) : settings_(std::move(settings)), number_(number) {}
+
+  // Revives or creates the volume, and returns once the kernel's requests reach it. `kept` is as
+  // for KernelDevice::open().
+  Status start(Fd kept);
+  // Fails all requests from now on, and frees the volume's slabs. Only after start() has succeeded.
+  void close();
+
+ private:
+  Status serve(std::promise<Status>& serving);
+
+  const Settings settings_;
+  const uint32_t number_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<block::KernelDevice> device_;
+  std::atomic<bool> is_closing_ = false;
+  std::promise<void> closed_;
+};
+
+}  // namespace spillway::swap

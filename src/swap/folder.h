@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "swap/settings.h"
+
+// The one folder in which a machine's swap keeps all that outlives its server. It is a ramfs, so
+// nothing in it is ever swapped, and a reboot clears it. docs/swap.md lists its files.
+namespace spillway::swap::folder {
+
+inline const Path kRoot = "/run/spillway-swap";
+inline const Path kSettings = kRoot / "settings";
+// A link to the program from which the next server or standby is started.
+inline const Path kProgram = kRoot / "spillway-swap";
+inline const Path kServerPid = kRoot / "server.pid";
+inline const Path kStandbyPid = kRoot / "standby.pid";
+// Holds the id of the last server to have got as far as serving every area.
+inline const Path kServing = kRoot / "serving";
+// Holds the reason why the last server did not.
+inline const Path kFailure = kRoot / "failure";
+// Exists from when every area is on until somebody begins to turn them off.
+inline const Path kOn = kRoot / "on";
+// Exists once the pages are no longer wanted. Only then does a server obey SIGTERM.
+inline const Path kClosed = kRoot / "closed";
+
+Path device_of(uint32_t area);
+Path volume_of(uint32_t area);
+
+// Waits until no other process is turning the swap on or off, and keeps them out while held.
+Result<Fd> lock();
+
+// Mounts the ramfs, unless the system has done so.
+Status create(const Settings& settings);
+// Deletes everything, and undoes any mount of create()'s.
+Status remove();
+
+bool has(const Path& file);
+// Whether create() has run, and remove() has not.
+bool is_created();
+Result<Settings> read_settings();
+
+// Gives a descriptor that the server and its standby inherit. has_server() is true for as long as
+// any process holds it, and so also in the moment between one's death and the other's takeover.
+Result<Fd> claim_for_server();
+bool has_server();
+
+}  // namespace spillway::swap::folder

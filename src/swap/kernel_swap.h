@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "os/file.h"
+
+// The kernel's side of a swap area. A server must call only the first: the others wait for it.
+namespace spillway::swap {
+
+// What /proc/swaps says that the area holds, or nothing if it is not listed there.
+Result<std::optional<uint64_t>> used_bytes(const Path& node);
+
+// Turns an area on, ahead of any other swap that the host has. One that is on already is fine.
+Status swap_on(const Path& node);
+
+// Turns areas off, which reads all their pages back. That can wait uninterruptibly for as long as
+// a donor is silent, so child processes do it. Destroying this asks them to leave the areas on.
+class SwapOff {
+ public:
+  static Result<SwapOff> begin(std::vector<Path> nodes);
+  SwapOff(SwapOff&&) = default;
+  ~SwapOff();
+
+  // Waits until all are off. Fails if one is refused, or if no page comes back for `patience`.
+  Status wait(Duration patience);
+
+ private:
+  struct Child {
+    Path node;
+    Fd process;
+  };
+
+  SwapOff() = default;
+  uint64_t bytes_left() const;
+
+  std::vector<Child> children_;
+};
+
+}  // namespace spillway::swap

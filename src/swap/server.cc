@@ -1,0 +1,127 @@
+#include "swap/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <deque>
+
+#include "os/limits.h"
+#include "os/log.h"
+#include "os/pid_file.h"
+#include "os/signal_watch.h"
+#include "os/swap_safety.h"
+#include "os/threads.h"
+#include "swap/area.h"
+#include "swap/folder.h"
+#include "swap/standby.h"
+
+namespace spillway::swap {
+namespace {
+
+// Its standby will try in its turn, and may fail in the same way.
+constexpr Duration kRestAfterFailure = 1s;
+
+// Nothing is destroyed: a server leaves its state as a crash would.
+[[noreturn]] void exit_server(int status) {
+  finish_logging();
+  ::_exit(status);
+}
+
+class Server {
+ public:
+  explicit Server(const Inheritance& inheritance) : inheritance_(inheritance) {}
+
+  Status prepare() {
+    raise_descriptor_limit();
+    std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the pages.
+    TRY_ASSIGN(settings_, folder::read_settings());
+    TRY_ASSIGN(loop_, EventLoop::create());
+    TRY_ASSIGN(signals_, SignalWatch::start(*loop_, {SIGINT, SIGTERM, SIGHUP},
+                                            std::bind_front(&Server::obey, this)));
+    TRY(lock_all_memory());
+    privileged_ = become_able_to_serve_swap();
+    return settings_.modelled ? Status() : privileged_;
+  }
+
+  Status take_over(pid_t predecessor) {
+    if (predecessor != 0) {
+      TRY(stand_by_for(predecessor));
+      spdlog::warn("taking the swap over from process {}", predecessor);
+    } else if (!privileged_) {
+      spdlog::warn("{}. A modelled host goes on without, and can hang if the machine runs short",
+                   privileged_.error().message);
+    }
+    if (folder::has(folder::kClosed)) {
+      exit_server(EXIT_SUCCESS);
+    }
+    standby_.emplace(*loop_, inheritance_);
+    TRY_ASSIGN(pid_file_, claim_pid_file(folder::kServerPid));
+    TRY(start_areas());
+    ::unlink(folder::kFailure.c_str());
+    return replace_file(folder::kServing, fmt::format("{}\n", ::getpid()));
+  }
+
+  [[noreturn]] void run() {
+    while (true) {
+      loop_->turn(Duration::max());
+    }
+  }
+
+ private:
+  Status start_areas() {
+    std::vector<std::future<Status>> starts;
+    for (uint32_t number = 0; number < settings_.areas; ++number) {
+      Area& area = areas_.emplace_back(settings_, number);
+      starts.push_back(start_task("swap-start", [this, &area, number] {
+        return area.start(inheritance_.kept_for(number));
+      }));
+    }
+    for (std::future<Status>& started : starts) {
+      TRY(started.get());
+    }
+    return {};
+  }
+
+  void obey(int signal) {
+    if (folder::has(folder::kClosed)) {
+      standby_->dismiss();
+      std::ranges::for_each(areas_, &Area::close);
+      exit_server(EXIT_SUCCESS);
+    }
+    if (signal == SIGHUP) {
+      spdlog::info("handing the swap over to a new server");
+      standby_->replace([] { exit_server(EXIT_SUCCESS); });
+    } else {
+      spdlog::warn("the swap server holds programs' pages; to stop it, run `spillway swap off`");
+    }
+  }
+
+  const Inheritance& inheritance_;
+  Settings settings_;
+  Status privileged_;
+  std::unique_ptr<EventLoop> loop_;
+  SignalWatch signals_;
+  std::optional<Standby> standby_;
+  Fd pid_file_;
+  std::deque<Area> areas_;
+};
+
+}  // namespace
+
+void run_server(const Inheritance& inheritance, pid_t predecessor) {
+  spdlog::set_default_logger(spdlog::default_logger()->clone("spillway[swap]"));
+  Server server(inheritance);
+  Status status = server.prepare();
+  if (status) {
+    status = server.take_over(predecessor);
+  }
+  if (status) {
+    server.run();
+  }
+  spdlog::error("cannot serve the swap: {}", status.error().message);
+  (void)replace_file(folder::kFailure, status.error().message);
+  std::this_thread::sleep_for(kRestAfterFailure);
+  exit_server(EXIT_FAILURE);
+}
+
+}  // namespace spillway::swap

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "base/size.h"
+#include "os/file.h"
+
+namespace spillway::swap {
+
+// What a host's swap is made with. It is fixed until the swap is next turned off.
+struct Settings {
+  std::string host;
+  Path agent_socket;
+  uint32_t areas = 4;
+  uint64_t size = 0;                  // Of all areas together, as are the two limits.
+  uint64_t borrow_limit = INT64_MAX;  // Of slabs on donors.
+  uint64_t disk_limit = INT64_MAX;    // Of local disk.
+  std::string transport;              // Empty for the best that the kernel has.
+  // Lets the server run without the privileges that keep it moving when the whole host is short of
+  // memory. Off because such a host could hang; `cluster up` turns it on, since it often runs in a
+  // container. See journal/swap-server.md.
+  bool modelled = false;
+
+  uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
+
+  // One line of JSON, with the format's version.
+  std::string to_string() const;
+  static Result<Settings> parse(std::string_view text);
+};
+
+}  // namespace spillway::swap

@@ -1,0 +1,40 @@
+"""The main job: real programs, over their limit, give their unconstrained output on kernel swap."""
+
+import pytest
+
+from bench.catalog import PROGRAMS
+from bench.reference import run_reference
+from harness import MIB, wait_until
+from harness.container import Container
+from harness.host_faults import FAULTS
+
+pytestmark = pytest.mark.swap
+
+SEED = 11
+PERCENT = 12
+
+
+def run_over_limit(cluster, name, overrun, fault=None):
+    command = PROGRAMS[name].command(SEED, PERCENT)
+    reference = run_reference(command)
+    with Container(cluster[0], reference.limit(overrun), command) as container:
+        if fault:
+            wait_until(lambda: cluster.lent_bytes() >= 32 * MIB or not container.running,
+                       "it spills", 120)
+            assert container.running, "the program ended before the fault"
+            fault(cluster)
+        outcome = container.finish(seconds=240)
+    assert (outcome.status, outcome.output) == (0, reference.output), outcome.log
+    assert outcome.report["engine"] == "swap"
+    assert cluster[0].status()["totals"]["pages_out"] > 0
+
+
+@pytest.mark.parametrize("name", ["sort", "jvm", "bgsave"])
+def test_output_is_right(cluster, name):
+    run_over_limit(cluster, name, overrun=1.2)
+
+
+@pytest.mark.repeats
+@pytest.mark.parametrize("name, fault", zip(["sort", "pandas", "sqlite", "matmul", "redis"], FAULTS))
+def test_output_is_right_despite(cluster, name, fault):
+    run_over_limit(cluster, name, overrun=2, fault=fault)
