@@ -287,6 +287,25 @@ TEST(DirectDisk, SavesAndReadsScatteredPagesInAnyOrder) {
   host.run_until(done);
 }
 
+// As a slab does that has been parked and is lent again.
+TEST(DirectDisk, SavesAgainAfterSavesWereAbandoned) {
+  const RealHost host;
+  const auto slab = *host.system->environment().disk.allocate(kSlabSize);
+  const Buffer memory(kSlabSize);
+  std::ranges::fill(memory.bytes(), std::byte{7});
+  const Extent first_page{0, kPageSize};
+  slab->abandon_saves();
+  bool saved = false;
+  slab->save({&first_page, 1}, memory.bytes(), [&](const Status& status) { saved = !!status; });
+  bool done = false;
+  slab->read({&first_page, 1}, [&](const Result<Buffer>& data) {
+    EXPECT_TRUE(saved);
+    EXPECT_TRUE(std::ranges::equal(data->bytes(), memory.bytes().first(kPageSize)));
+    done = true;
+  });
+  host.run_until(done);
+}
+
 TEST(DirectDisk, ReadsBackWhatItHasGathered) {
   constexpr uint32_t kPages = kSlabSize / kPageSize;
   const RealHost host;

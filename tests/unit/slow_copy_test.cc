@@ -55,7 +55,8 @@ TEST_P(OneSlowDisk, HoldsUpNoRepair) {
 }
 
 TEST_P(OneSlowDisk, IsNotWhereReadersOnOtherThreadsAreSent) {
-  read_for(2s);
+  read_for(1s);
+  cluster.world().run_for(5s);  // It has answered all, and so no longer counts as late.
   for (const PageNumber page : CheckedVolume::range(0, kPages)) {
     for (const Urgency urgency : {Urgency::kDemand, Urgency::kReadAhead}) {
       if (Ticket ticket{}; volume.volume().locate({&page, 1}, urgency, &ticket)) {
@@ -70,6 +71,43 @@ TEST_P(OneSlowDisk, IsStillReadWhenAnotherHolderIsLost) {
   read_for(2s);
   cluster.crash((slow + 1) % cluster.size());
   EXPECT_TRUE(volume.read_all(5min));
+}
+
+// Having parked everything, its donor is the emptiest, and so the first choice for new slabs.
+TEST(SlowDisk, IsNotWhereARepairGoesOnWriting) {
+  constexpr uint32_t kSlabPages = 32 * kTestSlabPages;
+  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize});
+  CheckedVolume volume(cluster);
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 16 * kSlabPages)));
+  cluster.machine(cluster.holders().front()).disk().rate = kSlabPages * kTestPageSize / 16;
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.donor(i).reclaim(UINT64_MAX, [](const ReclaimReport&) {});
+  }
+  cluster.world().run_for(2s);
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.donor(i).set_offer(kGiB);
+  }
+  EXPECT_TRUE(volume.becomes_whole(30s));
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST(SlowDisk, IsLeftForQuickOnesAlsoAfterAShortageOfRoom) {
+  TestCluster cluster({.slabs_each = 0, .slab_size = 64 * kTestSlabSize});
+  CheckedVolume volume(cluster);
+  cluster.donor(0).set_offer(kGiB);
+  cluster.donor(1).set_offer(kGiB);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, 1)));
+  cluster.machine(0).pause();
+  ASSERT_TRUE(volume.write(CheckedVolume::range(1, 1)));
+  ASSERT_GT(volume.stats().disk_bytes, 0);
+  cluster.machine(0).disk().latency = 500ms;
+  cluster.machine(0).resume();
+  cluster.donor(2).set_offer(kGiB);
+  for (uint32_t page = 0; page < 10; ++page) {
+    ASSERT_TRUE(volume.write(CheckedVolume::range(page, 1)));
+  }
+  EXPECT_TRUE(volume.write(CheckedVolume::range(0, 1), 10ms));
 }
 
 }  // namespace
