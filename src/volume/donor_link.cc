@@ -303,7 +303,7 @@ void DonorLink::on_notice(SlabReport report) {
   }
 }
 
-void DonorLink::on_slow_disk() {
+void DonorLink::note_slow_disk() {
   if (std::exchange(slow_disk_until_, context_.now() + kRememberSlowDisk) == Instant::min()) {
     note_change();
   }

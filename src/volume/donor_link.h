@@ -44,8 +44,9 @@ class DonorLink final : private Call::Caller {
   // By default for less than the 30 s in which pages should be back from local disk: the fault may
   // have been the network's.
   void distrust(Duration time = 20s);
-  // It has lately held up a page-out for its disk. Pages go elsewhere, if there is anywhere else.
+  // It has lately held up a write for its disk. Pages go elsewhere, if there is anywhere else.
   bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
+  void note_slow_disk();
   // How long reads of its parked slabs have lately taken, or the oldest has waited so far.
   Duration disk_wait() const;
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
@@ -96,7 +97,7 @@ class DonorLink final : private Call::Caller {
   MutableBytes payload_space() override { return payload_.bytes().first(payload_size_); }
   Status on_reply(const Header& reply, Bytes body) override;
   void on_notice(SlabReport report) override;
-  void on_slow_disk() override;
+  void on_slow_disk() override { note_slow_disk(); }
   void on_end(const Channel::Ending& ending) override;
 
   Status check_identity(const Site& donor, std::span<const SlabReport> slabs) const;

@@ -208,6 +208,9 @@ void Mover::work(Instant now) {
   if (job.reason == Reason::kRepair) {
     look_beyond_local_disk();
   }
+  if (job.has_deadline()) {
+    look_beyond_slow_disks();
+  }
   pace_.note_demands(now, context_.pages_demanded.exchange(0));
   const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction;
   const uint64_t rate = paced_rate(now);
@@ -272,6 +275,14 @@ void Mover::look_beyond_local_disk() {
   if (layout_.room(Grade::kUncoded) == 0 && layout_.room(kAnyGrade) > 0 &&
       !placer_.has_just_failed(Grade::kUncoded)) {
     placer_.want_replacement(Grade::kUncoded);
+  }
+}
+
+// Ahead of need, since moves go to the slow disks whenever there is no other room.
+void Mover::look_beyond_slow_disks() {
+  const uint64_t quick = layout_.quick_room();
+  if (quick <= layout_.stripe_capacity() / 2 && quick < layout_.dense_room()) {
+    placer_.want_quick();
   }
 }
 

@@ -79,6 +79,7 @@ class Mover {
   bool has_pages_left() const;
   void wait_for_room();
   void look_beyond_local_disk();
+  void look_beyond_slow_disks();
   size_t start_move(size_t max_pages);
   void end_pass(Instant now);
 

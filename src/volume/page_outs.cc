@@ -24,6 +24,8 @@ constexpr Duration kCongestionTime = 1s;
 constexpr Duration kMovePatience = 1s;
 constexpr Duration kRecheck = 10ms;
 constexpr Duration kTimeToLease = 10ms;
+constexpr Duration kSlowMoveWrite = 200ms;
+constexpr int kTimesSlowerThanOthers = 8;
 
 }  // namespace
 
@@ -250,13 +252,14 @@ void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcom
   attempt.unanswered &= ~bit(member_index);
   attempt.failed |= outcome != Outcome::kOk;
   Member& member = attempt.stripe.member(member_index);
-  if (outcome == Outcome::kGarbled) {
+  if (outcome == Outcome::kOk) {
+    time_answer(attempt, member);
+  } else if (outcome == Outcome::kGarbled) {
     // Once the batch is complete, pages that were sent in place may have been overwritten here.
     if (attempt.batch != nullptr) {
       member.link()->note_garbled(Kind::kWrite);
     }
-  } else if (outcome != Outcome::kOk && outcome != Outcome::kUnanswered &&
-             member.standing == Standing::kLent) {
+  } else if (outcome != Outcome::kUnanswered && member.standing == Standing::kLent) {
     // A donor gives notice before it has reason to refuse a write.
     member.damaged = true;
     if (DonorLink* link = member.link()) {
@@ -268,6 +271,19 @@ void PageOuts::on_answer(Attempt& attempt, unsigned member_index, Outcome outcom
   }
   if (attempt.unanswered == 0 || attempt.failed) {
     context_.wake();
+  }
+}
+
+// A donor says when its disk holds up a page-out, but not when it holds up a repair. That shows
+// only in how much later it answers than the stripe's other members.
+void PageOuts::time_answer(Attempt& attempt, const Member& member) {
+  if (attempt.batch == nullptr || !attempt.batch->is_move || member.link() == nullptr) {
+    return;
+  }
+  const Duration took = context_.now() - attempt.sent_at;
+  attempt.quickest_answer = std::min(attempt.quickest_answer, took);
+  if (took >= std::max(kSlowMoveWrite, kTimesSlowerThanOthers * attempt.quickest_answer)) {
+    member.link()->note_slow_disk();
   }
 }
 

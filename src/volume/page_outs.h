@@ -96,6 +96,7 @@ class PageOuts {
     Instant sent_at;
     Duration patience;
     MemberMask unanswered = 0;
+    Duration quickest_answer = Duration::max();
     bool failed = false;
     bool rerouted = false;
 
@@ -114,6 +115,7 @@ class PageOuts {
   void lay_out(const Attempt& attempt);
   void send(Attempt& attempt, unsigned member_index);
   void on_answer(Attempt& attempt, unsigned member_index, Outcome outcome);
+  void time_answer(Attempt& attempt, const Member& member);
   void watch(Attempt& attempt, Instant now);
   bool is_too_slow_for_hurry(const Attempt& attempt);
   Duration patience_for(const Batch& batch) const;

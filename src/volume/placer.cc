@@ -63,6 +63,11 @@ bool Placer::has_just_failed(Grade floor) const {
   return context_.now() < retry_at_[static_cast<size_t>(floor)];
 }
 
+void Placer::want(Grade floor) {
+  floor_ = std::min(floor, floor_.value_or(floor));
+  only_quick_ = false;
+}
+
 void Placer::want_replacement(Grade floor) {
   replacement_wanted_ = true;
   want(floor);
@@ -76,8 +81,8 @@ void Placer::want_as_before() {
 
 void Placer::want_quick() {
   if (!floor_ && context_.now() >= quick_retry_at_) {
+    want(std::max(last_grade_, Grade::kUncoded));
     only_quick_ = true;
-    want_as_before();
   }
 }
 

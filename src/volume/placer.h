@@ -17,13 +17,13 @@ class Placer {
 
   // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
   // the next step().
-  void want(Grade floor) { floor_ = std::min(floor, floor_.value_or(floor)); }
+  void want(Grade floor);
   // The same for a repair, a rescue or a drain. The stripes that those are to empty do not count
   // against the borrow limit, and a stripe that passes it takes only their pages.
   void want_replacement(Grade floor);
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
-  // Likewise, but only if none of its donors has a slow disk. It must be the last wish.
+  // For one on donors of which none has a slow disk. Any other wish takes its place.
   void want_quick();
   void step();
 

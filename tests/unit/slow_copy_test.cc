@@ -73,38 +73,35 @@ TEST_P(OneSlowDisk, IsStillReadWhenAnotherHolderIsLost) {
   EXPECT_TRUE(volume.read_all(5min));
 }
 
-// Having parked everything, its donor is the emptiest, and so the first choice for new slabs.
+// Its donor is the emptiest, as after a reclaim, and so the first choice for new slabs.
 TEST(SlowDisk, IsNotWhereARepairGoesOnWriting) {
   constexpr uint32_t kSlabPages = 32 * kTestSlabPages;
-  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize});
+  TestCluster cluster({.donors = 5, .racks = 5, .slab_size = kSlabPages * kTestPageSize});
   CheckedVolume volume(cluster);
-  volume.machine().disk().limit = 0;
+  cluster.donor(0).set_offer(0);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, 16 * kSlabPages)));
-  cluster.machine(cluster.holders().front()).disk().rate = kSlabPages * kTestPageSize / 16;
-  for (size_t i = 0; i < cluster.size(); ++i) {
-    cluster.donor(i).reclaim(UINT64_MAX, [](const ReclaimReport&) {});
-  }
-  cluster.world().run_for(2s);
-  for (size_t i = 0; i < cluster.size(); ++i) {
-    cluster.donor(i).set_offer(kGiB);
-  }
-  EXPECT_TRUE(volume.becomes_whole(30s));
+  cluster.machine(0).disk().rate = kSlabPages * kTestPageSize / 8;
+  cluster.donor(0).set_offer(kGiB);
+  cluster.crash(cluster.holders().front());
+  EXPECT_TRUE(volume.becomes_whole(15s));
   EXPECT_TRUE(volume.read_all());
 }
 
 TEST(SlowDisk, IsLeftForQuickOnesAlsoAfterAShortageOfRoom) {
-  TestCluster cluster({.slabs_each = 0, .slab_size = 64 * kTestSlabSize});
+  TestCluster cluster({.slabs_each = 0});
   CheckedVolume volume(cluster);
+  volume.machine().disk().limit = 0;
+  cluster.machine(0).disk().latency = 240ms;
   cluster.donor(0).set_offer(kGiB);
   cluster.donor(1).set_offer(kGiB);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, 1)));
   cluster.machine(0).pause();
-  ASSERT_TRUE(volume.write(CheckedVolume::range(1, 1)));
-  ASSERT_GT(volume.stats().disk_bytes, 0);
-  cluster.machine(0).disk().latency = 500ms;
+  ASSERT_FALSE(volume.write(CheckedVolume::range(0, 1), 2s));
+  ASSERT_TRUE(volume.stats().waiting_for_room);
   cluster.machine(0).resume();
+  ASSERT_TRUE(volume.settle());
   cluster.donor(2).set_offer(kGiB);
-  for (uint32_t page = 0; page < 10; ++page) {
+  for (uint32_t page = 0; page < 16; ++page) {
     ASSERT_TRUE(volume.write(CheckedVolume::range(page, 1)));
   }
   EXPECT_TRUE(volume.write(CheckedVolume::range(0, 1), 10ms));
