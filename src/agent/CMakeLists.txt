@@ -1,4 +1,4 @@
 find_package(tomlplusplus REQUIRED)
-spillway_library(agent spillway_container spillway_control spillway_membership spillway_oci
+spillway_library(agent spillway_adviser spillway_membership spillway_oci
                  spillway_swap tomlplusplus::tomlplusplus)
 target_compile_definitions(spillway_agent PRIVATE SPILLWAY_VERSION="${PROJECT_VERSION}")

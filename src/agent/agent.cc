@@ -54,6 +54,13 @@ VolumeStats totals_of(VolumeStats counters, const std::vector<BorrowerStatus>& b
   return counters;
 }
 
+template <typename Answer>
+std::function<void(const Status&)> answer_with(const ControlServer::Reply& reply) {
+  return [reply](const Status& done) {
+    reply(done ? Message(Answer{}) : Refusal{done.error().message});
+  };
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config) {
@@ -121,11 +128,17 @@ Status Agent::start_discovery() {
     swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
   }
   pager_cleanup_.emplace(loop_, config_.socket);
-  launcher_.emplace(loop_, config_);
+  ContainerDiscovery::Found found;
+  if (config_.terms.engine == EngineKind::kSwap) {
+    swap_containers_.emplace(loop_, config_, *swap_, local_loans_);
+    found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
+  } else {
+    launcher_.emplace(loop_, config_);
+    found = std::bind_front(&Launcher::launch_if_new, &*launcher_);
+  }
   for (const Path& root : config_.attach_scope.roots) {
     TRY_ASSIGN(discoveries_.emplace_back(),
-               ContainerDiscovery::start(loop_, root, config_.attach_scope,
-                                         std::bind_front(&Launcher::launch_if_new, &*launcher_)));
+               ContainerDiscovery::start(loop_, root, config_.attach_scope, found));
     spdlog::info("looking for containers to page under {}", root.string());
   }
   return {};
@@ -220,9 +233,11 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
                            });
   }
   if (const auto* attach = std::get_if<AttachRequest>(&request)) {
-    return launcher_->launch(*attach, [reply](const Status& attached) {
-      reply(attached ? Message(Attached{}) : Refusal{attached.error().message});
-    });
+    const auto done = answer_with<Attached>(reply);
+    return launcher_ ? launcher_->launch(*attach, done) : swap_containers_->admit(*attach, done);
+  }
+  if (const auto* detach = std::get_if<DetachRequest>(&request); detach && swap_containers_) {
+    return swap_containers_->let_go(detach->cgroup, answer_with<Detached>(reply));
   }
   if (const auto* lend = std::get_if<LendRequest>(&request)) {
     spdlog::info("told to offer {}", format_size(lend->bytes));
@@ -253,24 +268,26 @@ std::vector<std::string> Agent::needs_restart() const {
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
     const std::vector<TenantStats> tenants = donor_->tenants();
-    done({.site = config_.donor.site,
-          .listen = donor_->address().to_string(),
-          .metrics = metrics_ ? metrics_->address().to_string() : "",
-          .version = SPILLWAY_VERSION,
-          .protocol = kProtocolVersion,
-          .secrets = fingerprints_of(config_.terms.secrets),
-          .slab_bytes = config_.donor.slab_size,
-          .peers = roster_->terms().candidates.size(),
-          .peers_stale = membership_->is_stale(),
-          .draining = offer_->is_draining(),
-          .needs_restart = needs_restart(),
-          .donor = donor_->stats(),
-          .local_loans = local_loans_.stats(),
-          .tenants = tenants,
-          .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
-          .holdings = holdings_of(tenants),
-          .borrowers = borrowers,
-          .totals = totals_of(roster_->totals(), borrowers)});
+    done(
+        {.site = config_.donor.site,
+         .listen = donor_->address().to_string(),
+         .metrics = metrics_ ? metrics_->address().to_string() : "",
+         .version = SPILLWAY_VERSION,
+         .protocol = kProtocolVersion,
+         .secrets = fingerprints_of(config_.terms.secrets),
+         .slab_bytes = config_.donor.slab_size,
+         .peers = roster_->terms().candidates.size(),
+         .peers_stale = membership_->is_stale(),
+         .draining = offer_->is_draining(),
+         .needs_restart = needs_restart(),
+         .donor = donor_->stats(),
+         .local_loans = local_loans_.stats(),
+         .tenants = tenants,
+         .lent_to = hosts_of(tenants, metrics_ ? metrics_->address().port : 0),
+         .holdings = holdings_of(tenants),
+         .borrowers = borrowers,
+         .containers = swap_containers_ ? swap_containers_->list() : std::vector<ContainerStatus>(),
+         .totals = totals_of(roster_->totals(), borrowers)});
   });
 }
 

@@ -11,6 +11,7 @@
 #include "agent/offer_keeper.h"
 #include "agent/pager_cleanup.h"
 #include "agent/roster.h"
+#include "agent/swap_containers.h"
 #include "agent/swap_host.h"
 #include "agent/volume_folder_cleanup.h"
 
@@ -64,7 +65,8 @@ class Agent {
   std::unique_ptr<MetricsServer> metrics_;
   std::optional<SwapHost> swap_;
   std::optional<PagerCleanup> pager_cleanup_;
-  std::optional<Launcher> launcher_;
+  std::optional<Launcher> launcher_;  // This or the next, by the engine.
+  std::optional<SwapContainers> swap_containers_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;
   std::unique_ptr<ControlServer> control_;
 };

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
 
+#include "adviser/record.h"
 #include "base/size.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
@@ -26,6 +27,10 @@ constexpr Duration kRecheckEvery = 10ms;
 bool is_telling(std::string_view file) {
   return file == "memory.max" || file == "memory.limit_in_bytes" || file == "cgroup.procs" ||
          file == "tasks" || file == "cgroup.events";
+}
+
+bool is_paged(const Path& cgroup) {
+  return adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup);
 }
 
 bool has_limit(const Path& path) {
@@ -58,8 +63,8 @@ bool any_beneath(const Path& cgroup, int depth,
 // As when it got its limit late. No process may have two pagers.
 bool has_pager_only_beneath(const Path& top) {
   bool has = false;
-  (void)for_each_cgroup(top, [&](const Path& cgroup) { has = has || Cgroup::is_claimed(cgroup); });
-  return has && !Cgroup::is_claimed(top);
+  (void)for_each_cgroup(top, [&](const Path& cgroup) { has = has || is_paged(cgroup); });
+  return has && !is_paged(top);
 }
 
 }  // namespace
@@ -120,7 +125,7 @@ void ContainerDiscovery::search_beneath(const Path& cgroup) {
 
 void ContainerDiscovery::consider(const Path& path) {
   const int watched = watch(path);
-  if (Cgroup::is_claimed(path)) {
+  if (is_paged(path)) {
     containers_[watched] = path;
     return;
   }

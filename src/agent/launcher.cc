@@ -15,8 +15,6 @@
 namespace spillway {
 namespace {
 
-constexpr Duration kRetryAfter = 30s;
-
 // The program's path is taken now: after an upgrade, the link would name a deleted file.
 std::vector<std::string> common_command(const AgentConfig& config) {
   std::vector<std::string> words = {std::filesystem::read_symlink("/proc/self/exe"), "attach",
@@ -63,7 +61,8 @@ std::vector<std::string> command_for(std::vector<std::string> words, const Attac
   return words;
 }
 
-// A container may ask for a smaller total than the agent would give it, but not for a larger.
+}  // namespace
+
 Status check_total(const AttachRequest& request, uint32_t total_multiple) {
   if (request.total == 0) {
     return {};
@@ -80,8 +79,6 @@ Status check_total(const AttachRequest& request, uint32_t total_multiple) {
   }
   return {};
 }
-
-}  // namespace
 
 Launcher::Launcher(EventLoop& loop, const AgentConfig& config)
     : loop_(loop),
@@ -138,8 +135,8 @@ void Launcher::launch_if_new(const AttachRequest& request) {
     const auto child = children_.find(id);
     if (!attached && (child == children_.end() || !child->second.successor) && identify(cgroup)) {
       spdlog::warn("{} has no pager, and is tried again in {} s: {}", cgroup.string(),
-                   kRetryAfter / 1s, attached.error().message);
-      retry_at_[id] = loop_.now() + kRetryAfter;
+                   kRetryAttachAfter / 1s, attached.error().message);
+      retry_at_[id] = loop_.now() + kRetryAttachAfter;
     }
   };
   start(*id, {request, note_failure});

@@ -10,6 +10,12 @@
 
 namespace spillway {
 
+// For a container that discovery has found, and that could not be paged.
+constexpr Duration kRetryAttachAfter = 30s;
+
+// A container may ask for a smaller total than the agent would give it, but not for a larger.
+Status check_total(const AttachRequest& request, uint32_t total_multiple);
+
 // Starts a `spillway attach` for each container that is to be paged. A pager needs nothing of its
 // parent afterwards: it ends with its container, and runs on if the agent stops.
 class Launcher {

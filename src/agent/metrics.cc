@@ -108,16 +108,53 @@ bool is_worth_series(const BorrowerStatus& borrower) {
          !borrower.responsive || borrower.loan.held != 0;
 }
 
+bool is_worth_series(const ContainerStatus& container) {
+  return container.stats.paged_out_bytes + container.stats.waiting + container.loan.held != 0;
+}
+
+void add_loan(const auto& add) {
+  add("loan_bytes", FigureKind::kGauge, "What it may keep resident beyond its limit.",
+      [](const auto& each) { return each.loan.held; });
+  add("loan_used_bytes", FigureKind::kGauge, "The part of that which is resident.",
+      [](const auto& each) { return each.loan.used; });
+}
+
 // Those of a pod have the names that the kubelet's own metrics use, so that the two can be joined.
-std::string labels_of(const BorrowerStatus& borrower) {
-  std::string labels =
-      fmt::format(R"(pid="{}",name="{}")", borrower.pid, label_value(borrower.name));
-  if (const PodContainer& names = borrower.pod; !names.empty()) {
+std::string with_pod_labels(std::string labels, const PodContainer& names) {
+  if (!names.empty()) {
     labels +=
         fmt::format(R"(,namespace="{}",pod="{}",container="{}")", label_value(names.pod_namespace),
                     label_value(names.pod), label_value(names.container));
   }
   return labels;
+}
+
+std::string labels_of(const BorrowerStatus& borrower) {
+  return with_pod_labels(
+      fmt::format(R"(pid="{}",name="{}")", borrower.pid, label_value(borrower.name)), borrower.pod);
+}
+
+std::string labels_of(const ContainerStatus& container) {
+  return with_pod_labels(
+      fmt::format(R"(cgroup_id="{}",name="{}")", container.id, label_value(container.name)),
+      container.pod);
+}
+
+void add_containers(Exposition& out, const std::vector<ContainerStatus>& containers) {
+  out.host_gauge("containers", containers.size(), "Containers that may use this host's swap.");
+  const auto add = [&](const char* name, FigureKind kind, const char* help, const auto& value_of) {
+    out.family("container", name, kind, help);
+    for (const ContainerStatus& container : containers) {
+      if (is_worth_series(container)) {
+        out.sample(value_of(container), fmt::format("{{{}}}", labels_of(container)));
+      }
+    }
+  };
+  for (const auto& figure : kContainerFigures) {
+    add(figure.name, figure.kind, figure.help,
+        [&](const auto& each) { return each.stats.*figure.value; });
+  }
+  add_loan(add);
 }
 
 void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) {
@@ -139,10 +176,7 @@ void add_volumes(Exposition& out, const std::vector<BorrowerStatus>& borrowers) 
       [](const auto& each) { return to_seconds(each.volume.waits.total); });
   add("waiting_for_room", FigureKind::kGauge, "1 while page-outs have no room.",
       [](const auto& each) { return each.volume.waiting_for_room; });
-  add("loan_bytes", FigureKind::kGauge, "What it may keep resident beyond its limit.",
-      [](const auto& each) { return each.loan.held; });
-  add("loan_used_bytes", FigureKind::kGauge, "The part of that which is resident.",
-      [](const auto& each) { return each.loan.used; });
+  add_loan(add);
   add("responsive", FigureKind::kGauge, "0 if the volume's figures are stale.",
       [](const auto& each) { return each.responsive; });
   add("stalled_faults", FigureKind::kGauge, "Threads that have waited seconds for one page.",
@@ -167,6 +201,7 @@ std::string format_metrics(const HostStatus& status) {
   add_host(out, status);
   add_totals(out, status.totals);
   add_volumes(out, status.borrowers);
+  add_containers(out, status.containers);
   return std::move(out).text();
 }
 

@@ -14,9 +14,6 @@
 namespace spillway {
 namespace {
 
-constexpr Duration kReconnectInterval = 250ms;
-// A job must not fail for being started in the middle of a rolling restart.
-constexpr Duration kRestartPatience = 2s;
 constexpr Duration kEnrolmentPatience = 20s;
 constexpr Duration kRepairCheckInterval = 500ms;
 // For donors to answer before a status report. Less than the agent waits for that report.
@@ -387,13 +384,7 @@ Result<std::unique_ptr<Borrower>> Borrower::start(EventLoop& loop, BorrowerOptio
     }
     return borrower;
   }
-  const Instant deadline = monotonic_now() + kRestartPatience;
-  Status started = borrower->start();
-  while (!started && started.error().code == kAgentAway && monotonic_now() < deadline) {
-    std::this_thread::sleep_for(kReconnectInterval);
-    started = borrower->start();
-  }
-  TRY(started);
+  TRY(despite_restart([&] { return borrower->start(); }));
   TRY(borrower->await_record());
   return borrower;
 }

@@ -48,7 +48,7 @@ Result<int> hook(const Path& socket) {
     return 0;
   }
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
-  // The limit is read before the pager lowers it.
+  // The limit is read before the pager or the adviser lowers it.
   const uint64_t total = request->resident != 0 ? cgroup.limit().value_or(0) : request->total;
   TRY(ask_patiently(socket, *request, cgroup));
   if (total != 0) {
@@ -62,7 +62,7 @@ Result<int> hook(const Path& socket) {
 void add_hook_command(Command program) {
   const auto agent = std::make_shared<Path>();
   Command command =
-      program.subcommand("hook", "Give an annotated container a pager, as an OCI runtime's hook");
+      program.subcommand("hook", "Have an annotated container paged, as an OCI runtime's hook");
   command.agent_socket(*agent);
   command.on_run([agent] { return hook(*agent); });
 }

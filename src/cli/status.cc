@@ -14,12 +14,17 @@ struct StatusOptions {
   bool json = false;
 };
 
+size_t width_of_names(const auto& rows) {
+  size_t width = kLeastNameWidth;
+  for (const auto& row : rows) {
+    width = std::max(width, row.name.size());
+  }
+  return width;
+}
+
 void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
   static constexpr std::string_view kRow = "{:>8}  {:<{}} {:<10} {:>10} {:>10} {:>10} {:>10}  {}\n";
-  size_t name_width = kLeastNameWidth;
-  for (const BorrowerStatus& borrower : borrowers) {
-    name_width = std::max(name_width, borrower.name.size());
-  }
+  const size_t name_width = width_of_names(borrowers);
   fmt::print(kRow, "PID", "BORROWER", name_width, "PROTECTION", "REMOTE", "ON DISK", "DEGRADED",
              "LOCAL LOAN", "CONDITION");
   for (const BorrowerStatus& borrower : borrowers) {
@@ -28,6 +33,21 @@ void print_borrowers(const std::vector<BorrowerStatus>& borrowers) {
                format_size(volume.remote_bytes), format_size(volume.disk_bytes),
                format_size(volume.degraded_bytes), format_size(borrower.loan.held),
                borrower.condition());
+  }
+}
+
+void print_containers(const std::vector<ContainerStatus>& containers) {
+  static constexpr std::string_view kRow = "{:>8}  {:<{}} {:>10} {:>10} {:>10} {:>10} {:>10}  {}\n";
+  const size_t name_width = width_of_names(containers);
+  fmt::print(kRow, "PID", "CONTAINER", name_width, "LIMIT", "TOTAL", "RESIDENT", "SWAPPED",
+             "LOCAL LOAN", "CONDITION");
+  for (const ContainerStatus& container : containers) {
+    const ContainerStats& stats = container.stats;
+    fmt::print(kRow, container.pid, printable(container.name), name_width,
+               format_size(stats.limit_bytes),
+               stats.total_bytes == 0 ? "none" : format_size(stats.total_bytes),
+               format_size(stats.resident_bytes), format_size(stats.swapped_bytes),
+               format_size(container.loan.held), container.condition());
   }
 }
 
@@ -64,6 +84,10 @@ void print_for_people(const HostStatus& status) {
   if (!status.borrowers.empty()) {
     fmt::print("\n");
     print_borrowers(status.borrowers);
+  }
+  if (!status.containers.empty()) {
+    fmt::print("\n");
+    print_containers(status.containers);
   }
 }
 

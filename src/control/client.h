@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "control/messages.h"
 #include "os/fd.h"
 
@@ -7,6 +9,21 @@ namespace spillway {
 
 // The code of an error that a restart of the agent would explain.
 constexpr int kAgentAway = ECONNREFUSED;
+
+// A job must not fail for being started in the middle of a rolling restart.
+constexpr Duration kRestartPatience = 2s;
+constexpr Duration kReconnectInterval = 250ms;
+
+// Repeats an attempt, which gives a Status or a Result, while a restart would explain its failure.
+auto despite_restart(const auto& attempt) {
+  const Instant deadline = monotonic_now() + kRestartPatience;
+  for (;; std::this_thread::sleep_for(kReconnectInterval)) {
+    auto outcome = attempt();
+    if (outcome || outcome.error().code != kAgentAway || monotonic_now() >= deadline) {
+      return outcome;
+    }
+  }
+}
 
 // A blocking conversation with the host's agent. Errors give the remedy.
 class AgentClient {
@@ -40,6 +57,12 @@ template <typename Answer>
 Result<Answer> ask_agent(const Path& socket, const Message& request) {
   TRY_ASSIGN(AgentClient agent, AgentClient::connect(socket));
   return agent.ask<Answer>(request);
+}
+
+// The same, but a restart of the agent is waited for. The request may then arrive twice.
+template <typename Answer>
+Result<Answer> ask_restarting_agent(const Path& socket, const Message& request) {
+  return despite_restart([&] { return ask_agent<Answer>(socket, request); });
 }
 
 }  // namespace spillway

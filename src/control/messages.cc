@@ -12,9 +12,9 @@ using Json = nlohmann::json;
 
 // In the order of Message's alternatives.
 constexpr std::array<std::string_view, std::variant_size_v<Message>> kTypeNames = {
-    "refusal",      "status", "lend",     "drain",     "reclaim",      "host",
-    "reclaimed",    "borrow", "terms",    "enrolment", "stats_wanted", "stats",
-    "repair_share", "attach", "attached", "reload",    "loan",         "loan_grant"};
+    "refusal",  "status", "lend",      "drain",        "reclaim", "host",         "reclaimed",
+    "borrow",   "terms",  "enrolment", "stats_wanted", "stats",   "repair_share", "attach",
+    "attached", "reload", "loan",      "loan_grant",   "detach",  "detached"};
 
 // Each describe() lists a type's fields once, for writing and reading alike.
 template <typename T>
@@ -46,6 +46,12 @@ void describe(AttachRequest& request, auto&& field) {
   field("disk_limit", request.disk_limit);
   field("pager_cpus", request.pager_cpus);
   field("trust_io_uring", request.trust_io_uring);
+  field("supervisor", request.supervisor);
+  field("total_multiple", request.total_multiple);
+}
+
+void describe(DetachRequest& request, auto&& field) {
+  field("cgroup", request.cgroup);
 }
 
 void describe(RepairShare& share, auto&& field) {
@@ -101,6 +107,18 @@ void describe(BorrowerStatus& status, auto&& field) {
   describe(status.loan, field);
 }
 
+void describe(ContainerStatus& status, auto&& field) {
+  field("cgroup_id", status.id);
+  field("cgroup", status.cgroup);
+  field("pid", status.pid);
+  field("name", status.name);
+  describe(status.pod, field);
+  for (const auto& figure : kContainerFigures) {
+    field(figure.name, status.stats.*figure.value);
+  }
+  describe(status.loan, field);
+}
+
 void describe(TenantStats& tenant, auto&& field) {
   field("name", tenant.name);
   field("lent_bytes", tenant.lent_bytes);
@@ -146,6 +164,7 @@ void describe(HostStatus& status, auto&& field) {
   field("lent_to", status.lent_to);
   field("holdings", status.holdings);
   field("borrowers", status.borrowers);
+  field("containers", status.containers);
   field("totals", status.totals);
 }
 

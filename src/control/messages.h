@@ -9,6 +9,7 @@
 #include "base/cpus.h"
 #include "base/local_loan.h"
 #include "base/pod_container.h"
+#include "control/container_status.h"
 #include "control/engine.h"
 #include "donor/donor.h"
 #include "os/lasting_locks.h"
@@ -41,7 +42,11 @@ struct ReclaimRequest {  // Answered by ReclaimReport.
   uint64_t bytes = 0;
 };
 
-// Has the agent start a pager for a container. Answered by Attached, once that is watching.
+// Under the swap engine, the command that stays beside a container and holds its cgroup's claim.
+enum class Supervisor : uint8_t { kNone, kRun, kAttach };
+
+// Has the agent start a pager for a container, or open swap to it. Answered by Attached, once the
+// container is watched.
 struct AttachRequest {
   Path cgroup;
   Path bundle;             // Only for a container of a Kubernetes pod.
@@ -54,9 +59,18 @@ struct AttachRequest {
   uint64_t disk_limit = INT64_MAX;
   Cpus pager_cpus;  // The agent's cap applies too.
   bool trust_io_uring = false;
+  Supervisor supervisor = Supervisor::kNone;
+  uint32_t total_multiple = 0;  // Only from a supervisor. Otherwise the agent's applies.
 };
 
 struct Attached {};
+
+// Under the swap engine: has the agent give a cgroup its own settings back. Answered by Detached.
+struct DetachRequest {
+  Path cgroup;
+};
+
+struct Detached {};
 
 // What `spillway attach --announce` prints when it has succeeded.
 constexpr std::string_view kAttachedAnnouncement = "attached";
@@ -107,6 +121,7 @@ struct HostStatus {
   std::vector<BorrowingHost> lent_to;
   std::vector<Holding> holdings;
   std::vector<BorrowerStatus> borrowers;
+  std::vector<ContainerStatus> containers;  // Under the swap engine, whose borrowers are its areas.
   VolumeStats totals;  // Of all this agent's borrowers. The counters keep those that have ended.
 };
 
@@ -178,10 +193,10 @@ struct LoanGrant {
   bool call_is_open = false;
 };
 
-using Message =
-    std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest, HostStatus,
-                 ReclaimReport, BorrowRequest, Terms, Enrolment, StatsRequest, VolumeStats,
-                 RepairShare, AttachRequest, Attached, ReloadRequest, LocalLoan, LoanGrant>;
+using Message = std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest,
+                             HostStatus, ReclaimReport, BorrowRequest, Terms, Enrolment,
+                             StatsRequest, VolumeStats, RepairShare, AttachRequest, Attached,
+                             ReloadRequest, LocalLoan, LoanGrant, DetachRequest, Detached>;
 
 // One line, with its newline.
 std::string encode_message(const Message& message);

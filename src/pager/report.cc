@@ -1,9 +1,6 @@
 #include "pager/report.h"
 
 #include <sys/resource.h>
-#include <sys/wait.h>
-
-#include <nlohmann/json.hpp>
 
 #include "container/procfs.h"
 
@@ -26,44 +23,36 @@ double microseconds(Duration duration) {
 
 }  // namespace
 
-std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome,
-                          Duration wall) {
+nlohmann::ordered_json report_figures(Pager& pager) {
   const Counters& counters = pager.counters();
   const Histogram waits = counters.waits();
-  const int status = outcome.wait_status;
   rusage own{};
   ::getrusage(RUSAGE_SELF, &own);
-  const nlohmann::ordered_json report = {
-      {"exit_status", WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status)},
-      {"wall_seconds", to_seconds(wall)},
-      {"limit_bytes", limit},
-      {"total_bytes", pager.size().has_total() ? pager.size().total() : 0},
-      {"peak_total_bytes", counters.peak_total.load()},
-      {"killed_past_total", counters.killed_past_total.load()},
-      {"peak_local_loan_bytes", counters.peak_loan_used.load()},
-      {"faults", waits.count()},
-      {"first_touch_faults", counters.first_touch_faults.load()},
-      {"fault_wait_us",
-       {{"p50", microseconds(waits.quantile(0.5))},
-        {"p99", microseconds(waits.quantile(0.99))},
-        {"p999", microseconds(waits.quantile(0.999))},
-        {"max", microseconds(waits.longest())},
-        {"total", microseconds(waits.total())}}},
-      {"paged_out_bytes", counters.paged_out * kPageSize},
-      {"paged_in_bytes", counters.paged_in * kPageSize},
-      {"along_pointers_bytes", counters.along_pointers * kPageSize},
-      {"evicted_unchanged_bytes", counters.evicted_unchanged * kPageSize},
-      {"evicted_zero_bytes", counters.evicted_zeros * kPageSize},
-      {"zero_filled_bytes", counters.zero_filled * kPageSize},
-      {"peak_remote_bytes", pager.peak_remote_bytes()},
-      {"lost_pages", counters.lost.load()},
-      {"adoptions", counters.attaches.load()},
-      {"brakings", counters.throttle_stops.load()},
-      {"pager_cpu_seconds", cpu_seconds(own)},
-      {"cpu_cap_wait_seconds", to_seconds(pager.cpu_cap().waited())},
-      {"pager_peak_rss_bytes", peak_resident_bytes()},
-      {"job_cpu_seconds", to_seconds(outcome.cpu_time)}};
-  return report.dump(2) + "\n";
+  return {{"total_bytes", pager.size().has_total() ? pager.size().total() : 0},
+          {"peak_total_bytes", counters.peak_total.load()},
+          {"killed_past_total", counters.killed_past_total.load()},
+          {"peak_local_loan_bytes", counters.peak_loan_used.load()},
+          {"faults", waits.count()},
+          {"first_touch_faults", counters.first_touch_faults.load()},
+          {"fault_wait_us",
+           {{"p50", microseconds(waits.quantile(0.5))},
+            {"p99", microseconds(waits.quantile(0.99))},
+            {"p999", microseconds(waits.quantile(0.999))},
+            {"max", microseconds(waits.longest())},
+            {"total", microseconds(waits.total())}}},
+          {"paged_out_bytes", counters.paged_out * kPageSize},
+          {"paged_in_bytes", counters.paged_in * kPageSize},
+          {"along_pointers_bytes", counters.along_pointers * kPageSize},
+          {"evicted_unchanged_bytes", counters.evicted_unchanged * kPageSize},
+          {"evicted_zero_bytes", counters.evicted_zeros * kPageSize},
+          {"zero_filled_bytes", counters.zero_filled * kPageSize},
+          {"peak_remote_bytes", pager.peak_remote_bytes()},
+          {"lost_pages", counters.lost.load()},
+          {"adoptions", counters.attaches.load()},
+          {"brakings", counters.throttle_stops.load()},
+          {"pager_cpu_seconds", cpu_seconds(own)},
+          {"cpu_cap_wait_seconds", to_seconds(pager.cpu_cap().waited())},
+          {"pager_peak_rss_bytes", peak_resident_bytes()}};
 }
 
 std::string format_summary(const Pager& pager, Duration wall) {

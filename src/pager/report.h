@@ -1,14 +1,14 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <string>
 
-#include "container/supervision/job.h"
 #include "pager/pager.h"
 
 namespace spillway::pager {
 
-// What `spillway run --report` writes: one JSON object, described in docs/pager.md.
-std::string format_report(Pager& pager, uint64_t limit, const Job::Outcome& outcome, Duration wall);
+// The pager's part of what `spillway run --report` writes: see docs/pager.md.
+nlohmann::ordered_json report_figures(Pager& pager);
 
 // One line for a person, with its newline. Empty if nothing was paged out.
 std::string format_summary(const Pager& pager, Duration wall);

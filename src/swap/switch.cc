@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "adviser/settings.h"
 #include "block/kernel_device.h"
 #include "os/local_socket.h"
 #include "swap/folder.h"
@@ -111,7 +112,7 @@ Status turn_off_locked(Stranded stranded) {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(const Devices devices, open_devices(settings));
   ::unlink(folder::kOn.c_str());
-  // ADVISER: raise the paged containers' limits here.
+  adviser::release_all(settings.agent_socket);
   TRY(bring_pages_home(devices, stranded));
   TRY(stop_server());
   for (const auto& device : devices) {

@@ -206,6 +206,38 @@ Table::Row borrower_row(const Period& period, const BorrowerStatus& borrower) {
           volume.stored_bytes};
 }
 
+Table container_table() {
+  return Table({{"CONTAINER", kLeft},
+                {"HOST", kLeft},
+                {"CONDITION", kLeft},
+                {"LIMIT"},
+                {"RESIDENT"},
+                {"SWAPPED"},
+                {"FAULTS/s"},
+                {"OUT/s"},
+                {"IN/s"},
+                {"LOAN"},
+                {"PID"}});
+}
+
+Table::Row container_row(const Period& period, const ContainerStatus& container) {
+  const ContainerStats& stats = container.stats;
+  const auto& earlier = period.before.containers;
+  const auto found = std::ranges::find(earlier, container.id, &ContainerStatus::id);
+  const ContainerStats& before = found == earlier.end() ? stats : found->stats;
+  const auto rate = [&](uint64_t ContainerStats::*counter) {
+    return period.per_second(minus_or_zero(stats.*counter, before.*counter));
+  };
+  return {
+      {container.name, period.now.site.host, container.condition(), brief(stats.limit_bytes),
+       brief(stats.resident_bytes), brief(stats.swapped_bytes),
+       std::to_string(rate(&ContainerStats::faults)), brief(rate(&ContainerStats::paged_out_bytes)),
+       brief(rate(&ContainerStats::paged_in_bytes)), brief(container.loan.held),
+       std::to_string(container.pid)},
+      stats.waiting != 0 ? Tone::kAlarm : Tone::kPlain,
+      stats.swapped_bytes};
+}
+
 Table tenant_table(const Sight& own) {
   Table table({{"LENT TO", kLeft}, {"STATE", kLeft}, {"LENT"}, {"PARKED"}});
   for (const TenantStats& tenant : own.latest->status.tenants) {
@@ -242,6 +274,7 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
   Summary summary;
   Table donors = donor_table();
   Table borrowers = borrower_table();
+  Table containers = container_table();
   for (const Sight* sight : sights) {
     if (!sight->latest) {
       donors.add({{sight->name, "", sight->trouble}, Tone::kAlarm});
@@ -252,6 +285,9 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
     donors.add(donor_row(period));
     for (const BorrowerStatus& borrower : period.now.borrowers) {
       borrowers.add(borrower_row(period, borrower));
+    }
+    for (const ContainerStatus& container : period.now.containers) {
+      containers.add(container_row(period, container));
     }
   }
   const auto unseen =
@@ -275,7 +311,7 @@ std::vector<Line> compose(const Sampler& sampler, Scope scope, size_t height) {
          Tone::kWarning});
   }
   summary.render(lines);
-  std::vector<Table> tables = {std::move(donors), std::move(borrowers)};
+  std::vector<Table> tables = {std::move(donors), std::move(borrowers), std::move(containers)};
   if (scope == Scope::kHost && sampler.own().latest) {
     tables.push_back(tenant_table(sampler.own()));
   }

@@ -165,7 +165,15 @@ MemoryBreakdown Cgroup::breakdown() const {
                         field("\ntotal_active_file ", "\nactive_file "),
           .mapped_cache = field("\ntotal_mapped_file ", "\nfile_mapped "),
           .refaulted =
-              kPageSize * field("\ntotal_workingset_refault_file ", "\nworkingset_refault_file ")};
+              kPageSize * field("\ntotal_workingset_refault_file ", "\nworkingset_refault_file "),
+          .files = field("\ntotal_cache ", "\nfile "),
+          .writeback = field("\ntotal_writeback ", "\nfile_writeback "),
+          .swapped = field("\ntotal_swap ", "\nswap "),
+          .swap_cache = field("\ntotal_swapcached ", "\nswapcached "),
+          .compressed = field("\ntotal_zswap ", "\nzswap "),
+          .swapped_in =
+              kPageSize * field("\ntotal_workingset_refault_anon ", "\nworkingset_refault_anon "),
+          .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault ")};
 }
 
 std::optional<uint64_t> Cgroup::limit() const {
@@ -336,18 +344,24 @@ bool Cgroup::is_empty() const {
   return false;
 }
 
+bool Cgroup::signal_all(int signal) const {
+  const std::vector<pid_t> all = processes();
+  for (const pid_t process : all) {
+    ::kill(process, signal);
+  }
+  return !all.empty();
+}
+
 void Cgroup::kill_all() const {
   while (!is_empty()) {
-    for (const pid_t process : processes()) {
-      ::kill(process, SIGKILL);
-    }
+    signal_all(SIGKILL);
     std::this_thread::sleep_for(1ms);
   }
 }
 
-Status Cgroup::remove() const {
-  // A process that has left the list may still be on its way out.
-  for (const Instant deadline = monotonic_now() + 5s; true; std::this_thread::sleep_for(1ms)) {
+Status Cgroup::remove(Duration patience) const {
+  for (const Instant deadline = monotonic_now() + patience; true;
+       std::this_thread::sleep_for(1ms)) {
     Status removed = remove_cgroups(path_);
     if (removed) {
       Delegation::end_if_unused(path_.parent_path());

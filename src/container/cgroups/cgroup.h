@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "os/file.h"
 
@@ -19,6 +20,13 @@ struct MemoryBreakdown {
   uint64_t page_cache = 0;    // The kernel can drop this by itself.
   uint64_t mapped_cache = 0;  // The part of it that programs have mapped, such as their code.
   uint64_t refaulted = 0;     // All the page cache that has ever been dropped and read again.
+  uint64_t files = 0;         // Page cache and shared memory, locked or not.
+  uint64_t writeback = 0;     // On its way to a file or to swap.
+  uint64_t swapped = 0;       // Version 1 only: in swap, and not resident.
+  uint64_t swap_cache = 0;    // Resident, with a copy in swap.
+  uint64_t compressed = 0;    // Version 2 only: what zswap holds for it.
+  uint64_t swapped_in = 0;    // All that has ever come back from swap.
+  uint64_t major_faults = 0;  // A count, since the cgroup was made.
 };
 
 // A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:
@@ -39,6 +47,8 @@ class Cgroup {
   static bool is_claimed(const Path& path);
 
   const Path& path() const { return path_; }
+  // Leads to this very cgroup, whatever has become of its path, while the handle lasts.
+  const Path& folder() const { return here_; }
   int version() const { return version_; }
   // No other cgroup of the memory controller has it before the host reboots.
   uint64_t id() const;
@@ -102,9 +112,12 @@ class Cgroup {
   // So this takes several listings to say yes.
   bool is_empty() const;
 
+  // Returns whether there was any process.
+  bool signal_all(int signal) const;
   // Returns once no process is left.
   void kill_all() const;
-  Status remove() const;
+  // A process that has left the list may still be on its way out, hence the patience.
+  Status remove(Duration patience = 5s) const;
   // Removes the empty cgroups beside this one that killed pagers have left behind: those that are
   // named `prefix` + unique_name_of(the pager), and that nobody claims.
   void remove_abandoned_siblings(std::string_view prefix) const;

@@ -55,26 +55,21 @@ bool is_meant_for_the_command(int signal) {
          ((signal == SIGHUP || signal == SIGCONT) && ::getsid(0) == ::getpid());
 }
 
-// For the child. It sets the filter while it has the privilege, or else attach() tries again, and
-// writes the number of any listener to its parent. That descriptor stays open until the exec.
-Fd ban_calls(call_ban::Rings rings, Fd to_parent) {
-  Result<Fd> listener = call_ban::impose_on_self(rings);
-  if (!listener || !*listener) {
-    return {};
+// For the child: tells its parent the number. The descriptor must stay open until the exec.
+Fd offer_descriptor(Fd descriptor, Fd to_parent) {
+  if (const int number = descriptor.get(); descriptor) {
+    (void)!::write(to_parent.get(), &number, sizeof number);
   }
-  const int number = listener->get();
-  (void)!::write(to_parent.get(), &number, sizeof number);
-  return *std::move(listener);
+  return descriptor;
 }
 
-// Without its listener, the filter denies the calls that it would refer.
-Fd listener_of(pid_t child, const Fd& from_child) {
+Fd offered_descriptor(pid_t child, const Fd& from_child) {
   int number = 0;
   if (::read(from_child.get(), &number, sizeof number) != sizeof number) {
     return {};
   }
-  Result<Fd> listener = borrow_descriptor(child, number);
-  return listener ? *std::move(listener) : Fd();
+  Result<Fd> copy = borrow_descriptor(child, number);
+  return copy ? *std::move(copy) : Fd();
 }
 
 [[noreturn]] void become(const std::vector<std::string>& command, const Fd& entrance, const Fd& go,
@@ -102,7 +97,7 @@ Duration cpu_time_in(const rusage& usage) {
 }  // namespace
 
 Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                       call_ban::Rings rings, uint64_t shown_limit) {
+                       uint64_t shown_limit, const std::function<Fd()>& in_child) {
   TRY_ASSIGN(const Fd entrance, cgroup.open_entrance());
   const sigset_t passed_on = signals_to_pass_on();
   sigset_t original;
@@ -123,7 +118,7 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   }
   if (process == 0) {
     std::signal(SIGCHLD, on_child);
-    const Fd listener = ban_calls(rings, std::move(to_parent));
+    const Fd offered = offer_descriptor(in_child ? in_child() : Fd(), std::move(to_parent));
     become(command, entrance, go, original, [&] {
       return shown_limit == 0 ? Status() : show_limit_to_self(cgroup.version(), shown_limit);
     });
@@ -131,7 +126,7 @@ Result<Job> Job::start(const std::vector<std::string>& command, const Cgroup& cg
   to_parent.reset();
   TRY_ASSIGN(Fd handle, open_pidfd(process));
   return Job(cgroup, process, std::move(handle), std::move(signals), std::move(go),
-             listener_of(process, from_child));
+             offered_descriptor(process, from_child));
 }
 
 void Job::count_all_cpu_time() {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "container/cgroups/cgroup.h"
-#include "container/helper/call_ban.h"
 #include "container/supervision/loan_interlude.h"
 #include "container/supervision/process_tree_clock.h"
 
@@ -29,12 +28,12 @@ class Job {
 
   // Blocks the signals that are to be passed on, so call it before starting any thread. A command
   // that cannot be run exits with 126 or 127, as in a shell. Unless `shown_limit` is zero, the
-  // command reads that as its cgroup's limit.
+  // command reads that as its cgroup's limit. `in_child` is the first thing that its process runs.
   static Result<Job> start(const std::vector<std::string>& command, const Cgroup& cgroup,
-                           call_ban::Rings rings, uint64_t shown_limit);
+                           uint64_t shown_limit, const std::function<Fd()>& in_child = {});
 
-  // The listener of the command's seccomp filter, if it has one. Call it once, before wait().
-  Fd take_listener() { return std::move(listener_); }
+  // A copy of what `in_child` returned, if anything. Call it once, before wait().
+  Fd take_childs_descriptor() { return std::move(childs_descriptor_); }
 
   // Has the outcome's processor time include orphans, or warns that it cannot. That slows the job's
   // context switches a little, so call it only if the figure is wanted, and before wait().
@@ -50,13 +49,13 @@ class Job {
     bool from_the_kernel = false;
   };
 
-  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd listener)
+  Job(const Cgroup& cgroup, pid_t process, Fd handle, Fd signals, Fd go, Fd childs_descriptor)
       : cgroup_(cgroup),
         process_(process),
         handle_(std::move(handle)),
         signals_(std::move(signals)),
         go_(std::move(go)),
-        listener_(std::move(listener)) {}
+        childs_descriptor_(std::move(childs_descriptor)) {}
 
   Signal next_signal(LoanInterlude& interlude) const;
   void wait_for_orphans(const Remains& remains, LoanInterlude& interlude) const;
@@ -66,7 +65,7 @@ class Job {
   Fd handle_;
   Fd signals_;
   Fd go_;
-  Fd listener_;
+  Fd childs_descriptor_;
   std::optional<ProcessTreeClock> clock_;
 };
 

@@ -57,43 +57,62 @@ Fd find_public_file(const Path& path) {
   return fit ? std::move(file) : Fd();
 }
 
+using NoticeTargets = std::shared_ptr<const std::array<Fd, 2>>;
+
+NoticeTargets find_targets(const Cgroup& container, const Path& termination_log) {
+  return std::make_shared<std::array<Fd, 2>>(
+      std::array{find_public_file(termination_log), find_standard_error(container)});
+}
+
+// A thread of the container that faults inside write() holds the lock of its pipe or file, and may
+// be waiting for the very thread that has the news. So another writes, and is left behind if need
+// be.
+std::future<void> start_writing(const NoticeTargets& targets, std::string_view reason) {
+  std::packaged_task<void()> task([targets, line = fmt::format("spillway: {}\n", reason)] {
+    for (const Fd& target : *targets) {
+      if (const auto file = open_file(path_to(target), O_WRONLY | O_APPEND | O_NONBLOCK)) {
+        (void)!::write(file->get(), line.data(), line.size());
+      }
+    }
+  });
+  std::future<void> written = task.get_future();
+  std::thread(std::move(task)).detach();
+  return written;
+}
+
 class KillNoticeSink : public spdlog::sinks::base_sink<std::mutex> {
  public:
-  explicit KillNoticeSink(std::array<Fd, 2> targets)
-      : targets_(std::make_shared<std::array<Fd, 2>>(std::move(targets))) {}
+  explicit KillNoticeSink(NoticeTargets targets) : targets_(std::move(targets)) {}
 
  private:
-  // A thread of the container that faults inside write() holds the lock of its pipe or file, and
-  // may be waiting for the very thread that logs. So another writes, and is left behind if need be.
   void sink_it_(const spdlog::details::log_msg& message) override {
     if (notices_ == kMostNotices) {
       return;
     }
     ++notices_;
-    std::packaged_task<void()> task(
-        [targets = targets_, line = fmt::format("spillway: {}\n", message.payload)] {
-          for (const Fd& target : *targets) {
-            if (const auto file = open_file(path_to(target), O_WRONLY | O_APPEND | O_NONBLOCK)) {
-              (void)!::write(file->get(), line.data(), line.size());
-            }
-          }
-        });
-    const std::future<void> written = task.get_future();
-    std::thread(std::move(task)).detach();  // The logger catches a failure to start it.
-    written.wait_for(kNoticePatience);
+    // The logger catches a failure to start the thread.
+    start_writing(targets_, fmt::to_string(message.payload)).wait_for(kNoticePatience);
   }
 
   void flush_() override {}
 
-  const std::shared_ptr<const std::array<Fd, 2>> targets_;
+  const NoticeTargets targets_;
   int notices_ = 0;
 };
 
 }  // namespace
 
+void send_kill_notice(const Cgroup& container, const Path& termination_log,
+                      std::string_view reason) {
+  try {
+    start_writing(find_targets(container, termination_log), reason).wait_for(kNoticePatience);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot tell {} why it is killed: {}", container.path().string(), error.what());
+  }
+}
+
 void copy_kill_reasons_to(const Cgroup& container, const Path& termination_log) {
-  const auto sink = std::make_shared<KillNoticeSink>(
-      std::array{find_public_file(termination_log), find_standard_error(container)});
+  const auto sink = std::make_shared<KillNoticeSink>(find_targets(container, termination_log));
   sink->set_level(spdlog::level::critical);
   spdlog::default_logger()->sinks().push_back(sink);
 }

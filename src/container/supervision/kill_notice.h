@@ -14,4 +14,8 @@ namespace spillway {
 // thread. SIGPIPE must be ignored or blocked by the time of the first message.
 void copy_kill_reasons_to(const Cgroup& container, const Path& termination_log);
 
+// The same for one message, and for a process that has many containers.
+void send_kill_notice(const Cgroup& container, const Path& termination_log,
+                      std::string_view reason);
+
 }  // namespace spillway

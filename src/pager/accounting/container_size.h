@@ -6,15 +6,12 @@
 
 #include "base/local_loan.h"
 #include "base/size.h"
-#include "container/cgroups/cgroup.h"
+#include "engine/sizes.h"
 
 namespace spillway::pager {
 
-// At most one of the first three is set. With none, the container has no total.
 struct SizeOptions {
-  uint64_t total = 0;
-  uint32_t total_multiple = 0;    // Of the configured limit.
-  uint64_t resident = 0;          // The configured limit is then the total.
+  engine::Sizes sizes;
   LocalLender* lender = nullptr;  // Null if the host makes no local loans.
   // Set for a container of a pod: its cgroup's limit stays this far below the configured one,
   // whatever the loan.
@@ -27,8 +24,6 @@ struct SizeOptions {
 // configured limit: the last that somebody other than the pager gave its cgroup. Thread-safe.
 class ContainerSize {
  public:
-  static constexpr uint32_t kLargestMultiple = 100;
-
   ContainerSize(SizeOptions options, uint64_t configured) : options_(std::move(options)) {
     set_configured(configured);
   }
@@ -36,7 +31,7 @@ class ContainerSize {
   void set_configured(uint64_t bytes) {
     configured_ = bytes;
     if (options_.on_configured &&
-        (options_.resident != 0 || options_.lender != nullptr || options_.margin != 0)) {
+        (options_.sizes.resident != 0 || options_.lender != nullptr || options_.margin != 0)) {
       options_.on_configured(bytes);
     }
   }
@@ -49,20 +44,13 @@ class ContainerSize {
   uint64_t configured() const { return configured_; }
   LocalLender* lender() const { return options_.lender; }
   bool is_in_pod() const { return options_.margin != 0; }
-  bool configured_is_total() const { return options_.resident != 0; }
-  bool has_total() const {
-    return options_.total != 0 || options_.total_multiple != 0 || options_.resident != 0;
-  }
+  bool configured_is_total() const { return options_.sizes.resident != 0; }
+  bool has_total() const { return options_.sizes.has_total(); }
 
-  uint64_t total() const {
-    const uint64_t limit = configured_;
-    return has_total() ? std::max({limit, options_.total, limit * options_.total_multiple})
-                       : Cgroup::kUnlimited;
-  }
+  uint64_t total() const { return options_.sizes.total_for(configured_); }
   // Without a loan.
   uint64_t resident() const {
-    return options_.resident == 0 || letting_go_ ? configured()
-                                                 : std::min(options_.resident, configured());
+    return letting_go_ ? configured() : options_.sizes.resident_for(configured_);
   }
   // What the cgroup's limit should be now.
   uint64_t allowed() const {

@@ -157,9 +157,7 @@ Duration SizeMonitor::enforce_total(uint64_t in_use) {
   path_.counters.peak_total = std::max(path_.counters.peak_total.load(), in_use);
   const uint64_t total = size_.total();
   if (std::exchange(was_past_total_, in_use > total) && in_use > total) {
-    spdlog::critical(
-        "killing the container: it uses {} here and elsewhere together, and its total is {}",
-        format_size(in_use), format_size(total));
+    spdlog::critical("{}", engine::describe_kill_past_total(in_use, total));
     path_.counters.killed_past_total = true;
     path_.cgroup.kill_all();
     for (const pid_t stray : path_.spaces.processes()) {  // Their pages have been counted too.

@@ -1,0 +1,1 @@
+spillway_library(adviser spillway_engine spillway_oci)

@@ -1,0 +1,273 @@
+#include "adviser/advised_container.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
+
+#include "container/supervision/kill_notice.h"
+#include "engine/attaching.h"
+
+namespace spillway::adviser {
+namespace {
+
+constexpr Duration kUsageInterval = 5ms;
+constexpr Duration kSaveInterval = 50ms;
+constexpr Duration kOwnerCheckInterval = 500ms;
+// Cgroup v1 takes a lower limit only once usage is under it, so a busy container needs short steps.
+constexpr uint64_t kLoweringStep = 4 * kMiB;
+
+}  // namespace
+
+AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter meter, Record record,
+                                   HostOptions host, Reclaimers& reclaimers)
+    : cgroup_(std::move(cgroup)),
+      id_(cgroup_->id()),
+      meter_(std::move(meter)),
+      host_(host),
+      reclaimers_(reclaimers),
+      policy_(cgroup_->version(), ::get_nprocs()),
+      record_(std::move(record)),
+      settings_(read_settings(*cgroup_)) {}
+
+Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record record, HostOptions host,
+                                                                    Reclaimers& reclaimers) {
+  TRY_ASSIGN(Cgroup opened, Cgroup::open(record.cgroup));
+  const auto cgroup = std::make_shared<const Cgroup>(std::move(opened));
+  TRY_ASSIGN(Meter meter, Meter::open(*cgroup));
+  const std::optional<Record> earlier = load_record(cgroup->folder());
+  if (earlier) {
+    record.original = earlier->original;
+    record.configured = earlier->configured;
+    record.imposed = earlier->imposed;
+    record.imposed_before = earlier->imposed_before;
+    record.loan = earlier->loan;
+    record.stats = earlier->stats;
+  } else {
+    TRY(check_surroundings(*cgroup));
+    TRY_ASSIGN(record.configured, engine::limit_of(*cgroup));
+    record.imposed = record.imposed_before = record.configured;
+    record.original = read_settings(*cgroup);
+  }
+  std::unique_ptr<AdvisedContainer> container(
+      new AdvisedContainer(cgroup, std::move(meter), std::move(record), host, reclaimers));
+  container->granted_ = host.lends_locally ? container->record_.loan : 0;
+  container->notice_owners_limit();
+  if (!earlier || earlier->sizes != container->record_.sizes) {
+    TRY(container->record_.sizes.check(container->record_.configured));
+  }
+  TRY(create_record(*cgroup, container->record_));
+  container->observe(monotonic_now(), /*swap_is_nearly_full=*/false);
+  if (const Status applied = container->apply_settings(); !applied && !earlier) {
+    restore(*cgroup, container->record_);
+    return applied.error();
+  }
+  return container;
+}
+
+Allowance AdvisedContainer::allowance() const {
+  return {.limit = record_.sizes.resident_for(record_.configured),
+          .loan = granted_,
+          .total = std::min(record_.sizes.total_for(record_.configured), Cgroup::kUnlimited)};
+}
+
+bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
+  observe(now, swap_is_nearly_full);
+  if ((seen_.charges.resident == 0 && cgroup_->removed()) || !has_record(cgroup_->folder())) {
+    return false;
+  }
+  if (now - owner_checked_at_ >= kOwnerCheckInterval) {
+    owner_checked_at_ = now;
+    if (!check_on_owner()) {
+      return false;
+    }
+  }
+  if (lowering_.valid() && lowering_.wait_for(0s) == std::future_status::ready) {
+    lowering_.get();
+  }
+  notice_owners_limit();
+  advice_ = policy_.advise(allowance(), seen_);
+  (void)apply_settings();  // What the kernel refuses now is tried again at the next look.
+  apply_limit();
+  update_record();
+  if (advice_.verdict != Verdict::kLive && !is_being_killed_) {
+    kill(advice_.verdict);
+  }
+  is_being_killed_ = is_being_killed_ && cgroup_->signal_all(SIGKILL);
+  reclaimers_.assign(cgroup_, is_being_killed_ ? 0 : advice_.reclaimers);
+  // On a common beat, so that quiet containers share one wake-up.
+  next_look_ = now - now.time_since_epoch() % advice_.next_look + advice_.next_look;
+  return true;
+}
+
+void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
+  const Charges charges = meter_.charges();
+  const bool is_idle = charges == seen_.charges && advice_.reclaimers == 0;
+  if (now - usage_read_at_ >=
+      (is_idle && !advice_.is_full ? kOwnerCheckInterval : kUsageInterval)) {
+    seen_.usage = meter_.usage();
+    usage_read_at_ = now;
+    if (process_ == 0 || ::kill(process_, 0) < 0) {
+      const std::vector<pid_t> processes = cgroup_->processes();
+      process_ = processes.empty() ? 0 : processes.front();
+    }
+  }
+  seen_.now = now;
+  seen_.charges = charges;
+  seen_.swap_is_nearly_full = swap_is_nearly_full;
+}
+
+// Whoever made the cgroup may have written over our settings, as systemd does, or may have died.
+bool AdvisedContainer::check_on_owner() {
+  settings_ = read_settings(*cgroup_);
+  update_nested(*cgroup_, settings_, record_.original);
+  if (!has_lost_its_run(*cgroup_, record_)) {
+    return true;
+  }
+  if (!cgroup_->signal_all(SIGKILL)) {
+    return !cgroup_->remove(/*patience=*/0s);
+  }
+  if (!std::exchange(is_being_killed_, true)) {
+    spdlog::warn("killing {}, because its `spillway run` was killed", record_.name);
+  }
+  return true;
+}
+
+void AdvisedContainer::notice_owners_limit() {
+  if (lowering_.valid() && cgroup_->version() == 1) {
+    return;
+  }
+  const uint64_t limit = cgroup_->limit().value_or(Cgroup::kUnlimited);
+  if (limit != record_.imposed && limit != record_.imposed_before) {
+    record_.configured = limit;
+  }
+  if (limit != record_.imposed || limit != record_.imposed_before) {
+    record_.imposed = limit;
+    note_imposed(limit);
+  }
+}
+
+void AdvisedContainer::note_imposed(uint64_t limit) {
+  record_.imposed_before = std::exchange(record_.imposed, limit);
+  save_record(*cgroup_, record_);
+}
+
+Status AdvisedContainer::apply_settings() {
+  const SwapTerms terms{allowance(), record_.swap_quota, host_.compressed_tier, advice_.is_full};
+  const uint64_t throttle = terms.allowance.throttle_from();
+  Status outcome;
+  for (const auto& [file, wanted] : settings_for(cgroup_->version(), terms)) {
+    const auto present = settings_.find(file);
+    if (present == settings_.end() || present->second == wanted) {
+      continue;
+    }
+    if (file == kThrottleFile && cgroup_->usage() + kLoweringStep > throttle) {
+      if (!lowering_.valid()) {
+        lowering_ = reclaimers_.lower_limit(cgroup_, file, throttle);
+        present->second = wanted;
+      }
+    } else if (const Status written = write_file(cgroup_->folder() / file, wanted)) {
+      present->second = wanted;
+    } else {
+      outcome = written;
+    }
+  }
+  return outcome;
+}
+
+// Version 2 kills if it cannot reclaim down to a new limit, so there the throttle goes first.
+void AdvisedContainer::apply_limit() {
+  const bool is_version1 = cgroup_->version() == 1;
+  const uint64_t wanted = std::min(allowance().resident() + advice_.overdraft, Cgroup::kUnlimited);
+  if (wanted == record_.imposed || (is_version1 && lowering_.valid())) {
+    return;
+  }
+  const uint64_t resident = cgroup_->usage();
+  const bool needs_no_reclaim =
+      wanted > record_.imposed ||
+      (is_version1 ? resident + kLoweringStep <= wanted : resident <= allowance().throttle_from());
+  if (needs_no_reclaim) {
+    note_imposed(wanted);
+    (void)cgroup_->set_limit(wanted);
+  } else if (is_version1) {
+    const uint64_t step = std::max(wanted, minus_or_zero(resident, kLoweringStep));
+    note_imposed(step);
+    lowering_ = reclaimers_.lower_limit(cgroup_, cgroup_->limit_file().filename(), step);
+  }
+}
+
+void AdvisedContainer::update_record() {
+  const Allowance sizes = allowance();
+  record_.loan = std::max(
+      granted_, std::min(record_.loan, minus_or_zero(record_.imposed_before, sizes.limit)));
+  ContainerStats& stats = record_.stats;
+  add_reading(stats, seen_.usage);
+  stats.limit_bytes = sizes.limit;
+  stats.total_bytes = sizes.total < Cgroup::kUnlimited ? sizes.total : 0;
+  stats.resident_bytes = seen_.charges.resident;
+  stats.overdrawn_bytes = minus_or_zero(seen_.charges.resident, sizes.limit + record_.loan);
+  stats.peak_loan_bytes = std::max(stats.peak_loan_bytes, loan().used);
+  if (std::exchange(stats.waiting, advice_.waiting) == 0 && advice_.waiting) {
+    spdlog::warn("{} is waiting at its limit, with {} in swap, for more pages to leave",
+                 record_.name, format_size(stats.swapped_bytes));
+  }
+  if (stats != saved_stats_ && seen_.now - saved_at_ >= kSaveInterval) {
+    save_record(*cgroup_, record_);
+    saved_stats_ = stats;
+    saved_at_ = seen_.now;
+  }
+}
+
+// What a dead container has left in a tmpfs can be past its total too.
+void AdvisedContainer::kill(Verdict verdict) {
+  if (process_ == 0) {
+    return;
+  }
+  record_.killed_past_total = verdict == Verdict::kPastTotal;
+  record_.kill_reason =
+      record_.killed_past_total
+          ? engine::describe_kill_past_total(seen_.usage.needed, allowance().total)
+          : fmt::format(
+                "killing the container: memory that is locked, or is the kernel's own, "
+                "cannot be paged, and fills its limit of {}",
+                format_size(allowance().resident()));
+  save_record(*cgroup_, record_);
+  spdlog::error("{}: {}", record_.name, record_.kill_reason);
+  if (record_.supervisor != Supervisor::kRun) {
+    send_kill_notice(*cgroup_, record_.termination_log, record_.kill_reason);
+  }
+  is_being_killed_ = true;
+}
+
+void AdvisedContainer::grant(uint64_t bytes) {
+  granted_ = bytes;
+  record_.loan = std::max(record_.loan, bytes);
+  next_look_ = {};
+}
+
+// A pod's own limit is the sum of its containers', so a loan would be of no use past that.
+LocalLoan AdvisedContainer::loan() const {
+  const bool may_borrow =
+      host_.lends_locally && (record_.pod.empty() || record_.sizes.resident != 0);
+  return {.wanted = may_borrow ? advice_.wanted_loan : 0,
+          .held = record_.loan,
+          .used = std::min(record_.loan, minus_or_zero(seen_.charges.resident, allowance().limit))};
+}
+
+ContainerStatus AdvisedContainer::status() const {
+  return {id_, process_, record_.name, record_.cgroup, record_.pod, record_.stats, loan()};
+}
+
+Status AdvisedContainer::let_go() {
+  notice_owners_limit();
+  const uint64_t needed = meter_.usage().needed;
+  if (needed > record_.configured) {
+    return failure("it uses {}, which does not fit in its limit of {}; raise that first",
+                   format_size(needed), format_size(record_.configured));
+  }
+  if (lowering_.valid()) {
+    return failure("its limit is just being lowered; try again");
+  }
+  restore(*cgroup_, record_);
+  return {};
+}
+
+}  // namespace spillway::adviser

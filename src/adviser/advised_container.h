@@ -1,0 +1,74 @@
+#pragma once
+
+#include "adviser/meter.h"
+#include "adviser/reclaimers.h"
+#include "adviser/settings.h"
+
+namespace spillway::adviser {
+
+struct HostOptions {
+  bool compressed_tier = false;
+  bool lends_locally = false;
+};
+
+// One container in the adviser's care: it reads the cgroup, asks the policy, and does as advised.
+// No call waits for the swap device. Destroying it leaves the cgroup as it is, for the next agent.
+// Calls must not overlap.
+class AdvisedContainer {
+ public:
+  // Opens swap to the cgroup that `record` names. If that has a record already, what the earlier
+  // one says of the cgroup's own settings carries over.
+  static Result<std::unique_ptr<AdvisedContainer>> take_on(Record record, HostOptions host,
+                                                           Reclaimers& reclaimers);
+  AdvisedContainer(const AdvisedContainer&) = delete;
+  ~AdvisedContainer() { reclaimers_.assign(cgroup_, 0); }
+
+  uint64_t id() const { return id_; }
+  Instant next_look() const { return next_look_; }
+  // Returns false once the cgroup or its record has been removed, and this object can go.
+  bool look(Instant now, bool swap_is_nearly_full);
+
+  // The most that it may hold of a local loan from now on.
+  void grant(uint64_t bytes);
+  LocalLoan loan() const;
+  ContainerStatus status() const;
+
+  // Gives the cgroup its own settings back. If that succeeds, only destroy this object.
+  Status let_go();
+
+ private:
+  AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter meter, Record record,
+                   HostOptions host, Reclaimers& reclaimers);
+
+  Allowance allowance() const;
+  void observe(Instant now, bool swap_is_nearly_full);
+  bool check_on_owner();
+  void notice_owners_limit();
+  Status apply_settings();
+  void apply_limit();
+  void note_imposed(uint64_t limit);
+  void update_record();
+  void kill(Verdict verdict);
+
+  const std::shared_ptr<const Cgroup> cgroup_;
+  const uint64_t id_;
+  const Meter meter_;
+  const HostOptions host_;
+  Reclaimers& reclaimers_;
+  Policy policy_;
+  Record record_;
+  ContainerStats saved_stats_;
+  Settings settings_;  // As last read or written.
+  uint64_t granted_ = 0;
+  std::future<void> lowering_;  // Valid while a reclaimer writes a limit.
+  Observation seen_;
+  Advice advice_;
+  pid_t process_ = 0;
+  bool is_being_killed_ = false;
+  Instant next_look_{};
+  Instant usage_read_at_{};
+  Instant saved_at_{};
+  Instant owner_checked_at_{};
+};
+
+}  // namespace spillway::adviser

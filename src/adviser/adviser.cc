@@ -1,0 +1,149 @@
+#include "adviser/adviser.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
+
+#include "os/threads.h"
+
+namespace spillway::adviser {
+namespace {
+
+constexpr size_t kFewestReclaimerThreads = 2;
+constexpr size_t kMostReclaimerThreads = 8;
+constexpr Duration kPublishInterval = 10ms;
+
+bool swap_is_nearly_full() {
+  struct sysinfo host {};
+  ::sysinfo(&host);
+  return host.freeswap < host.totalswap / 8;
+}
+
+}  // namespace
+
+Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
+                 LoanListener on_loan)
+    : loop_(loop),
+      options_(options),
+      on_loan_(std::move(on_loan)),
+      reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
+  post([this, agent_socket] {
+    for (const Record& record : find_records(agent_socket)) {
+      if (const Status taken = take_on(record); !taken) {
+        spdlog::warn("cannot take {} on again: {}", record.name, taken.error().message);
+      }
+    }
+  });
+  const SignalsBlocked blocked;
+  thread_ = start_thread("adviser", [this] { work(); });
+}
+
+Adviser::~Adviser() {
+  post([this] { stopping_ = true; });
+  thread_.join();
+}
+
+void Adviser::post(std::function<void()> task) {
+  const std::lock_guard lock(mutex_);
+  tasks_.push_back(std::move(task));
+  posted_.notify_one();
+}
+
+void Adviser::admit(Record record, Done done) {
+  post([this, record = std::move(record), done = std::move(done)] {
+    loop_.post(std::bind_front(done, take_on(record)));
+  });
+}
+
+void Adviser::let_go(const Path& cgroup, Done done) {
+  const auto restore_and_drop = [this, cgroup]() -> Status {
+    TRY_ASSIGN(const Cgroup opened, Cgroup::open(cgroup));
+    if (const auto container = containers_.find(opened.id()); container != containers_.end()) {
+      TRY(container->second->let_go());
+      drop(container);
+    }
+    return {};
+  };
+  post([this, restore_and_drop, done = std::move(done)] {
+    loop_.post(std::bind_front(done, restore_and_drop()));
+  });
+}
+
+void Adviser::grant(uint64_t id, uint64_t loan_bytes) {
+  post([this, id, loan_bytes] {
+    if (const auto container = containers_.find(id); container != containers_.end()) {
+      container->second->grant(loan_bytes);
+      reported_loans_.erase(id);  // A grant is answered even if it changes nothing.
+    }
+  });
+}
+
+void Adviser::work() {
+  run_promptly(0);
+  for (Instant next_look{}; !stopping_; next_look = look_at_those_due()) {
+    std::unique_lock lock(mutex_);
+    posted_.wait_until(lock, next_look, [this] { return !tasks_.empty(); });
+    const auto tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const auto& task : tasks) {
+      task();
+    }
+  }
+}
+
+Status Adviser::take_on(Record record) {
+  TRY_ASSIGN(auto container, AdvisedContainer::take_on(std::move(record), options_, reclaimers_));
+  if (container->look(monotonic_now(), swap_is_nearly_full())) {
+    const ContainerStatus status = container->status();
+    spdlog::info("opened swap to {} in {}, whose limit is {}", status.name, status.cgroup,
+                 format_size(status.stats.limit_bytes));
+    containers_[status.id] = std::move(container);
+  }
+  return {};
+}
+
+Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
+  const uint64_t id = container->first;
+  reported_loans_.erase(id);
+  loop_.post([this, id] { on_loan_(id, "", std::nullopt); });
+  published_at_ = {};
+  return containers_.erase(container);
+}
+
+// Gives the time at which to call it again.
+Instant Adviser::look_at_those_due() {
+  const Instant now = monotonic_now();
+  const bool is_nearly_full = swap_is_nearly_full();
+  Instant next = now + 1h;
+  for (auto each = containers_.begin(); each != containers_.end();) {
+    AdvisedContainer& container = *each->second;
+    if (container.next_look() <= now && !container.look(now, is_nearly_full)) {
+      each = drop(each);
+    } else {
+      next = std::min(next, container.next_look());
+      ++each;
+    }
+  }
+  if (now - published_at_ >= kPublishInterval) {
+    published_at_ = now;
+    publish();
+  }
+  return reclaimers_.supervise() ? std::min(next, now + 1ms) : next;
+}
+
+void Adviser::publish() {
+  std::vector<ContainerStatus> all;
+  for (const auto& [id, container] : containers_) {
+    ContainerStatus status = container->status();
+    const auto reported = reported_loans_.find(id);
+    if (reported == reported_loans_.end() || reported->second != status.loan) {
+      reported_loans_[id] = status.loan;
+      loop_.post([this, status] { on_loan_(status.id, status.name, status.loan); });
+    }
+    if (status.pid != 0) {
+      all.push_back(std::move(status));
+    }
+  }
+  published_.store(std::move(all));
+}
+
+}  // namespace spillway::adviser

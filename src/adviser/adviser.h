@@ -1,0 +1,68 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <thread>
+
+#include "adviser/advised_container.h"
+#include "base/guarded.h"
+#include "os/event_loop.h"
+
+namespace spillway::adviser {
+
+// Looks after a host's containers under the swap engine: see docs/adviser.md. The kernel moves the
+// pages. This only reads and writes cgroups' files, so it cannot change a byte of a program's
+// memory, and the containers run on without it.
+//
+// It has threads of its own, and no call waits for them. Calls and callbacks belong to the loop,
+// which must outlive this object and not turn after it.
+class Adviser {
+ public:
+  using Done = std::function<void(const Status&)>;
+  // Told of each change in a container's local loan, and given nothing when the container has gone.
+  using LoanListener =
+      std::function<void(uint64_t id, const std::string& name, std::optional<LocalLoan>)>;
+
+  // Takes on again the containers that an earlier agent with this socket had.
+  Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options, LoanListener on_loan);
+  Adviser(const Adviser&) = delete;
+  ~Adviser();
+
+  // The record replaces any that the cgroup has. The host must have swap.
+  void admit(Record record, Done done);
+  void let_go(const Path& cgroup, Done done);
+  void grant(uint64_t id, uint64_t loan_bytes);
+
+  // Those that have processes, as they were at most some tens of milliseconds ago.
+  std::vector<ContainerStatus> containers() const { return published_.load(); }
+
+ private:
+  using Containers = std::map<uint64_t, std::unique_ptr<AdvisedContainer>>;
+
+  void post(std::function<void()> task);
+
+  // These belong to the thread.
+  void work();
+  Status take_on(Record record);
+  Containers::iterator drop(Containers::iterator container);
+  Instant look_at_those_due();
+  void publish();
+
+  EventLoop& loop_;
+  const HostOptions options_;
+  const LoanListener on_loan_;
+  Reclaimers reclaimers_;
+  Containers containers_;
+  std::map<uint64_t, LocalLoan> reported_loans_;
+  Instant published_at_{};
+  Guarded<std::vector<ContainerStatus>> published_;
+
+  std::mutex mutex_;
+  std::condition_variable posted_;
+  std::vector<std::function<void()>> tasks_;
+  bool stopping_ = false;  // Set by a task.
+  std::thread thread_;
+};
+
+}  // namespace spillway::adviser

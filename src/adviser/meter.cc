@@ -1,0 +1,74 @@
+#include "adviser/meter.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/text.h"
+
+namespace spillway::adviser {
+namespace {
+
+std::string read_short_file(const Fd& file) {
+  std::array<char, 64> text;
+  const ssize_t length = read_at(file, text.data(), text.size());
+  return {text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
+
+}  // namespace
+
+Result<Meter> Meter::open(const Cgroup& cgroup) {
+  Meter meter(cgroup);
+  const char* swap = cgroup.version() == 2 ? "memory.swap.current" : "memory.memsw.usage_in_bytes";
+  meter.swap_ = open_or_nothing(cgroup.folder() / swap, O_RDONLY);
+  if (!meter.swap_) {
+    return errno_failure("the swap engine needs the kernel to count each cgroup's swap: open {}",
+                         (cgroup.path() / swap).string());
+  }
+  if (cgroup.version() == 1) {
+    TRY_ASSIGN(meter.oom_control_, open_file(cgroup.folder() / "memory.oom_control", O_RDONLY));
+  }
+  return meter;
+}
+
+Charges Meter::charges() const {
+  const uint64_t resident = cgroup_.usage();
+  const uint64_t swap = to_number(read_short_file(swap_));
+  if (cgroup_.version() == 2) {
+    return {resident, swap};
+  }
+  return {resident, minus_or_zero(swap, resident),
+          read_short_file(oom_control_).find("under_oom 1") != std::string::npos};
+}
+
+// The files cannot be read in one step, so the lesser of the charges before and after counts.
+Usage Meter::usage() const {
+  const Charges before = charges();
+  const MemoryBreakdown parts = cgroup_.breakdown();
+  const Charges after = charges();
+  const bool is_version1 = cgroup_.version() == 1;
+  const uint64_t charged = std::min(before.resident + before.swap, after.resident + after.swap);
+  const uint64_t counted_twice = is_version1 ? 0 : parts.swap_cache + parts.compressed;
+  return {
+      .needed = minus_or_zero(charged, minus_or_zero(parts.files, parts.shared) + counted_twice),
+      .swapped = is_version1 ? parts.swapped
+                             : minus_or_zero(std::min(before.swap, after.swap), parts.swap_cache),
+      .evictable = parts.unlocked + parts.page_cache,
+      .writeback = parts.writeback,
+      .paged_in = parts.swapped_in,
+      .major_faults = parts.major_faults};
+}
+
+// Not every kernel counts a cgroup's page-outs. But what has left is in swap, or has come back.
+void add_reading(ContainerStats& stats, const Usage& usage) {
+  const uint64_t paged_in = std::max(stats.paged_in_bytes, usage.paged_in);
+  stats.paged_out_bytes +=
+      minus_or_zero(usage.swapped + paged_in, stats.swapped_bytes + stats.paged_in_bytes);
+  stats.paged_in_bytes = paged_in;
+  stats.swapped_bytes = usage.swapped;
+  stats.faults = std::max(stats.faults, usage.major_faults);
+  stats.peak_swapped_bytes = std::max(stats.peak_swapped_bytes, usage.swapped);
+  stats.peak_total_bytes = std::max(stats.peak_total_bytes, usage.needed);
+}
+
+}  // namespace spillway::adviser

@@ -1,0 +1,154 @@
+#include "adviser/policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace spillway::adviser {
+namespace {
+
+constexpr Duration kBusyInterval = 1ms;
+constexpr Duration kQuietInterval = 20ms;
+
+// Demand is measured over spans of this length. It rises at once, and falls slowly.
+constexpr Duration kDemandSpan = 20ms;
+constexpr Duration kDemandHalfLife = 500ms;
+// A spilling container has as much kept free as it would take in this time.
+constexpr Duration kHeadroomLastsFor = 50ms;
+constexpr uint64_t kLeastHeadroom = 1 * kMiB;
+constexpr uint64_t kMostHeadroomDivisor = 16;  // Of its limit.
+constexpr unsigned kMostReclaimers = 4;
+
+// Cgroup v2 takes about a second to give up on pages that are being written.
+constexpr Duration kOverdraftAfter = 50ms;
+constexpr Duration kStuckForGood = 1s;
+constexpr Duration kUnstuckAfter = 200ms;
+
+constexpr Duration kPastTotalConfirmedAfter = 10ms;
+
+constexpr uint64_t kLoanAhead = 512 * kMiB;
+constexpr uint64_t kLoanStep = 64 * kMiB;
+constexpr Duration kUnusedLoanKeptFor = 5s;
+
+}  // namespace
+
+uint64_t Allowance::throttle_from() const {
+  const uint64_t margin = std::clamp(resident() / 64, 1 * kMiB, 8 * kMiB);
+  return round_down(resident() - std::min(margin, resident() / 2), kPageSize);
+}
+
+uint64_t backstop_for(uint64_t total) {
+  return round_up(total + total / 8 + 64 * kMiB, kPageSize);
+}
+
+Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
+  follow_demand(seen);
+  const Duration stuck = time_stuck(allowance, seen);
+  const Usage& usage = seen.usage;
+  Advice advice{.verdict = judge(allowance, seen, stuck),
+                .is_full = usage.needed > allowance.throttle_from(),
+                .overdraft = overdraft(allowance, seen, stuck),
+                .waiting = stuck >= kStuckForGood,
+                .wanted_loan = choose_loan(allowance, seen)};
+  // One that is full may still fit. Only the kernel's own first page-out shows that it does not.
+  const bool is_spilling = advice.is_full && usage.swapped != 0;
+  if (is_spilling || seen.charges.has_oom_waiters) {
+    advice.reclaimers = count_reclaimers(allowance, seen.charges);
+  }
+  const auto soon_taken = static_cast<uint64_t>(demand_ * to_seconds(2 * kQuietInterval));
+  const bool is_hungry = soon_taken > kLeastHeadroom && usage.needed + soon_taken > room(allowance);
+  advice.next_look =
+      is_hungry || advice.reclaimers != 0 || past_total_since_ ? kBusyInterval : kQuietInterval;
+  return advice;
+}
+
+// How much it can have resident before its own threads have to reclaim.
+uint64_t Policy::room(const Allowance& allowance) const {
+  return cgroup_version_ == 2 ? allowance.throttle_from() : allowance.resident();
+}
+
+void Policy::follow_demand(const Observation& seen) {
+  const Observation& from = demand_measured_from_ ? *demand_measured_from_ : seen;
+  const Duration span = seen.now - from.now;
+  if (span >= kDemandSpan) {
+    const uint64_t taken = minus_or_zero(seen.usage.needed, from.usage.needed) +
+                           minus_or_zero(seen.usage.paged_in, from.usage.paged_in);
+    demand_ = std::max(static_cast<double>(taken) / to_seconds(span),
+                       demand_ * std::exp2(-to_seconds(span) / to_seconds(kDemandHalfLife)));
+  }
+  if (span >= kDemandSpan || !demand_measured_from_) {
+    demand_measured_from_ = seen;
+  }
+}
+
+uint64_t Policy::headroom(const Allowance& allowance) const {
+  const auto wanted = static_cast<uint64_t>(demand_ * to_seconds(kHeadroomLastsFor));
+  return std::min(std::max(wanted, kLeastHeadroom), allowance.resident() / kMostHeadroomDivisor);
+}
+
+// The less of the headroom is left, the more threads restore it. They start when a quarter has
+// gone.
+unsigned Policy::count_reclaimers(const Allowance& allowance, const Charges& charges) {
+  const uint64_t step = std::max(headroom(allowance) / kMostReclaimers, kPageSize);
+  const uint64_t lacking = minus_or_zero(charges.resident + headroom(allowance), room(allowance));
+  is_reclaiming_ = lacking > (is_reclaiming_ ? 0 : step);
+  if (!is_reclaiming_) {
+    return 0;
+  }
+  return static_cast<unsigned>(std::min<uint64_t>(round_up(lacking, step) / step, kMostReclaimers));
+}
+
+// For how long the kernel has been failing to make room in the container.
+Duration Policy::time_stuck(const Allowance& allowance, const Observation& seen) {
+  const bool is_stuck =
+      cgroup_version_ == 1
+          ? seen.charges.has_oom_waiters
+          : seen.charges.resident > std::midpoint(allowance.throttle_from(), allowance.resident());
+  if (is_stuck) {
+    last_stuck_ = seen.now;
+    stuck_since_ = stuck_since_.value_or(seen.now);
+  } else if (cgroup_version_ == 2 || seen.now - last_stuck_ > kUnstuckAfter) {
+    stuck_since_.reset();  // On version 1, waiters wake to try again whenever any page is freed.
+  }
+  return stuck_since_ ? last_stuck_ - *stuck_since_ : Duration{};
+}
+
+// When swap is full, the kernel gives up at once, so the limit has to be raised beforehand.
+uint64_t Policy::overdraft(const Allowance& allowance, const Observation& seen,
+                           Duration stuck) const {
+  const uint64_t step = round_up(allowance.resident() / 4 + 1, kPageSize);
+  const bool is_endangered = (stuck >= kOverdraftAfter || seen.swap_is_nearly_full) &&
+                             seen.usage.needed + step > allowance.resident();
+  if (cgroup_version_ == 1 || !is_endangered) {
+    return 0;
+  }
+  return step +
+         round_down(minus_or_zero(seen.charges.resident + step / 2, allowance.resident()), step);
+}
+
+Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Duration stuck) {
+  const uint64_t doubt = std::min(kKernelCountBatch * cpus_, allowance.total / 16);
+  if (seen.usage.needed <= allowance.total + doubt) {
+    past_total_since_.reset();
+  } else if (!past_total_since_) {
+    past_total_since_ = seen.now;
+  } else if (seen.now - *past_total_since_ >= kPastTotalConfirmedAfter) {
+    return Verdict::kPastTotal;
+  }
+  const bool nothing_can_leave =
+      seen.usage.writeback == 0 && seen.charges.resident > allowance.throttle_from() &&
+      seen.usage.evictable < allowance.resident() - allowance.throttle_from();
+  return stuck >= kStuckForGood && nothing_can_leave ? Verdict::kCannotBePaged : Verdict::kLive;
+}
+
+uint64_t Policy::choose_loan(const Allowance& allowance, const Observation& seen) {
+  const uint64_t ahead = minus_or_zero(seen.usage.needed + kLoanAhead, allowance.limit);
+  const uint64_t wanted = std::min(round_up(ahead, kLoanStep), allowance.total - allowance.limit);
+  if (wanted >= wanted_loan_ || seen.now - loan_needed_at_ > kUnusedLoanKeptFor) {
+    wanted_loan_ = wanted;
+    loan_needed_at_ = seen.now;
+  }
+  return wanted_loan_;
+}
+
+}  // namespace spillway::adviser

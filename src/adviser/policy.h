@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "adviser/usage.h"
+#include "base/clock.h"
+
+namespace spillway::adviser {
+
+// What one container may have, in bytes.
+struct Allowance {
+  uint64_t limit = 0;  // To keep resident.
+  uint64_t loan = 0;   // The same, on top of that.
+  uint64_t total = 0;
+
+  uint64_t resident() const { return round_down(std::min(limit + loan, total), kPageSize); }
+  // On cgroup v2 the kernel slows the container down from here on, so as not to kill it further up.
+  uint64_t throttle_from() const;
+};
+
+// How far above the total the kernel itself stops a container. That is for while no agent runs.
+uint64_t backstop_for(uint64_t total);
+
+struct Observation {
+  Instant now;
+  Charges charges;
+  Usage usage;  // It may be some milliseconds older.
+  bool swap_is_nearly_full = false;
+};
+
+enum class Verdict : uint8_t { kLive, kPastTotal, kCannotBePaged };
+
+struct Advice {
+  Verdict verdict = Verdict::kLive;
+  bool is_full = false;     // Even without page cache.
+  unsigned reclaimers = 0;  // How many threads should be reclaiming from it.
+  // How far to raise the limit at which cgroup v2 kills, because no pages are leaving.
+  uint64_t overdraft = 0;
+  bool waiting = false;  // It has been held at its limit for so long that people should be told.
+  uint64_t wanted_loan = 0;
+  Duration next_look{};
+};
+
+// Decides what to do about one container from a series of readings. It makes no system call.
+// docs/adviser.md gives the rules, and journal/reclaim-ahead.md the measurements behind them.
+class Policy {
+ public:
+  // The kernel's counts can be off by a batch of pages for each of the host's `cpus`.
+  Policy(int cgroup_version, unsigned cpus) : cgroup_version_(cgroup_version), cpus_(cpus) {}
+
+  Advice advise(const Allowance& allowance, const Observation& seen);
+
+ private:
+  uint64_t room(const Allowance& allowance) const;
+  void follow_demand(const Observation& seen);
+  uint64_t headroom(const Allowance& allowance) const;
+  unsigned count_reclaimers(const Allowance& allowance, const Charges& charges);
+  Duration time_stuck(const Allowance& allowance, const Observation& seen);
+  uint64_t overdraft(const Allowance& allowance, const Observation& seen, Duration stuck) const;
+  Verdict judge(const Allowance& allowance, const Observation& seen, Duration stuck);
+  uint64_t choose_loan(const Allowance& allowance, const Observation& seen);
+
+  const int cgroup_version_;
+  const unsigned cpus_;
+
+  double demand_ = 0;  // Bytes a second that it has lately allocated or paged in.
+  std::optional<Observation> demand_measured_from_;
+  bool is_reclaiming_ = false;
+  std::optional<Instant> stuck_since_;
+  Instant last_stuck_{};
+  std::optional<Instant> past_total_since_;
+  uint64_t wanted_loan_ = 0;
+  Instant loan_needed_at_{};
+};
+
+}  // namespace spillway::adviser

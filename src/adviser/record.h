@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/messages.h"
+#include "engine/sizes.h"
+
+namespace spillway::adviser {
+
+// The contents of a cgroup's files, by their names.
+using Settings = std::map<std::string, std::string>;
+
+// All that the next agent needs to take a container on again, and that `run` needs for its report.
+// It is an extended attribute of the cgroup's directory, so it is written in one step and without
+// waiting for a disk, and it ends with the cgroup. Reading or writing one takes CAP_SYS_ADMIN.
+struct Record {
+  std::string agent;  // See agent_name().
+  std::string cgroup;
+  std::string name;
+  PodContainer pod;
+  std::string termination_log;
+  Supervisor supervisor = Supervisor::kNone;
+  engine::Sizes sizes;
+  uint64_t swap_quota = Cgroup::kUnlimited;  // With that much in swap, the container waits.
+
+  Settings original;        // What the adviser found in the files that it writes.
+  uint64_t configured = 0;  // The limit that the container's owner last gave it.
+  // The limit that the adviser is writing, and the one before. Any other is the owner's.
+  uint64_t imposed = 0;
+  uint64_t imposed_before = 0;
+  uint64_t loan = 0;
+
+  ContainerStats stats;
+  std::string kill_reason;  // Empty unless the adviser has killed the container.
+  bool killed_past_total = false;
+};
+
+Status create_record(const Cgroup& cgroup, const Record& record);
+// Does nothing once the record has been removed.
+void save_record(const Cgroup& cgroup, const Record& record);
+std::optional<Record> load_record(const Path& cgroup);
+void remove_record(const Cgroup& cgroup);
+bool has_record(const Path& cgroup);
+
+// Whether the cgroup was made by a `run` that has since been killed. Its job is then to be ended.
+bool has_lost_its_run(const Cgroup& cgroup, const Record& record);
+
+// The same for every way to spell the socket's path.
+std::string agent_name(const Path& agent_socket);
+// The records that the agent with this socket has left in the host's memory cgroups.
+std::vector<Record> find_records(const Path& agent_socket);
+
+}  // namespace spillway::adviser

@@ -1,0 +1,137 @@
+#include "adviser/settings.h"
+
+#include <thread>
+
+#include "adviser/meter.h"
+#include "base/text.h"
+#include "container/cgroups/cgroup_walk.h"
+
+namespace spillway::adviser {
+namespace {
+
+constexpr const char* kSwappiness = "memory.swappiness";
+constexpr const char* kOomControl = "memory.oom_control";
+constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
+constexpr const char* kSwapMax = "memory.swap.max";
+constexpr const char* kZswapSwitch = "/sys/module/zswap/parameters/enabled";
+constexpr uint64_t kCompressedShareDivisor = 8;
+
+std::string format_limit(int cgroup_version, uint64_t bytes) {
+  if (bytes >= Cgroup::kUnlimited && cgroup_version == 2) {
+    return "max";
+  }
+  return std::to_string(round_down(bytes < Cgroup::kUnlimited ? bytes : INT64_MAX, kPageSize));
+}
+
+// The last word of the first line, which suits memory.oom_control too. Empty if there is no file.
+std::string read_setting(const Path& file) {
+  const std::string text = read_file(file).value_or("");
+  const std::string line = text.substr(0, text.find('\n'));
+  return line.substr(line.rfind(' ') + 1);
+}
+
+}  // namespace
+
+Status check_surroundings(const Cgroup& cgroup) {
+  if (cgroup.version() == 1 && read_setting(kZswapSwitch) == "Y") {
+    return failure(
+        "zswap is on, and cgroup v1 charges its memory to nobody, so a container would hold more "
+        "than its limit; write N to {}",
+        kZswapSwitch);
+  }
+  for (Path above = cgroup.path().parent_path(); true; above = above.parent_path()) {
+    const std::string most = read_setting(above / kSwapMax);
+    if (most == "0") {
+      return failure("{} forbids swap to all beneath it; raise its {} (systemd's MemorySwapMax=)",
+                     above.string(), kSwapMax);
+    }
+    if (most.empty()) {
+      return {};
+    }
+  }
+}
+
+Settings settings_for(int cgroup_version, const SwapTerms& terms) {
+  const auto limit = std::bind_front(format_limit, cgroup_version);
+  const uint64_t resident = terms.allowance.resident();
+  const uint64_t backstop = backstop_for(terms.allowance.total);
+  if (cgroup_version == 1) {
+    // With 1 the kernel drops all page cache first. With 0 it would never swap.
+    return {{kSwappiness, terms.is_full ? "60" : "1"},
+            {kOomControl, "1"},
+            {kMemoryAndSwapLimit, limit(std::min(backstop, resident + terms.swap_quota))}};
+  }
+  // Any resident page may have a copy in swap, which counts there, so swap needs room for all.
+  return {
+      {kThrottleFile,
+       limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
+      {kSwapMax, limit(backstop)},
+      {"memory.swap.high", limit(terms.swap_quota)},
+      {"memory.zswap.max", limit(terms.compressed_tier ? resident / kCompressedShareDivisor : 0)}};
+}
+
+Settings read_settings(const Cgroup& cgroup) {
+  Settings found;
+  for (const auto& [file, ignored] : settings_for(cgroup.version(), {})) {
+    if (std::string value = read_setting(cgroup.folder() / file); !value.empty()) {
+      found[file] = std::move(value);
+    }
+  }
+  return found;
+}
+
+void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& original) {
+  if (!ours.contains(kSwappiness) || !original.contains(kOomControl)) {
+    return;
+  }
+  (void)for_each_cgroup(cgroup.folder(), [&](const Path& nested) {
+    if (!has_record(nested)) {
+      (void)write_file(nested / kSwappiness, ours.at(kSwappiness));
+      (void)write_file(nested / kOomControl, original.at(kOomControl));
+    }
+  });
+}
+
+// Version 1 refuses a limit above that of memory and swap together, so either order may be needed.
+void restore(const Cgroup& cgroup, const Record& record) {
+  const uint64_t limit = cgroup.limit().value_or(Cgroup::kUnlimited);
+  const bool limit_is_back = limit == record.configured ||
+                             (limit != record.imposed && limit != record.imposed_before) ||
+                             cgroup.set_limit(record.configured);
+  for (const auto& [file, value] : record.original) {
+    (void)write_file(cgroup.folder() / file, value);
+  }
+  if (!limit_is_back) {
+    (void)cgroup.set_limit(record.configured);
+  }
+  update_nested(cgroup, record.original, record.original);
+  remove_record(cgroup);
+}
+
+void release_all(const Path& agent_socket) {
+  // An adviser drops a container whose record has gone, but first ends the look that it is taking.
+  constexpr Duration kTimeToNotice = 100ms;
+  std::vector<std::pair<Cgroup, Record>> released;
+  for (Record& record : find_records(agent_socket)) {
+    if (Result<Cgroup> cgroup = Cgroup::open(record.cgroup)) {
+      remove_record(*cgroup);
+      released.emplace_back(*std::move(cgroup), std::move(record));
+    }
+  }
+  std::this_thread::sleep_for(released.empty() ? 0s : kTimeToNotice);
+  for (auto& [cgroup, record] : released) {
+    const Result<Meter> meter = Meter::open(cgroup);
+    if (record.sizes.total != 0 || (meter && meter->charges().swap != 0)) {
+      record.configured = record.sizes.total_for(record.configured);
+      const char* other_limit = cgroup.version() == 1 ? kMemoryAndSwapLimit : kThrottleFile;
+      record.original[other_limit] = format_limit(cgroup.version(), Cgroup::kUnlimited);
+    }
+    restore(cgroup, record);
+    if (has_lost_its_run(cgroup, record)) {
+      cgroup.signal_all(SIGKILL);
+      (void)cgroup.remove();
+    }
+  }
+}
+
+}  // namespace spillway::adviser

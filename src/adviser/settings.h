@@ -1,0 +1,42 @@
+#pragma once
+
+// The files of a cgroup, other than its limit, through which the adviser opens swap to it.
+
+#include "adviser/policy.h"
+#include "adviser/record.h"
+
+namespace spillway::adviser {
+
+constexpr const char* kThrottleFile = "memory.high";
+
+// Fails, with the remedy, if something outside the cgroup keeps it from swapping, or would let it
+// keep pages on this host beyond its limit.
+Status check_surroundings(const Cgroup& cgroup);
+
+struct SwapTerms {
+  Allowance allowance;
+  uint64_t swap_quota = Cgroup::kUnlimited;
+  bool compressed_tier = false;
+  bool is_full = false;  // See Advice.
+};
+
+// Each as the kernel shows it. The names are the same whatever the terms.
+Settings settings_for(int cgroup_version, const SwapTerms& terms);
+
+// What those files hold now, but for any that this kernel lacks.
+Settings read_settings(const Cgroup& cgroup);
+
+// Cgroup v1 copies some settings to a nested cgroup when that is made, and never again. This keeps
+// such a one able to swap, and has the kernel kill as before at any limit of its own.
+void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& original);
+
+// Puts the record's original settings and limit back, and removes it. If that lowers a limit, it
+// waits for reclaim. Pages that are in swap stay there until they are touched.
+void restore(const Cgroup& cgroup, const Record& record);
+
+// For turning the host's swap off, from any process, whether or not the agent with this socket
+// runs. Restores all its containers. One that has pages in swap, or that was given a total, gets
+// its total as its limit, so that it can run to its end without swap.
+void release_all(const Path& agent_socket);
+
+}  // namespace spillway::adviser

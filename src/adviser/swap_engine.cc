@@ -1,0 +1,128 @@
+#include "adviser/swap_engine.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/sysinfo.h>
+
+#include "adviser/meter.h"
+#include "adviser/record.h"
+#include "adviser/swap_in.h"
+#include "control/client.h"
+#include "engine/attaching.h"
+#include "engine/running.h"
+
+namespace spillway::adviser {
+namespace {
+
+AttachRequest request_for(const Cgroup& cgroup, const BorrowerOptions& options, Supervisor by) {
+  return {.cgroup = std::filesystem::absolute(cgroup.path()),
+          .name = options.name,
+          .protection = options.protection ? options.protection->to_string() : "",
+          .borrow_limit = options.borrow_limit,
+          .disk_limit = options.disk_limit,
+          .supervisor = by};
+}
+
+nlohmann::ordered_json figures_of(const Record& record, uint64_t total) {
+  return {{"total_bytes", total},
+          {"peak_total_bytes", record.stats.peak_total_bytes},
+          {"killed_past_total", record.killed_past_total},
+          {"peak_local_loan_bytes", record.stats.peak_loan_bytes},
+          {"faults", record.stats.faults},
+          {"paged_out_bytes", record.stats.paged_out_bytes},
+          {"paged_in_bytes", record.stats.paged_in_bytes},
+          {"peak_remote_bytes", record.stats.peak_swapped_bytes}};
+}
+
+std::string summary_of(const ContainerStats& stats, Duration wall) {
+  return stats.paged_out_bytes == 0
+             ? ""
+             : fmt::format("spillway: paged out {} and in {}, in {:.1f} s\n",
+                           format_size(stats.paged_out_bytes), format_size(stats.paged_in_bytes),
+                           to_seconds(wall));
+}
+
+// The figures come from the cgroup's record, so a job can end while no agent runs.
+Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
+  TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
+  AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kRun);
+  request.total = options.total;
+  TRY(ask_restarting_agent<Attached>(options.borrower.agent_socket, request));
+  const Instant start = monotonic_now();
+  TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.total));
+  if (!options.report.empty()) {
+    job.count_all_cpu_time();
+  }
+  const Job::Outcome outcome = job.wait({.have_ended = [&] { return cgroup.is_empty(); },
+                                         .processes = [&] { return cgroup.processes(); }});
+  const Duration wall = monotonic_now() - start;
+  Record record = load_record(cgroup.folder()).value_or(Record());
+  add_reading(record.stats, meter.usage());
+  if (!record.kill_reason.empty()) {
+    spdlog::critical("{}", record.kill_reason);
+  }
+  return engine::finish(options, {.engine = EngineKind::kSwap,
+                                  .outcome = outcome,
+                                  .wall = wall,
+                                  .killed = !record.kill_reason.empty(),
+                                  .summary = summary_of(record.stats, wall),
+                                  .figures = figures_of(record, options.total)});
+}
+
+// The limit may have to rise first, so the agent lets go before the pages come back.
+Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
+  TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
+  TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup}));
+  std::ranges::for_each(cgroup.processes(), swap_in);
+  const uint64_t left = meter.usage().swapped;
+  if (left <= 2 * kKernelCountBatch * ::get_nprocs()) {
+    return {};
+  }
+  TRY(ask_restarting_agent<Attached>(agent, request));
+  return failure("{} is still in swap, probably in files of a tmpfs that no process has mapped",
+                 format_size(left));
+}
+
+class SwapEngine final : public engine::Engine {
+ public:
+  Result<int> run(const engine::RunOptions& options) override {
+    if (!options.trace.empty() || options.demand_only) {
+      return failure(R"(--trace and --demand-only need an agent with engine = "userfaultfd")");
+    }
+    return engine::in_new_cgroup(options, std::bind_front(run_in, options));
+  }
+
+  Status attach(const engine::AttachOptions& options,
+                const std::function<void()>& attached) override {
+    const Path& agent = options.borrower.agent_socket;
+    TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(options.cgroup));
+    TRY_ASSIGN(const Fd claim, cgroup.claim());
+    AttachRequest request = request_for(cgroup, options.borrower, Supervisor::kAttach);
+    request.bundle = options.bundle.empty() ? Path() : std::filesystem::absolute(options.bundle);
+    request.resident = options.sizes.resident;
+    request.total = options.sizes.total;
+    request.total_multiple = options.sizes.total_multiple;
+    const sigset_t stop_signals = engine::block_stop_signals();
+    TRY(ask_restarting_agent<Attached>(agent, request));
+    spdlog::info("attached to {}", options.cgroup.string());
+    attached();
+    engine::serve(cgroup,
+                  {.is_empty = [&] { return cgroup.is_empty(); },
+                   .let_go = [&] { return bring_home(cgroup, agent, request); }},
+                  stop_signals);
+    if (const std::optional<Record> record = load_record(cgroup.folder())) {
+      if (!record->kill_reason.empty()) {
+        spdlog::critical("{}", record->kill_reason);
+      }
+      (void)ask_agent<Detached>(agent, DetachRequest{request.cgroup});  // It may have been removed.
+    }
+    return {};
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<engine::Engine> make_engine() {
+  return std::make_unique<SwapEngine>();
+}
+
+}  // namespace spillway::adviser

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/size.h"
+
+namespace spillway::adviser {
+
+// What a cgroup is charged for, in bytes. It is exact, and takes microseconds to read.
+struct Charges {
+  uint64_t resident = 0;
+  uint64_t swap = 0;  // On cgroup v2, also for the resident pages that have a copy there.
+  // Cgroup v1 only: a thread sleeps because the kernel found no memory for it.
+  bool has_oom_waiters = false;
+
+  bool operator==(const Charges&) const = default;
+};
+
+// The kernel batches its counts, and the freeing of swap slots, by this much on each processor.
+constexpr uint64_t kKernelCountBatch = 64 * kPageSize;
+
+// What a cgroup's memory is used for, in bytes. It can be off by those batches, and is dearer to
+// read.
+struct Usage {
+  uint64_t needed = 0;     // Resident or swapped, but for page cache. The total bounds this.
+  uint64_t swapped = 0;    // And not resident.
+  uint64_t evictable = 0;  // Resident, and neither locked nor the kernel's own.
+  uint64_t writeback = 0;
+  // Since the cgroup was made:
+  uint64_t paged_in = 0;
+  uint64_t major_faults = 0;  // A count.
+};
+
+}  // namespace spillway::adviser

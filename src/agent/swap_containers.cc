@@ -1,0 +1,69 @@
+#include "agent/swap_containers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "adviser/admission.h"
+#include "agent/launcher.h"
+
+namespace spillway {
+
+SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap,
+                               LocalLoans& loans)
+    : clock_(loop),
+      config_(config),
+      swap_(swap),
+      loans_(loans),
+      adviser_(loop, config.socket, {config.compressed_tier, config.terms.lends_locally},
+               std::bind_front(&SwapContainers::note_loan, this)) {}
+
+Result<adviser::Record> SwapContainers::draft(AttachRequest request) const {
+  if (request.supervisor == Supervisor::kNone) {
+    TRY(check_total(request, config_.total_multiple));
+    request.total_multiple =
+        request.resident == 0 && request.total == 0 ? config_.total_multiple : 0;
+  }
+  return adviser::draft_record(request, config_.terms, config_.socket);
+}
+
+void SwapContainers::admit(const AttachRequest& request, Done done) {
+  const Result<adviser::Record> record = draft(request);
+  if (!record) {
+    return done(record.error());
+  }
+  const Done finish = [this, entry = being_admitted_.insert(request.cgroup),
+                       done = std::move(done)](const Status& admitted) {
+    being_admitted_.erase(entry);
+    done(admitted);
+  };
+  swap_.need_swap([this, record, finish](const Status& has_swap) {
+    return has_swap ? adviser_.admit(*record, finish) : finish(has_swap);
+  });
+}
+
+void SwapContainers::admit_if_new(const AttachRequest& request) {
+  const Path& cgroup = request.cgroup;
+  std::erase_if(retry_at_, [now = clock_.now()](const auto& entry) { return entry.second <= now; });
+  if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
+      adviser::has_record(cgroup)) {
+    return;
+  }
+  admit(request, [this, cgroup](const Status& admitted) {
+    if (std::error_code gone; !admitted && std::filesystem::exists(cgroup, gone)) {
+      spdlog::warn("{} has no swap, and is tried again in {} s: {}", cgroup.string(),
+                   kRetryAttachAfter / 1s, admitted.error().message);
+      retry_at_[cgroup] = clock_.now() + kRetryAttachAfter;
+    }
+  });
+}
+
+void SwapContainers::note_loan(uint64_t id, const std::string& name,
+                               std::optional<LocalLoan> loan) {
+  const LocalLoans::Id account{~id};  // The roster numbers its accounts from zero.
+  if (!loan) {
+    return loans_.forget(account);
+  }
+  loans_.note(account, name, *loan,
+              [this, id](const LoanGrant& grant) { adviser_.grant(id, grant.bytes); });
+}
+
+}  // namespace spillway

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "adviser/adviser.h"
+#include "agent/config.h"
+#include "agent/swap_host.h"
+
+namespace spillway {
+
+// What Launcher is to the pager, this is to the swap engine: it takes the requests of `run`,
+// `attach`, the hook and discovery. It starts no process. It has the host's swap turned on, and
+// gives the container to the adviser.
+class SwapContainers {
+ public:
+  using Done = adviser::Adviser::Done;
+
+  SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap, LocalLoans& loans);
+
+  // What a container asks for replaces what it may have been given earlier.
+  void admit(const AttachRequest& request, Done done);
+  // Does nothing if the cgroup has been admitted, is about to be, or has just been refused.
+  void admit_if_new(const AttachRequest& request);
+  void let_go(const Path& cgroup, Done done) { adviser_.let_go(cgroup, std::move(done)); }
+
+  std::vector<ContainerStatus> list() const { return adviser_.containers(); }
+
+ private:
+  Result<adviser::Record> draft(AttachRequest request) const;
+  void note_loan(uint64_t id, const std::string& name, std::optional<LocalLoan> loan);
+
+  Clock& clock_;
+  const AgentConfig& config_;
+  SwapHost& swap_;
+  LocalLoans& loans_;
+  std::multiset<Path> being_admitted_;
+  std::map<Path, Instant> retry_at_;
+  adviser::Adviser adviser_;
+};
+
+}  // namespace spillway

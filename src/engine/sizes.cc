@@ -1,0 +1,30 @@
+#include "engine/sizes.h"
+
+#include <array>
+
+namespace spillway::engine {
+
+Status Sizes::check(uint64_t configured) const {
+  if (std::ranges::count(std::array<uint64_t, 3>{total, total_multiple, resident}, 0) < 2) {
+    return failure("give only one of --memory, --total and --total-multiple");
+  }
+  if (resident != 0 && (resident < kSmallestResident || resident > configured)) {
+    return failure("the resident size must be from {} to the container's limit of {}",
+                   format_size(kSmallestResident), format_size(configured));
+  }
+  if (total != 0 && total < configured) {
+    return failure("--total includes the cgroup's limit, so it cannot be less");
+  }
+  if (total_multiple > kLargestMultiple) {
+    return failure("--total-multiple must be at most {}", kLargestMultiple);
+  }
+  return {};
+}
+
+std::string describe_kill_past_total(uint64_t used, uint64_t total) {
+  return fmt::format(
+      "killing the container: it uses {} here and elsewhere together, and its total is {}",
+      format_size(used), format_size(total));
+}
+
+}  // namespace spillway::engine

@@ -1,0 +1,130 @@
+# shellcheck shell=dash
+# Scenes for test_adviser_guests.py, which appends the names of those to play.
+set -eu
+MIB=1048576
+if [ -d /sys/fs/cgroup/memory ]; then
+  top=/sys/fs/cgroup/memory limit_file=memory.limit_in_bytes peak_file=memory.max_usage_in_bytes
+else
+  top=/sys/fs/cgroup limit_file=memory.max peak_file=memory.peak
+fi
+
+fail() {
+  echo "FAILED: $*"
+  spillway status
+  tail /run/answers /var/tmp/cluster/host0/agent.log
+  dmesg | tail -n 5
+  exit 1
+}
+
+# eventually COMMAND...
+eventually() {
+  for _ in $(seq 600); do
+    "$@" && return
+    usleep 100000
+  done
+  fail "never true: $*"
+}
+
+has_answered() { [ "$(wc -l </run/answers)" -ge "$asked" ] || ! kill -0 "$job" 2>/dev/null; }
+has_limit() { [ "$(cat "$cgroup/$limit_file")" = $(($1 * MIB)) ]; }
+is_listed() { spillway status 2>/dev/null | grep -q "$1"; }
+signal_server() { kill "-$1" "$(cat /run/spillway-swap/serving)"; }
+
+send() {
+  asked=$((asked + $#))
+  echo "$@" >&3
+}
+
+perform() {
+  send "$@"
+  eventually has_answered
+  [ "$(grep -c ok /run/answers)" = "$asked" ] || fail "the puppet has ended"
+}
+
+# start_puppet WRAPPER...
+start_puppet() {
+  rm -f /run/commands
+  mkfifo /run/commands
+  "$@" puppet >/run/answers </run/commands &
+  job=$! asked=0
+  exec 3>/run/commands
+  perform "grow 1"
+}
+
+start_run() {
+  start_puppet spillway run "$@" --
+  cgroup=$(echo "$top"/spillway-"$job"-*)
+}
+
+# ends_with STATUS
+ends_with() {
+  exec 3>&-
+  status=0
+  wait "$job" || status=$?
+  [ $status = "$1" ] || fail "the status is $status"
+}
+
+holds_the_limit_and_the_total() {
+  start_run --memory 32M --total 72M
+  perform "grow 40" "memfd 24" check write check
+  [ "$(cat "$cgroup/$peak_file")" -le $((32 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
+  send "grow 32"
+  eventually has_answered
+  sleep 1
+  ends_with 137
+}
+
+pages_nothing_of_one_that_fits() {
+  start_run --memory 64M
+  perform "grow 59" check write
+  is_listed " fits" || fail "it has pages in swap"
+  ends_with 0
+}
+
+# The device's queue can hold all of this container, which is when cgroup v2 gives up and kills.
+waits_for_a_stalled_device() {
+  start_run --memory 16M --total 96M
+  signal_server STOP
+  send "grow 24" "load 24"
+  sleep 20
+  signal_server CONT
+  perform check
+  eventually has_limit 16
+  ends_with 0
+}
+
+# Its reclaimers are then waiting for the device, and cannot die.
+has_a_new_agent_while_the_device_stalls() {
+  start_run --memory 32M
+  perform "grow 40"
+  signal_server STOP
+  send "grow 16"
+  sleep 3
+  kill -KILL "$(cat /var/tmp/cluster/host0/agent.pid)"
+  sleep 1
+  spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log 3>&- &
+  eventually is_listed puppet
+  signal_server CONT
+  perform check
+  eventually has_limit 32
+  ends_with 0
+}
+
+lets_go() {
+  cgroup=$top/attached
+  mkdir $cgroup
+  echo $((96 * MIB)) >$cgroup/$limit_file
+  # shellcheck disable=SC2016
+  start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup
+  perform "grow 48"
+  spillway attach --cgroup $cgroup --memory 24M 3>&- &
+  attach=$!
+  eventually has_limit 24
+  perform "memfd 16" check
+  kill $attach
+  wait $attach
+  has_limit 96 || fail "it has not got its limit back"
+  grep -q "^Swap: *0 " /proc/"$job"/smaps_rollup || fail "it has pages in swap"
+  perform check
+  ends_with 0
+}
