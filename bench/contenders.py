@@ -125,7 +125,8 @@ def run_with_local_loan(trial, engine=None):
 
 
 def _run_in_limit(trial, environment=None):
-    with Cgroup.create(trial.limit) as cgroup, tempfile.TemporaryFile("w+") as log:
+    with (Cgroup.create(trial.limit, may_swap=True) as cgroup,
+          tempfile.TemporaryFile("w+") as log):
         start = time.monotonic()
         job = subprocess.Popen(cgroup.wrap([*on_cores(trial.cores), *trial.command]), text=True,
                                stdout=subprocess.PIPE, stderr=log, env=environment)

@@ -63,14 +63,19 @@ class Cgroup:
 
     @classmethod
     @contextlib.contextmanager
-    def create(cls, limit=None, parent=None):
-        """A new cgroup beneath the caller's, or beneath `parent`. Leaving removes it."""
+    def create(cls, limit=None, parent=None, may_swap=False):
+        """A new cgroup beneath the caller's, or beneath `parent`. Leaving removes it.
+
+        By default, one that reaches its limit keeps out of any swap that somebody else has on.
+        """
         parent = (parent or cls.own()).path
         with _delegation(parent) if V2 else contextlib.nullcontext():
             cgroup = cls(Path(tempfile.mkdtemp(prefix="harness-", dir=parent)))
         try:
             if limit:
                 cgroup.limit_file.write_text(str(limit))
+            if limit and not may_swap:
+                (cgroup.path / ("memory.swap.max" if V2 else "memory.swappiness")).write_text("0")
             yield cgroup
         finally:
             cgroup.remove()
