@@ -1,6 +1,7 @@
 # shellcheck shell=dash
 # What the guests' scripts in this folder have in common.
 set -eu
+dmesg -n 1 # The serial console is slow enough to cause stalls.
 
 KINDS="anonymous tmpfs memfd fork"
 LONGEST_STALL_MS=2000
@@ -12,7 +13,8 @@ fail() {
   done
   dmesg | tail -n 10
   find /var/tmp/cluster/host0 -name '*.log' -exec tail -n 30 {} + 2>/dev/null
-  exit 1
+  echo "script ended with status 1"
+  reboot -n -f # An orderly end could wait for the device.
 }
 
 say() {

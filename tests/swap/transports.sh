@@ -3,14 +3,15 @@
 
 DISK=/run/disk
 
-# create_device [TRANSPORT]
+# create_device TRANSPORT [FILE]: the file is one of those that steer file_disk.
 create_device() {
   mkdir -p $DISK
   mount -t tmpfs tmpfs $DISK
   mkdir $DISK/device
   truncate -s 256M $DISK/bytes
   mkswap $DISK/bytes >/dev/null
-  file_disk keep $DISK "$@" &
+  touch "$DISK/${2:-}"
+  file_disk keep $DISK ${1:+"$1"} &
   keeper=$!
 }
 
@@ -47,9 +48,10 @@ limited() {
   sh -c 'echo 0 >$0/cgroup.procs && exec "$@"' $group "$@"
 }
 
-# best_transport_is NODE_PREFIX
+# best_transport_is NODE_PREFIX. The device must start without a request being answered: a thread that
+# waited for one could not be killed.
 best_transport_is() {
-  create_device
+  create_device "" hold-all
   await_server
   [ "${node%%[0-9]*}" = "$1" ] || fail "the device is $node"
   stop_serving
@@ -148,6 +150,40 @@ survives_lost_sockets() {
   done
   finish_checker cut 0
   kill -0 "$server"
+}
+
+# The kernel's worker is kept from its processor, most likely in the middle of a reply, while the
+# server dies and the next one starts. It needs preempt=full.
+late_nbd_receiver_mixes_no_replies() {
+  taskset -p 1 $$ >/dev/null
+  echo 2 >/sys/devices/virtual/workqueue/cpumask
+  create_device nbd
+  await_server
+  read_page 0 # The first opener looks for partitions.
+  yes | head -c 8388608 >$DISK/expected
+  dd if=$DISK/expected of=$DISK/bytes bs=1M conv=notrunc status=none
+  for _ in 1 2 3 4 5 6; do
+    touch $DISK/hold-all
+    usleep 200000
+    dd if="$node" of=$DISK/got bs=8M count=1 iflag=direct status=none &
+    reader=$!
+    await '[ "$(cat $DISK/held)" -ge 64 ]'
+    taskset 2 chrt --fifo 1 sh -c '
+      rm $0/hold-all
+      until read -r reads _ </sys/block/$1/inflight && [ $reads -lt 60 ]; do usleep 500; done
+      kill -9 $2
+      touch $0/spinning
+      while [ -e $0/spinning ]; do :; done' $DISK "${node##*/}" "$server" &
+    await "[ -e $DISK/spinning ]"
+    for _ in 1 2 3 4; do # One finds the socket dead, and a later one is answered on the next.
+      read_page 0 &
+      usleep 100000
+    done
+    rm $DISK/spinning
+    await "! kill -0 $reader"
+    cmp $DISK/expected $DISK/got || fail "a read gave wrong bytes"
+    await_server
+  done
 }
 
 dead_device_is_cleared() {
