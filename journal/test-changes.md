@@ -227,6 +227,7 @@ Listed by their author, for someone else to check. [The decision](pages-before-r
 | `WriteBehind.DropsOnlyTheUnsavedParts...`, now `IsLateOnlyWithTheUnsavedSlabs...` | It demanded four lost pages. Now none; one slab on each donor is late, until 1 s after the disks work. |
 | `WriteBehind.KeepsTheDeadline...`, now `AnswersByTheDeadline...` | Looser in time: the memory that was dropped is overdue. |
 | `Overtime.*`, `UnsavedFloor.*` | No `overtime`, and the case that demanded a loss is gone. They and `reclaim_both_from_a_paused_volume` wait for the memory, not only the report. |
+| `ThreeBadHolders.*` | A reclaim no longer tears slabs, so a restart of those donors does. The checks are the same. |
 | `LongPause.GivesUpOnlyTheRoom...`, now `GivesUpNoRoomEvenAfterAnHour` | Reversed. It also kills the other holder. |
 | `AttestedDeath.GivesTheRoom...`, `IsNotUndoneByARestart...`, `LeavesNothing...AfterAWeek` | Reversed, and renamed: each demanded a deletion, and demands every page. Their set-up still demands that nothing is lent after 10 s. |
 | `reusable_bytes`, in `release_message_test`, `test_reboots` and `test_agent_restarts` | Renamed `retained_bytes`. |

@@ -57,6 +57,10 @@ TEST_P(ThreeBadHolders, CountAsSoonAsAReadHasFailed) {
     cluster.machine(i).disk().set_hung(true);
   }
   ASSERT_TRUE(volume.write(CheckedVolume::range(kMaxBatchPages, kMaxBatchPages)));
+  for (size_t i = 0; i < GetParam(); ++i) {
+    cluster.stop(i);
+    cluster.start(i);
+  }
   for (size_t i = GetParam(); i < 3; ++i) {
     cluster.crash(i);
   }
