@@ -1,6 +1,6 @@
 add_subdirectory(world)
 
-file(GLOB sources CONFIGURE_DEPENDS main.cc cluster/*.cc chaos/*.cc fleet/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc cluster/*.cc chaos/*.cc fleet/*.cc)
 add_library(spillway_simulator OBJECT ${sources})
 target_link_libraries(spillway_simulator
                       PUBLIC spillway_world spillway_donor spillway_volume spillway_command)

@@ -4,6 +4,7 @@
 #include "protocol/crypto.h"
 #include "sim/chaos/command.h"
 #include "sim/fleet/command.h"
+#include "sim/revival_timing.h"
 
 namespace {
 
@@ -23,5 +24,6 @@ int main(int argc, char** argv) {
                        [](Command program) {
                          sim::add_chaos_command(program);
                          sim::add_fleet_command(program);
+                         sim::add_revival_command(program);
                        });
 }

@@ -154,6 +154,7 @@ void add_library_command(Command program) {
   Command library = program.subcommand("library", "Time page-ins and page-outs of one volume");
   library.agent_socket(options->borrower.agent_socket);
   library.protection(options->borrower.protection);
+  library.path("--state", options->borrower.state_folder, "A folder on a ramfs for its state");
   library.size("--size", options->size, "The volume's size");
   library.number("--milliseconds", options->milliseconds, "How long each pattern runs");
   library.on_run([options] { return measure(*options); });

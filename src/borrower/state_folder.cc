@@ -63,7 +63,8 @@ Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
   TRY(make_private_directory(volume_folders_in(disk_directory)));
   disk_folder_ = volume_folders_in(disk_directory) / marker_name_;
   const Path link = Path(disk_folder_) += kMarkerLinkExtension;
-  if (::symlink(marker().c_str(), link.c_str()) != 0 && errno != EEXIST) {
+  // It looks first, since even a call that fails would wait for a frozen file system.
+  if (is_marker_gone(link) && ::symlink(marker().c_str(), link.c_str()) != 0 && errno != EEXIST) {
     return errno_failure("create {}", link.string());
   }
   return disk_folder_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 
 #include "base/drop_pages.h"
 #include "os/direct_io.h"
+#include "os/folder_lock.h"
 #include "os/slab_area.h"
 
 namespace spillway {
@@ -234,13 +234,7 @@ DirectDisk::~DirectDisk() {
 
 Status DirectDisk::keep_in(const Path& folder) {
   TRY(make_private_directory(folder));
-  TRY_ASSIGN(Fd lock, open_file(folder, O_RDONLY | O_DIRECTORY));
-  if (!poll_until(kLockPatience, [&] {
-        return ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
-      })) {
-    return failure("another process is using {}", folder.string());
-  }
-  folder_lock_ = std::move(lock);
+  TRY_ASSIGN(folder_lock_, lock_folder(folder, kLockPatience));
   lasting_folder_ = folder;
   for (const Path& path : files_in_private_directory(folder)) {
     uint32_t size = 0;

@@ -43,7 +43,7 @@ constexpr uint32_t kLastEpoch = UINT32_MAX;
 // Who the borrower says it is.
 struct Claim {
   Token token;  // In a Hello or an Admission, only its public half.
-  // An owner's session ends any with a lower epoch, and so fences that one's late writes.
+  // An owner's session ends any whose epoch is no higher, and so fences that one's late writes.
   uint32_t epoch = 0;
   Role role = Role::kOwner;
   Name name;  // See Name::of_volume().

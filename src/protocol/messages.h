@@ -18,7 +18,7 @@ namespace spillway {
 
 static_assert(std::endian::native == std::endian::little, "structures are sent as they lie");
 
-// Chosen by the volume, which never uses one twice. It means nothing to any other volume.
+// Chosen by the volume, which repeats none within 2^32. It means nothing to any other volume.
 enum class SlabId : uint32_t {};
 
 // Tells a volume from all others, and gives no right to anything. Zero if it is not known.

@@ -50,7 +50,7 @@ class Directory {
 
   const PageTable& pages() const { return pages_; }
 
-  // These three are PageTable's.
+  // These four are PageTable's.
   std::optional<Place> set(PageNumber page, Place place) {
     const std::lock_guard lock(mutex_);
     return pages_.set(page, place);
@@ -59,6 +59,11 @@ class Directory {
   std::optional<Place> erase(PageNumber page) {
     const std::lock_guard lock(mutex_);
     return pages_.erase(page);
+  }
+
+  std::vector<Place> set_all(const PageIndex::EntrySource& source) {
+    const std::lock_guard lock(mutex_);
+    return pages_.set_all(source);
   }
 
   void set_column(Place place, const CellRecord* cells) {

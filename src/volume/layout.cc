@@ -243,10 +243,25 @@ void Layout::restore(StripeRecord record, Stripe::Members members) {
   for (uint32_t index = stripes_.size(); index < record.description().index; ++index) {
     unused_indexes_.push_back(index);
   }
-  Stripe& stripe = insert(std::move(record), std::move(members));
+  insert(std::move(record), std::move(members));
+}
+
+void Layout::restore_pages() {
+  std::vector<PageIndex::Entry> entries;
+  const auto live_cells = [&](const auto& take) {
+    for_each_stripe([&](const Stripe& stripe) {
+      entries.resize(stripe.live_pages());
+      auto next = entries.begin();
+      stripe.for_each_page([&](Cell cell, PageNumber page) {
+        *next++ = {page, place_of(stripe, cell)};
+      });
+      take(entries);
+    });
+  };
   // A page that is in two cells was being committed, and not yet acknowledged. Either will do.
-  stripe.for_each_page(
-      [&](Cell cell, PageNumber page) { vacate(directory_.set(page, place_of(stripe, cell))); });
+  for (const Place twin : directory_.set_all(live_cells)) {
+    vacate(twin);
+  }
 }
 
 Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {

@@ -66,9 +66,10 @@ class Layout {
   bool is_short_of_stripes() const;
   // Null, and the members are freed, if the stripe cannot be recorded. The log says why.
   Stripe* add(Protection shape, Grade grade, Stripe::Members members);
-  // Takes up a stripe that an earlier process has left, with its pages. They must come in the
-  // order of their indexes, and before any add().
+  // Takes up a stripe that an earlier process has left. They must come in the order of their
+  // indexes, and then restore_pages(), before any other call.
   void restore(StripeRecord record, Stripe::Members members);
+  void restore_pages();
   uint64_t stripes_ever_added() const { return stripes_ever_added_; }
   // Takes account of changes in the members, and frees the stripes that are empty and unfit.
   void review();

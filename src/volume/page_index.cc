@@ -10,6 +10,7 @@ constexpr uint32_t kEighthsFullWhenNew = 5;
 constexpr uint32_t kEighthsFullAtMost = 7;
 constexpr uint64_t kMostBytesPerPage = 11;
 constexpr uint32_t kSpareSlots = 4;  // So that a tiny one is not made anew for each page.
+constexpr size_t kPrefetchDistance = 16;
 
 }  // namespace
 
@@ -73,6 +74,34 @@ std::optional<Place> PageIndex::set(PageNumber page, Place place) {
   const Place before = shard.put(key_of(page), place);
   size_ += before == kEmpty ? 1 : 0;
   return unless_empty(before);
+}
+
+std::vector<Place> PageIndex::set_all(const EntrySource& source) {
+  std::vector<uint32_t> counts;
+  source([&](std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      counts.resize(std::max<size_t>(counts.size(), shard_of(entry.page) + 1));
+      ++counts[shard_of(entry.page)];
+    }
+  });
+  shards_.resize(std::max(shards_.size(), counts.size()));
+  for (size_t i = 0; i < counts.size(); ++i) {
+    resize(shards_[i], shards_[i].count + counts[i]);
+  }
+  std::vector<Place> displaced;
+  source([&](std::span<const Entry> entries) {
+    for (size_t i = 0; i < entries.size(); ++i) {
+      const PageNumber coming = entries[std::min(i + kPrefetchDistance, entries.size() - 1)].page;
+      const Shard& shard = shards_[shard_of(coming)];
+      const size_t slot = shard.keys.empty() ? key_of(coming) : shard.home_of(key_of(coming));
+      __builtin_prefetch(&shard.places[slot]);
+      __builtin_prefetch(shard.keys.empty() ? static_cast<const void*>(&shard) : &shard.keys[slot]);
+      if (const std::optional<Place> before = set(entries[i].page, entries[i].place)) {
+        displaced.push_back(*before);
+      }
+    }
+  });
+  return displaced;
 }
 
 std::optional<Place> PageIndex::erase(PageNumber page) {

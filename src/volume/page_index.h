@@ -15,6 +15,13 @@ enum class Place : uint32_t {};
 // 65,536 entries.
 class PageIndex {
  public:
+  struct Entry {
+    PageNumber page;
+    Place place;
+  };
+  // Calls its argument with some entries at a time, and with the same ones whenever it is called.
+  using EntrySource = std::function<void(const std::function<void(std::span<const Entry>)>&)>;
+
   std::optional<Place> find(PageNumber page) const {
     if (shard_of(page) >= shards_.size() || shards_[shard_of(page)].count == 0) {
       return std::nullopt;
@@ -26,6 +33,8 @@ class PageIndex {
   // Both return where the page was before.
   std::optional<Place> set(PageNumber page, Place place);
   std::optional<Place> erase(PageNumber page);
+  // As set() for each, but several times as fast. Returns all that set() would have.
+  std::vector<Place> set_all(const EntrySource& source);
 
   void for_each_page(const std::function<void(PageNumber)>& visit) const;
 

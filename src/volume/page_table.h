@@ -32,9 +32,12 @@ class PageTable {
     return entry && entry->seal.write_number == write_number;
   }
 
-  // Both return where the page was before.
+  // These return where the pages were before.
   std::optional<Place> set(PageNumber page, Place place) { return index_.set(page, place); }
   std::optional<Place> erase(PageNumber page) { return index_.erase(page); }
+  std::vector<Place> set_all(const PageIndex::EntrySource& source) {
+    return index_.set_all(source);
+  }
 
   // The cells of the column in which `place` lies. They must last while any page is there.
   void set_column(Place place, const CellRecord* cells) {

@@ -33,6 +33,7 @@ Revival::Revival(Context& context, DonorLinks& links, Layout& layout)
     }
     layout.restore(std::move(record), std::move(members));
   }
+  layout.restore_pages();
   spdlog::info("{}: revived with {} stored", context.options.name,
                format_size(layout.pages().size() * context.options.page_size));
   context.disk_is_loading = true;

@@ -55,7 +55,10 @@ Result<StateFile> StateFile::open(StateStore& store, const std::string& name) {
   }
   file.fixed_ = all.subspan(sizeof(StatePreamble), preamble->fixed_size);
   file.changing_ = all.subspan(start_of_changing_part(preamble->fixed_size));
-  if (checksum_of(file.fixed_) != preamble->checksum) {
+  const bool is_padded_with_zeros =
+      std::all_of(std::to_address(file.fixed_.end()), Bytes(file.changing_).data(),
+                  [](std::byte one) { return one == std::byte{0}; });
+  if (checksum_of(file.fixed_) != preamble->checksum || !is_padded_with_zeros) {
     return damaged_state(name);
   }
   return file;

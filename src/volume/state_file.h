@@ -85,7 +85,9 @@ class CheckedNumber {
 // the same instruction as the set, so during a change it vouches for both the old and the new sum.
 class SetChecksum {
  public:
-  bool vouches_for(uint64_t sum) const { return sum == settled_ || sum == pending_; }
+  bool vouches_for(uint64_t sum) const {
+    return kOfNothing + sum == settled_ || kOfNothing + sum == pending_;
+  }
 
   // Call it just before the one step that adds an element, or removes one, and settle() after that.
   void will_add(uint64_t hash) { store_in_order(pending_, settled_ + hash); }
@@ -93,13 +95,16 @@ class SetChecksum {
   void settle() { store_in_order(settled_, pending_); }
   // Ends a change that was cut short. `sum` must be one that it vouches for.
   void settle_on(uint64_t sum) {
-    store_in_order(settled_, sum);
-    store_in_order(pending_, sum);
+    store_in_order(settled_, kOfNothing + sum);
+    store_in_order(pending_, kOfNothing + sum);
   }
 
  private:
-  uint64_t settled_ = 0;
-  uint64_t pending_ = 0;
+  // Or a file that has been zeroed would pass for an empty set.
+  static constexpr uint64_t kOfNothing = 0x5555555555555555;
+
+  uint64_t settled_ = kOfNothing;
+  uint64_t pending_ = kOfNothing;
 };
 
 }  // namespace spillway

@@ -28,9 +28,12 @@ size_t words_for(size_t bits) {
 }
 
 uint64_t hash_of(size_t cell, const CellRecord& contents) {
-  std::array<uint64_t, 3> words{};
-  std::memcpy(words.data(), &contents, sizeof contents);
-  return scramble(scramble(scramble(scramble(cell) ^ words[0]) ^ words[1]) ^ words[2]);
+  const auto word_at = [&contents](size_t offset) {
+    uint64_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const std::byte*>(&contents) + offset, sizeof word);
+    return word;
+  };
+  return scramble(scramble(scramble(scramble(cell) ^ word_at(0)) ^ word_at(8)) ^ word_at(14));
 }
 
 std::optional<StripeDescription> decode_description(Bytes fixed) {

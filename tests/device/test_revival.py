@@ -5,6 +5,7 @@ import random
 import shutil
 import signal
 import struct
+import subprocess
 import tempfile
 import threading
 import time
@@ -15,7 +16,7 @@ import pytest
 
 from harness import MIB, wait_until
 from harness.checks import assert_same
-from harness.program import PAGE
+from harness.program import BUILD, PAGE
 from harness.reboot import PROMISED, cut_power, held_bytes
 
 SIZE = 16 * MIB
@@ -113,6 +114,7 @@ def test_kills_under_load_lose_nothing(start_cluster, state, start_device, hosts
     wait_until(lambda: held_bytes(cluster) == device.status()["leased_bytes"], "no slab has leaked")
 
 
+@pytest.mark.threaded
 @pytest.mark.parametrize("absence", ["killed", "paused"])
 def test_a_revival_needs_no_agent(tight_cluster, state, start_device, absence):
     host = tight_cluster[0]
@@ -172,6 +174,32 @@ def test_a_running_volume_survives_its_folder(tight_cluster, state, start_device
     assert_same(device.read(), data)
     device.kill()
     await_freeing(tight_cluster)
+
+
+def test_each_of_several_volumes_in_a_process_has_its_own_life(start_cluster, state, cleanup):
+    cluster = start_cluster(hosts=3, lend="64M", slab="1M")
+    folders = [state.with_name(str(i)) for i in range(4)]
+
+    def start(expected_checks):
+        process = cleanup.enter_context(subprocess.Popen(
+            [BUILD / "programs" / "several_borrowers", cluster[0].socket, *folders],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        cleanup.callback(process.kill)
+        assert process.stdout.readline() == f"{expected_checks}\n"
+        return process
+
+    def listed():
+        return sorted((one["name"], one["responsive"]) for one in cluster[0].status()["borrowers"])
+
+    start(0).kill()
+    process = start(4)
+    wait_until(lambda: listed() == [(name, True) for name in "0123"], "each is listed once")
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == "destroyed\n"
+    shutil.rmtree(folders[0])
+    wait_until(lambda: held_bytes(cluster) == 3 * 2 * MIB, "one is freed", seconds=PROMISED)
+    assert listed() == [(name, False) for name in "123"]
+    start(3)
 
 
 def test_closing_leaves_nothing(tight_cluster, state, start_device):

@@ -1,5 +1,6 @@
 #include "volume/seal.h"
 
+#include <gcrypt.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -34,6 +35,30 @@ TEST_F(Sealing, SiblingsNeverShareAWriteNumber) {
     const Seal seal = (i % 3 == 0 ? sealer_ : sibling).seal(kPage, plain_.data(), sealed_.data());
     ASSERT_TRUE(used.insert(uint64_t{seal.write_number}).second);
     ASSERT_TRUE(sealer_.unseal(kPage, seal, sealed_.data(), result_.data()));
+  }
+}
+
+TEST_F(Sealing, EachGenerationHasItsOwnKeyAndOldOnesStayReadable) {
+  for (uint64_t generation = 1; generation < 40; ++generation) {
+    blocks_taken_.set(generation * Sealer::kWritesPerGeneration / Sealer::kWritesPerBlock);
+    Page sealed{};
+    const Seal seal = sealer_.sibling().seal(kPage, plain_.data(), sealed.data());
+    ASSERT_TRUE(sealer_.unseal(kPage, seal, sealed.data(), result_.data()));
+    ASSERT_TRUE(sealer_.unseal(kPage, seal_, sealed_.data(), result_.data()));
+
+    // As docs/state-format.md has it.
+    const Digest key = derive(SealKey{std::byte{1}}, "seal", {bytes_of(generation)});
+    const std::array<uint32_t, 3> nonce{7, 1, static_cast<uint32_t>(generation << 4)};
+    gcry_cipher_hd_t cipher = nullptr;
+    gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0);
+    int tag_size = sizeof seal.tag;
+    gcry_cipher_ctl(cipher, GCRYCTL_SET_TAGLEN, &tag_size, sizeof tag_size);
+    gcry_cipher_setkey(cipher, key.data(), sizeof(SealKey));
+    gcry_cipher_setiv(cipher, &nonce, sizeof nonce);
+    gcry_cipher_final(cipher);
+    gcry_cipher_decrypt(cipher, sealed.data(), sealed.size(), nullptr, 0);
+    gcry_cipher_close(cipher);
+    ASSERT_EQ(sealed, plain_);
   }
 }
 

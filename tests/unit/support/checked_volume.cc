@@ -8,10 +8,26 @@
 
 namespace spillway {
 
-CheckedVolume::CheckedVolume(TestCluster& cluster, VolumeOptions options)
+CheckedVolume::CheckedVolume(TestCluster& cluster, VolumeOptions options, StateStore* state)
     : world_(cluster.world()),
       machine_(cluster.add_machine()),
-      volume_(*Volume::create(machine_.environment(), std::move(options))) {}
+      env_(machine_.environment()),
+      options_(std::move(options)) {
+  env_.state = state;
+  volume_ = *Volume::create(env_, options_);
+}
+
+void CheckedVolume::revive() {
+  CHECK(env_.state != nullptr && operations_.empty());
+  crash();
+  volume_ = *Volume::create(env_, options_);
+}
+
+void CheckedVolume::expect(const Pages& pages, uint64_t version) {
+  for (const PageNumber page : pages) {
+    versions_[page] = version;
+  }
+}
 
 CheckedVolume::Pages CheckedVolume::range(uint32_t first, uint32_t count) {
   Pages pages;

@@ -15,7 +15,7 @@ class CheckedVolume {
  public:
   using Pages = std::vector<PageNumber>;
 
-  CheckedVolume(TestCluster& cluster, VolumeOptions options);
+  CheckedVolume(TestCluster& cluster, VolumeOptions options, StateStore* state = nullptr);
   explicit CheckedVolume(TestCluster& cluster, std::string_view protection = "2")
       : CheckedVolume(cluster, cluster.volume_options(protection)) {}
 
@@ -23,6 +23,10 @@ class CheckedVolume {
   VolumeStats stats() const { return volume_->stats(); }
   sim::Machine& machine() { return machine_; }
   void crash() { volume_.reset(); }
+  // Crashes it, and takes it up again from its state. Nothing may be in flight.
+  void revive();
+  // Tells the model what an earlier process has written.
+  void expect(const Pages& pages, uint64_t version);
 
   static Pages range(uint32_t first, uint32_t count);
 
@@ -72,6 +76,8 @@ class CheckedVolume {
   uint64_t lost_pages_ = 0;
   Duration longest_read_{};
   Duration longest_write_{};
+  Environment env_;
+  VolumeOptions options_;
   std::unique_ptr<Volume> volume_;
 };
 
