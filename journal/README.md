@@ -66,6 +66,10 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |
 | [placement-and-recalls](placement-and-recalls.md) | Choosing donors, and who lets go of a slab first. |
 | [slow-disks](slow-disks.md) | Writing less behind, and going round a slow disk. |
+| [one-slow-disk](one-slow-disk.md) | Parked reads and repairs that stayed with the slowest disk. |
+| [unparking](unparking.md) | Bringing parked slabs back in place, so that writes need no new room. |
+| [leaving-local-disk](leaving-local-disk.md) | Why pages stayed on local disk at peak load. |
+| [giving-slabs-back](giving-slabs-back.md) | The slack that a volume keeps after scattered discards. |
 | [pages-before-room](pages-before-room.md) | Late reclaims, doubles, and forgetting a host. |
 | [write-behind](write-behind.md) | Saving last copies before anybody asks. |
 | [polling](polling.md) | When a donor polls, and why a volume has a home. |
