@@ -7,6 +7,7 @@
 #include "os/threads.h"
 #include "swap/folder.h"
 #include "swap/formatted_device.h"
+#include "sweep/kernel_slot_reader.h"
 
 namespace spillway::swap {
 
@@ -18,9 +19,19 @@ Status Area::start(Fd kept) {
   start_thread("swap-area", [this, serving] { serving->set_value(serve(*serving)); }).detach();
   TRY(is_serving.get());
   TRY(device_->start());
+  start_sweeping();
   spdlog::info("serving {} of swap on {}", format_size(settings_.area_size()),
                device_->node().string());
   return {};
+}
+
+// The reader is made here, since it starts a thread, for which the area's own must not wait.
+void Area::start_sweeping() {
+  // For tests that look for races. It is off since it wastes a processor. See journal/sweep.md.
+  const bool often = ::secure_getenv("SPILLWAY_DEBUG_SWEEP_OFTEN") != nullptr;
+  loop_->post([this, often, reader = sweep::new_kernel_slot_reader(device_->node())] {
+    swept_->start(reader, often ? 20ms : sweep::kSweepPeriod);
+  });
 }
 
 void Area::close() {
@@ -39,8 +50,14 @@ Status Area::serve(std::promise<Status>& serving) {
                                       .state_folder = folder::volume_of(number_)}));
   block::BlockDevice pages(borrower->store(), settings_.area_size(),
                            block::BlockDevice::Unwritten::kError);
+  sweep::SweptDevice swept(*loop_, pages, [&](uint64_t page) {
+    return borrower->store().holds(static_cast<PageNumber>(page));
+  });
+  borrower->store().for_each_page(
+      [&](PageNumber page) { swept.note_held(static_cast<uint64_t>(page), 1); });
+  swept_ = &swept;
   // No area is turned on before a server has served them all.
-  FormattedDevice formatted(pages, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
+  FormattedDevice formatted(swept, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
                                                                  : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
@@ -48,6 +65,9 @@ Status Area::serve(std::promise<Status>& serving) {
     loop_->turn(Duration::max());
   }
   formatted.close();
+  swept.stop();
+  spdlog::info("closing swap area {}, where sweeps have freed {} pages", number_,
+               swept.swept_pages());
   borrower->close();
   closed_.set_value();
   while (true) {

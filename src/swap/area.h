@@ -6,6 +6,7 @@
 
 #include "block/kernel_device.h"
 #include "swap/settings.h"
+#include "sweep/swept_device.h"
 
 namespace spillway::swap {
 
@@ -23,11 +24,13 @@ class Area {
 
  private:
   Status serve(std::promise<Status>& serving);
+  void start_sweeping();
 
   const Settings settings_;
   const uint32_t number_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
+  sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.
   std::atomic<bool> is_closing_ = false;
   std::promise<void> closed_;
 };
