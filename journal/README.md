@@ -32,6 +32,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 |---|---|
 | [getting-into-a-process](getting-into-a-process.md) | Taking pages from a program while it maps, unmaps and forks. |
 | [what-the-kernel-does-not-tell](what-the-kernel-does-not-tell.md) | Guard regions and core dumps. |
+| [refusing-calls](refusing-calls.md) | Ending silent wrong bytes by refusing a call, or by keeping memory resident. |
 | [restricted-rings](restricted-rings.md) | Paging programs that use io_uring. |
 | [asking-before-reading](asking-before-reading.md) | Knowing what a call did, and when, before its thread can go on. |
 | [cpu-cap](cpu-cap.md) | Capping the pager's processor time. |

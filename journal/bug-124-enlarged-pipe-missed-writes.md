@@ -1,6 +1,8 @@
 # Bug 124: A pipe that was enlarged while a `vmsplice` waited gave stale bytes
 
-Status: partly fixed. Found by: a test of the fix of [bug 27](bug-27-pipes-missed-writes.md).
+Status: fixed. Found by: a test of the fix of [bug 27](bug-27-pipes-missed-writes.md).
+
+**Now:** all the shared pages that a call names stay, and a call that names too many is refused. See [refusing calls](refusing-calls.md). What follows is from before that.
 
 **How it showed.** Under `run`, a `vmsplice` of shared pages waited for room, and another thread enlarged the pipe. The reader missed later writes to 223 of 240 pages.
 

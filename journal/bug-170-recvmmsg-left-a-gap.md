@@ -1,6 +1,8 @@
 # Bug 170: a record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short
 
-Status: open. Found by: an independent tester.
+Status: partly fixed. Found by: an independent tester.
+
+**Now:** the call is refused. That leaves only a process that has yet to get the filter, under `attach`. See [refusing calls](refusing-calls.md). What follows is from before that.
 
 **How it shows.** On a busy stream, the call returns all its records, but one is short, and so each later one begins at another place than the program expects. Every length is true.
 

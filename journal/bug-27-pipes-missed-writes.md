@@ -1,6 +1,8 @@
 # Bug 27: A pipe gave stale bytes after `vmsplice`
 
-Status: partly fixed. Found by: an outside review of b583d3d.
+Status: fixed. Found by: an outside review of b583d3d.
+
+**Now:** `vmsplice` is refused where the pager cannot hear of it, and a page that waits for the helper is never replaced by a copy. See [refusing calls](refusing-calls.md). What follows is from before that.
 
 **How it showed.** A program put a page into a pipe with `vmsplice`, and wrote to it later. If the page had been evicted in
 between, the reader got the old bytes.

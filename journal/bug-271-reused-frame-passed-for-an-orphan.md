@@ -2,6 +2,8 @@
 
 Status: fixed. Found by: an independent tester. It came with the third part of the fix of [bug 27](bug-27-pipes-missed-writes.md).
 
+**Now:** the search for such frames has been deleted, with its test. See [refusing calls](refusing-calls.md). What follows is from before that.
+
 **How it showed.** A program only wrote to shared memory. A process outside its container read a sparse memfd through a sliding mapping. Within seconds the log said that a pipe had taken a page, and a write waited
 for as long as that file lasted.
 

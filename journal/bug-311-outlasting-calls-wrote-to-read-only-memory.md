@@ -1,6 +1,8 @@
 # Bug 311: a read from a disk, or a ring's worker, wrote to read-only memory
 
-Status: partly fixed. Found by: reading the code for more of the kind of [bug 287](bug-287-recv-wrote-to-read-only-memory.md).
+Status: fixed. Found by: reading the code for more of the kind of [bug 287](bug-287-recv-wrote-to-read-only-memory.md).
+
+**Now:** unwritable private memory stays resident, so no mapping is ever made writable. See [refusing calls](refusing-calls.md). What follows is from before that.
 
 **How it showed.** While read-only memory was paged out, a `pread` of an uncached file into it succeeded in place of `EFAULT`, and changed it. So did an `IORING_OP_READ` that was linked to a waiting splice.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed. Found by: an outside review of b583d3d.
 
+**Now:** no page gets a copy after 3 s, so the hang that remains can come under `attach` too. The hook has no reference check from Linux 6.13 on. See [refusing calls](refusing-calls.md). What follows is from before that.
+
 **Cause.** A debugger stops every thread, the helper among them, and then needs memory. Each evicting thread waited for
 that helper without end, holding that process's locks.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed. Found by: an independent tester.
 
+**Now:** `clone` makes a sharer only with `CLONE_VFORK` or `CLONE_UNTRACED`. What is left takes one of those that calls `mremap`. See [refusing calls](refusing-calls.md). What follows is from before that.
+
 **Cause.** `SIGKILL` withdraws an unread event, but the change stays, and with `CLONE_VM` the memory lives on in another process.
 
 **After a discard** one page lacked its marker. A fork judged a whole mapping by its first marker, and so took it for wiped. That came with the fix of

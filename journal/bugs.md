@@ -7,7 +7,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 
 | | | what first showed |
 |---|---|---|
-| [27](bug-27-pipes-missed-writes.md) | partly fixed | A pipe gave stale bytes after `vmsplice` |
 | [28](bug-28-pagemap-calls-cold-pages-empty.md) | partly fixed | `pagemap` called written pages empty |
 | [30](bug-30-cut-short-core-not-finished.md) | partly fixed | A core was cut short, empty, or had zeros for cold pages |
 | [32](bug-32-pager-takes-host-memory.md) | partly fixed | A small container took a GiB of its host, through its pager |
@@ -29,7 +28,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [98](bug-98-killed-sharer.md) | partly fixed | A process that shared the memory was killed inside a call, and cold pages read as zeros |
 | [101](bug-101-locked-realloc-still-stalls.md) | partly fixed | Extending locked memory still hung in a process that shares the memory, and stalled on cgroup v2 |
 | [118](bug-118-shared-file-reopened-or-enlarged.md) | partly fixed | A shared mapping's file read zeros after the last `munmap`, and hung the program once enlarged |
-| [124](bug-124-enlarged-pipe-missed-writes.md) | partly fixed | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [125](bug-125-silent-at-the-task-limit.md) | partly fixed | At a `pids.max` shared with its pager, a job hung and nothing was logged |
 | [127](bug-127-exit-word-of-a-sharer.md) | partly fixed | The exit word of a CLONE_VM process was never cleared |
 | [140](bug-140-audit-misses-its-time.md) | open | Programs that keep rewriting their memory outlast the audit's 180 s |
@@ -37,7 +35,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [151](bug-151-stop-failed-ring-requests.md) | partly fixed | An io_uring request failed with `EINTR` though no signal was sent |
 | [152](bug-152-own-rlimit-hung.md) | partly fixed | A program that had reached its own `RLIMIT_DATA` or `RLIMIT_AS` hung |
 | [169](bug-169-own-swap-on-the-device.md) | partly fixed | A host's own swap on `spillway device` can deadlock |
-| [170](bug-170-recvmmsg-left-a-gap.md) | open | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
+| [170](bug-170-recvmmsg-left-a-gap.md) | partly fixed | A record in the middle of a `recvmmsg(MSG_WAITALL)` comes back short |
 | [171](bug-171-waits-ended-early.md) | partly fixed | `io_uring_enter` returns before its completion, and a peek came back short |
 | [178](bug-178-killed-process-exited-with-0.md) | partly fixed | A process that its seccomp filter killed reported success |
 | [179](bug-179-run-swallows-signals.md) | partly fixed | `run` swallowed a hangup and an inherited alarm, and doubles a signal that is sent to its group |
@@ -59,7 +57,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [297](bug-297-sigchld-fails-a-wait-at-a-stop.md) | partly fixed | An ignored `SIGCHLD` failed another thread's wait with `EINTR` |
 | [300](bug-300-a-container-whose-cgroups-have-no-limit.md) | partly fixed | Under `attach_under`, a container with all its processes in limitless cgroups of its own got no pager |
 | [310](bug-310-process-moved-between-pagers.md) | open | A paged process that was moved into another paged container was killed |
-| [311](bug-311-outlasting-calls-wrote-to-read-only-memory.md) | partly fixed | A read from a disk, or a ring's worker, wrote to read-only memory |
 | [313](bug-313-xdp-could-not-pin-cold-pages.md) | partly fixed | `XDP_UMEM_REG` failed with `EFAULT` on cold or untouched pages |
 | [314](bug-314-mlockall-and-the-helper.md) | partly fixed | Without privilege, `mlockall` failed, or kept the process from being paged |
 | [315](bug-315-unread-sockets-fill-the-limit.md) | open | On cgroup v2, a server was killed once its unread sockets had taken the whole limit |
@@ -109,6 +106,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [24](bug-24-file-size-limit.md) | `ulimit -f` killed the device and the agent |
 | [25](bug-25-sigbus-after-a-failed-call-or-a-fork.md) | `SIGBUS` with no fault, after a failed `mmap(MAP_FIXED)` or in a forked child |
 | [26](bug-26-pages-given-up-though-there-is-a-copy.md) | Forked children lost cold pages in runs that passed, and other pages were given up though there was a copy |
+| [27](bug-27-pipes-missed-writes.md) | A pipe gave stale bytes after `vmsplice` |
 | [29](bug-29-map-files-read-zeros.md) | `/proc/PID/map_files` read zeros for cold shared pages, and a mapping of it wrote them |
 | [31](bug-31-restarted-agent-forgets-loans.md) | A restarted agent reported a local loan as back while it was held |
 | [33](bug-33-oom-immunity.md) | On cgroup v2 a program kept its immunity from the OOM killer |
@@ -186,6 +184,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [121](bug-121-tracer-waited-for-a-socket.md) | Threads that shared a socket or file hung their container |
 | [122](bug-122-cleanup-kills-a-later-job.md) | The cleanup after a killed pager and watchdog killed a later job |
 | [123](bug-123-tracer-waited-for-a-pipe.md) | A container stood still while a pipe's writer waited on an idle socket |
+| [124](bug-124-enlarged-pipe-missed-writes.md) | A pipe that was enlarged while a `vmsplice` waited gave stale bytes |
 | [126](bug-126-sendmmsg-failed-after-sending.md) | Sendmmsg failed with EIO after it had sent a message |
 | [128](bug-128-locked-shared-window-hangs.md) | `mremap` of locked shared memory over cold pages hung for good |
 | [129](bug-129-namespace-rooted-in-the-freezer.md) | A cgroup namespace that was made while the pager was paused got the wrong root |
@@ -343,6 +342,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [307](bug-307-older-record-names-a-random-card.md) | After an upgrade, a record that named a card with a random address was another host's |
 | [308](bug-308-first-donor-has-no-route.md) | After a reboot, nothing was freed anywhere if one donor had no route |
 | [309](bug-309-record-never-got-an-address.md) | A record that was first written with no route never got an address |
+| [311](bug-311-outlasting-calls-wrote-to-read-only-memory.md) | A read from a disk, or a ring's worker, wrote to read-only memory |
 | [312](bug-312-stale-id-stops-a-stranger.md) | A container could have its pager stop a process outside it |
 | [316](bug-316-link-in-dev.md) | A link in a container's `/dev` led the pager to a folder of the host's |
 | [317](bug-317-slow-parked-reads-never-end.md) | Reads of parked slabs on steadily slow disks never ended |

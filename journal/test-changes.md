@@ -242,3 +242,27 @@ Listed by their author, for someone else to check. [The decision](pages-before-r
 | The referee | A reclaim that writes behind to a hung or failing disk no longer counts as a loss. It may be late instead, as may one that writes behind and was frozen; that must show, and end 3 s after the faults. A tenth of the trials end with doubles and a restart of every donor, and those that write behind with late reclaims by all, after all their old faults. `test_chaos` demands that some reclaim was late. |
 | The planted bug `reclaim_waits` | Refreshed, and now caught by a fifth of the seeds. `unsaved_slab_dropped` and `double_believed` are new. |
 | `alerts_test.yml` | Without `SpillwayReclaimDroppedSlabs`, and with a case for overdue and retained bytes. |
+
+## With the refusals
+
+These changed with [the refusals](refusing-calls.md). Their author lists them, and nobody else has read them yet. Paths are under `tests/pager`, unless they begin with `promises/`.
+A star marks a test that was seen to fail on the program from before.
+
+| bug | test | change |
+|---|---|---|
+| 311 | Hazard `read_only_memory` | Replaced by `read_only_memory_comes_back_and_stays`\*. **Looser on purpose:** read-only memory beyond the limit no longer works. `test_read_only_memory_that_fills_the_limit_is_named_in_the_kill` is new. |
+| 311 | `no_rings_worker_`\*, `no_waiting_call_` and `no_read_from_a_disk_writes_to_read_only_memory` | The read-only memory is a third of the limit, not 1.5 times it, beside executable memory that must leave. The first is no longer expected to fail. |
+| 311 | `request_waits_in_a_ring_while_read_only_memory_must_leave`, `read_only_pieces_beside_a_flood` (both renamed), `sharer_changes_protection_during_evictions`, `executable_memory_cannot_be_made_again`, `no_mapping_is_left`, `protection_keys.cc` | They use writable, executable memory, the only kind whose protection the pager still changes. The second now counts executable mappings, and the third checks that the sharer's `PROT_READ` stays. |
+| 311 | `promises/` `read_only_memory` | The same program, which is now killed. It counts against B7, not G2. `executable_memory` is new, for G2. |
+| 98 | Every `clone(CLONE_VM)` that makes a process without `CLONE_VFORK`: the users of `kShareMemory`, `leaves_its_id.c`, and `start_sharer` in `promises/` | They add `CLONE_UNTRACED`, and so go on testing sharers. One of the three expected failures was renamed. |
+| 98 | `test_no_plain_sharer_is_killed_in_a_move`\*, `only_threads_spawns_and_leak_checkers_share_memory`\* | New. The first is those three with their old flags; if `clone` gives `EPERM`, the parent makes the move. |
+| 98 | `wipe_on_fork_is_set_too_late_for_a_fork_into_a_cgroup`, `a_fork_freezes_no_cgroup` | Deleted: they need `clone3`. |
+| 170 | `recvmmsg_leaves_no_gap_in_a_busy_stream`\* | No longer expected to fail. On `EOPNOTSUPP` it asks for one record at a time. `recvmmsg_waits_for_all_of_one_record_at_most`\* is new. |
+| 170 | `recvmmsg_fills_each_record_of_a_stream_despite_stops`, `exec_comes_while_records_are_mended` | One record a call; no `MSG_WAITALL` for its records of one byte. |
+| 170 | `promises/` `records_are_whole` | Unchanged. It now fails B7 on the refusal. |
+| 27 | `test_under_attach` | Replaced by `test_a_pipe_that_took_pages_before_attach_misses_no_write`, with two new hazards. Its old hazards still run under `run`. |
+| 27 | `test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write`, and the expected failure for a mapping that has grown in place | All five run under `run`, and the writer is now the pipe's reader. Two also run under `attach`, as `test_under_attach_it_is_given_none`\*. `test_the_hook_refuses_vmsplice_from_the_start`\* is new. |
+| 27 | `test_the_writer_may_be_that_pipes_reader` (expected to fail), `test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe` | Deleted. The first's hazard still runs under `run`; the second tested deleted code. |
+| 27 | `spliced_page_is_written_while_a_stuck_debugger_has_the_helper`\*, `debug_beside_a_pipe` | They splice before they grow, and so before they have the filter. The first is no longer expected to fail. |
+| 124 | `cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited` | It names 1 MiB, which is what its pipe grows to. `vmsplice_is_offered_any_private_memory_but_little_shared`\* is new. |
+| 124 | The large pipes in `test_guest_kernel.py` | They accept `ENOMEM`. The expected failure has become the second scene of the test that passes. |

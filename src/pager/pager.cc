@@ -43,7 +43,7 @@ Status Pager::check_host() {
 
 Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, SizeOptions size,
              Cpus cpus, EventLoop& loop, PageStore& store, StallMonitor::Listener on_stalls,
-             UnsafeOptions unsafe, Referrals::Source referred, DebugOptions debug)
+             UnsafeOptions unsafe, Fd listener, DebugOptions debug)
     : cgroup_(cgroup),
       dump_stand_in_(watchdog.dump_stand_in()),
       unsafe_(unsafe),
@@ -62,8 +62,8 @@ Pager::Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, Siz
   if (const auto keep_alive = spaces_.keep_alive()) {
     watchdog.record()->ring = (*keep_alive)->id();
   }
-  if (referred.listener) {
-    referrals_.emplace(std::move(referred), tracer_, splices_, attach_gate_,
+  if (listener) {
+    referrals_.emplace(std::move(listener), tracer_, splices_, attach_gate_,
                        std::bind_front(&Pager::remove_helper, this),
                        std::bind_front(&Pager::pause_eviction, this));
   }
@@ -238,9 +238,6 @@ Status Pager::let_go() {
   const auto paused = evictor_->pause(kPageOutPatience);
   if (!paused) {
     return failure("its pages are waiting for room on a donor or on disk");
-  }
-  if (!evictor_->orphans().wait_until_none(kLetGoPatience)) {
-    return failure("a pipe holds a shared page that has left, and would miss writes to it");
   }
   size_.set_letting_go(true);
   if (const Status paged_in = page_in_everything(); !paged_in) {

@@ -26,7 +26,7 @@ class Pager {
   // From now on the pager's own threads turn the loop and call the store.
   Pager(const Cgroup& cgroup, const Watchdog& watchdog, uint64_t limit, SizeOptions size, Cpus cpus,
         EventLoop& loop, PageStore& store, StallMonitor::Listener on_stalls, UnsafeOptions unsafe,
-        Referrals::Source referred, DebugOptions debug = {});
+        Fd listener, DebugOptions debug = {});
   ~Pager();
 
   // Whether the cgroup is empty, and no process that has left it needs the pager still.

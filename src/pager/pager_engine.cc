@@ -55,7 +55,7 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
               {.sizes = {.total = options.total}, .lender = borrower.local_lender()},
               options.pager_cpus, loop, borrower.store(),
               std::bind_front(&Borrower::set_stalls, &borrower), unsafe,
-              {job.take_childs_descriptor(), call_ban::Tenure::kForLife}, std::move(debug));
+              job.take_childs_descriptor(), std::move(debug));
   const Job::Outcome outcome = job.wait({.have_ended = [&] { return pager.container_has_ended(); },
                                          .processes = [&] { return pager.processes(); }});
   const Duration wall = monotonic_now() - start;
@@ -168,7 +168,7 @@ Status attach_pager(const AttachOptions& options, const std::function<void()>& a
   {
     Pager pager(cgroup, *watchdog, limit, size, options.pager_cpus, *loop, borrower->store(),
                 std::bind_front(&Borrower::set_stalls, borrower.get()), risks_taken_by(options),
-                {std::move(listener)});
+                std::move(listener));
     spdlog::info("attached to {}, whose limit is {}", options.cgroup.string(), format_size(limit));
     Cgroup::mark_ready_for(claim, static_cast<pid_t>(options.first_process));
     attached();

@@ -15,7 +15,7 @@ constexpr Duration kTimeForTraceme = 250ms;
 
 }  // namespace
 
-Referrals::Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
+Referrals::Referrals(Fd listener, Tracer& tracer, Splices& splices, AttachGate& gate,
                      HelperRemover remove_helper, XdpBuffers::EvictionPauser pause_eviction)
     : tracer_(tracer),
       splices_(splices),
@@ -23,10 +23,9 @@ Referrals::Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate
       remove_helper_(std::move(remove_helper)),
       ring_restrictor_(tracer),
       xdp_buffers_(std::move(pause_eviction)),
-      listener_(std::move(source.listener), std::bind_front(&Referrals::dispatch, this)) {
-  if (source.tenure == call_ban::Tenure::kForLife) {
-    splices_.begin_listening();
-  }
+      listener_(std::move(listener), std::bind_front(&Referrals::dispatch, this)) {
+  splices_
+      .begin_listening();  // Only a filter that was set before the program began has a listener.
 }
 
 // The worker uses the listener, whose thread uses the worker.
@@ -43,8 +42,7 @@ void Referrals::dispatch(const CallListener::Call& call) {
     case SYS_vmsplice:
       return enqueue(call, [this, call] {
         if (listener_.is_waiting(call)) {
-          splices_.note(call);
-          listener_.let_through(call);
+          splices_.admit(call) ? listener_.let_through(call) : listener_.refuse(call, ENOMEM);
         }
       });
     case SYS_unshare:

@@ -13,17 +13,11 @@ namespace spillway::pager {
 // deals with it. To add one, list it in call_ban.cc and give it a case in dispatch().
 class Referrals {
  public:
-  // What call_ban gave when it set the container's filter, if anything.
-  struct Source {
-    Fd listener;
-    call_ban::Tenure tenure = call_ban::Tenure::kMayLetGo;
-  };
-
   // Takes its helper out of a process, if it has one. It may block.
   using HelperRemover = std::function<void(pid_t process)>;
 
-  // It needs a listener. The others must outlive this.
-  Referrals(Source source, Tracer& tracer, Splices& splices, AttachGate& gate,
+  // `listener` is what call_ban gave when it set the filter. The others must outlive this.
+  Referrals(Fd listener, Tracer& tracer, Splices& splices, AttachGate& gate,
             HelperRemover remove_helper, XdpBuffers::EvictionPauser pause_eviction);
   ~Referrals();
 

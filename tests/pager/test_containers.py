@@ -92,6 +92,12 @@ def test_a_container_that_uses_io_uring_is_paged(host, start, user_namespace):
     assert container.finish() == 0
 
 
+def test_the_hook_refuses_vmsplice_from_the_start(host, start):
+    hazard = "a_pipe_sees_writes_to_pages_that_it_took_before_paging_began"
+    container = start(["hazards", hazard, LIMIT // MIB], hook=host, annotations=ENABLED, unconfined=True)
+    assert container.finish() != 0 and "Function not implemented" in container.log()
+
+
 def test_the_hook_spares_a_container_no_new_privs(host, start):
     container = start(hook=host, annotations=ENABLED, unconfined=True)
     spill(container).do("guard", "check")

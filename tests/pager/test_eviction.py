@@ -44,7 +44,7 @@ def test_a_first_thread_that_starts_another_and_exits_costs_no_page(contain):
 
 
 def test_protection_is_put_back_though_the_container_is_at_its_limit(contain):
-    play(contain, "read_only_pieces_beside_a_flood")
+    play(contain, "executable_pieces_beside_a_flood")
 
 
 def test_no_change_of_protection_by_a_process_in_the_same_memory_is_undone(contain):

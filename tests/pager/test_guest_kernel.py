@@ -1,7 +1,6 @@
 """What needs a module, a cgroup hierarchy or a capability that only the guest is sure to have."""
 
 import shutil
-import signal
 
 import pytest
 
@@ -86,12 +85,5 @@ def test_sockets_keep_their_class():
 
 
 def test_a_pipe_that_is_or_grows_beyond_the_usual_size_misses_no_write():
-    assert run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_beyond_the_usual_size 32 && "
+    assert run_in_vm(f"{SLOW_PUNCHING} scenes a_pipe_beyond_the_usual_size_misses_no_write 32 && "
                      f"{SLOW_PUNCHING} scenes a_pipe_that_grows_beyond_the_usual_size_misses_no_write 32") == 0
-
-
-def test_the_writer_may_be_the_reader_of_a_pipe_that_grows_so():
-    status = run_in_vm(f"{SLOW_PUNCHING} scenes shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size 32")
-    if status == 128 + signal.SIGALRM:
-        pytest.xfail("bug 124: the write waits for the pipe to be read")
-    assert status == 0

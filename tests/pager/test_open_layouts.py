@@ -35,7 +35,15 @@ def kill_a_sharer(contain, tmp_path):
                                           *settings, wrapper=stalled)
 
 
-def test_a_process_may_be_killed_in_a_move_onto_cold_pages(kill_a_sharer):
+@pytest.mark.parametrize("change, settings", [
+    ("move_onto_cold_pages", []), ("move_whose_old_place_is_then_unmapped", ["KILL_AT_ONCE=1"]),
+    ("move_and_another_in_a_second", [])])
+def test_no_plain_sharer_is_killed_in_a_move(kill_a_sharer, change, settings):
+    outcome = kill_a_sharer(change, "PLAIN_SHARER=1", *settings)
+    assert outcome.status == 0 and outcome.report["lost_pages"] == 0
+
+
+def test_one_that_passes_for_a_leak_checker_may_be_killed_in_a_move_onto_cold_pages(kill_a_sharer):
     outcome = kill_a_sharer("move_onto_cold_pages")
     reason = "bug 98: a marker does not say whose it is"
     if has_lost_moved_pages(outcome):  # The two blocks were not wholly cold.

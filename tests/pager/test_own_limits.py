@@ -48,10 +48,13 @@ fill()
 check()
 assert "VmLck:\\t       0 kB" not in open("/proc/self/status").read()
 """
-SEALED = """
+READ_ONLY = """
 fill()
 start, size = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(held))), ctypes.c_long(len(held))
-assert libc.mprotect(start, size, mmap.PROT_READ) == 0 and libc.syscall(462, start, size, ctypes.c_long(0)) == 0
+assert libc.mprotect(start, size, mmap.PROT_READ) == 0
+"""
+SEALED = READ_ONLY + """
+assert libc.syscall(462, start, size, ctypes.c_long(0)) == 0
 print("sealed", flush=True)
 check()
 """
@@ -130,6 +133,12 @@ def test_no_signal_fails_the_locking_of_all_memory(contain):
     outcome = contain(48 * MIB, PROGRAMS / "small_locker", "timer").finish(60)
     known_failure_if("mlockall: Interrupted system call" in outcome.log)
     assert outcome.status == 0
+
+
+@pytest.mark.idle
+def test_read_only_memory_that_fills_the_limit_is_named_in_the_kill(python):
+    outcome = python(READ_ONLY + "check()").finish(90)
+    assert outcome.status != 0 and "full of what cannot be paged" in outcome.log and "read-only" in outcome.log
 
 
 @known("bug 319: the kernel lets no page out of such memory")

@@ -1,8 +1,4 @@
-"""A pipe sees what is written after vmsplice(), also where the pager does not hear of that call."""
-
-import os
-import subprocess
-import sys
+"""A pipe sees what is written after vmsplice(). Where the pager does not hear of that call, it fails."""
 
 import pytest
 
@@ -10,66 +6,36 @@ from harness import MIB
 from harness.puppet import PROGRAMS, WITHOUT_OTHER_TESTS_FUSE, preloading
 
 LIMIT_MIB = 48
-TIMED_OUT = 124
-MISSED_WRITE = "the pipe has missed a write"
-READS_HOLES = """
-import mmap, os, time
-file = os.memfd_create("sparse")
-os.ftruncate(file, 256 << 20)
-for offset in range(0, 256 << 20, 8 << 10):
-    with mmap.mmap(file, 8 << 10, prot=mmap.PROT_READ, offset=offset) as window:
-        window[::4096]
-    time.sleep(0.0002)
-time.sleep(300)
-"""
-WRITES_SHARED = """
-import mmap
-memory = mmap.mmap(-1, 96 << 20)
-for round in range(1, 5):
-    memory[::4096] = bytes([round]) * (96 << 8)
-"""
+GROWN_IN_PLACE = "_through_a_mapping_that_has_grown_in_place"
 
 
-@pytest.mark.parametrize("hazard", ["a_pipe_sees_writes_after_vmsplice",
-                                    "cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten"])
-def test_under_attach(run_attached, hazard):
+@pytest.mark.parametrize("pages", ["pages", "shared_pages"])
+def test_a_pipe_that_took_pages_before_attach_misses_no_write(run_attached, pages):
+    hazard = f"a_pipe_sees_writes_to_{pages}_that_it_took_before_paging_began"
     assert run_attached(LIMIT_MIB * MIB, (PROGRAMS / "hazards", hazard, LIMIT_MIB)) == 0
 
 
-def splice_as_they_leave(run_attached, tmp_path, how):
+def splice_as_they_leave(start, tmp_path, how):
     trigger = f"STALL_TRIGGER={tmp_path / 'trigger'}"
     command = ("env", trigger, PROGRAMS / "scenes", f"a_pipe_that_took_leaving_pages_misses_no_write{how}", LIMIT_MIB)
-    status = run_attached(LIMIT_MIB * MIB, command, wrapper=(*preloading("slow_punching"), trigger))
+    result = start(command, (*preloading("slow_punching"), trigger))
     assert not (tmp_path / "trigger").exists(), "no punch was held up"
-    return status
+    return result
 
 
 @pytest.mark.parametrize("how", ["", "_after_reads_and_a_fork", "_through_a_second_mapping",
-                                 "_through_a_mapping_that_has_moved_and_grown"])
-def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(run_attached, tmp_path, how):
-    assert splice_as_they_leave(run_attached, tmp_path, how) == 0
+                                 "_through_a_mapping_that_has_moved_and_grown", GROWN_IN_PLACE])
+def test_a_pipe_that_takes_shared_pages_as_they_leave_misses_no_write(contain, tmp_path, how):
+    outcome = splice_as_they_leave(
+        lambda command, wrapper: contain(LIMIT_MIB * MIB, *command, wrapper=wrapper).finish(), tmp_path, how)
+    assert outcome.status == 0 and "the pipe took 256 pages" in outcome.log
 
 
-def test_nor_one_through_a_mapping_that_has_grown_in_place(run_attached, tmp_path, capfd):
-    status = splice_as_they_leave(run_attached, tmp_path, "_through_a_mapping_that_has_grown_in_place")
-    if MISSED_WRITE in capfd.readouterr().err:
-        pytest.xfail("bug 27: the new part has no write protection, and nothing tells of it")
-    assert status == 0
-
-
-def test_a_neighbour_that_is_given_the_freed_frames_does_not_pass_for_a_pipe(cleanup, run_attached):
-    on_one_processor = ("taskset", "-c", str(max(os.sched_getaffinity(0))))
-    neighbour = cleanup.enter_context(subprocess.Popen([*on_one_processor, sys.executable, "-c", READS_HOLES]))
-    cleanup.callback(neighbour.kill)
-    assert run_attached(LIMIT_MIB * MIB, (sys.executable, "-c", WRITES_SHARED), wrapper=on_one_processor) == 0
-
-
-def test_the_writer_may_be_that_pipes_reader(run_attached):
-    hazard = "cold_shared_pages_stay_in_a_pipe_that_takes_them_as_they_leave"
-    status = run_attached(LIMIT_MIB * MIB, ("timeout", "--foreground", 8, PROGRAMS / "hazards", hazard, LIMIT_MIB))
-    if status == TIMED_OUT:
-        pytest.xfail("bug 27: the write waits for the pipe to be read")
-    assert status == 0
+@pytest.mark.parametrize("how", ["", GROWN_IN_PLACE])
+def test_under_attach_it_is_given_none(run_attached, tmp_path, capfd, how):
+    status = splice_as_they_leave(
+        lambda command, wrapper: run_attached(LIMIT_MIB * MIB, command, wrapper=wrapper), tmp_path, how)
+    assert status == 0 and "the pipe took 0 pages" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("scene", ["debugger_comes_during_evictions", "debugger_comes_as_a_page_is_put_back"])
@@ -83,12 +49,9 @@ def test_a_pipe_misses_no_write_though_a_debugger_cuts_the_check_short(run_attac
     assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
 
 
-def test_nor_though_that_debugger_cannot_be_made_to_let_go(run_attached, capfd):
+def test_nor_though_that_debugger_cannot_be_made_to_let_go(run_attached):
     command = (PROGRAMS / "scenes", "spliced_page_is_written_while_a_stuck_debugger_has_the_helper", LIMIT_MIB)
-    status = run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE)
-    if MISSED_WRITE in capfd.readouterr().err:
-        pytest.xfail("bug 27: after 3 s, the writer gets a copy")
-    assert status == 0
+    assert run_attached(LIMIT_MIB * MIB, command, wrapper=WITHOUT_OTHER_TESTS_FUSE) == 0
 
 
 def test_the_check_takes_no_page_that_mlockall_has_made_for_the_programs(contain):

@@ -23,9 +23,10 @@ def play(contain, scene, wrapper=()):
 @pytest.mark.parametrize("scene", [
     "no_waiting_call_writes_to_read_only_memory", "a_threads_pending_sigcont_outlasts_stops",
     "a_first_thread_that_waits_is_let_go_with_the_others", "sigchld_comes_after_a_stop",
-    "request_waits_in_a_ring_while_read_only_memory_must_leave", "no_read_from_a_disk_writes_to_read_only_memory",
+    "request_waits_in_a_ring_while_executable_memory_must_leave", "no_read_from_a_disk_writes_to_read_only_memory",
     "a_rings_worker_is_busy_during_stops", "request_waits_in_a_ring_among_many_threads",
-    "request_waits_in_a_ring_beside_some_read_only_memory"])
+    "request_waits_in_a_ring_beside_some_read_only_memory", "no_rings_worker_writes_to_read_only_memory",
+    "recvmmsg_leaves_no_gap_in_a_busy_stream"])
 def test_a_stop_goes_unnoticed(contain, scene):
     assert play(contain, scene).status == 0
 
@@ -46,8 +47,6 @@ OPEN = {
         AWKWARD, "error is gone", "bug 322: the error cannot be read without clearing it"),
     "a_waiting_call_takes_nothing_from_the_next_file": (
         (), "the next", "bug 77: it starts again by its descriptor's number"),
-    "no_rings_worker_writes_to_read_only_memory": (
-        (), "a worker has written", "bug 311: nothing holds a worker that wakes, short of failing it"),
     "rings_workers_fill_new_memory": (
         (), "the request gave", "bug 328: no stop holds a worker that is about to reach the limit"),
     "descriptor_goes_to_another_pipe_during_a_write": (
@@ -61,8 +60,6 @@ OPEN = {
         (), "Input/output error", "bug 59: /proc/PID/mem does not wait for a pager"),
     "ring_is_waited_for_beside_another_thread": (
         (), "returned before its completion", "bug 171: the wait is not taken up again"),
-    "recvmmsg_leaves_no_gap_in_a_busy_stream": (
-        (), "a record has", "bug 170: only the last record is completed"),
 }
 
 

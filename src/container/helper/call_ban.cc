@@ -32,8 +32,9 @@ namespace {
 
 constexpr Duration kStopPatience = 1s;
 constexpr uint32_t kInstallGuard = 102;
-// The filter is known by how it refuses a guard at this address.
-constexpr uint32_t kSignatureAddress = 0x5911'1000;
+// The filter is known by how it refuses a guard at this address. Change it with each new refusal,
+// so that a process which has an earlier version's filter is given this one too.
+constexpr uint32_t kSignatureAddress = 0x5911'2000;
 constexpr int signature(Rings rings) {
   return rings == Rings::kTrusted ? EINPROGRESS : EALREADY;
 }
@@ -47,21 +48,41 @@ struct Abi {
   uint32_t shmat;
   uint32_t userfaultfd;
   uint32_t remap_file_pages;
+  uint32_t clone;
+  uint32_t vmsplice;
+  uint32_t recvmmsg;
 };
-constexpr Abi kNative{AUDIT_ARCH_X86_64,   0, SYS_madvise, SYS_ioctl, SYS_shmat, SYS_userfaultfd,
-                      SYS_remap_file_pages};
-constexpr Abi kX32{AUDIT_ARCH_X86_64, __X32_SYSCALL_BIT, SYS_madvise,         514,
-                   SYS_shmat,         SYS_userfaultfd,   SYS_remap_file_pages};
-constexpr Abi kI386{AUDIT_ARCH_I386, 0, 219, 54, 397, 374, 257};
+constexpr Abi kNative{.architecture = AUDIT_ARCH_X86_64,
+                      .base = 0,
+                      .madvise = SYS_madvise,
+                      .ioctl = SYS_ioctl,
+                      .shmat = SYS_shmat,
+                      .userfaultfd = SYS_userfaultfd,
+                      .remap_file_pages = SYS_remap_file_pages,
+                      .clone = SYS_clone,
+                      .vmsplice = SYS_vmsplice,
+                      .recvmmsg = SYS_recvmmsg};
+constexpr Abi kX32{.architecture = AUDIT_ARCH_X86_64,
+                   .base = __X32_SYSCALL_BIT,
+                   .madvise = SYS_madvise,
+                   .ioctl = 514,
+                   .shmat = SYS_shmat,
+                   .userfaultfd = SYS_userfaultfd,
+                   .remap_file_pages = SYS_remap_file_pages,
+                   .clone = SYS_clone,
+                   .vmsplice = 532,
+                   .recvmmsg = 537};
+constexpr Abi kI386{.architecture = AUDIT_ARCH_I386,
+                    .base = 0,
+                    .madvise = 219,
+                    .ioctl = 54,
+                    .shmat = 397,
+                    .userfaultfd = 374,
+                    .remap_file_pages = 257,
+                    .clone = 120,
+                    .vmsplice = 316,
+                    .recvmmsg = 337};
 constexpr uint32_t kI386Ipc = 117;
-
-// What a pager with Tenure::kForLife hears of, before it lets the call through.
-struct ReferredCall {
-  uint32_t native;
-  uint32_t on_x32;
-  uint32_t on_i386;
-};
-constexpr std::array kReferredCalls{ReferredCall{SYS_vmsplice, 532, 316}};
 
 // A test of half an argument. Of most of these, the kernel reads only the low one.
 struct Argument {
@@ -136,6 +157,23 @@ void keep_name_page_from_children(std::vector<sock_filter>& code) {
   }
   // Its ranges cannot be seen. Linux 6.12 refuses it so too.
   add_rule(code, kNative, SYS_process_madvise, {{3, MADV_KEEPONFORK}}, refusal(EINVAL));
+}
+
+// Threads die together. A child of vfork or posix_spawn moves no memory, and nor does the process
+// of a sanitizer's leak check, which is known by CLONE_UNTRACED. A filter cannot see the flags of
+// clone3(), and C libraries use clone() where that is missing.
+void refuse_to_share_memory(std::vector<sock_filter>& code, const Abi& abi) {
+  constexpr uint32_t kExempt = CLONE_THREAD | CLONE_VFORK | CLONE_UNTRACED;
+  add_rule(code, abi, abi.clone, {{0, CLONE_VM, CLONE_VM | kExempt}}, refusal(EPERM));
+  add_rule(code, abi, SYS_clone3, {}, refusal(ENOSYS));
+}
+
+// The pager completes the last record of a call that it has cut short, so a single one is safe.
+void refuse_to_wait_for_several_records(std::vector<sock_filter>& code, const Abi& abi) {
+  constexpr Argument kIsOneRecord{2, 1};
+  constexpr Argument kWaitsForAll{3, MSG_WAITALL, MSG_WAITALL | MSG_DONTWAIT};
+  add_rule(code, abi, abi.recvmmsg, {kIsOneRecord}, SECCOMP_RET_ALLOW);
+  add_rule(code, abi, abi.recvmmsg, {kWaitsForAll}, refusal(EOPNOTSUPP));
 }
 
 // A helper would make these fail: they want one thread, one filter on all threads, or a small
@@ -247,10 +285,8 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
              SECCOMP_RET_USER_NOTIF);
   }
   if (tenure == Tenure::kForLife) {
-    for (const ReferredCall& call : kReferredCalls) {
-      add_rule(code, kNative, call.native, {}, SECCOMP_RET_USER_NOTIF);
-      add_rule(code, kX32, call.on_x32, {}, SECCOMP_RET_USER_NOTIF);
-      add_rule(code, kI386, call.on_i386, {}, SECCOMP_RET_USER_NOTIF);
+    for (const Abi& abi : {kNative, kX32, kI386}) {
+      add_rule(code, abi, abi.vmsplice, {}, SECCOMP_RET_USER_NOTIF);
     }
     refer_calls_that_need_no_helper(code);
     add_rule(code, kNative, SYS_setsockopt, {{1, SOL_XDP}, {2, XDP_UMEM_REG}},
@@ -270,6 +306,9 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
     add_rule(code, abi, abi.remap_file_pages, {}, refusal(ENOSYS));
     add_rule(code, abi, abi.userfaultfd, {}, refusal(EPERM));
     add_rule(code, abi, abi.ioctl, {kIsUserfaultfdRequest}, refusal(EPERM));
+    add_rule(code, abi, abi.vmsplice, {}, refusal(ENOSYS));
+    refuse_to_share_memory(code, abi);
+    refuse_to_wait_for_several_records(code, abi);
     if (rings != Rings::kTrusted) {
       add_rule(code, abi, SYS_io_uring_setup, {}, refusal(ENOSYS));
     }
@@ -286,13 +325,8 @@ std::vector<sock_filter> filter(Rings rings, Tenure tenure) {
 }
 
 long native_number(const CallListener::Call& call) {
-  const bool is_i386 = call.architecture == kI386.architecture;
-  for (const ReferredCall& referred : kReferredCalls) {
-    if (call.number == (is_i386 ? referred.on_i386 : kX32.base + referred.on_x32)) {
-      return referred.native;
-    }
-  }
-  return call.number;
+  const Abi& abi = call.architecture == kI386.architecture ? kI386 : kX32;
+  return call.number == abi.base + abi.vmsplice ? SYS_vmsplice : call.number;
 }
 
 Result<bool> examine(const Tracer::PtraceStop& stop, Rings rings) {

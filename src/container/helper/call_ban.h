@@ -22,6 +22,11 @@
 // - remap_file_pages() maps shared memory anew, unregistered, so evicted pages would read as zeros.
 // - The kernel hardly asks which userfaultfd a mapping belongs to. One of the program's own could
 //   take evicted pages for holes, and the pager could take its mappings for its own.
+// - A process that shares its memory with another can be killed inside mremap(), which then moves
+//   pages without an event. So clone() makes no such process, but for the kinds that move nothing.
+// - A pipe that vmsplice() has given a page would miss the writes after its eviction. That call is
+//   refused unless it can be referred to the pager.
+// - A ptrace stop can cut short a record in the middle of a recvmmsg(MSG_WAITALL).
 namespace spillway::call_ban {
 
 // As a fourth argument, which the kernel ignores, this lets the helper's moves through. It is no

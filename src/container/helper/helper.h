@@ -96,7 +96,7 @@ class Helper {
   Status make_writable(Range lane, Patience patience);
 
   Status protect(Range range, int protection);
-  // Whether the range, which has this protection, could get it back after being made writable.
+  // Whether the range, which has this protection, could get it back after losing PROT_EXEC.
   // PR_SET_MDWE, a security module, a seal or vm.max_map_count may forbid that. The program must be
   // stopped.
   bool can_restore(Range range, int protection);

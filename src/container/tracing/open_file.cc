@@ -193,10 +193,6 @@ bool OpenFile::is_unlocked() const {
   return ask(bytes_to_read).has_value();
 }
 
-uint64_t OpenFile::capacity() const {
-  return std::max(ask([](int file) { return ::fcntl(file, F_GETPIPE_SZ); }).value_or(0), 0);
-}
-
 int OpenFile::events() const {
   const bool takes_no_lock =
       is_pipe() || is_unix_socket() || socket_option(SO_PROTOCOL) == IPPROTO_TCP;

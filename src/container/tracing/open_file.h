@@ -40,8 +40,6 @@ class OpenFile {
 
   // Of a regular file.
   uint64_t position() const;
-  // Of a pipe. Zero if that cannot be found out just now.
-  uint64_t capacity() const;
   // False if that cannot be found out just now.
   bool has_bytes_to_read() const;
   // Whether a pipe's lock is free, or soon becomes so.

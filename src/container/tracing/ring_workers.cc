@@ -10,11 +10,6 @@ bool is_ring_worker(pid_t thread) {
          !read_file(proc_path(thread, "comm")).value_or("").starts_with("iou-sqp");
 }
 
-bool worker_is_busy(pid_t worker) {
-  const char state = thread_stat(worker).value_or(TaskStat{}).state;
-  return state == 'R' || state == 'D';
-}
-
 bool worker_sleeps_outside_layout_change(pid_t worker) {
   const std::string channel = wait_channel(worker);
   return thread_stat(worker).value_or(TaskStat{}).state != 'R' &&

@@ -12,8 +12,6 @@ namespace spillway {
 // False for a ring's polling thread, which submits requests and never blocks in one.
 bool is_ring_worker(pid_t thread);
 
-// Whether it runs, or is in a wait that ends by itself, as for a disk.
-bool worker_is_busy(pid_t worker);
 // True also of one that has exited.
 bool worker_sleeps_outside_layout_change(pid_t worker);
 

@@ -325,20 +325,6 @@ bool TracedThreads::quiet() const {
          std::ranges::all_of(workers_, worker_sleeps_outside_layout_change);
 }
 
-std::vector<CallBuffer> TracedThreads::buffers_in_use() const {
-  std::vector<CallBuffer> buffers;
-  for (const auto& [id, thread] : threads_) {
-    if (thread.state != State::kStopped) {
-      std::ranges::copy(buffers_of_call(id), std::back_inserter(buffers));
-    }
-  }
-  return buffers;
-}
-
-bool TracedThreads::has_busy_worker() const {
-  return std::ranges::any_of(workers_, worker_is_busy);
-}
-
 bool TracedThreads::none_can_exec() const {
   return std::ranges::all_of(threads_, [](const auto& entry) {
     return entry.second.state == State::kStopped || sleeps_outside(may_lead_to_exec, entry.first) ||

@@ -13,7 +13,6 @@
 #include "base/result.h"
 #include "container/procfs.h"
 #include "container/thread_handle.h"
-#include "container/tracing/call_buffers.h"
 #include "container/tracing/remainder.h"
 
 namespace spillway {
@@ -51,9 +50,6 @@ class TracedThreads {
 
   // Whether no thread is running, or in the middle of changing the memory's layout.
   bool quiet() const;
-  // What the calls that have yet to end may copy to or from.
-  std::vector<CallBuffer> buffers_in_use() const;
-  bool has_busy_worker() const;
   // Whether no thread is running, or in the middle of an exec or of making a thread.
   bool none_can_exec() const;
   // The priority-inheriting mutexes that threads wait for, or may be just about to. One that was

@@ -176,16 +176,6 @@ bool Tracer::PtraceStop::wait_until_quiet(Duration patience) const {
   }));
 }
 
-std::vector<CallBuffer> Tracer::PtraceStop::buffers_in_use(Duration patience) const {
-  std::vector<CallBuffer> buffers = {CallBuffer()};
-  (void)session_->call_until(patience, [&]() -> std::optional<Status> {
-    buffers = session_->threads.buffers_in_use();
-    const bool known = std::ranges::count(buffers, kUserAddresses, &CallBuffer::range) == 0;
-    return known && !session_->threads.has_busy_worker() ? std::optional(Status()) : std::nullopt;
-  });
-  return buffers;
-}
-
 std::vector<uintptr_t> Tracer::PtraceStop::possible_futex_words() const {
   wait_until_quiet(kRegistersPatience);
   std::vector<uintptr_t> words;

@@ -34,9 +34,6 @@ class Tracer {
     void include_newcomers() const;
     // Waits until no thread runs or is in the middle of changing the memory's layout.
     bool wait_until_quiet(Duration patience) const;
-    // For when they are quiet. Gives TracedThreads::buffers_in_use(), after waiting for any call
-    // to end whose buffers are unknown, and for the workers of rings that are busy.
-    std::vector<CallBuffer> buffers_in_use(Duration patience) const;
     // Waits briefly for the threads to be quiet, and gives TracedThreads::possible_futex_words().
     std::vector<uintptr_t> possible_futex_words() const;
     // Waits for a thread to stop, by preference the first, and has the tracing thread run `job` on

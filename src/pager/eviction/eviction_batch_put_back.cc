@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include "container/memory/plain_references.h"
 #include "pager/eviction/eviction_batch.h"
 
 namespace spillway::pager {
@@ -96,19 +95,13 @@ void EvictionBatch::wait_for_helper(std::unique_lock<Helper>& reservation) {
 }
 
 // The debugger may be waiting for one of the pages, or for a thread that is. If it cannot be made
-// to let go, those get copies, unless there is more than the mere chance that a pipe has the page.
+// to let go, they wait on: a pipe or a device that has the page would not see a copy.
 std::unique_ptr<DebuggerPause> EvictionBatch::break_deadlock() {
   StrandedPages& stranded = space_.layout().stranded();
   if (const std::lock_guard lock(space_.layout_lock()); !stranded.is_awaited()) {
     return nullptr;
   }
-  auto pause = DebuggerPause::begin(space_.process());
-  if (!pause && !path_.splices.hears_every_process() &&
-      !may_be_held_by_plain_references(space_.process().pid())) {
-    const std::lock_guard lock(space_.layout_lock());
-    stranded.unclaim();
-  }
-  return pause;
+  return DebuggerPause::begin(space_.process());
 }
 
 std::map<Slot, uintptr_t> EvictionBatch::staging_places(const PageSet& pages) const {

@@ -108,7 +108,10 @@ void Evictor::work(const Lane& lane) {
       if (enough) {
         break;
       }
-      if (!reclaim(victims_.next(!budget.has(kRegionPages, MemoryBudget::Priority::kBulk)), lane)) {
+      // The last few pages would leave and come back for ever. That passes for progress, so the
+      // program would neither get the reserve nor be killed.
+      if (unpageable_.only_unwritable_is_left() ||
+          !reclaim(victims_.next(!budget.has(kRegionPages, MemoryBudget::Priority::kBulk)), lane)) {
         std::this_thread::sleep_for(500us);
       }
       if (lane.has_stepped_aside) {
@@ -177,10 +180,10 @@ bool Evictor::reclaim(const std::optional<Victim>& victim, const Lane& lane) {
     return false;
   }
   const RegionReclaim::Outcome outcome =
-      victim->object ? RegionReclaim::Outcome{SharedReclaim(page_out_, spaces_, page_in_.shared,
-                                                            orphans_, *victim, lane)
-                                                  .run()}
-                     : reclaim_private(*victim, lane);
+      victim->object
+          ? RegionReclaim::Outcome{SharedReclaim(page_out_, spaces_, page_in_.shared, *victim, lane)
+                                       .run()}
+          : reclaim_private(*victim, lane);
   victims_.finish(*victim, outcome.evicted, outcome.some_were_shared);
   if (outcome.evicted > 0) {
     progress_at_ = monotonic_now();

@@ -11,7 +11,6 @@
 #include "pager/eviction/region_reclaim.h"
 #include "pager/eviction/unpageable_memory.h"
 #include "pager/faults/page_in_path.h"
-#include "pager/shared/orphaned_pages.h"
 
 namespace spillway::pager {
 
@@ -28,7 +27,6 @@ class Evictor {
   std::unique_lock<std::shared_timed_mutex> pause(Duration patience);
   // Nothing is evicted ever again.
   void retire() { closed_ = true; }
-  OrphanedPages& orphans() { return orphans_; }
 
  private:
   void start(size_t number);
@@ -43,7 +41,6 @@ class Evictor {
   const PageOutPath page_out_;
   const PageInPath page_in_;
   Victims victims_;
-  OrphanedPages orphans_;
   std::timed_mutex thorough_;  // Unsharing takes memory before it frees any, so one at a time.
   std::shared_timed_mutex reclaiming_;
   std::atomic<Instant> progress_at_{};

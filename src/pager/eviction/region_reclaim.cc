@@ -36,37 +36,37 @@ RegionReclaim::Outcome RegionReclaim::run() {
                              [&](uintptr_t page) { shared_.add(index_in_region(page)); });
   shared_ &= resident_;
   const bool stopped =
-      thorough_ && !((unwritable_ | discard_pending_) & resident_).empty() && stop_threads();
+      thorough_ && !((executable_ | discard_pending_) & resident_).empty() && stop_threads();
   if (!stopped && space_.page_table_readers.has_any(space_.process().pid())) {
     stop_.emplace(space_.process().stop_threads());
     stop_->wait_until_quiet(kQuietPatience);
   }
   const PageSet costly =
-      (stopped ? PageSet() : unwritable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
+      (stopped ? PageSet() : executable_ | discard_pending_) | (thorough_ ? PageSet() : shared_);
   kept_ |= costly;
-  if (stopped && !unwritable_mappings_.empty()) {
-    keep_what_must_stay_protected();
+  if (stopped && !executable_mappings_.empty()) {
+    keep_what_cannot_be_restored();
   }
 
   const PageSet chosen = choose();
-  // The kernel moves pages only between mappings that are both writable, and alike.
-  std::erase_if(unwritable_mappings_, [&](const Mapping& mapping) {
+  // The kernel moves pages only between mappings with the same protection.
+  std::erase_if(executable_mappings_, [&](const Mapping& mapping) {
     return (chosen & PageSet::within(base_, mapping.range)).empty();
   });
-  for (const Mapping& mapping : unwritable_mappings_) {
+  for (const Mapping& mapping : executable_mappings_) {
     (void)injected_.helper->protect(mapping.range, kReadWrite);  // Or else its pages stay.
   }
   const PageSet evicted = evict(chosen);
-  std::ranges::for_each(unwritable_mappings_, [this](const Mapping& each) { restore(each); });
+  std::ranges::for_each(executable_mappings_, [this](const Mapping& each) { restore(each); });
   spdlog::trace(
-      "{} {:#x} of process {}{}: {} resident, {} shared, {} unwritable, {} discard pending, {} "
+      "{} {:#x} of process {}{}: {} resident, {} shared, {} executable, {} discard pending, {} "
       "chosen, {} "
       "evicted",
       sample_ ? "sampled" : "reclaimed", base_, space_.process().pid(),
       stopped     ? " (stopped)"
       : thorough_ ? " (thorough)"
                   : "",
-      resident_.size(), shared_.size(), (unwritable_ & resident_).size(), discard_pending_.size(),
+      resident_.size(), shared_.size(), (executable_ & resident_).size(), discard_pending_.size(),
       chosen.size(), evicted.size());
   remember((mapped_ - resident_) | (resident_ & kept_) | (chosen - evicted));
   return {evicted.size(), !(evicted & shared_).empty(), locked_, std::move(exit_stops_)};
@@ -103,8 +103,8 @@ bool RegionReclaim::look() {
 }
 
 void RegionReclaim::look_at_mappings() {
-  unwritable_ = {};
-  unwritable_mappings_.clear();
+  executable_ = {};
+  executable_mappings_.clear();
   PageSet pageable;
   for (size_t page = resident_.next(0); page < kRegionPages;) {
     const auto mapping = injected_.view.mapping_from(base_ + page * kPageSize);
@@ -113,13 +113,16 @@ void RegionReclaim::look_at_mappings() {
       break;
     }
     page = resident_.next((piece.end - base_) / kPageSize);
-    if (!space_.process().pageable(*mapping, injected_)) {
+    // The kernel moves pages only out of writable memory. To make it so for a moment would let an
+    // io_uring's worker, which no stop holds, write where it ought to fail.
+    if (!space_.process().pageable(*mapping, injected_) ||
+        (mapping->protection & kReadWrite) != kReadWrite) {
       continue;
     }
     pageable |= PageSet::within(base_, piece);
     if (mapping->protection != kReadWrite) {
-      unwritable_ |= PageSet::within(base_, piece);
-      unwritable_mappings_.push_back({piece, mapping->protection});
+      executable_ |= PageSet::within(base_, piece);
+      executable_mappings_.push_back({piece, mapping->protection});
     } else if (piece.end == mapping->range.end && is_thread_stack(*mapping, injected_.view)) {
       kept_.add(index_in_region(piece.end - 1));
     }
@@ -168,19 +171,9 @@ bool RegionReclaim::stop_sharers() {
   return injected_.helper->alive();  // Or else its id may have been another's.
 }
 
-// A call that outlasts the stop would copy where it ought to fail. So could an io_uring's worker
-// that sleeps on, but its buffers are unknown, and it may sleep for ever.
-void RegionReclaim::keep_what_must_stay_protected() {
-  std::vector<CallBuffer> buffers = stop_->buffers_in_use(kQuietPatience);
-  for (const auto& [sharer, stop] : sharer_stops_) {
-    std::ranges::copy(stop.buffers_in_use(kQuietPatience), std::back_inserter(buffers));
-  }
-  for (const Mapping& mapping : unwritable_mappings_) {
-    const auto is_barred = [&](const CallBuffer& buffer) {
-      return buffer.is_barred_by(mapping.range, mapping.protection);
-    };
-    if (std::ranges::any_of(buffers, is_barred) ||
-        !injected_.helper->can_restore(mapping.range, mapping.protection)) {
+void RegionReclaim::keep_what_cannot_be_restored() {
+  for (const Mapping& mapping : executable_mappings_) {
+    if (!injected_.helper->can_restore(mapping.range, mapping.protection)) {
       kept_ |= PageSet::within(base_, mapping.range);
     }
   }

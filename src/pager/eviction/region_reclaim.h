@@ -28,7 +28,7 @@ class RegionReclaim {
   PageSet choose();
   bool stop_threads();
   bool stop_sharers();
-  void keep_what_must_stay_protected();
+  void keep_what_cannot_be_restored();
   PageSet evict(const PageSet& pages);
   PageSet evict_with_each_key(const PageSet& pages, EvictionBatch::Grain grain);
   void restore(const Mapping& mapping) const;
@@ -48,8 +48,8 @@ class RegionReclaim {
   PageSet shared_;    // With another process, since a fork.
   PageSet locked_;
   PageSet discard_pending_;
-  PageSet unwritable_;  // In the mappings below, which are not plain read-write ones.
-  std::vector<Mapping> unwritable_mappings_;
+  PageSet executable_;  // In the mappings below, which are writable too.
+  std::vector<Mapping> executable_mappings_;
   std::optional<std::vector<int>> protection_keys_;
   std::optional<Tracer::PtraceStop> stop_;
   std::map<pid_t, Tracer::PtraceStop> sharer_stops_;

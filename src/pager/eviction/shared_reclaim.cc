@@ -23,12 +23,10 @@ bool is_idle(pid_t process) {
 }  // namespace
 
 SharedReclaim::SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces,
-                             const SharedObjects& objects, OrphanedPages& orphans,
-                             const Victim& victim, const Lane& lane)
+                             const SharedObjects& objects, const Victim& victim, const Lane& lane)
     : path_(path),
       spaces_(spaces),
       objects_(objects),
-      orphans_(orphans),
       owner_(victim.object),
       object_(*victim.object),
       detector_(object_.detector()),
@@ -74,20 +72,17 @@ Status SharedReclaim::evict() {
         writable_.empty() ? PageSet() : pages_needed_at_exit(Age::kCurrent) & chosen_;
     unprotect(needed);
     stops_.clear();
-    const Splices::Awaited awaited = path_.splices.awaited(object_, base_);
-    named_by_splices_ = awaited.named;
-    const PageSet leaving = chosen_ - needed - staying_ - awaited.next;
+    const PageSet leaving = chosen_ - needed - staying_ - path_.splices.awaited(object_, base_);
     // Write protection does not keep a pipe or a device from taking a page only to read it.
     const bool all_suspect = some_process_pins_ || !path_.splices.hears_every_process();
     held = file.find_free_to_go(leaving, all_suspect ? leaving : leaving & writable_);
-    watched_ = path_.splices.hears_every_process() ? held & awaited.named : held;
     left_behind_ |= chosen_ - held;
     // So that arming them all, once they have left, needs no memory.
     TRY(detector_->arm(base_ - SharedObject::kOrigin, held.first(1)));
     return file.hold(held);
   }();
   commit(file, ready ? held : PageSet());
-  const Status read = punched_.empty() ? ready : read_punched(file);
+  const Status read = punched_.empty() ? ready : file.read(buffer_);
   path_.budget.measure();
   publish(static_cast<bool>(read));
   unprotect(chosen_ - punched_);
@@ -111,7 +106,7 @@ void SharedReclaim::choose(FileRegion& file) {
   // Pages may have arrived since the first look, or have been removed without the map's hearing.
   const PageSet there = (file.resident() & own) - region_.out();
   region_.set_mapped(there);
-  const PageSet costly = kept | (there - resident) | object_.barred(base_);
+  const PageSet costly = kept | (there - resident);
   const PageSet idle = there - costly - region_.arriving() - walked;
   chosen_ = sample_ ? region_.heat.sample(idle, region_.out(), now)
                     : region_.heat.evict(idle, region_.out(), now);
@@ -259,23 +254,9 @@ void SharedReclaim::commit(FileRegion& file, const PageSet& held) {
     std::this_thread::sleep_for(1ms);
   }
   left_behind_ |= postponed ? PageSet() : (held & read_only) - punched_;
-  object_.note_writable(base_, (chosen_ - punched_) | named_by_splices_);
-  object_.bar(base_, punched_ & watched_);
+  object_.note_writable(base_, chosen_ - punched_);
   object_.end_eviction(base_);
   evicted_.record(punched_, [&](auto& slots) { region_.note_evicted(punched_, slots); });
-}
-
-Status SharedReclaim::read_punched(FileRegion& file) {
-  PageSet freed = punched_ & watched_;
-  const auto orphans = file.read(buffer_, freed);
-  if (orphans) {
-    for (const auto& [page, frame] : *orphans) {
-      orphans_.add(owner_, base_ + page * kPageSize, frame);
-      freed.remove(page);
-    }
-  }
-  object_.lift_bar(base_, freed);
-  return orphans ? Status() : orphans.error();
 }
 
 void SharedReclaim::publish(bool readable) {

@@ -2,7 +2,7 @@
 
 #include "pager/eviction/eviction_batch.h"
 #include "pager/eviction/victims.h"
-#include "pager/shared/orphaned_pages.h"
+#include "pager/shared/file_region.h"
 #include "pager/shared/sharers.h"
 
 namespace spillway::pager {
@@ -13,12 +13,11 @@ namespace spillway::pager {
 // lost. But the kernel punches out a page even while a device is writing to it. So the pages are
 // first write-protected in every process, which keeps new I/O from beginning, and then checked for
 // I/O that has begun. A thread that writes to one meanwhile is let through, and that page stays.
-// Pages that have been read-only since their last eviction need neither step. A page that is
-// taken only to be read can slip in after the check: see OrphanedPages.
+// Pages that have been read-only since their last eviction need neither step.
 class SharedReclaim {
  public:
   SharedReclaim(const PageOutPath& path, const SpaceRegistry& spaces, const SharedObjects& objects,
-                OrphanedPages& orphans, const Victim& victim, const Lane& lane);
+                const Victim& victim, const Lane& lane);
 
   // Returns how many pages it has evicted. Takes the locks that it needs. Call it once.
   size_t run();
@@ -35,13 +34,11 @@ class SharedReclaim {
   bool protect_in(PagedSpace& space, const MemoryView& view);
   void unprotect(const PageSet& pages) const;
   void commit(FileRegion& file, const PageSet& held);
-  Status read_punched(FileRegion& file);
   void publish(bool readable);
 
   const PageOutPath path_;
   const SpaceRegistry& spaces_;
   const SharedObjects& objects_;
-  OrphanedPages& orphans_;
   const SharedObjects::Pointer owner_;
   SharedObject& object_;
   const SharedObject::Detector detector_;
@@ -51,10 +48,8 @@ class SharedReclaim {
   std::byte* const buffer_;
 
   PageSet chosen_;
-  PageSet writable_;          // Those of them that were not read-only.
-  PageSet watched_;           // Those that a pipe could take unheard, after their check.
-  PageSet staying_;           // Those that are protected, but must stay after all.
-  PageSet named_by_splices_;  // They count as written even once they are out.
+  PageSet writable_;  // Those of them that were not read-only.
+  PageSet staying_;   // Those that are protected, but must stay after all.
   bool some_process_pins_ = false;
   std::vector<Tracer::PtraceStop> stops_;  // Until the pages of held mutexes are known writable.
   PageSet left_behind_;  // Those that are not likely to go at the next attempt either.

@@ -6,7 +6,6 @@
 #include <climits>
 
 #include "container/procfs.h"
-#include "container/tracing/open_file.h"
 #include "os/file.h"
 
 namespace spillway::pager {
@@ -29,7 +28,6 @@ std::vector<Range> read_buffers(const CallListener::Call& call) {
   return buffers;
 }
 
-// Any pipe can be enlarged to this while the call waits.
 uint64_t largest_ordinary_pipe() {
   const auto text = read_file("/proc/sys/fs/pipe-max-size");
   return std::max<uint64_t>(text ? std::strtoull(text->c_str(), nullptr, 10) : 0, kMiB);
@@ -37,29 +35,24 @@ uint64_t largest_ordinary_pipe() {
 
 }  // namespace
 
-std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& call,
-                                                      uint64_t pipe_bytes) {
+std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& call) {
   const auto view = MemoryView::open(call.thread);
   const bool narrow = call.architecture == AUDIT_ARCH_I386 || call.number >= __X32_SYSCALL_BIT;
   std::vector<Piece> pieces;
   uint64_t taken = 0;
-  for (Range buffer : narrow ? read_buffers<uint32_t>(call) : read_buffers<uint64_t>(call)) {
-    const uint64_t bytes =
-        view ? std::min(buffer.end - buffer.start, kMostBytesOfACall - taken) : 0;
-    const uint64_t fitting = std::min(bytes, minus_or_zero(pipe_bytes, taken));
-    const uintptr_t end_of_pipe = fitting > 0 ? round_up(buffer.start + fitting, kPageSize) : 0;
+  for (const Range given : narrow ? read_buffers<uint32_t>(call) : read_buffers<uint64_t>(call)) {
+    const uint64_t bytes = view ? std::min(given.end - given.start, kMostBytesOfACall - taken) : 0;
     taken += bytes;
-    buffer = {round_down(buffer.start, kPageSize), round_up(buffer.start + bytes, kPageSize)};
+    const Range buffer{given.start, given.start + bytes};
     for (auto mapping = bytes > 0 ? view->shared_mapping_from(buffer.start) : std::nullopt;
          mapping && mapping->range.start < buffer.end;
          mapping = view->shared_mapping_from(mapping->range.end)) {
       const Range part = buffer & mapping->range;
       const uint64_t first =
           SharedObject::kOrigin + mapping->offset + (part.start - mapping->range.start);
+      const Range pages{round_down(first, kPageSize), round_up(first + part.bytes(), kPageSize)};
       if (mapping->shared_inode != 0) {
-        const uint64_t head = std::min(part.bytes(), minus_or_zero(end_of_pipe, part.start));
-        pieces.push_back(
-            {mapping->shared_inode, {first, first + part.bytes()}, {first, first + head}});
+        pieces.push_back({mapping->shared_inode, pages, part.bytes()});
       }
     }
   }
@@ -67,17 +60,16 @@ std::vector<Splices::Piece> Splices::shared_pieces_of(const CallListener::Call& 
 }
 
 // A page that counts as written is checked for references before it next leaves.
-void Splices::note(const CallListener::Call& call) {
-  any_ = true;
-  const uint64_t ordinary = largest_ordinary_pipe();
-  std::vector<Piece> pieces = shared_pieces_of(call, ordinary);
-  if (!pieces.empty() && pieces.back().head.end < pieces.back().positions.end) {
-    const auto pipe = OpenFile::of(call.thread, call.arguments[0]);
-    if (const uint64_t capacity = pipe && pipe->is_pipe() ? pipe->capacity() : 0;
-        capacity > ordinary) {
-      pieces = shared_pieces_of(call, capacity);
-    }
+bool Splices::admit(const CallListener::Call& call) {
+  const std::vector<Piece> pieces = shared_pieces_of(call);
+  uint64_t shared_bytes = 0;
+  for (const Piece& piece : pieces) {
+    shared_bytes += piece.named_bytes;
   }
+  if (shared_bytes > largest_ordinary_pipe()) {
+    return false;
+  }
+  any_ = true;
   {
     const std::lock_guard lock(mutex_);
     if (last_calls_.erase(call.thread) == 0 && !pieces.empty()) {
@@ -94,6 +86,7 @@ void Splices::note(const CallListener::Call& call) {
       });
     }
   }
+  return true;
 }
 
 // A thread that runs does not say what call it is in.
@@ -104,15 +97,14 @@ void Splices::forget_ended_calls() {
   });
 }
 
-Splices::Awaited Splices::awaited(const SharedObject& object, uintptr_t base) {
+PageSet Splices::awaited(const SharedObject& object, uintptr_t base) {
   const std::lock_guard lock(mutex_);
   forget_ended_calls();
-  Awaited pages;
+  PageSet pages;
   for (const auto& [thread, call] : last_calls_) {
     for (const Piece& piece : call.second) {
       if (piece.inode == object.inode()) {
-        pages.named |= PageSet::within(base, piece.positions);
-        pages.next |= PageSet::within(base, piece.head);
+        pages |= PageSet::within(base, piece.positions);
       }
     }
   }

@@ -12,33 +12,31 @@ class Splices {
  public:
   explicit Splices(const SharedObjects& objects) : objects_(objects) {}
 
-  // Every such call is referred to the pager, from the container's start.
+  // Every such call is referred to the pager or refused, from the container's start.
   void begin_listening() { listening_ = true; }
-  // A process has joined whose calls are not.
+  // A process has joined that may have made one before it got the filter.
   void note_unheard_process() { unheard_process_ = true; }
   bool hears_every_process() const { return listening_ && !unheard_process_; }
 
-  // For a call that has yet to be let through. It may wait for a page.
-  void note(const CallListener::Call& call);
+  // For a call that has yet to be let through. It may wait for a page. False if the call
+  // must be refused: it names more shared memory than an unprivileged pipe can hold, and all that
+  // it names would have to stay resident.
+  bool admit(const CallListener::Call& call);
 
   // If not, no pipe held a private page when this was asked.
   bool may_hold_private_pages() const { return !hears_every_process() || any_; }
-  // The pages of the region that a call under way may yet take. An eviction must ask once it has
-  // begun; a later call takes its pages out of that eviction itself.
-  struct Awaited {
-    PageSet named;  // They must go on counting as written. They may be more than the limit holds.
-    PageSet next;  // Those that its pipe could take, if enlarged without privilege. They must stay.
-  };
-  Awaited awaited(const SharedObject& object, uintptr_t base);
+  // The pages of the region that a call under way may yet take, and that must stay. An eviction
+  // must ask once it has begun; a later call takes its pages out of that eviction itself.
+  PageSet awaited(const SharedObject& object, uintptr_t base);
 
  private:
   struct Piece {
     uint64_t inode;
-    Range positions;
-    Range head;  // Those of them that come next.
+    Range positions;  // Whole pages.
+    uint64_t named_bytes;
   };
 
-  static std::vector<Piece> shared_pieces_of(const CallListener::Call& call, uint64_t pipe_bytes);
+  static std::vector<Piece> shared_pieces_of(const CallListener::Call& call);
   void forget_ended_calls();
 
   const SharedObjects& objects_;

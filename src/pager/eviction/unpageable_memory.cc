@@ -1,5 +1,7 @@
 #include "pager/eviction/unpageable_memory.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "base/size.h"
@@ -11,6 +13,21 @@ namespace {
 constexpr Duration kSampleEvery = 250ms;
 constexpr Duration kLookAgainAfterScan = 10ms;
 constexpr int kRestPerSample = 100;
+constexpr uint64_t kLeastWorthEvicting = 4 * kMiB;
+
+// The resident pages of the mappings that cannot be evicted from for their protection.
+uint64_t unwritable_pages(const MemoryView& view) {
+  uint64_t pages = 0;
+  for (auto mapping = view.mapping_from(0); mapping;
+       mapping = view.mapping_from(mapping->range.end)) {
+    if (mapping->anonymous && (mapping->protection & PROT_WRITE) == 0) {
+      view.scan(mapping->range, [&](Range run, Residence residence) {
+        pages += residence == Residence::kZeroPage ? 0 : run.pages();
+      });
+    }
+  }
+  return pages;
+}
 
 }  // namespace
 
@@ -22,7 +39,7 @@ void UnpageableMemory::review(const MemoryBudget::Reading& reading) {
   if (now < next_sample_at_) {
     return;
   }
-  if (std::ranges::min(samples_) == 0 && budget_.expects_victims()) {
+  if (std::ranges::min(samples_) == 0 && !only_unwritable_is_left_ && budget_.expects_victims()) {
     next_sample_at_ = now + kLookAgainAfterScan;
     return;
   }
@@ -36,23 +53,35 @@ void UnpageableMemory::review(const MemoryBudget::Reading& reading) {
 }
 
 // It errs on the low side: each of the bounds on what is pageable may count too much.
-int64_t UnpageableMemory::sample(const MemoryBudget::Reading& reading) const {
+int64_t UnpageableMemory::sample(const MemoryBudget::Reading& reading) {
   uint64_t pages = 0;
+  uint64_t unwritable = 0;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     const auto injected = space->process().injected();
     if (!injected || !injected->helper->alive()) {
       continue;
     }
     if (injected->helper->is_held_up()) {
+      only_unwritable_is_left_ = false;
       return 0;  // Its pages can leave later, and its regions may be locked until then.
     }
+    uint64_t own = 0;
+    uint64_t left_behind = 0;
     space->for_each_region([&](uintptr_t, const Region& region) {
-      pages += (region.resident() | region.discard_pending()).size();
+      own += (region.resident() | region.discard_pending()).size();
+      left_behind += region.heat.costly_pages;
     });
+    pages += own;
+    if (left_behind > own / 4) {  // Or else it is not worth a walk through all the mappings.
+      unwritable += unwritable_pages(injected->view) * kPageSize;
+    }
   }
   const MemoryBreakdown& kinds = reading.breakdown;
-  const uint64_t pageable = std::min(pages * kPageSize, kinds.anonymous) +
-                            minus_or_zero(kinds.shared, reading.unpageable_shared);
+  const uint64_t pageable =
+      minus_or_zero(std::min(pages * kPageSize, kinds.anonymous), unwritable) +
+      minus_or_zero(kinds.shared, reading.unpageable_shared);
+  only_unwritable_is_left_ =
+      std::cmp_greater(unwritable, reading.limit / 4) && pageable < kLeastWorthEvicting;
   return reading.limit - reading.free - static_cast<int64_t>(std::min(pageable, kinds.unlocked));
 }
 

@@ -174,12 +174,6 @@ std::optional<FaultPlan> plan_for_fault(const std::shared_ptr<PagedSpace>& space
     space->process().uffd().wake(Range::of_pages(fault.page, 1));
     return std::nullopt;
   }
-  // The thread is among the object's waiters, and so is woken when the bar is lifted.
-  if (const uint64_t position = *shared ? (*shared)->position_of(fault.page) : 0;
-      *shared && fault.write &&
-      (*shared)->object->barred(region_of(position)).has(index_in_region(position))) {
-    return std::nullopt;
-  }
   return Planner(space, fault, slots, *std::move(shared)).plan(conditions);
 }
 

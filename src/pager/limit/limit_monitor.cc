@@ -39,8 +39,8 @@ std::string cause_and_remedy(const MemoryBudget::Reading& reading,
   }
   const auto shared = static_cast<int64_t>(reading.breakdown.shared);
   return fmt::format(
-      "{} of shared memory, {} of the kernel's, and {} that is locked, pinned, sealed, mapped "
-      "from a file or out of reach; raise the limit",
+      "{} of shared memory, {} of the kernel's, and {} that is locked, pinned, sealed, "
+      "read-only, mapped from a file or out of reach; raise the limit",
       format_size(shared),
       format_size(std::max<int64_t>(reading.unpageable() - reading.unpageable_shared, 0)),
       format_size(reading.breakdown.anonymous));

@@ -7,9 +7,7 @@
 #include <sys/syscall.h>
 
 #include "base/bytes.h"
-#include "container/memory/plain_references.h"
 #include "os/file.h"
-#include "os/threads.h"
 #include "pager/shared/punch_detector.h"
 
 namespace spillway::pager {
@@ -20,12 +18,6 @@ constexpr uint64_t kPagemapFrame = (uint64_t{1} << 55) - 1;
 constexpr uint64_t kLockedFlag = uint64_t{1} << KPF_UNEVICTABLE;
 constexpr uint64_t kTailFlag = uint64_t{1} << KPF_COMPOUND_TAIL;
 constexpr uint64_t kHeadFlag = uint64_t{1} << KPF_COMPOUND_HEAD;
-// Freeing a page clears all its flags. A page that is in a file of tmpfs has the first two of these
-// too, but also one of the rest, unless it was a hole that has been read through a mapping that has
-// gone.
-constexpr uint64_t kFlagsOfOrphans = 1 << KPF_UPTODATE | 1 << KPF_SWAPBACKED;
-constexpr uint64_t kFlagsOfOthers =
-    1 << KPF_DIRTY | 1 << KPF_MMAP | 1 << KPF_ANON | 1 << KPF_SWAPCACHE;
 
 // Both files are tables of 64-bit words.
 bool read_words(const Result<Fd>& file, uint64_t first, std::span<uint64_t> into) {
@@ -42,14 +34,6 @@ const Result<Fd>& own_pagemap() {
 const Result<Fd>& flags_of_frames() {
   static const Result<Fd> file = open_file("/proc/kpageflags", O_RDONLY);
   return file;
-}
-
-// The inode of the memory cgroup that the frame is charged to.
-uint64_t cgroup_of_frame(uint64_t frame) {
-  static const Result<Fd> file = open_file("/proc/kpagecgroup", O_RDONLY);
-  std::array<uint64_t, 1> inode{};
-  read_words(file, frame, inode);
-  return inode[0];
 }
 
 Status try_every_step() {
@@ -72,15 +56,13 @@ Status try_every_step() {
         "with CONFIG_NUMA");
   }
   TRY(region.hold(pages));
-  TRY_ASSIGN(FileRegion other_holder, FileRegion::map(file, 0));
-  TRY(other_holder.hold(other_holder.find_free_to_go(pages, {})));
   TRY_ASSIGN(const auto detector, PunchDetector::create(file, kRegionBytes));
   TRY(detector->arm(0, ~PageSet()));
   region.punch(pages);
   TRY_ASSIGN(const PageSet punched, detector->unarmed(0, ~PageSet()));
   Buffer buffer(kRegionBytes);
-  TRY_ASSIGN(const auto orphans, region.read(buffer.data(), punched));
-  if (punched != pages || orphans.empty()) {
+  TRY(region.read(buffer.data()));
+  if (punched != pages) {
     return failure("this kernel does not show what is removed from it");
   }
   return {};
@@ -245,44 +227,14 @@ PageSet FileRegion::punch(const PageSet& pages) {
   return punched;
 }
 
-// A freed frame is the next that its processor gives out. So each is looked at as soon as its folio
-// has been read, before another thread can run here. And no processor's batch may be left to free
-// it at some other moment.
-Result<FileRegion::Orphans> FileRegion::read(std::byte* buffer, const PageSet& watched) {
-  if (watched.empty()) {
-    return read_and_look(buffer, watched);
-  }
-  drain_page_batches();
-  run_first(::pthread_self());
-  auto orphans = read_and_look(buffer, watched);
-  run_promptly(0, 0);
-  return orphans;
-}
-
-Result<FileRegion::Orphans> FileRegion::read_and_look(std::byte* buffer, const PageSet& watched) {
-  Orphans orphans;
-  Orphans of_this_folio;
+Status FileRegion::read(std::byte* buffer) {
   for (size_t page = held_.next(0); page < kRegionPages; page = held_.next(page + 1)) {
-    if (watched.has(page)) {
-      of_this_folio[page] = {frames_[page], cgroup_of_frame(frames_[page])};
-    }
     const Fd& pipe = pipes_[page * kPageSize / kPipeBytes];
     if (::read(pipe.get(), buffer + page * kPageSize, kPageSize) != kPageSize) {
       return failure("cannot read shared memory from a pipe");
     }
-    if (page + 1 == kRegionPages || !tails_.has(page + 1)) {
-      std::erase_if(of_this_folio, [](const auto& each) { return !each.second.is_still_held(); });
-      orphans.merge(of_this_folio);
-    }
   }
-  return orphans;
-}
-
-bool FileRegion::PunchedFrame::is_still_held() const {
-  std::array<uint64_t, 1> flags{};
-  return !read_words(flags_of_frames(), number, flags) ||
-         ((flags[0] & (kFlagsOfOrphans | kFlagsOfOthers)) == kFlagsOfOrphans &&
-          cgroup_of_frame(number) == cgroup);
+  return {};
 }
 
 }  // namespace spillway::pager

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <memory>
 
 #include "base/result.h"
@@ -17,17 +16,6 @@ namespace spillway::pager {
 // may be able to begin I/O into the pages.
 class FileRegion {
  public:
-  // The frame that a page had when it was punched out.
-  struct PunchedFrame {
-    uint64_t number;
-    uint64_t cgroup;
-
-    // False once it has been freed. It can be true again if that cgroup has been given the frame
-    // for a hole of tmpfs, and has only read and unmapped that.
-    bool is_still_held() const;
-  };
-  using Orphans = std::map<size_t, PunchedFrame>;  // By page.
-
   // Whether this kernel and these privileges allow all of the steps. It tries them until they work.
   static Status check_support();
   // `file` must outlive it.
@@ -47,9 +35,8 @@ class FileRegion {
   // have their last state.
   PageSet punch(const PageSet& pages);
   // Copies each held page to its own place in `buffer`, which is as large as a region, and lets go
-  // of it. Returns those of `watched`, which were punched out, that something else still holds. The
-  // caller must be a thread that runs promptly.
-  Result<Orphans> read(std::byte* buffer, const PageSet& watched);
+  // of it.
+  Status read(std::byte* buffer);
 
  private:
   // Without CAP_SYS_RESOURCE, a pipe takes half a region.
@@ -70,7 +57,6 @@ class FileRegion {
   PageSet unchanged() const;
   PageSet whole_folios(const PageSet& pages) const;
   std::vector<Range> held_runs(size_t pipe) const;
-  Result<Orphans> read_and_look(std::byte* buffer, const PageSet& watched);
 
   const Fd& file_;
   const uint64_t base_;

@@ -18,12 +18,10 @@ constexpr int kMostWaitingOpens = 64;
 // A mapping may be moving just as its pages are asked for.
 constexpr int kMostRoundsOfPageIns = 3;
 
-// A barred page counts too, since a write to the file would not wait.
 bool has_pages_out(SharedObject& object) {
   bool any = false;
-  object.for_each(object.positions(), [&](uintptr_t base, const Region& region) {
-    any |= !(region.out() | object.barred(base)).empty();
-  });
+  object.for_each(object.positions(),
+                  [&](uintptr_t, const Region& region) { any |= !region.out().empty(); });
   return any;
 }
 

@@ -30,21 +30,6 @@ Range allow_write(const SharedObjects& objects, const MemoryView& view, uintptr_
   return Range::of_pages(page, 1);
 }
 
-// The thread that has made a new mapping goes on as soon as its event is read, so this comes first.
-void protect_barred_pages(const SharedObjects& objects, const ProcessHandle& process,
-                          const MemoryView& view) {
-  if (std::ranges::all_of(objects.all(), [](auto& each) { return each->all_barred().empty(); })) {
-    return;
-  }
-  for (const SharedMapping& mapping : objects.mappings_in(view)) {
-    for (const Range barred : mapping.object->all_barred()) {
-      if (const Range here = mapping.addresses_of(barred); !here.empty()) {
-        process.unhindered().write_protect(here);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 std::optional<Userfaultfd::Message> SharedMessageReader::operator()(ProcessHandle& process) {
@@ -64,9 +49,6 @@ std::optional<Userfaultfd::Message> SharedMessageReader::operator()(ProcessHandl
   // Even a read that is meant for a fault needs it: the fault can be withdrawn, and an event come
   // in its place.
   const std::lock_guard lock(objects_.event_lock);
-  if (view && listed_for_event_) {
-    protect_barred_pages(objects_, process, *view);
-  }
   auto message = process.uffd().read(
       [&](uintptr_t page) { return view ? allow_write(objects_, *view, page) : Range(); });
   if (message && !std::holds_alternative<Userfaultfd::Fault>(*message)) {

@@ -99,49 +99,12 @@ void SharedObject::end_eviction(uintptr_t base) {
 Range SharedObject::allow_write(uint64_t position) {
   const uintptr_t base = region_of(position);
   const std::lock_guard region(map_.find_or_add(base, monotonic_now()));
-  const PageSet protected_for_now = barred(base);
-  if (protected_for_now.has(index_in_region(position))) {
-    return {};
-  }
   std::unique_lock lock(mutex_);
-  const Range allowed = being_evicted_.contains(base) || !protected_for_now.empty()
-                            ? Range::of_pages(position, 1)
-                            : region_range(base);
+  const Range allowed =
+      being_evicted_.contains(base) ? Range::of_pages(position, 1) : region_range(base);
   lock.unlock();
   note_writable(base, PageSet::within(base, allowed));
   return allowed;
-}
-
-void SharedObject::bar(uintptr_t base, const PageSet& pages) {
-  const std::lock_guard lock(mutex_);
-  if (!pages.empty()) {
-    barred_[base] |= pages;
-  }
-}
-
-PageSet SharedObject::barred(uintptr_t base) {
-  const std::lock_guard lock(mutex_);
-  const auto found = barred_.find(base);
-  return found == barred_.end() ? PageSet() : found->second;
-}
-
-std::vector<Range> SharedObject::all_barred() {
-  const std::lock_guard lock(mutex_);
-  std::vector<Range> runs;
-  for (const auto& [base, pages] : barred_) {
-    pages.for_each_run(base, [&](Range run) { runs.push_back(run); });
-  }
-  return runs;
-}
-
-void SharedObject::lift_bar(uintptr_t base, const PageSet& pages) {
-  std::unique_lock lock(mutex_);
-  if (const auto found = barred_.find(base);
-      found != barred_.end() && (found->second -= pages).empty()) {
-    barred_.erase(found);
-  }
-  lock.unlock();
-  wake_waiters(base, pages);
 }
 
 Status SharedObject::forget_removed(uintptr_t base, Region& region) {

@@ -57,16 +57,9 @@ class SharedObject {
   // are. It returns those that were not until now.
   PageSet begin_eviction(uintptr_t base, const PageSet& pages);
   void end_eviction(uintptr_t base);
-  // A thread asks to write at this position. Returns the positions to unprotect for it, which are
-  // none if the page is barred. It locks the region itself.
+  // A thread asks to write at this position. Returns the positions to unprotect for it. It locks
+  // the region itself.
   Range allow_write(uint64_t position);
-
-  // A page that is *barred* keeps its write protection: see OrphanedPages. The first call needs the
-  // region locked. The last wakes those who wait for the pages.
-  void bar(uintptr_t base, const PageSet& pages);
-  PageSet barred(uintptr_t base);
-  std::vector<Range> all_barred();
-  void lift_bar(uintptr_t base, const PageSet& pages);
 
   // Forgets the pages that have been removed while they were out, so that they read as zeros. No
   // page that is out may be used without it. The region must be locked.
@@ -99,8 +92,7 @@ class SharedObject {
   Detector detector_;
   bool being_opened_ = false;
   uint64_t opens_ = 0;
-  std::map<uintptr_t, PageSet> read_only_;  // By region, as are the next two.
-  std::map<uintptr_t, PageSet> barred_;
+  std::map<uintptr_t, PageSet> read_only_;  // By region, as is the next.
   std::set<uintptr_t> being_evicted_;
   std::multimap<uint64_t, Waiter> waiters_;  // By position.
 };

@@ -66,8 +66,7 @@ Userfaultfd::Progress copy_pages(const SharedObjects& objects, const Transfer& t
   const PageSet pages = PageSet::within(transfer.base, transfer.shared->positions_of(to));
   const bool to_be_written =
       transfer.zeros() || transfer.for_writing || (transfer.demand && transfer.demand->write);
-  if ((!to_be_written && (pages - object.read_only(transfer.base)).empty()) ||
-      !(pages & object.barred(transfer.base)).empty()) {
+  if (!to_be_written && (pages - object.read_only(transfer.base)).empty()) {
     return uffd.copy(to, from, Userfaultfd::Access::kProtected);
   }
   object.note_writable(transfer.base, pages);

@@ -169,7 +169,7 @@ void make_bare_forks() {
 void start_twin() {
   const Pages stack = Pages::map(kPagesPerMiB);
   const auto idle = [](void*) { return prctl(PR_SET_PDEATHSIG, SIGKILL) + pause(); };
-  SYS(clone(idle, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
+  SYS(clone(idle, stack.at(stack.count()), kShareMemory | SIGCHLD, nullptr));
 }
 
 void pin_page_cache() {

@@ -239,7 +239,7 @@ static void hardened_service(void) {
   check(cold, model, N);
 }
 
-static void read_only_memory(void) {
+static void pieces_with_protection(int protection) {
   if (!fork()) {
     FOR_A_WHILE {
       munmap(map(2 * N, PRIVATE | MAP_POPULATE), 2 * N * PAGE);
@@ -249,11 +249,19 @@ static void read_only_memory(void) {
   cold = map(BALLAST, PRIVATE);
   for (long page = 0; page < BALLAST; page += 8) {
     fill(cold + page * PAGE, model + page, 8);
-    MUST(!mprotect(cold + (page + 1) * PAGE, 7 * PAGE, PROT_READ));
+    MUST(!mprotect(cold + (page + 1) * PAGE, 7 * PAGE, protection));
   }
   FOR_A_WHILE {
     check(cold, model, BALLAST);
   }
+}
+
+static void read_only_memory(void) {
+  pieces_with_protection(PROT_READ);
+}
+
+static void executable_memory(void) {
+  pieces_with_protection(RW | PROT_EXEC);
 }
 
 // The kernel remembers each name that is not there, and charges that to the container.
@@ -432,7 +440,8 @@ static const struct corner calls[] = {
     CORNER(G4, shared_beside_spawns),
     CORNER(G4, many_shared_mappings),
     CORNER(B7, hardened_service),
-    CORNER(G2, read_only_memory),
+    CORNER(B7, read_only_memory),
+    CORNER(G2, executable_memory),
     CORNER(B7, many_file_names),
     CORNER(G7, forked_readers_within_total),
     CORNER(G7, untouched_reads_within_total),

@@ -49,8 +49,10 @@ static void use_twice_the_limit(void) {
   check(cold, model, BALLAST);
 }
 
+// The pager refuses a sharer without CLONE_UNTRACED.
 static pid_t start_sharer(int (*work)(void*), void* argument) {
-  return clone(work, (char*)map(STACK, PRIVATE) + STACK * PAGE, CLONE_VM | SIGCHLD, argument);
+  return clone(work, (char*)map(STACK, PRIVATE) + STACK * PAGE, CLONE_VM | CLONE_UNTRACED | SIGCHLD,
+               argument);
 }
 
 static int status_of(void (*work)(void)) {

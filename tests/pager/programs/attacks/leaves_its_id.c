@@ -36,7 +36,7 @@ static void leave_memory_behind(void) {
   char* const name = (char*)0x7fffffffc000;
   if (mprotect(name, kPage, PROT_READ | PROT_WRITE) == 0) {
     name[0] ^= 1;
-    clone(give_advice, stack + sizeof stack, CLONE_VM | SIGCHLD, NULL);
+    clone(give_advice, stack + sizeof stack, CLONE_VM | CLONE_UNTRACED | SIGCHLD, NULL);
   }
   _exit(0);
 }

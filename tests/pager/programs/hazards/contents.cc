@@ -133,20 +133,24 @@ HAZARD(many_small_mappings) {
   }
 }
 
+HAZARD(read_only_memory_comes_back_and_stays) {
+  const Pages constants = wholly_cold(Pages::map(limit_pages() / 3).at(0), limit_pages() / 3);
+  SYS(mprotect(constants.at(0), constants.bytes(), PROT_READ));
+  constants.check_all();
+  const Pages code = spilled();  // As costly to evict, so that the pager has no easier choice.
+  SYS(mprotect(code.at(0), code.bytes(), kReadWrite | PROT_EXEC));
+  code.check_all();
+  code.check_all();
+  EXPECT(constants.pages_out() == 0, "{} read-only pages have left", constants.pages_out());
+  constants.check_all();
+}
+
 // UFFDIO_MOVE takes pages only from writable mappings, into ones with the same protection.
-void read_with_protection(int protection) {
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), protection));
-  pages.check_all();
-  pages.check_all();
-}
-
-HAZARD(read_only_memory) {
-  read_with_protection(PROT_READ);
-}
-
 HAZARD(executable_memory) {
-  read_with_protection(kReadWrite | PROT_EXEC);
+  const Pages pages = spilled();
+  SYS(mprotect(pages.at(0), pages.bytes(), kReadWrite | PROT_EXEC));
+  pages.check_all();
+  pages.check_all();
 }
 
 bool store_is_refused(char* address) {

@@ -35,8 +35,14 @@ void be_killed_during(const std::function<void()>& change) {
     (*static_cast<const std::function<void()>*>(body))();
     return 0;
   };
-  const pid_t sharer = SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
-                                 const_cast<std::function<void()>*>(&change)));
+  const bool is_plain = getenv("PLAIN_SHARER") != nullptr;
+  const pid_t sharer =
+      clone(run, stack.data() + stack.size(), (is_plain ? CLONE_VM : kShareMemory) | SIGCHLD,
+            const_cast<std::function<void()>*>(&change));
+  if (is_plain && sharer < 0 && errno == EPERM) {
+    return change();
+  }
+  SYS(sharer);
   std::this_thread::sleep_for(time_to_be_seen() + (getenv("KILL_AT_ONCE") ? 2ms : 150ms));
   if (getenv("STALL_TRIGGER") != nullptr) {
     SYS(kill(sharer, SIGKILL));

@@ -68,7 +68,7 @@ HAZARD(sharer_moves_and_extends_a_locked_mapping) {
       (*static_cast<const std::function<void()>*>(body))();
       return 0;
     };
-    join_child(SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD,
+    join_child(SYS(clone(run, stack.data() + stack.size(), kShareMemory | SIGCHLD,
                          const_cast<std::function<void()>*>(&call))));
   });
 }

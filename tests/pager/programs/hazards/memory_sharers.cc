@@ -21,7 +21,7 @@ HAZARD(exit_word_of_a_sharer_is_cleared) {
   const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
   const pid_t sharer =
       SYS(clone(wait_for_ever, stack.data() + stack.size(),
-                CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr, nullptr, nullptr, word));
+                kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr, nullptr, nullptr, word));
   for (int round = 0; round < 6; ++round) {
     usleep(50'000);  // It is asked when a second look has found it.
     SYS(munmap(spilled().at(0), pages.bytes()));

@@ -1,12 +1,10 @@
 // Changes that are made after a fork has copied the memory, and before a pager has heard of it.
 
 #include <fcntl.h>
-#include <linux/sched.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <signal.h>
 #include <spawn.h>
-#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -113,20 +111,16 @@ pid_t library_fork(int advice) {
 }
 
 // As other C libraries do it, the kernel stores no id in the child; nor does that touch any memory.
-pid_t bare_call(long number, const clone_args* arguments, int advice) {
-  size_t size = sizeof *arguments;
+pid_t bare_fork(int advice) {
+  long number = SYS_fork;
   asm volatile(
       "syscall; test %%rax, %%rax; jnz 1f;"
       "mov %[madvise], %%eax; mov %[start], %%rdi; mov %[bytes], %%esi; syscall; 1:"
-      : "+a"(number), "+D"(arguments), "+S"(size)
+      : "+a"(number)
       : "d"(advice), [madvise] "i"(SYS_madvise), [start] "b"(kSubject), [bytes] "i"(kSubjectBytes)
-      : "rcx", "r11", "cc", "memory");
+      : "rdi", "rsi", "rcx", "r11", "cc", "memory");
   EXPECT(number >= 0, "the fork or the advice failed with {}", number);
   return static_cast<pid_t>(number);
-}
-
-pid_t bare_fork(int advice) {
-  return bare_call(SYS_fork, nullptr, advice);
 }
 
 // The child must have what the flags said before the change, even if it makes the same change.
@@ -171,40 +165,6 @@ HAZARD(wipe_on_fork_is_cleared_too_late_for_a_bare_fork) {
   overtake_fork(
       MADV_WIPEONFORK, [] { advise_subject(MADV_KEEPONFORK); }, bare_fork);
   EXPECT(own_cgroup() == home, "the parent was left in {}", own_cgroup());
-}
-
-HAZARD(wipe_on_fork_is_set_too_late_for_a_fork_into_a_cgroup) {
-  const std::string cgroup = fmt::format("{}/hazard-{}", own_cgroup(), getpid());
-  SYS(mkdir(cgroup.c_str(), S_IRWXU));
-  const clone_args arguments{.flags = CLONE_INTO_CGROUP,
-                             .exit_signal = SIGCHLD,
-                             .cgroup = static_cast<uint64_t>(SYS(open(cgroup.c_str(), O_PATH)))};
-  overtake_fork(
-      MADV_KEEPONFORK, [] { advise_subject(MADV_WIPEONFORK); },
-      [&](int advice) { return bare_call(SYS_clone3, &arguments, advice); });
-  SYS(rmdir(cgroup.c_str()));
-}
-
-// The arguments are the program's to forge, so they could name any cgroup of the host.
-HAZARD(a_fork_freezes_no_cgroup) {
-  const std::string cgroup = fmt::format("{}/hazard-{}", own_cgroup(), getpid());
-  SYS(mkdir(cgroup.c_str(), S_IRWXU));
-  const int writes = SYS(inotify_init1(IN_NONBLOCK));
-  SYS(inotify_add_watch(writes, (cgroup + "/cgroup.freeze").c_str(), IN_MODIFY));
-  const clone_args arguments{.flags = CLONE_INTO_CGROUP,
-                             .exit_signal = SIGCHLD,
-                             .cgroup = static_cast<uint64_t>(SYS(open(cgroup.c_str(), O_PATH)))};
-  const Pages pages = cold_subject();
-  const pid_t child = bare_call(SYS_clone3, &arguments, MADV_NORMAL);
-  if (child == 0) {
-    pages.check_all();
-    _exit(0);
-  }
-  join_child(child);
-  inotify_event event{};
-  const bool written = read(writes, &event, sizeof event) > 0;
-  SYS(rmdir(cgroup.c_str()));
-  EXPECT(!written, "the pager froze the cgroup that the fork named");
 }
 
 HAZARD(threads_make_bare_forks_at_once) {

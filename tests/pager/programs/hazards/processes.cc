@@ -71,7 +71,7 @@ HAZARD(child_makes_one_large_read_beside_a_process_in_its_memory) {
       }
       return 0;
     };
-    const pid_t sharer = SYS(clone(touch, stack.at(stack.count()), CLONE_VM | SIGCHLD, &pages));
+    const pid_t sharer = SYS(clone(touch, stack.at(stack.count()), kShareMemory | SIGCHLD, &pages));
     const size_t got = SYS(pread(holes, pages.at(0), pages.bytes(), 0));
     EXPECT(got == pages.bytes(), "the read stopped after {} bytes", got);
     join_child(sharer);

@@ -270,7 +270,7 @@ HAZARD(faults_are_served_while_sharers_never_stop_discarding) {
   };
   std::vector<pid_t> sharers(kSharers);
   for (size_t i = 0; i < kSharers; ++i) {
-    sharers[i] = SYS(clone(churn, stacks.at(16 * (i + 1)), CLONE_VM | SIGCHLD, pages.at(i)));
+    sharers[i] = SYS(clone(churn, stacks.at(16 * (i + 1)), kShareMemory | SIGCHLD, pages.at(i)));
   }
   for (size_t page = kSharers; page < pages.count() / 8; ++page) {
     pages.check(page);

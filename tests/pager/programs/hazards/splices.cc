@@ -55,6 +55,24 @@ HAZARD(a_pipe_sees_writes_after_vmsplice) {
   splice_after_reading(spilled());
 }
 
+// A pager that attaches to a running process has yet to give it the filter.
+void splice_before_growing(int flags) {
+  Pages pages = Pages::map(kSplicedPages, flags);
+  pages.write_all();
+  expect_pipe_sees_writes(pages, 0, [] {
+    press_on_memory();
+    press_on_memory();
+  });
+}
+
+HAZARD(a_pipe_sees_writes_to_pages_that_it_took_before_paging_began) {
+  splice_before_growing(kPrivate);
+}
+
+HAZARD(a_pipe_sees_writes_to_shared_pages_that_it_took_before_paging_began) {
+  splice_before_growing(kAnonymousShared);
+}
+
 // They have only been read since they came back, so write protection vouches for them.
 HAZARD(cold_shared_pages_stay_in_a_pipe_that_took_them_unwritten) {
   splice_after_reading(spilled_shared());
@@ -95,7 +113,6 @@ HAZARD(a_locked_pipe_holds_up_no_vmsplice_into_another) {
   spilled().check_all();  // Only now, since a stop of the process would release the lock.
 }
 
-// The call names more than the limit holds, so not all that it names can stay while it waits.
 HAZARD(cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited) {
   using namespace std::chrono_literals;
   constexpr size_t kGrownPages = 256;
@@ -105,7 +122,7 @@ HAZARD(cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited) {
   SYS(write(pipe.writing_end(), filling.data(), filling.size()));
   size_t taken = 0;
   std::jthread caller([&] {
-    const iovec all{pages.at(0), pages.bytes()};
+    const iovec all{pages.at(0), kGrownPages * kPage};
     taken = SYS(vmsplice(pipe.writing_end(), &all, 1, 0)) / kPage;
   });
   std::this_thread::sleep_for(200ms);

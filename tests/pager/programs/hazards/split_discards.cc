@@ -85,8 +85,8 @@ void beside_a_sharer(const Call& own, const Call& sharers) {
     (*static_cast<const Call*>(body))();
     return 0;
   };
-  const pid_t sharer =
-      SYS(clone(run, stack.data() + stack.size(), CLONE_VM | SIGCHLD, const_cast<Call*>(&sharers)));
+  const pid_t sharer = SYS(
+      clone(run, stack.data() + stack.size(), kShareMemory | SIGCHLD, const_cast<Call*>(&sharers)));
   own();
   join_child(sharer);
 }

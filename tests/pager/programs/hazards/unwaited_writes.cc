@@ -138,7 +138,7 @@ void join_brief_clones(int flags) {
   const auto word = [&](size_t number) { return reinterpret_cast<pid_t*>(spot(pages, number)); };
   const auto start = [&](size_t number, int (*body)(void*), const void* argument) {
     return SYS(clone(body, stacks.at((number + 1) * kStackPages),
-                     flags | CLONE_VM | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID,
+                     flags | kShareMemory | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID,
                      const_cast<void*>(argument), word(number), nullptr, word(number)));
   };
   const auto join = [&](size_t number, pid_t id) {
@@ -208,7 +208,7 @@ HAZARD(exit_word_of_a_sharer_that_starts_as_paging_ends_is_cleared) {
   const Pages stack = Pages::map(16);
   const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
   const pid_t sharer =
-      SYS(clone(wait_for_ever, stack.at(15), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr,
+      SYS(clone(wait_for_ever, stack.at(15), kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD, nullptr,
                 nullptr, nullptr, word));
   for (size_t before = pages.pages_out(), steps = 0;
        steps < limit_pages() / kPagesPerMiB && pages.pages_out() <= before; ++steps) {
@@ -231,7 +231,7 @@ HAZARD(a_wait_of_a_sharer_for_a_priority_inheriting_mutex_outlasts_evictions) {
   const auto lock = [](void* mutex) {
     return static_cast<int>(syscall(SYS_futex, mutex, FUTEX_LOCK_PI_PRIVATE, 0, nullptr));
   };
-  const pid_t sharer = SYS(clone(lock, stack.at(15), CLONE_VM | SIGCHLD, word));
+  const pid_t sharer = SYS(clone(lock, stack.at(15), kShareMemory | SIGCHLD, word));
   usleep(300'000);
   for (int round = 0; round < 6; ++round) {
     SYS(munmap(spilled().at(0), pages.bytes()));
@@ -256,7 +256,7 @@ HAZARD(sharer_of_the_memory_holds_a_cold_robust_mutex) {
     syscall(SYS_set_robust_list, &head, sizeof head);
     return static_cast<int>(syscall(SYS_pause));
   };
-  const pid_t sharer = SYS(clone(hold_for_ever, stack.at(15), CLONE_VM | SIGCHLD, nullptr));
+  const pid_t sharer = SYS(clone(hold_for_ever, stack.at(15), kShareMemory | SIGCHLD, nullptr));
   mutex->word = sharer;
   for (int round = 0; round < 6; ++round) {
     SYS(munmap(spilled().at(0), pages.bytes()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <linux/filter.h>
+#include <sched.h>
 #include <sys/types.h>
 
 #include <cstddef>
@@ -11,6 +12,9 @@
 #include <span>
 
 namespace programs {
+
+// Flags for clone(). A pager refuses CLONE_VM alone, but allows this, which leak checkers use.
+constexpr int kShareMemory = CLONE_VM | CLONE_UNTRACED;
 
 // Forks a child that runs `body` and exits with status 0.
 pid_t in_child(const std::function<void()>& body);

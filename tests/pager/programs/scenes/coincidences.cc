@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/random.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -94,7 +95,7 @@ HAZARD(sparse_memfd_is_mapped_beside_new_memory) {
   cold.check_all();
 }
 
-// It makes its memory writable just as the first pages of that have left.
+// It makes its memory read-only just as the first pages of that have left.
 HAZARD(sharer_changes_protection_during_evictions) {
   constexpr size_t kPages = 2 * kPagesPerMiB;
   static char* const block = Pages::map(kPages).at(0);
@@ -103,21 +104,25 @@ HAZARD(sharer_changes_protection_during_evictions) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     while (!done) {
       std::memset(block, 1, kPages * kPage);
-      mprotect(block, kPages * kPage, PROT_READ);
+      mprotect(block, kPages * kPage, kReadWrite | PROT_EXEC);
       for (std::array<unsigned char, kPages> in{}; !done &&
                                                    mincore(block, kPages * kPage, in.data()) == 0 &&
                                                    std::ranges::count(in, 0) == 0;) {
         usleep(20);
       }
-      mprotect(block, kPages * kPage, kReadWrite);
+      mprotect(block, kPages * kPage, PROT_READ);
       usleep(20'000);
+      if (getrandom(block, 1, 0) > 0 || getrandom(block + (kPages - 1) * kPage, 1, 0) > 0) {
+        return 1;
+      }
+      mprotect(block, kPages * kPage, kReadWrite);
     }
     return 0;
   };
   const Pages stack = Pages::map(kPagesPerMiB / 4);
   const Pages pages = spilled();
-  const pid_t sharer = SYS(clone(work, stack.at(stack.count()), CLONE_VM | SIGCHLD, nullptr));
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  const pid_t sharer = SYS(clone(work, stack.at(stack.count()), kShareMemory | SIGCHLD, nullptr));
+  SYS(mprotect(pages.at(0), pages.bytes(), kReadWrite | PROT_EXEC));
   for (const time_t until = time(nullptr) + 5; time(nullptr) < until;) {
     pages.check_all();
   }

@@ -61,8 +61,9 @@ HAZARD(first_sharer_exits_at_once) {
   uint32_t* const word = word_that_is_out(spilled());
   const Pages stack = Pages::map(kOwnStackPages);
   const auto end = [](void*) { return 0; };
-  join_child(SYS(clone(end, stack.at(kOwnStackPages - 1), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD,
-                       nullptr, nullptr, nullptr, word)));
+  join_child(
+      SYS(clone(end, stack.at(kOwnStackPages - 1), kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD,
+                nullptr, nullptr, nullptr, word)));
   EXPECT(*word == 0, "the word was not cleared");
 }
 
@@ -81,7 +82,7 @@ HAZARD(sharer_has_its_exit_word_in_shared_memory) {
     return 0;
   };
   const pid_t sharer =
-      SYS(clone(wait, stack.at(kOwnStackPages - 1), CLONE_VM | CLONE_CHILD_CLEARTID | SIGCHLD,
+      SYS(clone(wait, stack.at(kOwnStackPages - 1), kShareMemory | CLONE_CHILD_CLEARTID | SIGCHLD,
                 &cold, nullptr, nullptr, word));
   for (int round = 0; round < 12 && !pages.is_out(0); ++round) {
     for (size_t page = 2 * kPagesPerMiB; page < pages.count(); ++page) {

@@ -178,15 +178,20 @@ HAZARD(spliced_page_is_written_while_a_stuck_debugger_has_the_helper) {
   constexpr size_t kStride = 128;
   const Pipe traced;
   const pid_t pressure = press_when_told(traced);
-  Pages pages = spilled();
+  Pages pages = Pages::map(oversize_pages());
   const Pipe holder;
   SYS(fcntl(holder.writing_end(), F_SETPIPE_SZ, kPagesPerMiB * kPage));
+  // While it is too small to be given the filter.
+  for (size_t index = 0; index < pages.count(); index += kStride) {
+    pages.write(index);
+    const iovec page{pages.at(index), kPage};
+    SYS(vmsplice(holder.writing_end(), &page, 1, 0));
+  }
+  spill(pages);
   SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTFORK));
   const Pipe stranded;
-  const Pipe spliced;
   const pid_t debugger = in_child([&] {
     get_a_debugger();
-    spliced.await();
     const pid_t helper = take_helper_of_parent();
     traced.post();
     const size_t index = await_a_leaving_page(helper, pages, kStride).index;
@@ -195,11 +200,6 @@ HAZARD(spliced_page_is_written_while_a_stuck_debugger_has_the_helper) {
     sleep(5);
     SYS(ptrace(PTRACE_DETACH, helper, 0, 0));
   });
-  for (size_t index = 0; index < pages.count(); index += kStride) {
-    const iovec page{pages.at(index), kPage};
-    SYS(vmsplice(holder.writing_end(), &page, 1, 0));
-  }
-  spliced.post();
   size_t index = 0;
   stranded.receive(&index, sizeof index);
   SYS(waitpid(pressure, nullptr, 0));

@@ -31,18 +31,18 @@ bool use_mappings_but(size_t spare) {
   return fit;
 }
 
-// Some of the memory is read-only, and lies between two parts that it would merge with.
+// Some of the memory is executable, and lies between two parts that it would merge with.
 HAZARD(no_mapping_is_left) {
   Pages pages = spilled();
-  Pages sealed = Pages::map(3);
-  sealed.write_all();
-  SYS(mprotect(sealed.at(1), kPage, PROT_READ));
+  Pages code = Pages::map(3);
+  code.write_all();
+  SYS(mprotect(code.at(1), kPage, kReadWrite | PROT_EXEC));
   use_mappings_but(0);
   for (int round = 0; round < 3; ++round) {
     pages.check_all();
     pages.write_all();
   }
-  sealed.check_all();
+  code.check_all();
 }
 
 // A pipe holds a page of each region, so every eviction has one to move back.

@@ -33,7 +33,7 @@ HAZARD(sharer_reads_along_with_a_long_call_of_a_new_child) {
       return 0;
     };
     const pid_t sharer =
-        SYS(clone(read_all, stack.data() + stack.size(), CLONE_VM | SIGCHLD, &pages));
+        SYS(clone(read_all, stack.data() + stack.size(), kShareMemory | SIGCHLD, &pages));
     SYS(pread(holes, pages.at(0), pages.bytes(), 0));
     int status = 0;
     SYS(waitpid(sharer, &status, 0));
@@ -47,7 +47,7 @@ HAZARD(process_confines_its_threads_beside_a_sharer) {
   std::vector<char> stack(64 << 10);
   const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
   const pid_t sharer =
-      SYS(clone(wait_for_ever, stack.data() + stack.size(), CLONE_VM | SIGCHLD, nullptr));
+      SYS(clone(wait_for_ever, stack.data() + stack.size(), kShareMemory | SIGCHLD, nullptr));
   sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
   const sock_fprog filter{1, &allow};
   SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
@@ -64,7 +64,7 @@ HAZARD(process_confines_its_threads_again_and_again_at_the_limit) {
   Pages pages = spilled();
   const Pages stack = Pages::map(16);
   const auto wait_for_ever = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
-  const pid_t sharer = SYS(clone(wait_for_ever, stack.at(15), CLONE_VM | SIGCHLD, nullptr));
+  const pid_t sharer = SYS(clone(wait_for_ever, stack.at(15), kShareMemory | SIGCHLD, nullptr));
   sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
   const sock_fprog filter{1, &allow};
   SYS(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));

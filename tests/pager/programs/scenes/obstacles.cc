@@ -14,6 +14,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "hazards/hazard.h"
@@ -33,14 +34,15 @@ void end_child(pid_t child) {
   SYS(waitpid(child, nullptr, 0));
 }
 
-// Made writable, the pieces merge, and splitting them again takes memory of the kernel's.
-HAZARD(read_only_pieces_beside_a_flood) {
+// Without PROT_EXEC the pieces merge, and splitting them again takes memory of the kernel's.
+HAZARD(executable_pieces_beside_a_flood) {
   constexpr size_t kPiece = 8;
   Pages pages = Pages::map(oversize_pages());
-  size_t sealed = 0;
+  size_t made = 0;
   pages.write_all();
   for (size_t first = 0; first + kPiece <= pages.count(); first += kPiece) {
-    sealed += mprotect(pages.at(first + 1), (kPiece - 1) * kPage, PROT_READ) == 0 ? 1 : 0;
+    made +=
+        mprotect(pages.at(first + 1), (kPiece - 1) * kPage, kReadWrite | PROT_EXEC) == 0 ? 1 : 0;
   }
   SYS(madvise(pages.at(0), pages.bytes(), MADV_DONTFORK));
   const pid_t flood = in_doomed_child([] {
@@ -52,12 +54,12 @@ HAZARD(read_only_pieces_beside_a_flood) {
     pages.check_all();
   }
   end_child(flood);
-  const int zeros = SYS(open("/dev/zero", O_RDONLY));
-  size_t refused = 0;
-  for (size_t first = 0; first + kPiece <= pages.count(); first += kPiece) {
-    refused += read(zeros, pages.at(first + 1), 1) < 0 ? 1 : 0;
+  std::ifstream maps("/proc/self/maps");
+  size_t left = 0;
+  for (std::string line; std::getline(maps, line);) {
+    left += line.find(" rwxp ") != line.npos ? 1 : 0;
   }
-  EXPECT(refused >= sealed, "{} pieces have become writable", sealed - refused);
+  EXPECT(left >= made, "{} pieces are no longer executable", made - left);
 }
 
 HAZARD(executable_memory_cannot_be_made_again) {
@@ -65,7 +67,7 @@ HAZARD(executable_memory_cannot_be_made_again) {
   constexpr int kReturn = 0xc3;
   const Pages code = Pages::map(limit_pages() / 2);
   std::memset(code.at(0), kReturn, code.bytes());
-  SYS(mprotect(code.at(0), code.bytes(), PROT_READ | PROT_EXEC));
+  SYS(mprotect(code.at(0), code.bytes(), kReadWrite | PROT_EXEC));
   SYS(prctl(kSetMdwe, 1, 0, 0, 0));
   Pages pages = spilled();
   for (const time_t until = time(nullptr) + 3; time(nullptr) < until;) {
@@ -169,11 +171,13 @@ void debug_beside_a_pipe(Pages& pages, bool then_writes,
     std::array<int, 2> holder{};
     SYS(pipe(holder.data()));
     SYS(fcntl(holder[1], F_SETPIPE_SZ, kHeld * kPage));
-    pages.write_all();
-    for (size_t held = 0; held < kHeld; ++held) {
-      const iovec page{pages.at(held * (pages.count() / kHeld)), kPage};
+    for (size_t held = 0; held < kHeld; ++held) {  // While it is too small to be given the filter.
+      const size_t index = held * (pages.count() / kHeld);
+      pages.write(index);
+      const iovec page{pages.at(index), kPage};
       SYS(vmsplice(holder[1], &page, 1, 0));
     }
+    pages.write_all();
     ready.post();
     for (pollfd told{resumed.reading_end(), POLLIN}; poll(&told, 1, 0) <= 0;) {
       pages.check_all();

@@ -1,5 +1,5 @@
-// Calls and io_uring requests that are under way during a stop. A pager makes read-only memory
-// writable while it takes pages out, and they must not notice.
+// Calls and io_uring requests that are under way during a stop. They would notice if a pager
+// made read-only memory writable in order to take pages out.
 
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -17,6 +17,27 @@
 namespace programs {
 namespace {
 
+// Its pages leave only during a stop, so the pager has no easier choice than read-only ones.
+Pages spilled_code() {
+  const Pages code = spilled();
+  SYS(mprotect(code.at(0), code.bytes(), kReadWrite | PROT_EXEC));
+  return code;
+}
+
+Pages read_only_pages(size_t count) {
+  Pages pages = Pages::map(count);
+  pages.write_all();
+  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  return pages;
+}
+
+void keep_reading(const Pages& code, const Pages& pages) {
+  repeat_for(std::chrono::seconds(3), [&] {
+    code.check_all();
+    pages.check_all();
+  });
+}
+
 HAZARD(no_waiting_call_writes_to_read_only_memory) {
   constexpr size_t kReceivers = 8;
   std::array<std::array<int, 2>, kReceivers> sockets{};
@@ -28,8 +49,8 @@ HAZARD(no_waiting_call_writes_to_read_only_memory) {
       send(sockets[turn++ % kReceivers][1], "spoiled", 8, MSG_DONTWAIT);
     }
   });
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  const Pages code = spilled_code();
+  const Pages pages = read_only_pages(limit_pages() / 3);
   for (size_t i = 0; i < kReceivers; ++i) {
     std::thread([source = sockets[i][0], buffer = pages.at(i * pages.count() / kReceivers)] {
       while (true) {
@@ -37,7 +58,7 @@ HAZARD(no_waiting_call_writes_to_read_only_memory) {
       }
     }).detach();
   }
-  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+  keep_reading(code, pages);
 }
 
 io_uring_sqe splice_request(int from, int to, uint32_t bytes) {
@@ -61,8 +82,8 @@ HAZARD(no_rings_worker_writes_to_read_only_memory) {
       send(sockets[turn++ % kRings][1], "x", 1, MSG_DONTWAIT);
     }
   });
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  const Pages code = spilled_code();
+  const Pages pages = read_only_pages(limit_pages() / 3);
   for (size_t i = 0; i < kRings; ++i) {
     std::thread([file, source = sockets[i][0], buffer = pages.at(i * pages.count() / kRings)] {
       const Ring ring(0, 2);
@@ -77,7 +98,7 @@ HAZARD(no_rings_worker_writes_to_read_only_memory) {
       }
     }).detach();
   }
-  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+  keep_reading(code, pages);
 }
 
 void expect_request_to_outlast(const std::function<void()>& work) {
@@ -101,9 +122,7 @@ HAZARD(request_waits_in_a_ring_among_many_threads) {
 }
 
 HAZARD(request_waits_in_a_ring_beside_some_read_only_memory) {
-  Pages constants = Pages::map(limit_pages() / 8);
-  constants.write_all();
-  SYS(mprotect(constants.at(0), constants.bytes(), PROT_READ));
+  const Pages constants = read_only_pages(limit_pages() / 8);
   expect_request_to_outlast([] {
     const Pages pages = spilled();
     repeat_for(std::chrono::seconds(1), [&] { pages.check_all(); });
@@ -111,9 +130,8 @@ HAZARD(request_waits_in_a_ring_beside_some_read_only_memory) {
   constants.check_all();
 }
 
-HAZARD(request_waits_in_a_ring_while_read_only_memory_must_leave) {
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+HAZARD(request_waits_in_a_ring_while_executable_memory_must_leave) {
+  const Pages pages = spilled_code();
   expect_request_to_outlast([&] { pages.check_all(); });
 }
 
@@ -135,8 +153,8 @@ HAZARD(rings_workers_fill_new_memory) {
 // A thread that waits for a disk stops only when its call has ended.
 HAZARD(no_read_from_a_disk_writes_to_read_only_memory) {
   constexpr size_t kReaders = 8;
-  const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), PROT_READ));
+  const Pages code = spilled_code();
+  const Pages pages = read_only_pages(limit_pages() / 3);
   for (size_t i = 0; i < kReaders; ++i) {
     std::thread([file = scratch_file(), buffer = pages.at(i * pages.count() / kReaders)] {
       const std::vector<char> bytes(64 * kPage, 1);
@@ -148,7 +166,7 @@ HAZARD(no_read_from_a_disk_writes_to_read_only_memory) {
       }
     }).detach();
   }
-  repeat_for(std::chrono::seconds(3), [&] { pages.check_all(); });
+  keep_reading(code, pages);
 }
 
 // The worker is running at one stop or another, on its way to wait.

@@ -30,7 +30,8 @@ HAZARD(memory_with_protection_keys_is_paged) {
     _exit(0);
   }
   SYS(waitpid(child, nullptr, 0));
-  SYS(mprotect(pages.at(pages.count() - 4 * kStripePages), 2 * kStripePages * kPage, PROT_READ));
+  SYS(mprotect(pages.at(pages.count() - 4 * kStripePages), 2 * kStripePages * kPage,
+               kReadWrite | PROT_EXEC));
   const size_t were_out = pages.pages_out();
   spilled();
   EXPECT(pages.pages_out() > (were_out + pages.count()) / 2, "only {} of {} pages are out",

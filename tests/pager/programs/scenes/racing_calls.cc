@@ -58,7 +58,7 @@ HAZARD(exec_comes_while_records_are_mended) {
     }
     exec_hazard("successor_finds_its_memory_untouched");
   });
-  recvmmsg(ends[1], records.data(), records.size(), MSG_WAITALL, nullptr);
+  recvmmsg(ends[1], records.data(), records.size(), 0, nullptr);
 }
 
 io_uring_sqe timeout_after(const __kernel_timespec& delay) {
@@ -90,6 +90,7 @@ HAZARD(another_thread_takes_a_rings_completions) {
 }
 
 // With bytes coming all the time, the kernel goes on to the next record though a stop is pending.
+// So a pager may refuse the call, but must then serve it for one record at a time.
 HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream) {
   constexpr size_t kRecords = 8;
   constexpr size_t kRecordBytes = 251 * 400;
@@ -117,8 +118,14 @@ HAZARD(recvmmsg_leaves_no_gap_in_a_busy_stream) {
       parts[2 * i + 1] = {&got[i * kRecordBytes + 1000], kRecordBytes - 1000};
       records[i].msg_hdr = {.msg_iov = &parts[2 * i], .msg_iovlen = 2};
     }
-    EXPECT(SYS(recvmmsg(ends[1], records.data(), kRecords, MSG_WAITALL, nullptr)) == kRecords,
-           "it was short");
+    int received = recvmmsg(ends[1], records.data(), kRecords, MSG_WAITALL, nullptr);
+    if (received < 0 && errno == EOPNOTSUPP) {
+      received = 0;
+      for (mmsghdr& record : records) {
+        received += SYS(recvmmsg(ends[1], &record, 1, MSG_WAITALL, nullptr));
+      }
+    }
+    EXPECT(received == kRecords, "it was short");
     for (const mmsghdr& record : records) {
       EXPECT(record.msg_len == kRecordBytes, "a record has {} bytes", record.msg_len);
     }

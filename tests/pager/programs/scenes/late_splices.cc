@@ -1,4 +1,5 @@
-// A pipe takes shared pages between their check and their punch: see slow_punching.cc.
+// A pipe is offered shared pages between their check and their punch: see slow_punching.cc. The
+// pager may refuse the call. If it does not, the pipe must see later writes.
 
 #include <fcntl.h>
 #include <poll.h>
@@ -6,7 +7,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <thread>
 
 #include "hazards/hazard.h"
@@ -53,6 +53,15 @@ struct Spliced {
   size_t end;
 };
 
+// Offers the pages from `first` on. The pipe takes none if the call fails with `refusal`.
+void offer(const Pipe& pipe, Spliced& spliced, int refusal) {
+  const iovec rest{spliced.pages.at(spliced.first), spliced.pages.bytes() - spliced.first * kPage};
+  const ssize_t taken = vmsplice(pipe.writing_end(), &rest, 1, 0);
+  const bool refused = taken < 0 && errno == refusal;
+  spliced.end = spliced.first + (refused ? 0 : SYS(taken) / kPage);
+  fmt::print(stderr, "the pipe took {} pages\n", spliced.end - spliced.first);
+}
+
 void expect_next_in_pipe(const Pipe& pipe, const Pages& pages, size_t page) {
   alignas(kPage) std::array<char, kPage> seen{};
   pipe.receive(seen.data(), kPage);
@@ -60,28 +69,11 @@ void expect_next_in_pipe(const Pipe& pipe, const Pages& pages, size_t page) {
 }
 
 void write_and_then_read(const Pipe& pipe, Spliced spliced) {
+  alarm(20);  // In case a write waits for the pipe to be read.
   for (size_t page = spliced.first; page < spliced.end; ++page) {
     spliced.pages.write(page);
     expect_next_in_pipe(pipe, spliced.pages, page);
   }
-}
-
-// A write may wait for the reader. But one that has ended must show.
-void write_beside_a_reader(const Pipe& pipe, Spliced spliced) {
-  std::atomic<size_t> written = spliced.first;
-  std::jthread writer([&] {
-    for (; written < spliced.end; ++written) {
-      spliced.pages.write(written);
-    }
-  });
-  usleep(500'000);
-  const size_t written_before = written;
-  std::array<char, kPage> either{};
-  for (size_t page = spliced.first; page < spliced.end; ++page) {
-    page < written_before ? expect_next_in_pipe(pipe, spliced.pages, page)
-                          : pipe.receive(either.data(), kPage);
-  }
-  writer.join();
   spliced.pages.check_all();
 }
 
@@ -92,22 +84,21 @@ Spliced splice_as_they_leave(const Pipe& pipe) {
   Spliced spliced{Pages::map(2 * kPagesPerMiB, kAnonymousShared), kPagesPerMiB, 2 * kPagesPerMiB};
   spliced.pages.write_all();
   presser.start_and_await_the_punch();
-  const iovec second_half{spliced.pages.at(spliced.first), kPagesPerMiB * kPage};
-  EXPECT(SYS(vmsplice(pipe.writing_end(), &second_half, 1, 0)) == kPagesPerMiB * kPage, "short");
+  offer(pipe, spliced, ENOSYS);
   presser.join();
   return spliced;
 }
 
 HAZARD(a_pipe_that_took_leaving_pages_misses_no_write) {
   const Pipe pipe;
-  write_beside_a_reader(pipe, splice_as_they_leave(pipe));
+  write_and_then_read(pipe, splice_as_they_leave(pipe));
 }
 
 HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_after_reads_and_a_fork) {
   const Pipe pipe;
   const Spliced spliced = splice_as_they_leave(pipe);
   spliced.pages.check_all();
-  join_child(in_child([&] { write_beside_a_reader(pipe, spliced); }));
+  join_child(in_child([&] { write_and_then_read(pipe, spliced); }));
 }
 
 HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_second_mapping) {
@@ -116,7 +107,7 @@ HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_second_mapping) 
   Pages& pages = spliced.pages;
   pages.check_all();
   pages.now_at(SYS(mremap(pages.at(0), 0, pages.bytes(), MREMAP_MAYMOVE)), pages.count());
-  write_beside_a_reader(pipe, spliced);
+  write_and_then_read(pipe, spliced);
 }
 
 // The mapping loses the half that the pipe holds, and gets it back.
@@ -131,7 +122,7 @@ void shrink_grow_and_write(bool moves) {
   SYS(munmap(pages.at(spliced.first), half));
   const int flags = moves ? MREMAP_MAYMOVE | MREMAP_FIXED : 0;
   pages.now_at(SYS(mremap(pages.at(0), half, pages.bytes(), flags, place)), pages.count());
-  write_beside_a_reader(pipe, spliced);
+  write_and_then_read(pipe, spliced);
 }
 
 HAZARD(a_pipe_that_took_leaving_pages_misses_no_write_through_a_mapping_that_has_moved_and_grown) {
@@ -158,10 +149,7 @@ Spliced splice_into_a_large_pipe(const Pipe& pipe, bool is_enlarged_late) {
   const int sink = SYS(open("/dev/null", O_WRONLY));
   Spliced spliced{Pages::map(kPipePages, kAnonymousShared), 0, 0};
   spliced.pages.write_all();
-  std::jthread caller([&] {
-    const iovec all{spliced.pages.at(0), spliced.pages.bytes()};
-    spliced.end = SYS(vmsplice(pipe.writing_end(), &all, 1, 0)) / kPage;
-  });
+  std::jthread caller([&] { offer(pipe, spliced, ENOMEM); });
   usleep(200'000);
   presser.start_and_await_the_punch();
   enlarge();
@@ -171,22 +159,15 @@ Spliced splice_into_a_large_pipe(const Pipe& pipe, bool is_enlarged_late) {
   return spliced;
 }
 
-// These three need CAP_SYS_RESOURCE.
-HAZARD(shared_pages_stay_for_a_pipe_beyond_the_usual_size) {
+// These two need CAP_SYS_RESOURCE.
+HAZARD(a_pipe_beyond_the_usual_size_misses_no_write) {
   const Pipe pipe;
   write_and_then_read(pipe, splice_into_a_large_pipe(pipe, false));
 }
 
 HAZARD(a_pipe_that_grows_beyond_the_usual_size_misses_no_write) {
   const Pipe pipe;
-  write_beside_a_reader(pipe, splice_into_a_large_pipe(pipe, true));
-}
-
-HAZARD(shared_pages_stay_for_a_pipe_that_grows_beyond_the_usual_size) {
-  const Pipe pipe;
-  const Spliced spliced = splice_into_a_large_pipe(pipe, true);
-  alarm(5);
-  write_and_then_read(pipe, spliced);
+  write_and_then_read(pipe, splice_into_a_large_pipe(pipe, true));
 }
 
 }  // namespace
