@@ -98,7 +98,7 @@ def _boot(qemu):
 
 
 def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR, processors=None,
-         initrd=None):
+         initrd=None, devices=()):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
     qemu = [
         "timeout", "--foreground", str(seconds), *OWN_SESSION, "qemu-system-x86_64",
@@ -106,7 +106,7 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
         "-smp", str(processors or min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
         "-serial", "stdio", "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
-        "-device", "nvme,drive=disk,serial=root",
+        "-device", "nvme,drive=disk,serial=root", *devices,
         "-append", "console=ttyS0 quiet panic=-1 mitigations=off "
                    f"root=/dev/nvme0n1 rootwait rw init={init} {kernel_options}"]
     for _ in range(MOST_BOOTS):
@@ -120,14 +120,22 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
 
 
 def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),
-              loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=()):
+              loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=(),
+              ports=None):
     """Prints the guest's console as it comes, and returns the script's exit status.
 
     `modules` are loaded before the script runs; `loadable_modules` are only there for modprobe.
     `processors` defaults to the cores that this process may use, but four at most.
     `cluster` lists options for `spillway cluster up`, or is None for no cluster.
+    With a list of `ports` the guest has a network card, for which it must take the address 10.0.2.15.
+    It then reaches our 127.0.0.1 as 10.0.2.2, and those ports of ours lead to its own.
     """
     chosen = Kernel(kernel)
+    devices = []
+    if ports is not None:
+        modules = [*modules, "virtio_pci", "virtio_net"]
+        forwards = "".join(f",hostfwd=tcp:127.0.0.1:{port}-:{port}" for port in ports)
+        devices = ["-netdev", f"user,id=net,ipv6=off{forwards}", "-device", "virtio-net-pci,netdev=net,romfile="]
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
         root, disk = Path(folder, "root"), Path(folder, "disk")
         _make_root(root, script, programs)
@@ -139,7 +147,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
         subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
                        check=True, stdout=subprocess.DEVNULL)
         return boot(chosen.image, disk, "/init", seconds, memory, f"maxcpus=1 {kernel_options}", processor,
-                    processors, _make_initrd(chosen, Path(folder)))
+                    processors, _make_initrd(chosen, Path(folder)), devices)
 
 
 def main():
