@@ -266,3 +266,10 @@ A star marks a test that was seen to fail on the program from before.
 | 27 | `spliced_page_is_written_while_a_stuck_debugger_has_the_helper`\*, `debug_beside_a_pipe` | They splice before they grow, and so before they have the filter. The first is no longer expected to fail. |
 | 124 | `cold_shared_pages_stay_in_a_pipe_that_grew_while_the_call_waited` | It names 1 MiB, which is what its pipe grows to. `vmsplice_is_offered_any_private_memory_but_little_shared`\* is new. |
 | 124 | The large pipes in `test_guest_kernel.py` | They accept `ENOMEM`. The expected failure has become the second scene of the test that passes. |
+
+## Lasting state
+
+| test | change |
+|---|---|
+| `donor_attack_test.cc` | The victim's slab on the donor has id 2, not 1: a slab on local disk is now numbered when it is set aside. |
+| The planted bugs `seal_unchecked` and `stale_copy_served` | Refreshed. |
