@@ -74,8 +74,10 @@ finish_churning() {
 }
 
 expect_no_long_stall() {
-  longest=$(for kind in $KINDS; do cat "/tmp/$kind/output"; done | awk '{print $3}' | sort -n | tail -n 1)
-  say "the longest wait for a page was $longest ms"
+  for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | sort -n -r >/tmp/waits
+  say "the longest waits for a page:"
+  head -n 5 /tmp/waits
+  read -r longest _ </tmp/waits
   [ "$longest" -le $LONGEST_STALL_MS ] || fail "that is too long"
 }
 

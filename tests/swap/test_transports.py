@@ -20,7 +20,7 @@ def test_the_best_transport_is_loaded_and_chosen(kernel, transports, node):
 
 @pytest.mark.parametrize("kernel, transport, seconds_without_server", [
     *(("6.12", transport, 3) for transport in MODULES),
-    *(pytest.param(kernel, transport, KERNELS_OWN_TIMEOUT + 5, marks=pytest.mark.repeats)
+    *(pytest.param(kernel, transport, KERNELS_OWN_TIMEOUT + 5, marks=pytest.mark.long)
       for kernel, transport in [("6.1", "nbd"), *(("7.x", transport) for transport in MODULES)])])
 def test_a_device_outlives_its_servers(kernel, transport, seconds_without_server):
     assert run_checks("transports.sh", f"check_transport {transport} {seconds_without_server}", kernel,

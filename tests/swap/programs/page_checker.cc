@@ -1,9 +1,9 @@
 // page_checker churn|hold KIND MIB FOLDER: fills memory, creates FOLDER/filled, and checks every
 // byte once FOLDER/stop exists. KIND is anonymous, tmpfs, memfd or fork.
 //
-// `hold` touches nothing meanwhile. `churn` checks and rewrites runs of pages at random, appends a
-// byte to FOLDER/progress (a forked child, to child-progress) for every few runs, and at the end
-// prints its longest wait for a page.
+// `hold` touches nothing meanwhile. `churn` checks and rewrites runs of pages at random, and appends
+// a byte to FOLDER/progress (a forked child, to child-progress) for every few runs. It prints each
+// wait for a page that is long, or the longest so far, and the uptime at which it began.
 
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -23,6 +23,7 @@ namespace {
 using namespace std::literals;
 
 constexpr size_t kLongestRun = 32;
+constexpr auto kNotableWait = 500ms;
 constexpr size_t kRunsBetweenReports = 8;
 
 bool must_stop() {
@@ -43,7 +44,7 @@ Pages map_pages(std::string_view kind, size_t count) {
 void churn(Pages& pages, const char* progress_file) {
   const int progress = SYS(open(progress_file, O_WRONLY | O_CREAT | O_APPEND, 0600));
   std::minstd_rand random(getpid());
-  auto longest = 0ns;
+  auto longest = -1ns;
   auto last = std::chrono::steady_clock::now();
   for (size_t run = 1; !must_stop(); ++run) {
     const size_t first = random() % pages.count();
@@ -54,13 +55,15 @@ void churn(Pages& pages, const char* progress_file) {
         pages.write(page);
       }
       const auto before = std::exchange(last, std::chrono::steady_clock::now());
-      longest = std::max(longest, last - before);
+      if (last - before > std::min<std::chrono::nanoseconds>(longest, kNotableWait)) {
+        fmt::print("{} ms from {:.2f}\n", (last - before) / 1ms, before.time_since_epoch() / 1.0s);
+        longest = std::max(longest, last - before);
+      }
     }
     if (run % kRunsBetweenReports == 0) {
       SYS(write(progress, ".", 1));
     }
   }
-  fmt::print("longest wait: {} ms\n", longest / 1ms);
 }
 
 }  // namespace

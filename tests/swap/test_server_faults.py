@@ -1,0 +1,36 @@
+"""The swap engine in guests, whose server may be killed and whose pages may be lost. See server_faults.sh."""
+
+import pytest
+
+from swap.guests import MODULES, run_checks
+
+pytestmark = pytest.mark.guest
+
+
+def check(commands, kernel, transport, **options):
+    settings = ["--set", f'engine="swap"\nswap_transport="{transport}"']
+    return run_checks("server_faults.sh", commands, kernel, [transport], cluster=settings, **options)
+
+
+@pytest.mark.parametrize("transport", MODULES)
+def test_programs_survive_all_but_the_loss_of_their_own_pages(transport):
+    assert check(f"check_server {transport} 6", "6.12", transport) == 0
+
+
+@pytest.mark.parametrize("kernel, transport", [("6.1", "nbd"), ("7.x", "ublk")])
+def test_kills_and_an_upgrade_on_other_kernels(kernel, transport):
+    assert check(f"survives_kills_and_an_upgrade {transport} 2", kernel, transport) == 0
+
+
+@pytest.mark.repeats
+@pytest.mark.parametrize("transport", MODULES)
+def test_pages_that_are_given_up_raise_sigbus(transport):
+    assert check("unreachable_pages_can_be_given_up", "6.12", transport) == 0
+
+
+@pytest.mark.long
+@pytest.mark.timeout(1000)
+@pytest.mark.parametrize("kernel, transport", [*(("6.12", transport) for transport in MODULES),
+                                               ("6.1", "nbd"), ("7.x", "ublk")])
+def test_a_hundred_kills(kernel, transport):
+    assert check(f"check_server {transport} 100", kernel, transport, seconds=900) == 0
