@@ -2,6 +2,8 @@
 
 Status: open. Found by: an independent tester.
 
+**Now:** no unwritable private memory is paged, sealed or not. See [refusing calls](refusing-calls.md).
+
 **How it shows.** A program makes more than its limit read-only, seals it with `mseal`, and reads it. It stands still for 20 s and is killed. The message now names sealed memory among the causes. Sealed memory that is writable is paged.
 
 **Cause.** `UFFDIO_MOVE` takes pages only from a writable mapping, so the pager makes others writable for a moment. A seal forbids that.

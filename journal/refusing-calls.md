@@ -39,3 +39,7 @@ and then made read-only. Each gets an error, or a kill with a message. Nothing w
 ## Tests
 
 [The list of changed tests](test-changes.md#with-the-refusals) has them. Thirteen cases were run against the program from before this change, and all failed, seven of them on wrong bytes, a short record or lost pages.
+
+Before the change to eviction, 835 of the pager's tests ran four at a time on three crowded cores: 750 passed, 80 failed as expected, and five failed. Two of those came of how they were started (`nohup`; no `unit_tests`).
+Two runs of DuckDB under a total, and the kill for a private file that outgrows the limit, missed their 120 s. Two at a time, they took 74 to 83 s, and DuckDB took 74.1 s on the old program beside 74.6 s on the new.
+The private file crawls as read-only memory did, and that was left alone.

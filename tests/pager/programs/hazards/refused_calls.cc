@@ -1,5 +1,6 @@
 // Calls that could give a paged program wrong bytes fail instead, and their harmless forms work.
 
+#include <fcntl.h>
 #include <linux/sched.h>
 #include <signal.h>
 #include <sys/socket.h>
