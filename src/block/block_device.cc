@@ -62,9 +62,15 @@ bool BlockDevice::holds(uint64_t offset) const {
 
 void BlockDevice::submit(Request request) {
   CHECK(request.length <= size_ && request.offset <= size_ - request.length);
-  const size_t blockers = std::ranges::count_if(
-      jobs_, [&](const Job& earlier) { return conflict(earlier.request, request); });
-  Job& job = jobs_.emplace_back(Job{.request = std::move(request), .blockers = blockers});
+  if (request.length == 0) {
+    return request.done(true);
+  }
+  const auto blocks_it = [&](const Job& earlier) { return conflict(earlier.request, request); };
+  const size_t blockers = overlaps_.add(request) ? std::ranges::count_if(jobs_, blocks_it) : 0;
+  blocked_jobs_ += blockers != 0 ? 1 : 0;
+  Job& job = jobs_.emplace_back(Job{.request = std::move(request),
+                                    .blockers = blockers,
+                                    .pieces = std::pmr::list<Piece>(&memory_)});
   job.position = std::prev(jobs_.end());
   pending_write_bytes_ += payload_bytes(job.request);
   if (blockers == 0) {
@@ -115,7 +121,7 @@ void BlockDevice::abandon(Job& job) {
   job.abandoned = true;
   job.ok = false;
   ++job.unfinished;
-  for (std::deque<Piece*>* queue : {&to_fetch_, &to_store_}) {
+  for (auto* queue : {&to_fetch_, &to_store_}) {
     job.unfinished -= std::erase_if(*queue, [&job](Piece* piece) { return &piece->job == &job; });
   }
   for (Piece& piece : job.pieces) {
@@ -143,7 +149,7 @@ void BlockDevice::advance() {
     unblocked_.pop_front();
     start(job);
   }
-  for (std::deque<Piece*>* queue : {&to_fetch_, &to_store_}) {
+  for (auto* queue : {&to_fetch_, &to_store_}) {
     while (!queue->empty() && try_submit(*queue->front())) {
       queue->pop_front();
     }
@@ -253,12 +259,15 @@ void BlockDevice::release(Job& job) {
   }
   const Request request = std::move(job.request);
   const bool ok = job.ok;
+  overlaps_.remove(request);
   pending_write_bytes_ -= payload_bytes(request);
-  for (auto later = jobs_.erase(job.position); later != jobs_.end(); ++later) {
+  for (auto later = jobs_.erase(job.position); blocked_jobs_ != 0 && later != jobs_.end();
+       ++later) {
     if (later->blockers == 0 || !conflict(request, later->request)) {
       continue;
     }
     if (--later->blockers == 0) {
+      --blocked_jobs_;
       unblocked_.push_back(&*later);
     } else if (later->request.operation == Operation::kDiscard &&
                request.operation != Operation::kDiscard) {

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <list>
+#include <memory_resource>
 #include <vector>
 
 #include "block/device.h"
+#include "block/overlap_filter.h"
 #include "volume/page_store.h"
 
 namespace spillway::block {
@@ -66,12 +68,12 @@ class BlockDevice final : public Device {
 
   struct Job {
     Request request;
-    std::list<Job>::iterator position;
+    std::pmr::list<Job>::iterator position;
     size_t blockers = 0;  // Earlier jobs that it conflicts with.
     size_t unfinished = 0;
     bool ok = true;
     bool abandoned = false;
-    std::list<Piece> pieces;
+    std::pmr::list<Piece> pieces;
   };
 
   static bool conflict(const Request& a, const Request& b);
@@ -94,11 +96,16 @@ class BlockDevice final : public Device {
   uint64_t size_;
   Unwritten unwritten_;
   uint64_t pending_write_bytes_ = 0;
-  std::list<Job> jobs_;  // In the order submitted.
-  std::deque<Job*> unblocked_;
+  // Memory is used again, so that a request of whole pages allocates none.
+  std::pmr::unsynchronized_pool_resource memory_;
+
+  std::pmr::list<Job> jobs_{&memory_};  // In the order submitted.
+  OverlapFilter overlaps_;
+  size_t blocked_jobs_ = 0;
+  std::pmr::deque<Job*> unblocked_{&memory_};
   // Apart, so that reads go on while writes wait for room.
-  std::deque<Piece*> to_fetch_;
-  std::deque<Piece*> to_store_;
+  std::pmr::deque<Piece*> to_fetch_{&memory_};
+  std::pmr::deque<Piece*> to_store_{&memory_};
 };
 
 }  // namespace spillway::block
