@@ -35,10 +35,10 @@ Status serve_until_signalled(const BlockOptions& options) {
   TRY_ASSIGN(const auto signals,
              SignalWatch::start(*loop, {SIGINT, SIGTERM}, [&](int) { stopping = true; }));
   TRY_ASSIGN(const auto borrower, Borrower::start(*loop, options.borrower));
-  block::BlockDevice volume(borrower->store(), options.size, block::BlockDevice::Unwritten::kZeros);
+  block::BlockDevice volume(*loop, borrower->store(), options.size,
+                            block::BlockDevice::Unwritten::kZeros);
   IdleDevice idle(options.size);
-  TRY_ASSIGN(const auto kernel,
-             block::KernelDevice::create(options.folder, options.size, std::nullopt));
+  TRY_ASSIGN(auto kernel, block::KernelDevice::create(options.folder, options.size, std::nullopt));
   TRY(kernel->serve(*loop, options.does_nothing ? static_cast<block::Device&>(idle) : volume));
   auto started = std::async(std::launch::async, [&] { return kernel->start(); });
   while (started.wait_for(0s) != std::future_status::ready) {
@@ -50,6 +50,7 @@ Status serve_until_signalled(const BlockOptions& options) {
   while (!stopping) {
     loop->turn(Duration::max());
   }
+  kernel.reset();
   borrower->close();
   return {};
 }

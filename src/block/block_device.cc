@@ -48,6 +48,13 @@ void BlockDevice::Piece::open_holes() const {
   }
 }
 
+BlockDevice::BlockDevice(Clock& clock, PageStore& store, uint64_t size, Unwritten unwritten)
+    : clock_(clock),
+      store_(store),
+      size_(size),
+      unwritten_(unwritten),
+      next_slice_(clock.new_timer([this] { store_slice(); })) {}
+
 bool BlockDevice::conflict(const Request& a, const Request& b) {
   const auto starts_before_end = [](const Request& first, const Request& second) {
     return round_down(first.offset, kPageSize) < second.offset + second.length;
@@ -149,11 +156,32 @@ void BlockDevice::advance() {
     unblocked_.pop_front();
     start(job);
   }
-  for (auto* queue : {&to_fetch_, &to_store_}) {
-    while (!queue->empty() && try_submit(*queue->front())) {
-      queue->pop_front();
-    }
+  for (; !to_fetch_.empty() && try_submit(*to_fetch_.front()); to_fetch_.pop_front()) {
+    pacer_.note_read_begun(clock_.now());
   }
+  if (!to_store_.empty()) {
+    next_slice_->set_no_later_than(pacer_.next_slice(clock_.now()));
+  }
+}
+
+// The store gathers the pieces of one slice into one batch. If it is full, a completion resumes.
+void BlockDevice::store_slice() {
+  const Instant now = clock_.now();
+  if (pacer_.next_slice(now) == now) {
+    const uint64_t slice = pacer_.slice_bytes(now);
+    for (uint64_t bytes = 0; !to_store_.empty(); to_store_.pop_front()) {
+      const uint64_t length = round_up(to_store_.front()->length, kPageSize);
+      if (bytes != 0 && bytes + length > slice) {
+        break;
+      }
+      if (!try_submit(*to_store_.front())) {
+        return pacer_.note_slice_ended(clock_.now(), /*store_is_full=*/true);
+      }
+      bytes += length;
+    }
+    pacer_.note_slice_ended(clock_.now(), /*store_is_full=*/false);
+  }
+  advance();
 }
 
 void BlockDevice::start(Job& job) {
@@ -235,6 +263,7 @@ bool BlockDevice::try_submit(Piece& piece) {
 void BlockDevice::on_completion(Piece& piece, PageMask lost) {
   Job& job = piece.job;
   if (!piece.storing) {
+    pacer_.note_read_ended();
     store_.note_wait(monotonic_now() - piece.created);
   }
   if (lost != 0 || job.abandoned) {

@@ -7,6 +7,8 @@
 
 #include "block/device.h"
 #include "block/overlap_filter.h"
+#include "block/write_pacer.h"
+#include "env/clock.h"
 #include "volume/page_store.h"
 
 namespace spillway::block {
@@ -24,8 +26,7 @@ class BlockDevice final : public Device {
   static constexpr uint64_t kMaxSize = uint64_t{1} << 43;
 
   // `size` is at most kMaxSize.
-  BlockDevice(PageStore& store, uint64_t size, Unwritten unwritten)
-      : store_(store), size_(size), unwritten_(unwritten) {}
+  BlockDevice(Clock& clock, PageStore& store, uint64_t size, Unwritten unwritten);
 
   uint64_t size() const override { return size_; }
   // A write without data stores zeros. A discard that has to wait for some of its pages frees the
@@ -83,6 +84,7 @@ class BlockDevice final : public Device {
   void abandon(Job& job);
   void discard_early(const Job& discard, const Request& within);
   void advance();
+  void store_slice();
   void start(Job& job);
   uint64_t start_part_of_page(Job& job, uint64_t offset, uint64_t left);
   uint64_t start_whole_pages(Job& job, uint64_t offset, uint64_t left);
@@ -92,6 +94,7 @@ class BlockDevice final : public Device {
   void on_completion(Piece& piece, PageMask lost);
   void release(Job& job);
 
+  Clock& clock_;
   PageStore& store_;
   uint64_t size_;
   Unwritten unwritten_;
@@ -106,6 +109,8 @@ class BlockDevice final : public Device {
   // Apart, so that reads go on while writes wait for room.
   std::pmr::deque<Piece*> to_fetch_{&memory_};
   std::pmr::deque<Piece*> to_store_{&memory_};
+  WritePacer pacer_;
+  std::unique_ptr<Timer> next_slice_;
 };
 
 }  // namespace spillway::block

@@ -93,7 +93,7 @@ void FuseServer::dispatch(Slot& slot) {
   switch (request.header.opcode) {
     case FUSE_READ:
       CHECK(request.read.size <= slot.data.size());
-      loop_.stay_alert(Waiter::kWholeProgram);
+      loop_.stay_alert(Waiter::kOneOfMany);
       return submit(slot, Operation::kRead, request.read.offset, request.read.size);
     case FUSE_WRITE:
       return submit(slot, Operation::kWrite, request.write.offset, request.write.size);

@@ -21,7 +21,7 @@ class Server {
 
  private:
   Server(Clock& clock, PageStore& store, uint64_t size)
-      : clock_(clock), device_(store, size, block::BlockDevice::Unwritten::kZeros) {}
+      : clock_(clock), device_(clock, store, size, block::BlockDevice::Unwritten::kZeros) {}
 
   void accept(std::unique_ptr<Stream> stream);
 

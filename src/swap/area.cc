@@ -48,7 +48,7 @@ Status Area::serve(std::promise<Status>& serving) {
                                       .borrow_limit = settings_.borrow_limit / settings_.areas,
                                       .disk_limit = settings_.disk_limit / settings_.areas,
                                       .state_folder = folder::volume_of(number_)}));
-  block::BlockDevice pages(borrower->store(), settings_.area_size(),
+  block::BlockDevice pages(*loop_, borrower->store(), settings_.area_size(),
                            block::BlockDevice::Unwritten::kError);
   sweep::SweptDevice swept(*loop_, pages, [&](uint64_t page) {
     return borrower->store().holds(static_cast<PageNumber>(page));

@@ -58,7 +58,7 @@ class StripedVolume final : public Volume {
 
   bool page_out(std::span<const PageNumber> pages, const std::byte* data,
                 Completion& done) override {
-    return parts_->page_outs.submit(pages, data, done);
+    return !context_.closed && parts_->page_outs.submit(pages, data, done);
   }
 
   bool page_in(std::span<const PageNumber> pages, std::byte* data, Urgency urgency,

@@ -61,7 +61,8 @@ class Volume : public PageStore {
   virtual std::vector<Address> donors() const = 0;
 
   // Abandons what is in flight and frees every slab and the state. Calls `done` when the donors
-  // have confirmed it, or after `patience`. The only call allowed afterwards is the destructor.
+  // have confirmed it, or after `patience`. Afterwards page_out() refuses everything, and the only
+  // other call allowed is the destructor.
   virtual void close(Duration patience, std::function<void()> done) = 0;
 };
 

@@ -202,7 +202,7 @@ class Scene {
   sim::World world_{0};
   sim::Machine machine_{world_, 0};
   Store store_;
-  block::BlockDevice device_{store_, kDeviceSize, block::BlockDevice::Unwritten::kZeros};
+  block::BlockDevice device_{machine_, store_, kDeviceSize, block::BlockDevice::Unwritten::kZeros};
   Peer client_;
   std::optional<Connection> connection_;
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/size.h"
+#include "sim/world/machine.h"
 
 namespace spillway::block {
 namespace {
@@ -82,10 +83,7 @@ class ShuffledStore final : public PageStore {
     return true;
   }
 
-  void complete_all() {
-    while (complete_one()) {
-    }
-  }
+  size_t batches() const { return batches_.size(); }
 
   bool out_of_room = false;
   std::set<PageNumber> lost;
@@ -127,8 +125,20 @@ class BlockDeviceTest : public testing::Test {
     return call;
   }
 
+  bool complete_one() {
+    world_.run_for(1us);
+    return store_.complete_one();
+  }
+
+  void complete_all() {
+    while (complete_one()) {
+    }
+  }
+
+  sim::World world_{0};
+  sim::Machine machine_{world_, 0};
   ShuffledStore store_;
-  BlockDevice device_{store_, kSize, BlockDevice::Unwritten::kZeros};
+  BlockDevice device_{machine_, store_, kSize, BlockDevice::Unwritten::kZeros};
   std::deque<Call> calls_;
 };
 
@@ -138,10 +148,10 @@ TEST_F(BlockDeviceTest, ASparseReadTakesNoMoreOfTheStoresQueueThanADenseOne) {
     const Bytes data(kPageSize, static_cast<std::byte>(page));
     std::ranges::copy(data, &expected[page * kPageSize]);
     submit(Operation::kWrite, page * kPageSize, data);
-    ASSERT_TRUE(store_.complete_one());
+    ASSERT_TRUE(complete_one());
   }
   const Call& read = submit(Operation::kRead, 0, Bytes(expected.size(), std::byte{0xff}));
-  ASSERT_TRUE(store_.complete_one());
+  ASSERT_TRUE(complete_one());
   EXPECT_EQ(read.ok, true);
   EXPECT_TRUE(read.data == expected);
 }
@@ -163,10 +173,10 @@ TEST_F(BlockDeviceTest, OverlappingRequestsActAsIfDoneInOrder) {
     }
     expected.emplace_back(range.begin(), range.end());
     submit(operation, offset, Bytes(length, filling));
-    while (random() % 5 < 3 && store_.complete_one()) {
+    while (random() % 5 < 3 && complete_one()) {
     }
   }
-  store_.complete_all();
+  complete_all();
   for (size_t i = 0; i < calls_.size(); ++i) {
     ASSERT_EQ(calls_[i].ok, true) << "request " << i;
     ASSERT_TRUE(calls_[i].data == expected[i]) << "request " << i;
@@ -175,13 +185,13 @@ TEST_F(BlockDeviceTest, OverlappingRequestsActAsIfDoneInOrder) {
 
 TEST_F(BlockDeviceTest, ALostPageFailsReadsAndPartialWritesButCanBeReplaced) {
   submit(Operation::kWrite, 0, Bytes(2 * kPageSize));
-  store_.complete_all();
+  complete_all();
   store_.lost.insert(PageNumber{1});
   const Call& spared = submit(Operation::kRead, 0, Bytes(kPageSize));
   const Call& read = submit(Operation::kRead, 0, Bytes(kPageSize + 1));
   const Call& partial = submit(Operation::kWrite, kPageSize, Bytes(512));
   const Call& whole = submit(Operation::kWrite, kPageSize, Bytes(kPageSize));
-  store_.complete_all();
+  complete_all();
   EXPECT_EQ(spared.ok, true);
   EXPECT_EQ(read.ok, false);
   EXPECT_EQ(partial.ok, false);
@@ -189,12 +199,12 @@ TEST_F(BlockDeviceTest, ALostPageFailsReadsAndPartialWritesButCanBeReplaced) {
 }
 
 TEST_F(BlockDeviceTest, ForSwapAPageThatHoldsNothingFailsItsReads) {
-  BlockDevice swap(store_, kSize, BlockDevice::Unwritten::kError);
+  BlockDevice swap(machine_, store_, kSize, BlockDevice::Unwritten::kError);
   const auto succeeds = [&](Operation operation, uint64_t offset, uint64_t length) {
     Bytes data(length);
     bool succeeded = false;
     swap.submit({operation, offset, length, data.data(), [&](bool ok) { succeeded = ok; }});
-    store_.complete_all();
+    complete_all();
     return succeeded;
   };
   EXPECT_FALSE(succeeds(Operation::kRead, 0, kPageSize));
@@ -206,13 +216,28 @@ TEST_F(BlockDeviceTest, ForSwapAPageThatHoldsNothingFailsItsReads) {
   EXPECT_FALSE(succeeds(Operation::kRead, 0, 512));
 }
 
+TEST_F(BlockDeviceTest, WritesPauseForAReadButNotForLong) {
+  constexpr uint64_t kSlice = 128 * kKiB;
+  submit(Operation::kWrite, 0, Bytes(kPageSize));
+  complete_all();
+  world_.run_for(1s);
+  for (uint64_t slice = 1; slice <= 4; ++slice) {
+    submit(Operation::kWrite, slice * kSlice, Bytes(kSlice));
+  }
+  submit(Operation::kRead, 0, Bytes(kPageSize));
+  world_.run_for(WritePacer::kLongestPause / 2);
+  EXPECT_EQ(store_.batches(), 2);
+  world_.run_for(WritePacer::kLongestPause);
+  EXPECT_EQ(store_.batches(), 5);
+}
+
 TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
   submit(Operation::kWrite, 0, Bytes(kPageSize));
-  store_.complete_all();
+  complete_all();
   store_.out_of_room = true;
   const Call& write = submit(Operation::kWrite, kPageSize, Bytes(kPageSize));
   const Call& read = submit(Operation::kRead, 0, Bytes(kPageSize));
-  store_.complete_all();
+  complete_all();
   EXPECT_EQ(write.ok, std::nullopt);
   EXPECT_EQ(read.ok, true);
 }
