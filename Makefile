@@ -7,7 +7,7 @@ export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-repeats test-long test-planted test-sanitized lint fuzz deb image test-package \
 	test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
-	bench-loans bench-storms sim-chaos sim-fleet format clean
+	bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -104,7 +104,7 @@ bench-bound: all
 	@ninja -C build spillway_bench
 	@$(PYTHON) -m bench.bound $(OPTIONS)
 
-bench-device bench-storms: bench-%: all
+bench-block bench-device bench-storms: bench-%: all
 	@$(INSTALL) bench
 	@ninja -C build spillway_bench
 	@$(PYTHON) -m bench.$* $(OPTIONS)
