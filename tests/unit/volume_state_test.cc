@@ -254,6 +254,7 @@ TEST_F(LastingState, DeliversTheReleasesThatTheDeadProcessOwed) {
   ASSERT_EQ(volume.stats().leased_bytes, 0);
   ASSERT_GT(cluster_.lent_bytes(), 0);
   volume.revive();
+  cluster_.world().run_for(2s);
   volume.machine().set_rejecting(false);
   cluster_.world().run_for(2s);
   EXPECT_EQ(cluster_.lent_bytes(), 0);
