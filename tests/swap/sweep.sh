@@ -1,0 +1,92 @@
+# shellcheck shell=dash
+# What test_sweep.py runs in a guest, after guest.sh.
+
+AREAS=4
+COPIES=2
+SLAB=$((256 * 1024))
+# The slack that docs/sweep.md states.
+SLOT_CACHES=$((512 * 1024))
+HOLES_PERCENT=35
+SLABS_OF_SLACK=3
+
+# contained NAME COMMAND...
+contained() {
+  # shellcheck disable=SC2016
+  spillway run --memory 16M -- sh -c 'echo $$ >"/tmp/$0/pid" && exec "$@"' "$@"
+}
+
+kill_victim() {
+  local pid
+  pid=$(cat /tmp/victim/pid)
+  xargs kill -9 "$pid" <"/proc/$pid/task/$pid/children"
+}
+
+# figures HOST NAME: each figure of that name in the host's status.
+figures() {
+  SPILLWAY_AGENT=$1/agent.sock spillway status --json | sed -n "s/.*\"$2\": \([0-9]*\).*/\1/p"
+}
+
+only_the_survivors_pages_are_left() {
+  local needed cached stored most_stored lent=0 most_lent
+  needed=$(awk '/VmSwap/ {print $2 * 1024}' "/proc/$(cat /tmp/survivor/pid)/status")
+  cached=$(awk '/SwapCached/ {print $2 * 1024}' /proc/meminfo)
+  stored=$(figures /var/tmp/cluster/host0 stored_bytes | tail -n 1) # The totals come last.
+  for host in /var/tmp/cluster/host*; do
+    lent=$((lent + $(figures "$host" lent_bytes | head -n 1)))
+  done
+  most_stored=$((needed + cached + SLOT_CACHES))
+  most_lent=$((COPIES * (most_stored * (100 + HOLES_PERCENT) / 100 + AREAS * SLABS_OF_SLACK * SLAB)))
+  say "the survivor needs $needed bytes; $stored of $most_stored are stored, and $lent of $most_lent lent"
+  [ $lent -ge "$needed" ] || fail "the survivor's pages are not on donors"
+  [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
+}
+
+# kill_one_of_two KIND COMMAND: the command is run just before the victim is killed.
+kill_one_of_two() {
+  local killed seconds
+  start_checker survivor hold anonymous 48 contained survivor &
+  local starter=$!
+  start_checker victim hold "$1" 48 contained victim
+  wait $starter
+  $2
+  kill_victim
+  killed=$(date +%s)
+  until only_the_survivors_pages_are_left || [ $(($(date +%s) - killed)) -ge 30 ]; do
+    sleep 1
+  done
+  seconds=$(($(date +%s) - killed))
+  say "$seconds s have passed since the kill"
+  [ $seconds -lt 30 ] || fail "donors still hold the victim's pages"
+  finish_checker victim 137
+  finish_checker survivor 0
+}
+
+# The next server has seen none of the writes, and is told the address of no symbol.
+replace_server() {
+  sysctl kernel.kptr_restrict=2
+  kill -9 "$(cat /run/spillway-swap/serving)"
+}
+
+page_hard_while_others_die() {
+  start_checker first churn anonymous 24 contained first
+  start_checker second churn memfd 24 contained second
+  for kind in tmpfs fork; do
+    start_checker victim churn $kind 20 contained victim
+    sleep 5
+    kill_victim
+    finish_checker victim 137
+  done
+  finish_checker first 0
+  finish_checker second 0
+}
+
+# expect_swept PAGES: so many were freed by the last server's sweeps, not by the kernel's discards.
+expect_swept() {
+  local swept
+  spillway swap off
+  swept=$(awk '/sweeps have freed/ {sum += $(NF - 1)} END {print sum + 0}' /var/tmp/cluster/host0/*.log)
+  say "sweeps have freed $swept pages"
+  [ "$swept" -ge "$1" ] || fail "that is too few"
+  ! grep 'seem to call free' /var/tmp/cluster/host0/*.log || fail "sweeping has stopped"
+  expect_no_kernel_warning
+}

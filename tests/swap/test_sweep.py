@@ -1,0 +1,23 @@
+"""Donors are rid of the pages that the kernel has freed without a discard, and of no others."""
+
+import pytest
+
+from swap.guests import run_checks
+
+pytestmark = [pytest.mark.guest, pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])]
+
+
+def run(kernel, commands, **guest):
+    return run_checks("sweep.sh", commands, kernel, ["nbd" if kernel == "6.1" else "ublk"], memory="1G",
+                      cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'], **guest)
+
+
+# On one processor the two containers share nearly every cluster of slots.
+@pytest.mark.parametrize("kind, meanwhile", [("anonymous", "true"), ("memfd", "replace_server")])
+def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, kind, meanwhile):
+    assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
+
+
+def test_constant_sweeping_under_hard_paging_changes_no_byte(kernel):
+    assert run(kernel, "page_hard_while_others_die; expect_swept 2000",
+               kernel_options="SPILLWAY_DEBUG_SWEEP_OFTEN=1") == 0
