@@ -4,6 +4,7 @@
 #include "doctor/container.h"
 #include "doctor/host.h"
 #include "doctor/peers.h"
+#include "doctor/sweep.h"
 
 namespace spillway {
 namespace {
@@ -70,6 +71,9 @@ void examine_agent(const DoctorOptions& options, Report& report) {
   if (!terms) {
     return report.add("agent", {doctor::failed("the disk and the peers have not been checked",
                                                terms.error().message)});
+  }
+  if (terms->engine == EngineKind::kSwap) {
+    report.add("sweep", {doctor::check_sweep()});
   }
   report.add("disk", doctor::check_disk(terms->system.disk_directory, status->donor.offer_bytes));
   report.add("peers", doctor::check_peers(*terms));

@@ -27,14 +27,14 @@ figures() {
 }
 
 only_the_survivors_pages_are_left() {
-  local needed cached stored most_stored lent=0 most_lent
-  needed=$(awk '/VmSwap/ {print $2 * 1024}' "/proc/$(cat /tmp/survivor/pid)/status")
-  cached=$(awk '/SwapCached/ {print $2 * 1024}' /proc/meminfo)
+  local needed stored most_stored lent=0 most_lent
+  # A page that is in memory may have kept its slot.
+  needed=$(awk '/VmSwap|RssAnon/ {sum += $2 * 1024} END {print sum}' "/proc/$(cat /tmp/survivor/pid)/status")
   stored=$(figures /var/tmp/cluster/host0 stored_bytes | tail -n 1) # The totals come last.
   for host in /var/tmp/cluster/host*; do
     lent=$((lent + $(figures "$host" lent_bytes | head -n 1)))
   done
-  most_stored=$((needed + cached + SLOT_CACHES))
+  most_stored=$((needed + SLOT_CACHES))
   most_lent=$((COPIES * (most_stored * (100 + HOLES_PERCENT) / 100 + AREAS * SLABS_OF_SLACK * SLAB)))
   say "the survivor needs $needed bytes; $stored of $most_stored are stored, and $lent of $most_lent lent"
   [ $lent -ge "$needed" ] || fail "the survivor's pages are not on donors"
@@ -83,6 +83,7 @@ page_hard_while_others_die() {
 # expect_swept PAGES: so many were freed by the last server's sweeps, not by the kernel's discards.
 expect_swept() {
   local swept
+  spillway doctor | grep '^ok *sweep' || fail "doctor does not say that it can sweep"
   spillway swap off
   swept=$(awk '/sweeps have freed/ {sum += $(NF - 1)} END {print sum + 0}' /var/tmp/cluster/host0/*.log)
   say "sweeps have freed $swept pages"
