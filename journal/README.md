@@ -66,6 +66,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | | |
 |---|---|
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
+| [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |
 | [stripes-and-moves](stripes-and-moves.md) | One way to store pages, and one way to move them. |
 | [protection](protection.md) | Why two copies are the default. |
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |

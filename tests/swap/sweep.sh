@@ -28,8 +28,10 @@ figures() {
 
 only_the_survivors_pages_are_left() {
   local needed stored most_stored lent=0 most_lent
-  # A page that is in memory may have kept its slot.
-  needed=$(awk '/VmSwap|RssAnon/ {sum += $2 * 1024} END {print sum}' "/proc/$(cat /tmp/survivor/pid)/status")
+  # A page that is in memory keeps its slot for as long as it is in the swap cache.
+  needed=$(awk '/VmSwap/ {out = $2} /RssAnon/ {here = $2} /SwapCached/ {cached = $2}
+                END {print (out + (here < cached ? here : cached)) * 1024}' \
+    "/proc/$(cat /tmp/survivor/pid)/status" /proc/meminfo)
   stored=$(figures /var/tmp/cluster/host0 stored_bytes | tail -n 1) # The totals come last.
   for host in /var/tmp/cluster/host*; do
     lent=$((lent + $(figures "$host" lent_bytes | head -n 1)))
