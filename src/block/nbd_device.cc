@@ -49,6 +49,19 @@ bool has_nbd_receiver(uint32_t number) {
   });
 }
 
+// For a device whose socket is alive.
+Status check_new_nbd_device(uint32_t number) {
+  if (::access(nbd_node(number).c_str(), R_OK | W_OK) != 0) {
+    return errno_failure("use {}", nbd_node(number).string());
+  }
+  return retry_while_busy([number] {
+    return has_nbd_receiver(number) ? Status()
+                                    : Error{EBUSY,
+                                            "/proc hides the driver's threads, so no server could "
+                                            "safely take over; run in the host's PID namespace"};
+  });
+}
+
 class NbdDevice final : public KernelDevice {
  public:
   explicit NbdDevice(DeviceRecord record)
@@ -101,12 +114,11 @@ Status NbdDevice::add_to_kernel() const {
     }
     return connect_nbd(number, backend_, record_.size, sockets.kernels);
   }));
-  if (::access(nbd_node(number).c_str(), R_OK | W_OK) != 0) {
-    const Error unusable = errno_failure("use {}", nbd_node(number).string());
+  Status usable = check_new_nbd_device(number);
+  if (!usable) {
     TRY(disconnect_nbd(number));
-    return unusable;
   }
-  return {};
+  return usable;
 }
 
 Result<Fd> NbdDevice::reconnect() const {

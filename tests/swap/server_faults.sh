@@ -1,4 +1,4 @@
-# shellcheck shell=dash disable=SC2016
+# shellcheck shell=dash disable=SC2016,SC2034
 # Checks of the swap engine, through `spillway run`, while its server fails. They follow guest.sh.
 
 SWAP=/run/spillway-swap

@@ -30,3 +30,8 @@ def test_a_device_outlives_its_servers(kernel, transport, seconds_without_server
 def test_nbd_gets_no_new_socket_while_the_kernel_still_reads_the_old():
     assert run_checks("transports.sh", "late_nbd_receiver_mixes_no_replies", "6.12", ["nbd"], cluster=None,
                       processors=2, programs=[shutil.which("chrt")], kernel_options="preempt=full oops=panic") == 0
+
+
+def test_nbd_is_refused_in_a_pid_namespace():
+    assert run_checks("transports.sh", "nbd_is_refused_where_its_receiver_is_hidden", "6.12", ["nbd"],
+                      cluster=None) == 0

@@ -186,6 +186,15 @@ late_nbd_receiver_mixes_no_replies() {
   done
 }
 
+nbd_is_refused_where_its_receiver_is_hidden() {
+  mkdir -p $DISK/device
+  truncate -s 1M $DISK/bytes
+  timeout 40 unshare -p -f --mount-proc file_disk keep $DISK nbd 2>$DISK/refusal || true
+  grep "PID namespace" $DISK/refusal
+  await "! grep -q spillway /sys/block/nbd*/backend"
+  rmdir $DISK/device
+}
+
 dead_device_is_cleared() {
   say "a dead device"
   start_checker victim churn anonymous 64 limited

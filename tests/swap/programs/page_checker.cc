@@ -1,9 +1,10 @@
 // page_checker churn|hold KIND MIB FOLDER: fills memory, creates FOLDER/filled, and checks every
 // byte once FOLDER/stop exists. KIND is anonymous, tmpfs, memfd or fork.
 //
-// `hold` touches nothing meanwhile. `churn` checks and rewrites runs of pages at random, and appends
-// a byte to FOLDER/progress (a forked child, to child-progress) for every few runs. It prints each
-// wait for a page that is long, or the longest so far, and the uptime at which it began.
+// `hold` touches nothing meanwhile. `churn` checks and rewrites runs of pages at random, and
+// appends a byte to FOLDER/progress (a forked child, to child-progress) for every few runs. It
+// prints each wait for a page that is long, or the longest so far, and the uptime at which it
+// began.
 
 #include <fcntl.h>
 #include <sys/wait.h>
