@@ -21,6 +21,9 @@ The figures are single runs of `spillway device` with two copies, all hosts on f
 | a read meanwhile: p99, longest | 1,302 and 2,031 ms | 17 and 118 ms | 75 and 140 ms |
 | 1,000 reads a second: whole after | not run | 89% degraded after 30 s (with unparking) | under 10 s |
 
+On 240 simulated hosts with 4+2, a lost rack was repaired in 25.0, 25.5 and 27.0 s before, and in 27.5, 25.0 and 26.0 s after. One donor's reclaim went from 14.0 to 8.5 s.
+A reclaim by a tenth of the donors was 1 to 2 s slower in each of three pairs of runs (12, 19 and 24 s before); the cause was not sought.
+
 **What remains.** In the first seconds, before the volume knows the disk for slow, a page-out waited up to 2 s.
 
 **Tests.** `tests/unit/slow_copy_test.cc`. Three of them passed without their fixes at first, because a simulated donor with a slow disk soon counts as late
