@@ -1,29 +1,11 @@
 # shellcheck shell=dash
-# Scenes for test_adviser_guests.py, which appends the names of those to play.
-set -eu
+# The adviser's checks, which test_adviser_guests.py runs after guest.sh.
 MIB=1048576
 if [ -d /sys/fs/cgroup/memory ]; then
   top=/sys/fs/cgroup/memory limit_file=memory.limit_in_bytes peak_file=memory.max_usage_in_bytes
 else
   top=/sys/fs/cgroup limit_file=memory.max peak_file=memory.peak
 fi
-
-fail() {
-  echo "FAILED: $*"
-  spillway status
-  tail /run/answers /var/tmp/cluster/host0/agent.log
-  dmesg | tail -n 5
-  exit 1
-}
-
-# eventually COMMAND...
-eventually() {
-  for _ in $(seq 600); do
-    "$@" && return
-    usleep 100000
-  done
-  fail "never true: $*"
-}
 
 has_answered() { [ "$(wc -l </run/answers)" -ge "$asked" ] || ! kill -0 "$job" 2>/dev/null; }
 has_limit() { [ "$(cat "$cgroup/$limit_file")" = $(($1 * MIB)) ]; }
@@ -37,7 +19,7 @@ send() {
 
 perform() {
   send "$@"
-  eventually has_answered
+  await has_answered
   [ "$(grep -c ok /run/answers)" = "$asked" ] || fail "the puppet has ended"
 }
 
@@ -69,7 +51,7 @@ holds_the_limit_and_the_total() {
   perform "grow 40" "memfd 24" check write check
   [ "$(cat "$cgroup/$peak_file")" -le $((32 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
   send "grow 32"
-  eventually has_answered
+  await has_answered
   sleep 1
   ends_with 137
 }
@@ -87,9 +69,10 @@ waits_for_a_stalled_device() {
   signal_server STOP
   send "grow 24" "load 24"
   sleep 20
+  spillway status | tail -n 1
   signal_server CONT
   perform check
-  eventually has_limit 16
+  await "has_limit 16"
   ends_with 0
 }
 
@@ -103,10 +86,31 @@ has_a_new_agent_while_the_device_stalls() {
   kill -KILL "$(cat /var/tmp/cluster/host0/agent.pid)"
   sleep 1
   spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log 3>&- &
-  eventually is_listed puppet
+  await "is_listed puppet"
   signal_server CONT
   perform check
-  eventually has_limit 32
+  await "has_limit 32"
+  ends_with 0
+}
+
+# With `compressed_tier = false`.
+keeps_out_of_zswap() {
+  echo Y >/sys/module/zswap/parameters/enabled
+  if [ $limit_file = memory.max ]; then
+    spillway run --memory 16M -- sh -c 'yes | head -c 33554432 >/dev/shm/compressible'
+    grep -q "^Zswapped: *0 " /proc/meminfo || fail "zswap has its pages"
+    rm /dev/shm/compressible
+  else
+    spillway run --memory 16M -- true 2>&1 | grep "zswap is on" || fail "it was not refused"
+  fi
+  echo N >/sys/module/zswap/parameters/enabled
+}
+
+outlives_the_hosts_swap() {
+  start_run --memory 16M
+  perform "grow 32"
+  spillway swap off
+  perform check "grow 8"
   ends_with 0
 }
 
@@ -119,7 +123,7 @@ lets_go() {
   perform "grow 48"
   spillway attach --cgroup $cgroup --memory 24M 3>&- &
   attach=$!
-  eventually has_limit 24
+  await "has_limit 24"
   perform "memfd 16" check
   kill $attach
   wait $attach
