@@ -16,14 +16,22 @@ namespace {
 constexpr size_t kPagesAtOnce = 1024;
 constexpr uint64_t kSwappedBit = uint64_t{1} << 62;  // Of an entry in /proc/PID/pagemap.
 
-std::vector<Range> mappings_with_swap(pid_t thread) {
+struct SwappedMapping {
+  Range range;
+  bool is_shared = false;
+  uint64_t offset = 0;  // In its file.
+};
+
+std::vector<SwappedMapping> mappings_with_swap(pid_t thread) {
   const std::string smaps = read_file(proc_path(thread, "smaps")).value_or("");
-  std::vector<Range> found;
-  Range mapping;
+  std::vector<SwappedMapping> found;
+  SwappedMapping mapping;
   for (const std::string_view line : split(smaps, '\n')) {
     const std::vector<std::string_view> words = split(line, ' ');
     if (const size_t dash = words.at(0).find('-'); dash != std::string_view::npos) {
-      mapping = {to_number(line, 16), to_number(line.substr(dash + 1), 16)};
+      mapping = {.range = {to_number(line, 16), to_number(line.substr(dash + 1), 16)},
+                 .is_shared = words.at(1).ends_with('s'),
+                 .offset = to_number(words.at(2), 16)};
     } else if (words[0] == "Swap:" && words.at(1) != "0") {
       found.push_back(mapping);
     }
@@ -31,9 +39,21 @@ std::vector<Range> mappings_with_swap(pid_t thread) {
   return found;
 }
 
+void touch_swapped_pages(const Fd& pagemap, const Fd& memory, uintptr_t first, size_t pages) {
+  std::array<uint64_t, kPagesAtOnce> entries{};
+  read_at(pagemap, entries.data(), pages * sizeof(uint64_t),
+          static_cast<off_t>(first / kPageSize * sizeof(uint64_t)));
+  for (size_t page = 0; page < pages; ++page) {
+    if (char byte = 0; (entries[page] & kSwappedBit) != 0) {
+      read_at(memory, &byte, 1, static_cast<off_t>(first + page * kPageSize));
+    }
+  }
+}
+
 }  // namespace
 
-// The advice starts many reads at once, and reaches shared memory. Reading a byte maps the page.
+// The advice only starts the reads, many at once. Shared memory is then read through its file,
+// since touching its mapping would fill its holes.
 void swap_in(pid_t process) {
   const pid_t thread = live_thread_of(process).value_or(process);
   const Result<Fd> handle = open_pidfd(process);
@@ -42,18 +62,18 @@ void swap_in(pid_t process) {
   if (!handle) {
     return;
   }
-  for (const Range mapping : mappings_with_swap(thread)) {
-    for (uintptr_t first = mapping.start; first < mapping.end; first += kPagesAtOnce * kPageSize) {
-      const size_t pages = std::min(kPagesAtOnce, (mapping.end - first) / kPageSize);
-      const iovec range{reinterpret_cast<void*>(first), pages * kPageSize};
-      ::process_madvise(handle->get(), &range, 1, MADV_WILLNEED, 0);
-      std::array<uint64_t, kPagesAtOnce> entries{};
-      read_at(pagemap, entries.data(), pages * sizeof(uint64_t),
-              static_cast<off_t>(first / kPageSize * sizeof(uint64_t)));
-      for (size_t page = 0; page < pages; ++page) {
-        if (char byte = 0; (entries[page] & kSwappedBit) != 0) {
-          read_at(memory, &byte, 1, static_cast<off_t>(first + page * kPageSize));
-        }
+  std::vector<char> scratch(kPagesAtOnce * kPageSize);
+  for (const auto& [range, is_shared, offset] : mappings_with_swap(thread)) {
+    const Path file = proc_path(thread, fmt::format("map_files/{:x}-{:x}", range.start, range.end));
+    const Fd shared = is_shared ? open_or_nothing(file, O_RDONLY | O_NOATIME) : Fd();
+    for (uintptr_t first = range.start; first < range.end; first += scratch.size()) {
+      const size_t bytes = std::min(scratch.size(), range.end - first);
+      const iovec piece{reinterpret_cast<void*>(first), bytes};
+      ::process_madvise(handle->get(), &piece, 1, MADV_WILLNEED, 0);
+      if (shared) {
+        read_at(shared, scratch.data(), bytes, static_cast<off_t>(offset + first - range.start));
+      } else {
+        touch_swapped_pages(pagemap, memory, first, bytes / kPageSize);
       }
     }
   }

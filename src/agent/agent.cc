@@ -8,6 +8,7 @@
 #include "control/targets.h"
 #include "os/pid_file.h"
 #include "protocol/handshake.h"
+#include "swap/folder.h"
 
 namespace spillway {
 namespace {
@@ -130,7 +131,11 @@ Status Agent::start_discovery() {
   pager_cleanup_.emplace(loop_, config_.socket);
   ContainerDiscovery::Found found;
   if (config_.terms.engine == EngineKind::kSwap) {
-    swap_containers_.emplace(loop_, config_, *swap_, local_loans_);
+    swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
+      for (uint32_t area = 0; area < config_.swap.areas; ++area) {
+        roster_->send_to(swap::folder::volume_of(area), grant);
+      }
+    });
     found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
   } else {
     launcher_.emplace(loop_, config_);

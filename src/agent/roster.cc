@@ -319,6 +319,14 @@ void Roster::share_repair() {
   }
 }
 
+void Roster::send_to(const Path& state_folder, const Message& message) {
+  for (const Member& member : members_) {
+    if (member.channel && member.record.enrolment.marker.parent_path() == state_folder) {
+      member.channel->send(message);
+    }
+  }
+}
+
 void Roster::survey(Surveyed done) {
   awaiting_next_survey_.push_back(std::move(done));
   start_survey();

@@ -32,6 +32,9 @@ class Roster {
   // Takes over the channel of a process that has sent a BorrowRequest.
   void admit(std::unique_ptr<ControlChannel> channel, pid_t pid);
 
+  // To the borrower whose volume's state is in this folder, if it is connected.
+  void send_to(const Path& state_folder, const Message& message);
+
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.
   void survey(Surveyed done);
   // The counters of all borrowers so far, as last heard.

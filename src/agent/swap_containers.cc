@@ -8,11 +8,12 @@
 namespace spillway {
 
 SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap,
-                               LocalLoans& loans)
+                               LocalLoans& loans, TellAreas tell_areas)
     : clock_(loop),
       config_(config),
       swap_(swap),
       loans_(loans),
+      tell_areas_(std::move(tell_areas)),
       adviser_(loop, config.socket, {config.compressed_tier, config.terms.lends_locally},
                std::bind_front(&SwapContainers::note_loan, this)) {}
 
@@ -60,10 +61,23 @@ void SwapContainers::note_loan(uint64_t id, const std::string& name,
                                std::optional<LocalLoan> loan) {
   const LocalLoans::Id account{~id};  // The roster numbers its accounts from zero.
   if (!loan) {
+    note_call(id, {});
     return loans_.forget(account);
   }
-  loans_.note(account, name, *loan,
-              [this, id](const LoanGrant& grant) { adviser_.grant(id, grant.bytes); });
+  loans_.note(account, name, *loan, [this, id](const LoanGrant& grant) {
+    note_call(id, grant);
+    adviser_.grant(id, grant.bytes);
+  });
+}
+
+// Loans are sized by what the local disk can take in time, so the areas must turn to it in time.
+void SwapContainers::note_call(uint64_t id, const LoanGrant& grant) {
+  const bool has_changed = grant.call_is_open ? called_.insert(id).second : called_.erase(id) != 0;
+  if (has_changed) {
+    tell_areas_({.time_for_donors = grant.time_for_donors,
+                 .call_is_open = !called_.empty(),
+                 .carries_loans = !called_.empty()});
+  }
 }
 
 }  // namespace spillway

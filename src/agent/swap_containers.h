@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "adviser/adviser.h"
 #include "agent/config.h"
@@ -15,7 +16,11 @@ class SwapContainers {
  public:
   using Done = adviser::Adviser::Done;
 
-  SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap, LocalLoans& loans);
+  // Sends to each of the host's swap areas.
+  using TellAreas = std::function<void(const LoanGrant&)>;
+
+  SwapContainers(EventLoop& loop, const AgentConfig& config, SwapHost& swap, LocalLoans& loans,
+                 TellAreas tell_areas);
 
   // What a container asks for replaces what it may have been given earlier.
   void admit(const AttachRequest& request, Done done);
@@ -28,11 +33,14 @@ class SwapContainers {
  private:
   Result<adviser::Record> draft(AttachRequest request) const;
   void note_loan(uint64_t id, const std::string& name, std::optional<LocalLoan> loan);
+  void note_call(uint64_t id, const LoanGrant& grant);
 
   Clock& clock_;
   const AgentConfig& config_;
   SwapHost& swap_;
   LocalLoans& loans_;
+  const TellAreas tell_areas_;
+  std::set<uint64_t> called_;  // The containers whose loans are being called.
   std::multiset<Path> being_admitted_;
   std::map<Path, Instant> retry_at_;
   adviser::Adviser adviser_;

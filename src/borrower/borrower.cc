@@ -122,7 +122,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   }
 
   void review_hurry() {
-    if (loan_.held > grant_.bytes) {
+    if (loan_.held > grant_.bytes || grant_.carries_loans) {
       hurry_.role = Hurry::Role::kOwing;
     } else if (grant_.call_is_open && hurry_.is_disks_turn(loop_.now())) {
       hurry_.role = Hurry::Role::kGivingWay;

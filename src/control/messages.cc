@@ -68,6 +68,7 @@ void describe(LoanGrant& grant, auto&& field) {
   field("bytes", grant.bytes);
   field("time_for_donors_ns", grant.time_for_donors);
   field("call_is_open", grant.call_is_open);
+  field("carries_loans", grant.carries_loans);
 }
 
 void describe(ReclaimReport& report, auto&& field) {

@@ -191,6 +191,8 @@ struct LoanGrant {
   Duration time_for_donors{};
   // Its loan has been called, and not all that was called on this host is back or overdue yet.
   bool call_is_open = false;
+  // To a swap area, which holds no loan itself: the loans of containers are leaving through it.
+  bool carries_loans = false;
 };
 
 using Message = std::variant<Refusal, StatusRequest, LendRequest, DrainRequest, ReclaimRequest,
