@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include <thread>
+
+#include "block/locked_buffer.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "swap/folder.h"
@@ -71,12 +74,22 @@ void Standby::check_readiness() {
   readiness_check_->set(loop_.now() + kReadinessCheckInterval);
 }
 
+void give_way_to(pid_t predecessor) {
+  while (::getppid() == predecessor &&
+         read_file(folder::kServing).value_or("") != fmt::format("{}\n", predecessor)) {
+    std::this_thread::sleep_for(kReadinessCheckInterval);
+  }
+}
+
 Status stand_by_for(pid_t predecessor) {
   const Result<Fd> process = open_pidfd(predecessor);
   if (::getppid() != predecessor) {
     return {};
   }
   TRY(process);
+  give_way_to(predecessor);
+  TRY_ASSIGN(const Settings settings, folder::read_settings());
+  TRY(block::reserve_locked_buffers(settings.areas));
   // The standby that this one replaces may hold the file for another moment.
   Result<Fd> claim = claim_pid_file(folder::kStandbyPid);
   while (!await_exit(*process, claim ? 1h : kReadinessCheckInterval)) {

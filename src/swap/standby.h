@@ -36,6 +36,10 @@ class Standby {
   std::function<void()> on_ready_;
 };
 
+// Returns once `predecessor`, its parent, serves or has exited. Until then programs are waiting for
+// pages, and a standby that prepared itself would take processors from the takeover.
+void give_way_to(pid_t predecessor);
+
 // The standby's own part: returns when `predecessor`, its parent, has exited.
 Status stand_by_for(pid_t predecessor);
 
