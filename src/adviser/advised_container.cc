@@ -151,7 +151,8 @@ void AdvisedContainer::note_imposed(uint64_t limit) {
 }
 
 Status AdvisedContainer::apply_settings() {
-  const SwapTerms terms{allowance(), record_.swap_quota, host_.compressed_tier, advice_.is_full};
+  const SwapTerms terms{allowance(), record_.imposed, record_.swap_quota, host_.compressed_tier,
+                        advice_.is_full};
   const uint64_t throttle = terms.allowance.throttle_from();
   Status outcome;
   for (const auto& [file, wanted] : settings_for(cgroup_->version(), terms)) {

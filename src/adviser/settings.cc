@@ -56,10 +56,11 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
   const uint64_t resident = terms.allowance.resident();
   const uint64_t backstop = backstop_for(terms.allowance.total);
   if (cgroup_version == 1) {
+    const uint64_t both = std::min(backstop, resident + terms.swap_quota);
     // With 1 the kernel drops all page cache first. With 0 it would never swap.
     return {{kSwappiness, terms.is_full ? "60" : "1"},
             {kOomControl, "1"},
-            {kMemoryAndSwapLimit, limit(std::min(backstop, resident + terms.swap_quota))}};
+            {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }
   // Any resident page may have a copy in swap, which counts there, so swap needs room for all.
   return {

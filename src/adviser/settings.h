@@ -15,6 +15,7 @@ Status check_surroundings(const Cgroup& cgroup);
 
 struct SwapTerms {
   Allowance allowance;
+  uint64_t limit_in_force = 0;  // It may still have to come down to the allowance.
   uint64_t swap_quota = Cgroup::kUnlimited;
   bool compressed_tier = false;
   bool is_full = false;  // See Advice.

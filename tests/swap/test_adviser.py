@@ -169,6 +169,29 @@ def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up
     assert container.running and swapped(puppet.pid) == pytest.approx(32 * MIB, abs=8 * MIB)
 
 
+def test_those_limits_go_with_a_resident_size(hooked):
+    limits = {"spillway.borrow-limit": "32M", "spillway.disk-limit": "16M"}
+    hooked(TOTAL, {"spillway.memory": "64M", **limits}).puppet().do("grow 80")
+
+
+@pytest.mark.parametrize("trouble", ["full", "paused"])
+def test_faults_and_system_calls_wait_for_donors_that_take_no_pages(cluster, run, trouble):
+    reconfigure(cluster[0], disk_limit=0, lend=0)
+    crowd = ('echo; read _; for i in 1 2 3 4 5 6; do echo grow 8 load 8 check | "$0" & jobs="$jobs $!"; done\n'
+             'for job in $jobs; do wait $job || exit; done')
+    container = run(command=("sh", "-c", crowd, PUPPET), limit=32 * MIB)
+    container.pager.stdout.readline()
+    for donor in cluster[1:]:
+        donor.lend(0) if trouble == "full" else donor.pause()
+    print(file=container.pager.stdin, flush=True)
+    time.sleep(4)
+    assert container.running and len(container.members()) > 1, container.log()
+    for donor in cluster[1:]:
+        donor.lend("1G") if trouble == "full" else donor.resume()
+    outcome = container.finish()
+    assert (outcome.status, outcome.output.count("ok")) == (0, 18), outcome.log
+
+
 def test_a_job_runs_on_without_the_agent_and_the_next_agent_takes_it_on(cluster, run):
     container = run("--total", TOTAL)
     puppet = Puppet(container.pager)
