@@ -24,6 +24,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum, and how much of its read-ahead is wasted. |
 | [device](device.md) | What one page costs, beside raw TCP and nbdkit. |
 | [full-pool-blocks-nbd](full-pool-blocks-nbd.md) | How NBD reads and trims get past writes that wait for room. |
+| [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
 | [loop-over-fuse](loop-over-fuse.md) | A block device that outlives its server, without ublk or NBD. |
 | [block-speed](block-speed.md) | What a request to a kernel device costs, and what each change gained. |
 | [storms](storms.md) | Reclaims, herds and a lost rack, with real processes. |
