@@ -21,6 +21,28 @@ SURVIVES = {
 }  # Any so many donors; or a rack, of at least so many.
 # These forbid a loss within the model too, from when a scenario says that it tries them.
 ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "G16", "X1", "X3", "X4"}
+ON_TRIAL |= {"F21", "F22", "F23", "M11", "R1", "W1"}
+CUT_OFF = -2  # In place of an errno: the device was killed on purpose before it answered.
+
+
+def combined(status, name, volumes):
+    """A client's figures: its own volume's, or under the swap engine those of all the areas."""
+    listed = [each for each in status["borrowers"] if each["name"] in volumes]
+    if not listed or name in volumes:
+        return next(iter(listed), {})
+    container = next((each for each in status["containers"] if each["name"] == name), {})
+    reasons = [each.get("stall_reason", "") for each in listed]
+    return {
+        **container,
+        "responsive": sum(each["responsive"] for each in listed) == len(volumes),
+        "waiting_for_room": any(each["waiting_for_room"] for each in listed),
+        "stall_reason": "waiting for swap" if container.get("waiting") else max(reasons),
+        "pages_out": container.get("paged_out_bytes", 0) // 4096,
+        **{
+            key: sum(each[key] for each in listed)
+            for key in ("degraded_bytes", "lost_bytes", "stored_bytes", "pages_damaged")
+        },
+    }
 
 
 class Record:
@@ -152,6 +174,7 @@ class Client:
         self.times = numpy.array([t for t, _ in self.timeline])
         self.end = next(iter(record.of("end", name=self.name)), None)
         self.label = f"{self.name} ({borrower['protection']})"
+        self.shows_loss = any(own["lost_bytes"] for _, own in figures)
         for status, own in figures:
             if own["lost_bytes"]:
                 verdicts.add(self.promises(status["done"]), False, f"{self.label} shows lost_bytes")
@@ -168,6 +191,9 @@ class Client:
 
 
 class DeviceClient(Client):
+    def lines(self):
+        return self.record.requests.get(self.name, [])
+
     def judge(self):
         """A write W is stale at a cell if another took effect there that began after W was answered.
 
@@ -176,7 +202,7 @@ class DeviceClient(Client):
         """
         floor = numpy.zeros(self.borrower["size"] // CELL, numpy.int32)
         zeroed, writes, pending, errors = floor.copy(), {}, {}, []
-        for line, text in enumerate(self.record.requests.get(self.name, []), 1):
+        for line, text in enumerate(self.lines(), 1):
             sign, number, t, *rest = text.split()
             number, t = int(number), float(t)
             if sign == "!":
@@ -198,10 +224,11 @@ class DeviceClient(Client):
                 kind, cells, began, sent, floor_then = pending.pop(number)
                 self.waited(sent, t)
                 error = int(rest[0])
-                errors += [t] if error else []
-                self.verdicts.add(
-                    self.promises(t), not error, f"{self.label} answers errno {error}"
-                )
+                if error != CUT_OFF:
+                    errors += [t] if error else []
+                    self.verdicts.add(
+                        self.promises(t), not error, f"{self.label} answers errno {error}"
+                    )
                 if kind == "W":
                     writes[number][1] = line
                 elif kind == "T":
@@ -259,10 +286,63 @@ class DeviceClient(Client):
         return None
 
 
+class RevivedDeviceClient(DeviceClient):
+    """A device whose record has a line `x 0 TIME` after each kill, once its clients have gone."""
+
+    def lines(self):
+        """The record, with an answer for each request that a kill cut off, and without its hangups."""
+        lines, pending, hangups = [], set(), []
+        for text in super().lines():
+            sign, number, t = text.split()[:3]
+            if sign == "x":
+                lines += [early for early in hangups if float(early.split()[2]) < float(t)]
+                lines += [f"< {each} {t} {CUT_OFF}" for each in sorted(pending)]
+                pending, hangups = set(), []
+            elif sign == "!":
+                hangups.append(text)
+            else:
+                pending ^= {number}
+                lines.append(text)
+        return lines + hangups
+
+    def judge(self):
+        """A write that was cut off has happened or not, and the first read settles which.
+
+        So a read must not get a write that had ended before an earlier read got another. `seen` has
+        what the last read of each cell got, and `seen_at` when that read began.
+        """
+        super().judge()
+        lines = [text.split() for text in self.lines()]
+        ends = {int(words[1]): at for at, words in enumerate(lines) if words[0] == "<"}
+        seen, seen_at, trim_ends = numpy.zeros((3, self.borrower["size"] // CELL), numpy.int64)
+        reads = {}
+        for at, (sign, number, _, *rest) in enumerate(lines):
+            if sign == ">":
+                cells = slice(int(rest[1]) // CELL, (int(rest[1]) + int(rest[2])) // CELL)
+                if rest[0] == "T":
+                    trim_ends[cells] = trim_ends[cells].clip(ends.get(int(number), len(lines)))
+                elif rest[0] == "R":
+                    reads[number] = cells, at, seen[cells].copy(), seen_at[cells].copy()
+            elif number in reads and rest[0] == "0":
+                cells, began, earlier, earlier_at = reads.pop(number)
+                counts, writers = numpy.array([run.split(":") for run in rest[1:]], numpy.int64).T
+                got = writers.repeat(counts)
+                ended = numpy.repeat([ends.get(each, len(lines)) for each in writers], counts)
+                ended = numpy.where(got == 0, trim_ends[cells], ended)
+                self.verdicts.add(
+                    ["B2", "R1"],
+                    not ((got != earlier) & (ended < earlier_at)).any(),
+                    f"{self.label} reads other bytes than before, with no write between, in line {at}",
+                )
+                seen[cells], seen_at[cells] = got, began
+
+
 class ProgramClient(Client):
     def judge(self):
         add, own, label = self.verdicts.add, {self.borrower["promise"]}, self.label
         events, report = self.record.outputs[self.name], self.record.reports.get(self.name, {})
+        if report.get("engine") == "swap":  # Its report has no such figure, so the status must tell.
+            report = {**report, "lost_pages": report["lost_pages"] or self.shows_loss}
         last, failed = {}, False
         for e in events:
             promises = self.promises(e["t"])
@@ -274,7 +354,9 @@ class ProgramClient(Client):
                 last[e["worker"]] = e
             elif e["e"] == "wrong":
                 add(
-                    {"B2"} | own, False, f"{label} reads {e['got']} for {e['want']} in {e['doing']}"
+                    {"B2"} | own | promises & ON_TRIAL,
+                    False,
+                    f"{label} reads {e['got']} for {e['want']} in {e['doing']}",
                 )
             elif (
                 e["e"] == "signal"
@@ -374,10 +456,12 @@ def judge_reclaims(record, add):
 
 def judge_statuses(record, add):
     settings = {e["host"]: e["settings"] for e in record.of("host")}
-    homes = {e["name"]: e["host"] for e in record.of("borrower")}
+    homes = {name: e["host"] for e in record.of("borrower") for name in e["volumes"]}
     unsound = {e["who"] for e in record.of("fault") if e["kind"] in ("slow disk", "broken disk")}
     offers, held = Counter(), defaultdict(set)
-    deaths = {e["name"]: e for e in record.of("death")}
+    # No donor knows a container of the swap engine by name. `swap_freed` weighs the areas instead.
+    nameless = {e["name"] for e in record.of("borrower")} - set(homes)
+    deaths = {e["name"]: e for e in record.of("death") if e["name"] not in nameless}
     for e in record.of("status", "offer"):
         host = e["host"]
         if e["e"] == "offer":
@@ -426,13 +510,17 @@ def judge(record, verdicts):
     verdicts.scenario, add = record.name, verdicts.add
     faults, finish = [e["t"] for e in record.of("fault")], record.events[-1]["t"]
     calms = [(e["t"], min([t for t in faults if t > e["t"]] + [finish])) for e in record.of("calm")]
-    figures = defaultdict(list)
-    for status in record.of("status"):
+    figures, statuses = defaultdict(list), record.of("status")
+    for status in statuses:
         for own in status["borrowers"]:
             figures[own["name"]].append((status, own))
+    revived = {e["name"] for e in record.of("revival")}
     for borrower in record.of("borrower"):
-        name = borrower["name"]
-        client = (DeviceClient if "size" in borrower else ProgramClient)(
+        name, volumes = borrower["name"], borrower["volumes"]
+        if name not in volumes:
+            figures[name] = [(s, own) for s in statuses if (own := combined(s, name, volumes))]
+        kind = DeviceClient if "size" in borrower else ProgramClient
+        client = (RevivedDeviceClient if name in revived else kind)(
             record, verdicts, borrower, figures[name], calms
         )
         client.judge()
@@ -451,6 +539,9 @@ def judge(record, verdicts):
         add(["M1"], not e["holds"], f"{e['host']} holds {e['holds']} bytes after its drain")
     for e in record.of("agent"):
         add(["F14"], e["status"] is None, f"the agent of {e['host']} ends with {e['status']}")
+    servers = {own["pid"] for _, own in figures["swap-0"] if own["responsive"]}
+    if servers:
+        add(["F14"], len(servers) <= 1 + len(record.of("swap off")), "a swap server has died")
     for e in record.of("saw"):
         add(
             [e["promise"]],

@@ -39,7 +39,8 @@ while True:
 
 def await_freeing(donors):
     sleep(31)
-    together(Host.status, donors)
+    retained = sum(status.get("retained_bytes", 0) for status in together(Host.status, donors))
+    donors[0].rig.saw("B5", "what donors keep on disk for volumes they do not list", retained, "==", 0)
 
 
 def list_peers(host, addresses):

@@ -303,7 +303,7 @@ def found_containers(rig):
     sleep(3)
     for program in first, second:
         rig.saw("G16", "pages_out of a container", program.figures().get("pages_out"), ">", 0)
-    names = [borrower["name"] for borrower in home.status()["borrowers"]]
+    names = [each["name"] for each in home.status()["containers" if rig.swap_areas else "borrowers"]]
     rig.saw("G16", "the pagers", sorted(names), "==", sorted([first.name, second.name]))
 
 

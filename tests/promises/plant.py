@@ -1,4 +1,4 @@
-"""Proves that the judge can fail: each error, planted in the record of `smoke`, must break its promise."""
+"""Proves that the judge can fail: each error, planted in a sound record, must break its promise."""
 import copy
 
 from .judge import M, Record, Verdicts, judge
@@ -72,7 +72,37 @@ def bring_back_trimmed_bytes(record):
     requests(record)[2:2] = lines
 
 
-PLANTS = [
+def lose_a_programs_page(record):
+    volume = record.of("borrower", name=next(iter(record.outputs)))[0]["volumes"][-1]
+    listed = (b for e in record.of("status") for b in e["borrowers"] if b["name"] == volume)
+    next(listed).update(lost_bytes=4096)
+
+
+def around_a_kill(request, *answers):
+    """After the very first write, a kill cuts off that request. Reads then get those answers."""
+
+    def change(record):
+        old, t = requests(record)[0].split()[1:3]
+        lines = [f"> 1 {t} {request} 0 16", f"x 0 {t}"]
+        for answer in answers:
+            writer = {"old": old, "new": 1, "zeros": 0}[answer]
+            lines += [f"> 2 {t} R 0 16", f"< 2 {t} 0 1:{writer}"]
+        requests(record)[2:2] = lines
+
+    return change
+
+
+REVIVAL_PLANTS = [
+    ("R1", "a page that a kill forgets", around_a_kill("W", "zeros")),
+    ("R1", "a cut-off write that comes late", around_a_kill("W", "old", "new")),
+    ("R1", "a cut-off write that is taken back", around_a_kill("W", "new", "old")),
+    ("R1", "a cut-off trim that comes late", around_a_kill("T", "old", "zeros")),
+    ("R1", "a cut-off trim that is taken back", around_a_kill("T", "zeros", "old")),
+    ("F14", "a hangup before the kill", lambda r: requests(r).insert(2, "! 0 1.0")),
+    ("F5", "a request that hangs after the last kill", lambda r: requests(r).pop()),
+]
+SMOKE_PLANTS = [
+    ("B1", "lost_bytes of a program", lose_a_programs_page),
     ("B2", "trimmed bytes that come back", bring_back_trimmed_bytes),
     ("B1", "a lost page that nobody touches", lambda r: first_report(r).update(lost_pages=1)),
     ("B1", "lost_bytes", lambda r: a_status(r, "host0")["borrowers"][0].update(lost_bytes=4096)),
@@ -130,6 +160,7 @@ PLANTS = [
         ),
     ),
 ]
+PLANTS = {"smoke": SMOKE_PLANTS, "swap_smoke": SMOKE_PLANTS, "revivals": REVIVAL_PLANTS}
 
 
 def missed(folder):
@@ -144,6 +175,6 @@ def missed(folder):
     sound = breaches(lambda record: None)
     return [
         name
-        for promise, name, change in PLANTS
+        for promise, name, change in PLANTS[folder.name]
         if len(breaches(change)[promise]) <= len(sound[promise])
     ]

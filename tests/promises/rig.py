@@ -1,6 +1,6 @@
 """Hosts, clients and faults. Everything that is done or seen goes into the record; nothing is judged here.
 
-It runs in network and mount namespaces of its own, and in cgroups that are emptied afterwards.
+It runs in a network namespace of its own, and in cgroups that are emptied afterwards.
 """
 import contextlib
 import fcntl
@@ -17,6 +17,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from time import monotonic as now
+
+from .judge import combined
 
 M = 1 << 20
 EVERYTHING = 1 << 40
@@ -76,6 +78,9 @@ def within(cgroup):
 
 
 class Rig:
+    swap_areas = ()  # Under the swap engine, the names of the volumes that all programs share.
+    common_settings = {}
+
     def __init__(self, record, scratch, tools, seed, seconds):
         self.record, self.scratch, self.tools, self.seed, self.seconds = (
             record,
@@ -86,6 +91,7 @@ class Rig:
         )
         self.random, self.numbers = random.Random(seed), itertools.count(1)
         self.hosts, self.borrowers, self.host_numbers = [], [], itertools.count()
+        self.first_names = {}  # A revived volume is recorded under the name that it began with.
         self.file = os.open(record / "events", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         shell("mount", "-t", "tmpfs", "scratch", scratch)
         shell("ip", "link", "set", "lo", "up")
@@ -127,6 +133,7 @@ class Rig:
             for h in self.hosts
         )
         settings = {"lend": 1024 * M, "slab": self.random.choice([2, 4, 8]) * M, **settings}
+        settings |= self.common_settings
         for i, host in enumerate(self.hosts):
             host.configure(peers, {**settings, **(special or {}).get(i, {})})
         together(Host.start, self.hosts)
@@ -136,7 +143,7 @@ class Rig:
     def holders(self, borrower):
         """The donors that lend to it, most first."""
         lent = {
-            h: sum(t["lent_bytes"] for t in h.status()["tenants"] if t["name"] == borrower.name)
+            h: sum(t["lent_bytes"] for t in h.status()["tenants"] if t["name"] in borrower.volumes)
             for h in self.hosts
             if h.alive()
         }
@@ -144,7 +151,9 @@ class Rig:
 
     def whole(self, seconds=35):
         home = self.hosts[0]
-        wanted = lambda: {b.name for b in self.borrowers if b.host is home and b.alive()}
+        wanted = lambda: {
+            name for b in self.borrowers if b.host is home and b.alive() for name in b.volumes
+        }
         return until(
             lambda: wanted()
             <= {b["name"] for b in home.status()["borrowers"] if not b["degraded_bytes"]}
@@ -179,7 +188,7 @@ class Rig:
             if host.process:
                 self.log("agent", host=host.name, status=host.process.poll())
                 host.status()
-        for node in self.borrowers + self.hosts:
+        for node in self.borrowers + ([] if self.swap_areas else self.hosts):  # Swap needs them yet.
             if node.alive():
                 node.process.kill()
         self.hosts, self.borrowers = [], []
@@ -306,6 +315,8 @@ class Host(Node):
         figures = json.loads(
             answer.stdout, object_hook=lambda d: {k: v for k, v in d.items() if k != "fault_waits"}
         )
+        for volume in figures["borrowers"] + figures["tenants"]:
+            volume["name"] = self.rig.first_names.get(volume["name"], volume["name"])
         self.rig.log("status", began, **figures)
         return figures
 
@@ -444,20 +455,22 @@ class Host(Node):
 
 
 class Borrower(Node):
-    def enrol(self, **fields):
-        self.ended = False
+    def enrol(self, volumes=(), **fields):
+        self.ended, self.volumes = False, volumes or [self.name]
         self.host.adopt(self.process)
         self.rig.borrowers.append(self)
         self.rig.log(
             "borrower",
             name=self.name,
+            volumes=self.volumes,
             host=self.host.name,
             racks=len({h.rack for h in self.rig.hosts if h is not self.host}),
             **fields,
         )
 
     def figures(self):
-        return next((b for b in self.host.status()["borrowers"] if b["name"] == self.name), {})
+        own = combined(self.host.status(), self.name, self.volumes)
+        return own if "name" in own else {}
 
     def die(self, how, pid=None, number=signal.SIGKILL):
         self.ended = True
@@ -474,24 +487,16 @@ class Device(Borrower):
             next(rig.numbers),
         )
         self.socket, self.client = rig.scratch / f"{self.number}.sock", None
-        self.process = rig.spawn(
-            "devices",
-            *under,
-            SPILLWAY,
-            "device",
-            "--size",
-            size,
-            "--nbd",
-            self.socket,
-            "--protection",
-            protection,
-            "--agent",
-            self.host.socket,
-            **options,
-        )
+        self.protection = protection
+        self.process = rig.spawn("devices", *under, *self.words(), **options)
         self.name = f"device-{self.process.pid}"
         self.enrol(protection=protection, size=size)
         until(self.socket.exists, 20)
+
+    def words(self):
+        return self.host.words(
+            "device", "--size", self.size, "--nbd", self.socket, "--protection", self.protection
+        )
 
     def begin(self, phase):
         run = self.rig.seed % 10000 * 10000 + next(self.rig.numbers)
@@ -545,6 +550,7 @@ class Program(Borrower):
     ):
         self.rig, self.host, self.name = rig, rig.hosts[0], f"{mode}-{next(rig.numbers)}"
         self.output, self.stops = rig.record / f"{self.name}.out", command is None
+        protection = rig.common_settings.get("protection", protection)
         command = command or [
             rig.tools / "paged",
             mode,
@@ -567,6 +573,7 @@ class Program(Borrower):
             command,
         )
         self.enrol(
+            rig.swap_areas,
             protection=protection,
             promise=promise or PROMISE_OF_MODE[mode],
             limit=memory * M,

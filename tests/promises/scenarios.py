@@ -56,11 +56,14 @@ def restart_own_agent(rig, pause):
     running = [b for b in rig.borrowers if b.alive() and b.figures()]
     rig.lose([home])
     sleep(pause)
-    listed = {b["name"] for b in home.start(empty_disk=rig.random.random() < 0.5)["borrowers"]}
+    # A lasting volume has named files on that disk, whose deletion would be a loss.
+    empty_disk = rig.random.random() < 0.5 and not (rig.swap_areas or rig.first_names)
+    status = home.start(empty_disk)
+    listed = {b["name"] for b in status["borrowers"] + status.get("containers", [])}
     rig.saw(
         "M5",
         "borrowers that the new agent omits",
-        [b.name for b in running if b.alive() and b.name not in listed],
+        [b.name for b in running if b.alive() and not {b.name, *b.volumes} <= listed],
         "==",
         [],
     )
@@ -648,7 +651,8 @@ def contract(rig):
             "==",
             control,
         )
-        run(crash, "--partial-cores")  # Its pager hears of no dump.
+        if not rig.swap_areas:  # Under which no core is unfinished.
+            run(crash, "--partial-cores")  # Its pager hears of no dump.
         for core in rig.scratch.glob("core*"):
             says_so = b"IS INCOMPLETE" in core.read_bytes()
             rig.saw("G17", "an unfinished core says so", says_so, "==", True)
@@ -677,7 +681,12 @@ def contract(rig):
             0,
         )
         rig.log("let go", name=guest.name)
-    rig.lose(donors)
+    if not rig.swap_areas:
+        return rig.lose(donors)
+    with contextlib.ExitStack() as stack:  # A page that was left in swap now hangs its program.
+        for host in donors:
+            stack.enter_context(host.paused())
+        together(Program.finish, guests)
 
 
 def corners(rig):

@@ -325,8 +325,11 @@ def reclaim_without_a_disk(rig):
         began = now()
         rig.log("fault", kind="reclaim", who=donor.name)
         said = donor.command("reclaim", "1024T").stderr
-        rig.saw("F9", "seconds until a late reclaim answers", now() - began, "<=", 2)
-        rig.saw("F9", "a late reclaim says so", "is late" in said, "==", True)
+        rig.saw("F21", "seconds until a late reclaim answers", now() - began, "<=", 2)
+        rig.saw("F21", "a late reclaim says so", "is late" in said, "==", True)
+        for promise in "B3", "S1":
+            lent = donor.status()["lent_bytes"]
+            rig.saw(promise, "what is still lent, with no disk and a paused borrower", lent, "==", 0)
     until(lambda: not donor.status()["lent_bytes"], 2)
     rig.saw("S1", "what is lent 2 s after the borrower woke", donor.status()["lent_bytes"], "==", 0)
     donor.restart()

@@ -31,7 +31,7 @@ static void transfer(int fd, void* data, size_t length, int sending) {
     ssize_t n = sending ? send(fd, at, length, MSG_NOSIGNAL) : recv(fd, at, length, 0);
     if (n <= 0) {
       dprintf(record, "! 0 %.6f\n", now());
-      exit(1);
+      pthread_exit(NULL);  // The other threads may still have replies to record.
     }
     at += n;
     length -= n;

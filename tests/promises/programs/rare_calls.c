@@ -303,6 +303,17 @@ static void busy_sharers(void) {
   reap(second);
 }
 
+static void plain_sharer(void) {
+  char* own = memset(map(8, PRIVATE), 1, 8 * PAGE);
+  char* stack = (char*)map(STACK, PRIVATE) + STACK * PAGE;
+  make_cold(PRIVATE);
+  pid_t sharer = clone(keep_discarding, stack, CLONE_VM | SIGCHLD, own);
+  MUST(sharer > 0);
+  check(cold, model, N);
+  done = 1;
+  reap(sharer);
+}
+
 static int unmap_page_by_page(void* block) {
   for (long page = 0; page < 128; page++) {
     munmap((char*)block + page * PAGE, PAGE);
@@ -558,6 +569,7 @@ static const struct corner calls[] = {
     CORNER(G3, ring_waits_for_its_completion),
     CORNER(G3, ring_worker_is_not_interrupted),
     CORNER(B7, scan_beside_evictions),
+    CORNER(B7, plain_sharer),
     {0},
 };
 
