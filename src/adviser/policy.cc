@@ -48,7 +48,7 @@ Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
   Advice advice{.verdict = judge(allowance, seen, stuck),
                 .is_full = usage.needed > allowance.throttle_from(),
                 .overdraft = overdraft(allowance, seen, stuck),
-                .waiting = stuck >= kStuckForGood,
+                .waiting = std::max(stuck, time_without_progress(allowance, seen)) >= kStuckForGood,
                 .wanted_loan = choose_loan(allowance, seen)};
   // One that is full may still fit. Only the kernel's own first page-out shows that it does not.
   const bool is_spilling = advice.is_full && usage.swapped != 0;
@@ -111,6 +111,18 @@ Duration Policy::time_stuck(const Allowance& allowance, const Observation& seen)
     stuck_since_.reset();  // On version 1, waiters wake to try again whenever any page is freed.
   }
   return stuck_since_ ? last_stuck_ - *stuck_since_ : Duration{};
+}
+
+// For how long a full container has had pages on their way out, and none has left or come back.
+Duration Policy::time_without_progress(const Allowance& allowance, const Observation& seen) {
+  const Usage& usage = seen.usage;
+  const Usage& before = last_progress_.usage;
+  if (usage.needed <= allowance.throttle_from() || usage.writeback == 0 ||
+      usage.writeback != before.writeback || usage.swapped != before.swapped ||
+      usage.paged_in != before.paged_in) {
+    last_progress_ = seen;
+  }
+  return seen.now - last_progress_.now;
 }
 
 // When swap is full, the kernel gives up at once, so the limit has to be raised beforehand.

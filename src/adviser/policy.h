@@ -57,6 +57,7 @@ class Policy {
   uint64_t headroom(const Allowance& allowance) const;
   unsigned count_reclaimers(const Allowance& allowance, const Charges& charges);
   Duration time_stuck(const Allowance& allowance, const Observation& seen);
+  Duration time_without_progress(const Allowance& allowance, const Observation& seen);
   uint64_t overdraft(const Allowance& allowance, const Observation& seen, Duration stuck) const;
   Verdict judge(const Allowance& allowance, const Observation& seen, Duration stuck);
   uint64_t choose_loan(const Allowance& allowance, const Observation& seen);
@@ -69,6 +70,7 @@ class Policy {
   bool is_reclaiming_ = false;
   std::optional<Instant> stuck_since_;
   Instant last_stuck_{};
+  Observation last_progress_;
   std::optional<Instant> past_total_since_;
   uint64_t wanted_loan_ = 0;
   Instant loan_needed_at_{};

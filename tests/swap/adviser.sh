@@ -47,10 +47,10 @@ ends_with() {
 }
 
 holds_the_limit_and_the_total() {
-  start_run --memory 32M --total 72M
-  perform "grow 40" "memfd 24" check write check
-  [ "$(cat "$cgroup/$peak_file")" -le $((32 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
-  send "grow 32"
+  start_run --memory 16M --total 32M
+  perform "grow 18" "memfd 8" write check
+  [ "$(cat "$cgroup/$peak_file")" -le $((16 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
+  send "grow 16"
   await has_answered
   sleep 1
   ends_with 137

@@ -16,4 +16,4 @@ TROUBLES = "waits_for_a_stalled_device; has_a_new_agent_while_the_device_stalls;
     ("6.12-generic", "ublk"),
     *(pytest.param(*pair, marks=pytest.mark.repeats) for pair in [("6.1-generic", "nbd"), ("7.x", "loop")])])
 def test_the_adviser(kernel, transport, checks):
-    assert run_checks("adviser.sh", checks, kernel, [transport], cluster=SWAP) == 0
+    assert run_checks("adviser.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0

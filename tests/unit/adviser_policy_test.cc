@@ -80,6 +80,15 @@ TEST(AdviserPolicy, AContainerWaitsForAsLongAsItHasPagesThatCouldLeave) {
   EXPECT_EQ(watched.after(1ms).verdict, Verdict::kCannotBePaged);
 }
 
+TEST(AdviserPolicy, TellsOfWritesThatDoNotEnd) {
+  Watched watched(1);
+  watched.hold(Watched::kLimit, 0);
+  watched.seen.usage.writeback = 1 * kMiB;
+  EXPECT_FALSE(watched.after(500ms).waiting);
+  EXPECT_TRUE(watched.after(1s).waiting);
+  EXPECT_FALSE(watched.after(2s, 1 * kMiB).waiting);
+}
+
 TEST(AdviserPolicy, KeepsTheKillingLimitOfVersion2AheadOfAStuckContainer) {
   Watched watched(2);
   watched.hold(Watched::kLimit, 0);
