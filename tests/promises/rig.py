@@ -455,8 +455,12 @@ class Host(Node):
 
 
 class Borrower(Node):
-    def enrol(self, volumes=(), **fields):
-        self.ended, self.volumes = False, volumes or [self.name]
+    @property
+    def volumes(self):
+        return [self.name]
+
+    def enrol(self, **fields):
+        self.ended = False
         self.host.adopt(self.process)
         self.rig.borrowers.append(self)
         self.rig.log(
@@ -573,7 +577,6 @@ class Program(Borrower):
             command,
         )
         self.enrol(
-            rig.swap_areas,
             protection=protection,
             promise=promise or PROMISE_OF_MODE[mode],
             limit=memory * M,
@@ -583,6 +586,10 @@ class Program(Borrower):
             until(
                 lambda: self.output.read_text().count("\n") >= workers or not self.alive(), PATIENCE
             )
+
+    @property
+    def volumes(self):
+        return self.rig.swap_areas or [self.name]
 
     def launch(self, memory, options, command):
         with open(self.output, "a") as output:

@@ -20,6 +20,10 @@ from .scenarios import PROTECTIONS, hold
 AREAS = [f"swap-{number}" for number in range(4)]
 
 
+def swap_off():
+    return subprocess.run([SPILLWAY, "swap", "off"]).returncode
+
+
 def turn_off(cgroup):
     """Ends the programs and faults that a scenario has left in its cgroup, and then the swap."""
     for members in cgroup.glob("*/**/cgroup.procs"):
@@ -32,7 +36,9 @@ def turn_off(cgroup):
             if not os.path.samestat(os.fstat(network.fileno()), os.stat("/proc/self/ns/net")):
                 heal = "nsenter --net=/dev/stdin nft flush table ip faults"
                 subprocess.run(heal.split(), stdin=network)
-    shell(SPILLWAY, "swap", "off", "--force")
+    # Other cgroups' pages may be in the areas too, and cannot return while those are at their limits.
+    if not until(lambda: swap_off() == 0 or sleep(1), 120):
+        shell(SPILLWAY, "swap", "off", "--force")
 
 
 def held_for_swap(donors):
@@ -122,7 +128,6 @@ def off_and_on(rig):
     home, donors = rig.cluster([0, 1, 2, 3])
     programs = [Program(rig, "heap"), Program(rig, "shared"), Attached(rig, "churn")]
     programs[-1].process.kill()  # Its `attach`, which the container does not need.
-    swap_off = lambda: subprocess.run([SPILLWAY, "swap", "off"]).returncode
     with donors[0].paused(), donors[1].paused(), donors[2].cut("inbound", "outbound"):
         rig.saw("W3", "the status of `swap off` with silent donors", swap_off(), "!=", 0)
     rig.settle()
