@@ -47,9 +47,19 @@ discards at once. Nothing can come between, and no write needs a mark.
 A bitmap of held slots would take 8 MiB of locked memory for 256 GiB. A hash of each 512 slots takes 512 KiB, and the store is asked
 only about those whose hash has changed.
 
+## Through the product
+
+In emulated guests of one processor, two containers of 48 MiB paged together and one was killed. Donors were within the stated slack after 6 to 13 s,
+and after 24 s on an overloaded machine, where some guests also ran out of time. With sweeping taken out, 6.12 still stored 66 MB after 30 s for a
+survivor that had 45 MB in swap.
+
+A planted bug that used each reading 20 ms late lost nothing in a guest, probably because writes take longer there. So it is the unit tests that cover that race.
+
 ## Wrong guesses
 
 - "Where a kernel has both, `swap_map` is the truth." It is in 6.18, but nothing says so of a kernel that is half way to the tables. Now either keeps a slot.
 - "A cluster that disagrees with its count can be read again until it agrees." On a kernel that we misread, that waits for a coincidence. Now the count is read
   before and after, and no other cluster is believed until that one adds up.
 - The test first allowed for all of `SwapCached`, and so one run on 7.3 met its bound with no sweep at all. It now allows only for what the survivor can have there.
+- "A dead container's slots are free." Not those of pages that were being written: two runs on 6.12 kept 8 and 11 MB too much. They sat in the swap cache of the removed
+  cgroup. `run` and `attach` now reclaim an empty cgroup. With donors paused during the kill, that took the swap cache from 12 MiB to nothing.

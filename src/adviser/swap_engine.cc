@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include <thread>
+
 #include "adviser/meter.h"
 #include "adviser/record.h"
 #include "adviser/swap_in.h"
@@ -41,6 +43,26 @@ std::string summary_of(const ContainerStats& stats, Duration wall) {
                            to_seconds(wall));
 }
 
+// A page that was being written when its process ended stays in the swap cache, and so keeps its
+// slot and its room on donors, until it is reclaimed. Nothing else reclaims an empty cgroup.
+void drop_dead_swap_cache(const Cgroup& cgroup) {
+  constexpr Duration kPatience = 10s;
+  const Instant deadline = monotonic_now() + kPatience;
+  const uint64_t uncertainty = kKernelCountBatch * ::get_nprocs();
+  while (cgroup.is_empty() && monotonic_now() < deadline) {
+    const MemoryBreakdown memory = cgroup.breakdown();
+    if (memory.swap_cache <= uncertainty) {
+      return;
+    }
+    if (memory.writeback <= uncertainty) {
+      const char* file = cgroup.version() == 1 ? "memory.force_empty" : "memory.reclaim";
+      (void)write_file(cgroup.folder() / file, std::to_string(cgroup.usage()));
+      return;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 // The figures come from the cgroup's record, so a job can end while no agent runs.
 Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
@@ -57,6 +79,7 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   const Duration wall = monotonic_now() - start;
   Record record = load_record(cgroup.folder()).value_or(Record());
   add_reading(record.stats, meter.usage());
+  drop_dead_swap_cache(cgroup);
   if (!record.kill_reason.empty()) {
     spdlog::critical("{}", record.kill_reason);
   }
@@ -109,6 +132,7 @@ class SwapEngine final : public engine::Engine {
                   {.is_empty = [&] { return cgroup.is_empty(); },
                    .let_go = [&] { return bring_home(cgroup, agent, request); }},
                   stop_signals);
+    drop_dead_swap_cache(cgroup);
     if (const std::optional<Record> record = load_record(cgroup.folder())) {
       if (!record->kill_reason.empty()) {
         spdlog::critical("{}", record->kill_reason);

@@ -4,7 +4,7 @@
 AREAS=4
 COPIES=2
 SLAB=$((256 * 1024))
-# The slack that docs/sweep.md states.
+# No more slack than docs/sweep.md states.
 SLOT_CACHES=$((512 * 1024))
 HOLES_PERCENT=35
 SLABS_OF_SLACK=3
@@ -67,6 +67,21 @@ kill_one_of_two() {
 replace_server() {
   sysctl kernel.kptr_restrict=2
   kill -9 "$(cat /run/spillway-swap/serving)"
+}
+
+kill_while_writes_wait() {
+  local used
+  start_checker victim churn anonymous 24 contained victim
+  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -STOP
+  sleep 1
+  kill_victim
+  sleep 0.5
+  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -CONT
+  finish_checker victim 137
+  sleep 6
+  used=$(awk 'NR > 1 {sum += $4 * 1024} END {print sum}' /proc/swaps)
+  say "$used bytes of slots are in use"
+  [ "$used" -le $((SLOT_CACHES + 256 * 1024)) ] || fail "the swap cache keeps the victim's pages"
 }
 
 page_hard_while_others_die() {

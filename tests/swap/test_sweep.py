@@ -18,6 +18,10 @@ def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, ki
     assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
 
 
+def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
+    assert run(kernel, "kill_while_writes_wait", processors=1) == 0
+
+
 def test_constant_sweeping_under_hard_paging_changes_no_byte(kernel):
     assert run(kernel, "page_hard_while_others_die; expect_swept 2000",
                kernel_options="SPILLWAY_DEBUG_SWEEP_OFTEN=1") == 0
