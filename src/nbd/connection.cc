@@ -19,7 +19,6 @@ constexpr uint64_t kZerosPerBufferedByte = 1024;
 constexpr size_t kMaxWaitingWrites = 4096;
 constexpr uint64_t kMaxWaitingBytesOfAllClients = 256 * kMiB;
 constexpr Duration kRoomCheckInterval = 100ms;
-constexpr Duration kWaitBeforeRefusing = 5s;
 constexpr size_t kMaxSendParts = 64;
 constexpr uint64_t kMaxLoggedFailures = 10;
 
@@ -87,10 +86,9 @@ bool Connection::is_window_full() const {
 }
 
 bool Connection::reads_past_window() const {
-  return checks_without_room_ > 0 && device_.lacks_room() && read_bytes_ < kMaxBufferedBytes &&
+  return lacked_room_ && device_.lacks_room() && read_bytes_ < kMaxBufferedBytes &&
          executing_ + replies_.size() < kMaxWaitingWrites + kMaxUnanswered &&
-         (can_keep_another_write() ||
-          checks_without_room_ * kRoomCheckInterval >= kWaitBeforeRefusing);
+         (!write_is_held_back_ || can_keep_another_write());
 }
 
 bool Connection::can_keep_another_write() const {
@@ -99,7 +97,7 @@ bool Connection::can_keep_another_write() const {
 }
 
 void Connection::check_room() {
-  checks_without_room_ = is_window_full() && device_.lacks_room() ? checks_without_room_ + 1 : 0;
+  lacked_room_ = is_window_full() && device_.lacks_room();
   pump();
 }
 
@@ -166,16 +164,16 @@ Result<size_t> Connection::take_request(std::string_view input) {
     listening_ = false;
     return sizeof(request);
   }
+  const bool writes = operation_of(request) == block::Operation::kWrite;
+  write_is_held_back_ = writes && !can_keep_another_write();
+  if (write_is_held_back_) {
+    return 0;
+  }
   receiving_ = std::make_shared<Exchange>(Exchange{
       .request = request,
       .outcome = check_request(request, device_.size()),
       .payload_left = request.command == Command::kWrite ? uint32_t{request.length} : 0,
   });
-  const bool writes = operation_of(request) == block::Operation::kWrite;
-  if (receiving_->outcome && writes && !can_keep_another_write()) {
-    receiving_->outcome =
-        Error{ENOSPC, "there is no room, and too many writes wait for it already"};
-  }
   if (!receiving_->outcome || request.length == 0) {
     return sizeof(request);
   }

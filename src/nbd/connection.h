@@ -14,7 +14,7 @@ namespace spillway::nbd {
 // bytes are unanswered, so its memory is bounded whatever the client does.
 //
 // While writes wait for room it reads much further, because the requests behind them may be reads,
-// or the trims that would make room. Writes past that larger bound are in the end refused.
+// or the trims that would make room. It stops at the first write past that larger bound.
 //
 // When the client has gone its reads are given up. Its writes, which were never acknowledged, go on
 // unless they wait for long and keep another client waiting too.
@@ -75,7 +75,8 @@ class Connection {
   std::unique_ptr<Timer> pump_;
   std::unique_ptr<Timer> deadline_;
   std::unique_ptr<Timer> room_check_;
-  unsigned checks_without_room_ = 0;  // In a row, each with a full window.
+  bool lacked_room_ = false;         // At the last check, and the window was full.
+  bool write_is_held_back_ = false;  // The inbox begins with one that could not be kept.
   Handshake handshake_;
   bool listening_ = true;
 

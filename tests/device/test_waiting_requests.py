@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from harness import MIB, PAGE, process, wait_until
+from harness.checks import KnownFailure, known_failure_if
 
 pytestmark = pytest.mark.sanitized
 
@@ -102,17 +103,50 @@ def test_reads_and_trims_pass_their_own_clients_waiting_writes(start_cluster, st
     assert device.read()[64 * MIB:].rstrip(b"\0") == b"x" * count * size
 
 
-def test_writes_that_are_too_many_to_keep_are_refused_so_that_a_read_passes(full):
+def start_large_writes(client, count):
+    payload = nbd.Buffer.from_bytearray(bytearray(b"x" * 4 * MIB))
+    return [client.aio_pwrite(payload, 4 * MIB) for _ in range(count)]
+
+
+def test_a_read_passes_as_many_writes_as_are_kept(full):
+    device, data = full
+    client = device.connect()
+    writes = start_large_writes(client, 64)
+    assert read(client, PAGE, 0) == data[:PAGE]
+    assert not any(map(client.aio_command_completed, writes))
+
+
+@pytest.mark.idle
+def test_writes_that_are_too_many_to_keep_wait_and_none_fails(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="2M", slab="1M", disk_limit=0)
+    device = start_device(cluster[0], 32 * MIB)
+    device.write(b"k" * 2 * MIB)
+    client = device.connect()
+    writes = [start_write(client, b"x" * PAGE, 2 * MIB + i * PAGE) for i in range(5000)]
+    end = time.monotonic() + 7
+    poll_until(client, lambda: time.monotonic() > end)
+    assert client.aio_in_flight() == len(writes)
+    for donor in cluster[1:]:
+        donor.lend("64M")
+    for write in writes:
+        finishes(client, write)
+    assert device.read().rstrip(b"\0") == b"k" * 2 * MIB + b"x" * PAGE * len(writes)
+
+
+@pytest.mark.idle
+@pytest.mark.xfail(reason="bug 346: it could pass them only if they were refused", raises=KnownFailure)
+def test_a_read_passes_writes_that_are_too_many_to_keep(full):
     device, data = full
     before = process.resident_bytes(device.process.pid)
     client = device.connect()
-    payload = nbd.Buffer.from_bytearray(bytearray(b"x" * 4 * MIB))
-    writes = [client.aio_pwrite(payload, 4 * MIB) for _ in range(200)]
-    assert read(client, PAGE, 0) == data[:PAGE]
-    assert not any(map(client.aio_command_completed, writes[:64]))
-    with pytest.raises(nbd.Error, match="ENOSPC"):
-        client.aio_command_completed(writes[64])
+    writes = start_large_writes(client, 200)
+    behind_them = client.aio_pread(nbd.Buffer(PAGE), 0)
+    end = time.monotonic() + 7
+    poll_until(client, lambda: time.monotonic() > end)
+    assert not any(map(client.aio_command_completed, writes))
     assert process.resident_bytes(device.process.pid) - before < 400 * MIB
+    assert read(device.connect(), PAGE, 0) == data[:PAGE]
+    known_failure_if(not client.aio_command_completed(behind_them))
 
 
 def test_a_trim_makes_room_for_the_write_that_it_waits_for(full):
