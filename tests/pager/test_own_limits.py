@@ -53,6 +53,20 @@ fill()
 start, size = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(held))), ctypes.c_long(len(held))
 assert libc.mprotect(start, size, mmap.PROT_READ) == 0
 """
+READ_ONLY_IN_MANY_CHILDREN = """
+table = mmap.mmap(-1, 10 << 20, mmap.MAP_PRIVATE)
+table[::4096] = b"x" * (len(table) // 4096)
+start, size = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(table))), ctypes.c_long(len(table))
+assert libc.mprotect(start, size, mmap.PROT_READ) == 0
+reading_end, writing_end = os.pipe()
+for _ in range(8):
+    if os.fork() == 0:
+        os.close(writing_end)
+        os._exit(len(os.read(reading_end, 1)))
+fill()
+check()
+check()
+"""
 SEALED = READ_ONLY + """
 assert libc.syscall(462, start, size, ctypes.c_long(0)) == 0
 print("sealed", flush=True)
@@ -139,6 +153,10 @@ def test_no_signal_fails_the_locking_of_all_memory(contain):
 def test_read_only_memory_that_fills_the_limit_is_named_in_the_kill(python):
     outcome = python(READ_ONLY + "check()").finish(90)
     assert outcome.status != 0 and "full of what cannot be paged" in outcome.log and "read-only" in outcome.log
+
+
+def test_read_only_memory_that_children_share_counts_once(python):
+    expect_paged(python(READ_ONLY_IN_MANY_CHILDREN))
 
 
 @known("bug 319: the kernel lets no page out of such memory")

@@ -55,7 +55,8 @@ void UnpageableMemory::review(const MemoryBudget::Reading& reading) {
 // It errs on the low side: each of the bounds on what is pageable may count too much.
 int64_t UnpageableMemory::sample(const MemoryBudget::Reading& reading) {
   uint64_t pages = 0;
-  uint64_t unwritable = 0;
+  uint64_t unwritable = 0;  // A page that forked processes share counts once for each.
+  uint64_t surely_unwritable = 0;
   for (const SpaceRegistry::Pointer& space : spaces_.all()) {
     const auto injected = space->process().injected();
     if (!injected || !injected->helper->alive()) {
@@ -71,14 +72,15 @@ int64_t UnpageableMemory::sample(const MemoryBudget::Reading& reading) {
       own += (region.resident() | region.discard_pending()).size();
       left_behind += region.heat.costly_pages;
     });
-    pages += own;
-    if (left_behind > own / 4) {  // Or else it is not worth a walk through all the mappings.
-      unwritable += unwritable_pages(injected->view) * kPageSize;
-    }
+    const bool is_worth_a_walk = left_behind > own / 4;
+    const uint64_t own_unwritable = is_worth_a_walk ? unwritable_pages(injected->view) : 0;
+    pages += minus_or_zero(own, own_unwritable);
+    unwritable += own_unwritable * kPageSize;
+    surely_unwritable = std::max(surely_unwritable, own_unwritable * kPageSize);
   }
   const MemoryBreakdown& kinds = reading.breakdown;
   const uint64_t pageable =
-      minus_or_zero(std::min(pages * kPageSize, kinds.anonymous), unwritable) +
+      std::min(pages * kPageSize, minus_or_zero(kinds.anonymous, surely_unwritable)) +
       minus_or_zero(kinds.shared, reading.unpageable_shared);
   only_unwritable_is_left_ =
       std::cmp_greater(unwritable, reading.limit / 4) && pageable < kLeastWorthEvicting;
