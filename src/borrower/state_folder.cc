@@ -56,6 +56,20 @@ Status StateFolder::read(const std::vector<std::string>& names) {
     return failure("its marker has been deleted, so the agent may have freed its slabs");
   }
   marker_name_ = *marker;
+  return check_that_it_is_the_original();
+}
+
+// A copy would free the original's slabs, or serve pages that have been overwritten since. And the
+// agent takes a folder that has moved for a deleted one.
+Status StateFolder::check_that_it_is_the_original() const {
+  const Path link =
+      volume_folders_in(terms_->system.disk_directory) / (marker_name_ + kMarkerLinkExtension);
+  std::error_code problem;
+  const Path original = std::filesystem::read_symlink(link, problem);
+  if (!problem && !std::filesystem::equivalent(original, marker(), problem)) {
+    return failure("it has been copied or moved from {}, and can be revived only there",
+                   original.parent_path().string());
+  }
   return {};
 }
 

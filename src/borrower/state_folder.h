@@ -38,6 +38,7 @@ class StateFolder {
 
   Status begin();
   Status read(const std::vector<std::string>& names);
+  Status check_that_it_is_the_original() const;
   void remove_contents();
 
   std::unique_ptr<MappedStateStore> store_;

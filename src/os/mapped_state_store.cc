@@ -24,8 +24,13 @@ Result<std::unique_ptr<MappedStateStore>> MappedStateStore::open(const Path& fol
     return failure("{} must be on a ramfs or a tmpfs", folder.string());
   }
   TRY_ASSIGN(Fd lock, lock_folder(folder, kExitPatience));
+  std::error_code problem;
+  Path real_path = std::filesystem::canonical(folder, problem);
+  if (problem) {
+    return error_from_errno(problem.value(), "resolve " + folder.string());
+  }
   return std::unique_ptr<MappedStateStore>(
-      new MappedStateStore(std::filesystem::absolute(folder), std::move(lock)));
+      new MappedStateStore(std::move(real_path), std::move(lock)));
 }
 
 Result<std::vector<std::string>> MappedStateStore::list() const {

@@ -13,7 +13,8 @@ class MappedStateStore final : public StateStore {
   // seconds: then the error's code is EWOULDBLOCK.
   static Result<std::unique_ptr<MappedStateStore>> open(const Path& folder);
 
-  const Path& folder() const { return folder_; }  // Absolute.
+  // Absolute, and without links or `..`, so that it leads there for as long as the folder stays.
+  const Path& folder() const { return folder_; }
 
   Result<std::vector<std::string>> list() const override;
   Status write(const std::string& name, Bytes contents) override;

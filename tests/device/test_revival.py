@@ -265,3 +265,28 @@ def test_a_paused_process_keeps_its_volume(tight_cluster, state, start_device):
     finally:
         device.process.send_signal(signal.SIGCONT)
     assert_same(device.read(), data)
+
+
+def test_the_way_to_the_folder_may_go(tight_cluster, state, start_device):
+    link = state.with_name("current")
+    link.symlink_to(".")
+    device = start_device(tight_cluster[0], SIZE, state=link / state.name)
+    data = device.fill()
+    link.unlink()
+    device.kill()
+    assert tight_cluster[0].status()["borrowers"] and all(map(Path.exists, local_files(tight_cluster[0])))
+    assert_same(start_device(tight_cluster[0], SIZE, state=state).read(), data)
+
+
+@pytest.mark.parametrize("displace", [shutil.copytree, shutil.move])
+def test_a_folder_that_was_copied_or_moved_is_refused(tight_cluster, state, start_device, displace):
+    device = start_device(tight_cluster[0], SIZE, state=state)
+    data = device.fill()
+    tight_cluster[0].kill()
+    device.kill()
+    other = displace(state, state.with_name("other"))
+    with pytest.raises(RuntimeError, match=f"copied or moved from {state}"):
+        start_device(tight_cluster[0], SIZE, state=other)
+    if not state.exists():
+        other.rename(state)
+    assert_same(start_device(tight_cluster[0], SIZE, state=state).read(), data)
