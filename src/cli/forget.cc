@@ -54,6 +54,21 @@ Status check_that_host_is_gone(const std::string& host, const Inquiries& survey)
   return {};
 }
 
+// This host's agent, which is the first in the survey, knows nothing of a clone's volumes.
+Status check_that_name_is_unique(const std::string& host, const Inquiries& survey) {
+  const HostInquiry& own = survey.front();
+  for (const HostInquiry& other : survey) {
+    if (!own.donor_name.empty() && other.donor_name == own.donor_name &&
+        other.donor_key != own.donor_key) {
+      return failure(
+          "the agent at {} is called {} too, and its volumes may only be paused. Nothing was "
+          "deleted. Give one of them another `host`",
+          other.donor.to_string(), host);
+    }
+  }
+  return {};
+}
+
 // Those that any donor hears, and those that this host's agent knows to be alive, even if paused.
 std::set<VolumeId> living_volumes(const HostStatus& here, const Inquiries& survey) {
   std::set<VolumeId> living;
@@ -125,6 +140,7 @@ Result<int> forget(const ForgetOptions& options) {
   TRY(inquire_about_host(host, terms.secrets.front(), survey));
   name_unanswered(survey);
   if (options.dead_only) {
+    TRY(check_that_name_is_unique(host, survey));
     // Only a list from after the survey has every living volume that the survey found.
     TRY_ASSIGN(here, ask_agent<HostStatus>(options.agent, StatusRequest{}));
   } else {

@@ -36,6 +36,7 @@ class Inquirer final : private Call::Caller {
 
   Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {
     inquiry_.donor_name = std::move(donor.host);
+    inquiry_.donor_key = call_.donor_key();
     if (flag_ == kFlagListHost) {
       ask_about({});
     }

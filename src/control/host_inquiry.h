@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "env/address.h"
+#include "protocol/crypto.h"
 #include "protocol/messages.h"
 
 namespace spillway {
@@ -17,6 +18,7 @@ struct HostInquiry {
 
   // What came of it.
   std::string donor_name;             // Empty if the donor never said.
+  Digest donor_key{};                 // Tells apart donors that have the same name.
   std::vector<VolumeReport> volumes;  // Those that it listed, or deleted.
   std::string problem;                // Empty if it answered in full.
 };

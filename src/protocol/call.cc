@@ -42,6 +42,7 @@ Status Call::on_greeting(Bytes greeting) {
     channel_.extend_greeting(2 * sizeof(Challenge));
     return {};
   }
+  donor_key_ = challenge.donor_key;
   TRY_ASSIGN(const Answer answer, answer_challenge(challenge, secret_, claim_, random_, suite_));
   send_hello(answer);
   return {};

@@ -38,6 +38,8 @@ class Call final : private Channel::Receiver {
   bool is_welcome() const { return welcome_; }
   // A donor knows the same token by another name in each.
   Suite suite() const { return suite_; }
+  // The same in all calls to one run of one donor, at whichever of its addresses.
+  const Digest& donor_key() const { return donor_key_; }
   // Whether the donor has said that it took the call at this address.
   bool has_reached(const Address& address) const { return donors_mark_ == mark_of(address); }
   bool donor_named_its_address() const { return donors_mark_ != 0; }
@@ -59,6 +61,7 @@ class Call final : private Channel::Receiver {
   Random& random_;
   Caller& caller_;
   Suite suite_ = Suite::kStandard;
+  Digest donor_key_{};
   uint64_t donors_mark_ = 0;
   bool greeted_ = false;
   bool welcome_ = false;

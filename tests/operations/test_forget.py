@@ -131,3 +131,19 @@ def test_it_frees_what_a_rolled_back_disk_has_brought_back(cluster, start_device
     assert held_bytes(cluster) >= SIZE
     cluster[0].command("forget", "--dead-only", "host0")
     assert held_bytes(cluster) == 0
+
+
+def test_it_refuses_on_a_host_whose_name_another_has_too(cleanup, start_cluster, start_device):
+    cluster = start_cluster(hosts=4, lend="64M", slab="4M", lease_seconds=3)
+    clone = cluster[3]
+    clone.configure(host="host0")
+    clone.restart()
+    paused = start_device(cluster[0], SIZE)
+    data = paused.fill()
+    paused.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(paused.process.send_signal, signal.SIGCONT)
+    await_silence(cluster[:3])
+    result = clone.command("forget", "--dead-only", "host0", check=False)
+    paused.process.send_signal(signal.SIGCONT)
+    assert_same(paused.read(), data)
+    assert result.returncode == 1 and cluster[0].status()["listen"] in result.stderr
