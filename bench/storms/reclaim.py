@@ -28,7 +28,10 @@ def _fill(load, donor, other, spares):
 
 def _reclaim_all(host: Host) -> None:
     """Returns when the memory is back, even if that is late."""
-    if host.command("reclaim", "1024T", check=False).returncode != 0:
+    result = host.command("reclaim", "1024T", check=False)
+    if result.returncode != 0:
+        if "is late" not in result.stderr:
+            raise RuntimeError(f"the reclaim failed: {result.stderr}")
         wait_until(lambda: host.lent_bytes() == 0, "the overdue memory is back", 120)
 
 

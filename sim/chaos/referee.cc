@@ -79,6 +79,7 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
            host.options.site.host + " is late with a reclaim that its disk could have served");
     state.late_target = reclaim.target;
     state.late_since = now();
+    state.is_late_for_its_disk |= reclaim.may_be_late;
   }
   reclaimed_.parked_bytes += report.parked_bytes;
   reclaimed_.overdue_bytes += report.overdue_bytes;
@@ -87,6 +88,7 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
 void Referee::check_overdue_memory(const Host& host) {
   HostState& state = hosts_[host.index];
   if (!state.late_target) {
+    state.is_late_for_its_disk = false;
     return;
   }
   const DonorStats stats = host.donor->stats();
@@ -94,6 +96,10 @@ void Referee::check_overdue_memory(const Host& host) {
     return state.late_target.reset();
   }
   demand(stats.overdue_bytes != 0, "P3", host.options.site.host + " hides that memory is overdue");
+  SimulatedDisk& disk = host.machine.disk();
+  state.is_late_for_its_disk |= disk.writes_fail || disk.is_hung();
+  demand(state.is_late_for_its_disk || state.thawed_at >= now() - kReclaimPromise, "P3",
+         host.options.site.host + " took over 2 s to reclaim after it had thawed");
   demand(std::max(state.late_since, state.calm_since) >= now() - kTimeToCatchUp, "P3",
          host.options.site.host + " has memory overdue although its disk works again");
 }

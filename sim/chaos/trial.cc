@@ -60,6 +60,7 @@ class Trial {
     if (!referee_.violation()) {
       demand_return_from_disk();
       demand_repair_around_a_broken_link();
+      demand_right_accounts();  // Before new calls to the donors could tidy a leak away.
       demand_survival_of_doubles();
       demand_survival_of_late_reclaims();
       wind_down();
@@ -251,7 +252,7 @@ class Trial {
     return std::ranges::any_of(running(), [this](auto* one) { return referee_.was_lied_to(*one); });
   }
 
-  void wind_down() {
+  void demand_right_accounts() {
     wait_for(kTimeToTidy);
     if (anyone_was_lied_to()) {  // Pages move when it is trusted again, which may be now.
       world_.run_until([this] { return referee_.leases_agree(); }, kTimeInFlight);
@@ -259,6 +260,10 @@ class Trial {
       wait_for(kDistrust);
     }
     referee_.check_accounts();
+  }
+
+  void wind_down() {
+    demand_right_accounts();
     count_volumes();
     for (Resident* container : running()) {
       random_.chance(0.5) ? cluster_.exit(*container) : cluster_.kill(*container);

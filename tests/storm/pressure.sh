@@ -41,6 +41,7 @@ until [ "$(figure lent_bytes)" -le $((16 << 20)) ]; do
 done
 grep 'oom_kill 0' $cgroup/memory.events
 [ "$(figure dropped_bytes)" = 0 ]
+[ "$(figure late_reclaims)" = 0 ]
 
 echo verify >&3
 exec 3>&-

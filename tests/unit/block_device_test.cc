@@ -236,6 +236,7 @@ TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
   complete_all();
   store_.out_of_room = true;
   const Call& write = submit(Operation::kWrite, kPageSize, Bytes(kPageSize));
+  world_.run_for(1s);  // Until the store has turned it down.
   const Call& read = submit(Operation::kRead, 0, Bytes(kPageSize));
   complete_all();
   EXPECT_EQ(write.ok, std::nullopt);

@@ -35,8 +35,10 @@ class WriteBehind : public testing::Test {
     std::array<std::optional<ReclaimReport>, 2> reports;
     cluster_.reclaim_all(0, reports[0]);
     cluster_.reclaim_all(1, reports[1]);
-    EXPECT_TRUE(cluster_.world().run_until(
-        [&] { return reports[0] && reports[1] && cluster_.lent_bytes() == 0; }, 1min));
+    const auto is_done = [&](size_t donor) {
+      return reports[donor] && cluster_.machine(donor).memory().used() == 0;
+    };
+    EXPECT_TRUE(cluster_.world().run_until([&] { return is_done(0) && is_done(1); }, 1min));
     volume_.machine().resume();
     return cluster_.world().now() - start;
   }
@@ -172,6 +174,8 @@ TEST_F(WriteBehind, AnswersByTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAH
   ASSERT_TRUE(cluster_.world().run_until([&] { return report.has_value(); }, 2s));
   EXPECT_GT(report->overdue_bytes, 0);
   volume_.machine().resume();
+  cluster_.world().run_for(2s);
+  EXPECT_EQ(cluster_.machine(0).memory().used(), 0);
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
