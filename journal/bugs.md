@@ -75,6 +75,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [343](bug-343-referral-outranks-a-tracer.md) | open | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
+| [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 
 ## Fixed
 
@@ -359,3 +360,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [338](bug-338-discard-check-waited-for-a-fault.md) | On Linux 6.12, a discard and then `mmap(MAP_POPULATE)` held up all faults for seconds |
 | [340](bug-340-sharer-stayed-immune.md) | On cgroup v2, a process that shared its memory with another stayed immune to the OOM killer |
 | [341](bug-341-status-printed-escape-characters.md) | `spillway status` printed a container's name with its escape characters |
+| [347](bug-347-shared-read-only-memory-killed.md) | A container was killed for read-only memory that its processes shared |
+| [348](bug-348-state-folder-known-by-a-passing-path.md) | A killed volume was freed though its state folder was still there |
+| [349](bug-349-copied-state-folder-freed-the-original.md) | A device that was started on a copy of a state folder destroyed the original's pages |
+| [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |

@@ -10,7 +10,8 @@ To reach them, the payloads in front must be kept or refused.
 | Refuse writes past 8 MiB | Breaks every copy that waits for room today. |
 | Keep them all | No bound on memory. |
 | Keep them on disk | The disk is at its limit too. |
-| **Keep 256 MiB for all clients, and refuse the rest after 5 s without room** | Stock clients never see an error. One with a deeper queue gets `ENOSPC` for a write that was never acknowledged. |
+| Keep 256 MiB for all clients, and refuse the rest after 5 s without room | Chosen first, on the guess that no stock client has so much in flight. That was [bug 346](bug-346-full-device-refused-writes.md). |
+| **Keep 256 MiB for all clients, and stop reading at the next write** | No write fails. What is behind that write still waits. |
 
 A trim also waited as a whole for any earlier request that shared a page with it, so a trim of the whole device could not
 end one waiting write. It now frees the other pages at once, and each further page when its last earlier user ends.

@@ -1,0 +1,13 @@
+# Bug 346: In a full pool, `spillway device` refused writes
+
+Status: partly fixed. Found by: an independent tester of the fixes, before any release had it.
+
+**How it showed.** Six jobs of fio, each with 32 writes of 2 MiB in flight, all failed with `ENOSPC` when the pool was full for 15 s. That breaks promise B4.
+
+**Cause.** To reach the reads and trims behind them, the device [refused the writes that it could not keep](full-pool-blocks-nbd.md).
+
+**Fix.** It leaves such a write unread. A failed write cannot be undone, and a wait ends when there is room.
+
+**What is left.** A read or trim behind that write, on the same connection, waits with it. Bounded memory, no failed write and no waiting read cannot all be had on one stream.
+
+**Tests.** `test_writes_that_are_too_many_to_keep_wait_and_none_fails` fails without the fix. `test_a_read_passes_writes_that_are_too_many_to_keep` is expected to fail.
