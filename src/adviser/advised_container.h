@@ -31,6 +31,7 @@ class AdvisedContainer {
   // The most that it may hold of a local loan from now on.
   void grant(uint64_t bytes);
   LocalLoan loan() const;
+  const Path& path() const { return cgroup_->path(); }
   ContainerStatus status() const;
 
   // Gives the cgroup its own settings back. If that succeeds, only destroy this object.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include "os/swap_safety.h"
 #include "os/threads.h"
 
 namespace spillway::adviser {
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kFewestReclaimerThreads = 2;
 constexpr size_t kMostReclaimerThreads = 8;
 constexpr Duration kPublishInterval = 10ms;
+constexpr Duration kFenceInterval = 250ms;
 
 bool swap_is_nearly_full() {
   struct sysinfo host {};
@@ -25,6 +27,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
     : loop_(loop),
       options_(options),
       on_loan_(std::move(on_loan)),
+      fence_(agent_socket),
       reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
   post([this, agent_socket] {
     for (const Record& record : find_records(agent_socket)) {
@@ -50,6 +53,7 @@ void Adviser::post(std::function<void()> task) {
 
 void Adviser::admit(Record record, Done done) {
   post([this, record = std::move(record), done = std::move(done)] {
+    fence_.admit(record.cgroup, cgroups());
     loop_.post(std::bind_front(done, take_on(record)));
   });
 }
@@ -79,6 +83,7 @@ void Adviser::grant(uint64_t id, uint64_t loan_bytes) {
 
 void Adviser::work() {
   run_promptly(0);
+  allow_waiting_for_swap();
   for (Instant next_look{}; !stopping_; next_look = look_at_those_due()) {
     std::unique_lock lock(mutex_);
     posted_.wait_until(lock, next_look, [this] { return !tasks_.empty(); });
@@ -113,7 +118,11 @@ Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
 Instant Adviser::look_at_those_due() {
   const Instant now = monotonic_now();
   const bool is_nearly_full = swap_is_nearly_full();
-  Instant next = now + 1h;
+  if (fence_due_at_ <= now) {
+    fence_due_at_ = now + kFenceInterval;
+    fence_.keep(cgroups());
+  }
+  Instant next = fence_due_at_;
   for (auto each = containers_.begin(); each != containers_.end();) {
     AdvisedContainer& container = *each->second;
     if (container.next_look() <= now && !container.look(now, is_nearly_full)) {
@@ -128,6 +137,14 @@ Instant Adviser::look_at_those_due() {
     publish();
   }
   return reclaimers_.supervise() ? std::min(next, now + 1ms) : next;
+}
+
+std::vector<Path> Adviser::cgroups() const {
+  std::vector<Path> all;
+  for (const auto& [id, container] : containers_) {
+    all.emplace_back(container->path());
+  }
+  return all;
 }
 
 void Adviser::publish() {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "adviser/advised_container.h"
+#include "adviser/fence.h"
 #include "base/guarded.h"
 #include "os/event_loop.h"
 
@@ -48,10 +49,13 @@ class Adviser {
   Containers::iterator drop(Containers::iterator container);
   Instant look_at_those_due();
   void publish();
+  std::vector<Path> cgroups() const;
 
   EventLoop& loop_;
   const HostOptions options_;
   const LoanListener on_loan_;
+  const Fence fence_;
+  Instant fence_due_at_{};
   Reclaimers reclaimers_;
   Containers containers_;
   std::map<uint64_t, LocalLoan> reported_loans_;

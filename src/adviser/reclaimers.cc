@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/size.h"
+#include "os/swap_safety.h"
 #include "os/threads.h"
 
 namespace spillway::adviser {
@@ -40,6 +41,7 @@ bool reclaim_some(const Cgroup& cgroup) {
 // it would keep the next agent from its sockets. Paths through /proc/self/fd still lead to those.
 void prepare_thread() {
   ::close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+  allow_waiting_for_swap();
   sigset_t interruption;
   sigemptyset(&interruption);
   sigaddset(&interruption, kInterruption);

@@ -9,10 +9,8 @@
 namespace spillway::adviser {
 namespace {
 
-constexpr const char* kSwappiness = "memory.swappiness";
 constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
-constexpr const char* kSwapMax = "memory.swap.max";
 constexpr const char* kZswapSwitch = "/sys/module/zswap/parameters/enabled";
 constexpr uint64_t kCompressedShareDivisor = 8;
 
@@ -23,14 +21,13 @@ std::string format_limit(int cgroup_version, uint64_t bytes) {
   return std::to_string(round_down(bytes < Cgroup::kUnlimited ? bytes : INT64_MAX, kPageSize));
 }
 
-// The last word of the first line, which suits memory.oom_control too. Empty if there is no file.
+}  // namespace
+
 std::string read_setting(const Path& file) {
   const std::string text = read_file(file).value_or("");
   const std::string line = text.substr(0, text.find('\n'));
   return line.substr(line.rfind(' ') + 1);
 }
-
-}  // namespace
 
 Status check_surroundings(const Cgroup& cgroup) {
   if (cgroup.version() == 1 && read_setting(kZswapSwitch) == "Y") {

@@ -8,6 +8,11 @@
 namespace spillway::adviser {
 
 constexpr const char* kThrottleFile = "memory.high";
+constexpr const char* kSwappiness = "memory.swappiness";
+constexpr const char* kSwapMax = "memory.swap.max";
+
+// The last word of the first line, which suits memory.oom_control too. Empty if there is no file.
+std::string read_setting(const Path& file);
 
 // Fails, with the remedy, if something outside the cgroup keeps it from swapping, or would let it
 // keep pages on this host beyond its limit.

@@ -199,6 +199,7 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
     swap.transport = name;
     return {};
   });
+  in.flag("page_whole_host", swap.page_whole_host);
   in.flag("modelled", swap.modelled);
 }
 

@@ -1,10 +1,9 @@
 #include "agent/memory_gauge.h"
 
 #include <algorithm>
-#include <charconv>
-#include <optional>
 
 #include "base/size.h"
+#include "base/text.h"
 
 namespace spillway {
 namespace {
@@ -21,19 +20,6 @@ constexpr CgroupNames kVersion1 = {"memory.limit_in_bytes", "memory.usage_in_byt
                                    "\ntotal_active_file", "\ntotal_inactive_file"};
 constexpr CgroupNames kVersion2 = {"memory.max", "memory.current", "\nactive_file",
                                    "\ninactive_file"};
-
-std::optional<uint64_t> number_after(std::string_view text, std::string_view label) {
-  const size_t found = text.find(label);
-  if (found == std::string_view::npos) {
-    return std::nullopt;
-  }
-  text.remove_prefix(std::min(text.find_first_not_of(' ', found + label.size()), text.size()));
-  uint64_t number = 0;
-  if (std::from_chars(text.begin(), text.end(), number).ec != std::errc()) {
-    return std::nullopt;
-  }
-  return number;
-}
 
 // The first line of a pressure file is about "some" tasks, and totals microseconds.
 Duration read_stall(const Path& path) {

@@ -28,6 +28,19 @@ std::string printable(std::string text) {
   return text;
 }
 
+std::optional<uint64_t> number_after(std::string_view text, std::string_view label) {
+  const size_t found = text.find(label);
+  if (found == std::string_view::npos) {
+    return std::nullopt;
+  }
+  text.remove_prefix(std::min(text.find_first_not_of(' ', found + label.size()), text.size()));
+  uint64_t number = 0;
+  if (std::from_chars(text.begin(), text.end(), number).ec != std::errc()) {
+    return std::nullopt;
+  }
+  return number;
+}
+
 uint64_t to_number(std::string_view text, int base) {
   uint64_t number = 0;
   std::from_chars(text.begin(), text.end(), number, base);

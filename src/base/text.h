@@ -21,6 +21,9 @@ std::string printable(std::string text);
 // The number that the text starts with, or zero. For what the kernel has written.
 uint64_t to_number(std::string_view text, int base = 10);
 
+// The number that follows the first `label` and any spaces, as in /proc/meminfo.
+std::optional<uint64_t> number_after(std::string_view text, std::string_view label);
+
 // Nothing unless all of the text is a number that fits. For what a person has written.
 template <typename Number>
 std::optional<Number> parse_number(std::string_view text) {

@@ -12,11 +12,15 @@ Result<int> exit_status_of(const Status& status) {
 
 void add_swap_off(Command swap) {
   const auto force = std::make_shared<bool>();
+  const auto only_of = std::make_shared<Path>();
   Command off = swap.subcommand(
       "off", "Raise the paged containers' limits, bring every page home, and stop the server");
   off.flag("--force", *force, "Give up the pages that do not come; their programs get SIGBUS");
-  off.on_run([force]() -> Result<int> {
-    const Status status = swap::turn_off(*force ? swap::Stranded::kLose : swap::Stranded::kKeep);
+  off.path("--only-of", *only_of,
+           "Do nothing unless the swap is that of the agent with this socket");
+  off.on_run([force, only_of]() -> Result<int> {
+    const Status status =
+        swap::turn_off(*force ? swap::Stranded::kLose : swap::Stranded::kKeep, *only_of);
     if (!status) {
       return status.error().within("the swap stays on");
     }

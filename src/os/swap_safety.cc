@@ -1,12 +1,15 @@
 #include "os/swap_safety.h"
 
+#include <link.h>
 #include <malloc.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <climits>
 #include <cstring>
+#include <span>
 
 #include "base/drop_pages.h"
 #include "base/size.h"
@@ -17,7 +20,6 @@ namespace {
 
 // For the requests in flight, several times over. The kernel's reserve is far smaller than those.
 constexpr size_t kHeapInAdvance = 48 * kMiB;
-constexpr const char* kNeedsFlusher = "holding swap needs CAP_SYS_RESOURCE, for PR_SET_IO_FLUSHER";
 
 // All threads share one heap, which never shrinks.
 void set_heap_aside() {
@@ -26,6 +28,19 @@ void set_heap_aside() {
   ::mallopt(M_TRIM_THRESHOLD, INT_MAX);
   Buffer heap(kHeapInAdvance);
   ::explicit_bzero(heap.data(), heap.size());
+}
+
+// lock_all_memory() locks a page only once it is used, and some code is first used in a shortage.
+void load_all_code() {
+  const auto load = [](dl_phdr_info* object, size_t, void*) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type == PT_LOAD) {
+        ::syscall(SYS_mlock, object->dlpi_addr + segment.p_vaddr, segment.p_memsz);
+      }
+    }
+    return 0;
+  };
+  ::dl_iterate_phdr(load, nullptr);
 }
 
 }  // namespace
@@ -45,24 +60,27 @@ Status lock_all_memory() {
   return locked ? Status() : failure("holding swap needs CAP_IPC_LOCK");
 }
 
-Status check_may_serve_swap() {
-  if (::prctl(PR_GET_IO_FLUSHER, 0, 0, 0, 0) < 0) {
-    return failure(kNeedsFlusher);
+Status never_wait_for_swap() {
+  if (::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) < 0) {
+    return failure("holding swap needs CAP_SYS_RESOURCE, for PR_SET_IO_FLUSHER");
   }
   return {};
 }
 
+void allow_waiting_for_swap() {
+  ::prctl(PR_SET_IO_FLUSHER, 0, 0, 0, 0);
+}
+
 Status become_able_to_serve_swap() {
   set_heap_aside();
-  const bool is_flusher = ::prctl(PR_SET_IO_FLUSHER, 1, 0, 0, 0) == 0;
+  load_all_code();
+  const Status is_flusher = never_wait_for_swap();
   // With its heap it may be the largest process, and all of the swap would die with it.
   Status spared = write_file("/proc/self/oom_score_adj", "-1000");
   // The kernel lets only real-time threads allocate below its lowest watermark.
   constexpr sched_param kLowestPriority{.sched_priority = 1};
   const bool is_real_time = ::sched_setscheduler(0, SCHED_RR, &kLowestPriority) == 0;
-  if (!is_flusher) {
-    return failure(kNeedsFlusher);
-  }
+  TRY(is_flusher);
   if (!is_real_time) {
     return errno_failure("take the real-time priority that holding swap needs");
   }

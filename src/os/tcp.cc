@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "os/limits.h"
+#include "os/socket_reserve.h"
 #include "os/splicer.h"
 
 namespace spillway {
@@ -140,8 +141,7 @@ void avoid_pacing(const Fd& socket) {
 
 std::unique_ptr<TcpStream> TcpStream::connect(const Address& address, EventLoop* loop) {
   const SocketAddress target = SocketAddress::from(address);
-  auto stream = std::make_unique<TcpStream>(
-      Fd(::socket(target.any.sa_family, SOCK_STREAM | kSocketFlags, 0)), address, loop);
+  auto stream = std::make_unique<TcpStream>(new_tcp_socket(target.any.sa_family), address, loop);
   avoid_pacing(stream->socket_);
   // A local port that happens to be a dead donor's must not keep that donor from restarting.
   enable(stream->socket_, SOL_SOCKET, SO_REUSEADDR);

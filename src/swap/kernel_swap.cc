@@ -36,6 +36,10 @@ Result<std::optional<uint64_t>> used_bytes(const Path& node) {
   return std::optional<uint64_t>();
 }
 
+size_t count_areas() {
+  return std::ranges::count(read_file("/proc/swaps").value_or("\n"), '\n') - 1;
+}
+
 Status swap_on(const Path& node) {
   TRY_ASSIGN(const std::optional<uint64_t> used, used_bytes(node));
   const int flags = SWAP_FLAG_PREFER | kHighestPriority | SWAP_FLAG_DISCARD | kSwapFlagDiscardPages;

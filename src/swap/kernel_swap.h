@@ -6,11 +6,14 @@
 #include "base/clock.h"
 #include "os/file.h"
 
-// The kernel's side of a swap area. A server must call only the first: the others wait for it.
+// The kernel's side of a swap area. A server must call only the first two: the others wait for it.
 namespace spillway::swap {
 
 // What /proc/swaps says that the area holds, or nothing if it is not listed there.
 Result<std::optional<uint64_t>> used_bytes(const Path& node);
+
+// How many areas are on, ours and others.
+size_t count_areas();
 
 // Turns an area on, ahead of any other swap that the host has. One that is on already is fine.
 Status swap_on(const Path& node);

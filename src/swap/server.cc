@@ -9,10 +9,12 @@
 #include "os/log.h"
 #include "os/pid_file.h"
 #include "os/signal_watch.h"
+#include "os/socket_reserve.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
 #include "swap/area.h"
 #include "swap/folder.h"
+#include "swap/oom_watchdog.h"
 #include "swap/standby.h"
 
 namespace spillway::swap {
@@ -40,7 +42,11 @@ class Server {
                                             std::bind_front(&Server::obey, this)));
     TRY(lock_all_memory());
     privileged_ = become_able_to_serve_swap();
-    return settings_.modelled ? Status() : privileged_;
+    if (settings_.modelled) {
+      return {};
+    }
+    TRY(privileged_);
+    return watchdog_.start();
   }
 
   Status take_over(pid_t predecessor) {
@@ -53,6 +59,10 @@ class Server {
     }
     if (folder::has(folder::kClosed)) {
       exit_server(EXIT_SUCCESS);
+    }
+    if (!settings_.modelled) {
+      watchdog_.arm();
+      start_reserving_socket_memory();
     }
     standby_.emplace(*loop_, inheritance_);
     TRY_ASSIGN(pid_file_, claim_pid_file(folder::kServerPid));
@@ -101,6 +111,7 @@ class Server {
   Status privileged_;
   std::unique_ptr<EventLoop> loop_;
   SignalWatch signals_;
+  OomWatchdog watchdog_;
   std::optional<Standby> standby_;
   Fd pid_file_;
   std::deque<Area> areas_;

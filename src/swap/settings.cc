@@ -10,7 +10,8 @@ constexpr int kSettingsVersion = 1;
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, size,
-                                                borrow_limit, disk_limit, transport, modelled)
+                                                borrow_limit, disk_limit, transport, modelled,
+                                                page_whole_host)
 
 std::string Settings::to_string() const {
   nlohmann::json json = *this;

@@ -20,7 +20,12 @@ struct Settings {
   // memory. Off because such a host could hang; `cluster up` turns it on, since it often runs in a
   // container. See journal/swap-server.md.
   bool modelled = false;
+  // Leaves swap open to every cgroup, so that the host itself can use more than its memory. Off
+  // because system services would then wait for donors too; turn it on for a host that is given
+  // over to one job. See journal/swap-fence.md.
+  bool page_whole_host = false;
 
+  bool is_fenced() const { return !modelled && !page_whole_host; }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
 
   // One line of JSON, with the format's version.

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "adviser/fence.h"
 #include "adviser/settings.h"
 #include "block/kernel_device.h"
 #include "os/local_socket.h"
 #include "swap/folder.h"
+#include "swap/full_cgroups.h"
 #include "swap/kernel_swap.h"
 #include "swap/server_control.h"
 
@@ -99,8 +101,16 @@ Status bring_pages_home(const Devices& devices, Stranded stranded) {
     return status || stranded == Stranded::kKeep ? status : give_up_pages(devices, status.error());
   };
   TRY(unless_kept(ensure_server(devices)));
+  // Pages that do not fit go on to any area that the host has besides.
+  if (count_areas() == nodes.size() && !folder::has(folder::kClosed)) {
+    TRY(check_pages_fit_their_cgroups());
+  }
   TRY_ASSIGN(SwapOff swap_off, SwapOff::begin(std::move(nodes)));
   const Status home = swap_off.wait(kSwapOffPatience);
+  if (!home && home.error().code == ENOMEM) {
+    TRY(check_pages_fit_their_cgroups());
+    return failure("{}; make room on the host, and try again", home.error().message);
+  }
   if (home || home.error().code != ETIMEDOUT) {
     return home;
   }
@@ -112,8 +122,15 @@ Status turn_off_locked(Stranded stranded) {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(const Devices devices, open_devices(settings));
   ::unlink(folder::kOn.c_str());
+  const adviser::Fence fence(settings.agent_socket);
+  if (settings.is_fenced()) {
+    fence.end_upkeep();  // Or a container would lose its swap before its limit is raised.
+  }
   adviser::release_all(settings.agent_socket);
   TRY(bring_pages_home(devices, stranded));
+  if (settings.is_fenced()) {
+    fence.lift();
+  }
   TRY(stop_server());
   for (const auto& device : devices) {
     TRY(device->remove());
@@ -142,6 +159,7 @@ Status recover_locked() {
 Status turn_on(const Settings& settings) {
   TRY_ASSIGN(const Fd lock, folder::lock());
   TRY(recover_locked());
+  const adviser::Fence fence(settings.agent_socket);
   if (folder::is_created()) {
     TRY_ASSIGN(const Settings present, folder::read_settings());
     if (present.agent_socket != settings.agent_socket) {
@@ -150,11 +168,15 @@ Status turn_on(const Settings& settings) {
           "off`",
           present.host, present.agent_socket.string());
     }
+    TRY(present.is_fenced() ? fence.start_upkeep() : Status());
     TRY(upgrade_server());
     return turn_areas_on(present);
   }
   TRY(folder::create(settings));
   Status on = create_devices_and_server(settings);
+  if (on && settings.is_fenced()) {
+    on = fence.raise();
+  }
   if (on) {
     on = turn_areas_on(settings);
   }
@@ -164,9 +186,15 @@ Status turn_on(const Settings& settings) {
   return on;
 }
 
-Status turn_off(Stranded stranded) {
+Status turn_off(Stranded stranded, const Path& only_of) {
   TRY_ASSIGN(const Fd lock, folder::lock());
-  return folder::is_created() ? turn_off_locked(stranded) : Status();
+  if (!folder::is_created()) {
+    return {};
+  }
+  TRY_ASSIGN(const Settings present, folder::read_settings());
+  const bool is_meant =
+      only_of.empty() || adviser::agent_name(only_of) == adviser::agent_name(present.agent_socket);
+  return is_meant ? turn_off_locked(stranded) : Status();
 }
 
 Status recover() {

@@ -17,8 +17,9 @@ enum class Stranded : uint8_t {
 };
 
 // Raises the paged containers' limits, brings every page home, and removes the server, the devices
-// and the folder. A swap that is off already is fine.
-Status turn_off(Stranded stranded);
+// and the folder. A swap that is off already is fine. Given an agent's socket, it leaves any other
+// host's swap alone.
+Status turn_off(Stranded stranded, const Path& only_of = {});
 
 // If the server and its standby have both died: starts another where the transport allows it, and
 // turns the swap off if it does not, or if the host was a modelled one and is gone.

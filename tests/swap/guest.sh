@@ -12,7 +12,7 @@ fail() {
     cat "${status%status}comm" "${status%status}stack" | head -n 12
   done
   dmesg | tail -n 10
-  find /var/tmp/cluster/host0 -name '*.log' -exec tail -n 30 {} + 2>/dev/null
+  find /var/tmp/cluster/host0 /var/tmp/host -name '*.log' -exec tail -n 30 {} + 2>/dev/null
   echo "script ended with status 1"
   reboot -n -f # An orderly end could wait for the device.
 }

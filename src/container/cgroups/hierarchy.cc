@@ -125,4 +125,9 @@ Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_vie
   return mounts_showing(member, proc_path(process, "mountinfo"));
 }
 
+Path root_of_cgroups(std::string_view controller) {
+  const std::vector<CgroupMount> mounts = cgroup_mounts_of(::getpid(), controller).value_or({});
+  return mounts.empty() ? Path() : mounts.front().point;
+}
+
 }  // namespace spillway

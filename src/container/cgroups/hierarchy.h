@@ -26,5 +26,7 @@ struct CgroupMount {
 };
 // Everywhere that the same cgroup appears in the process's own mount namespace.
 Result<std::vector<CgroupMount>> cgroup_mounts_of(pid_t process, std::string_view controller);
+// The top of the hierarchy, as this process sees it. Empty if it is not mounted.
+Path root_of_cgroups(std::string_view controller);
 
 }  // namespace spillway

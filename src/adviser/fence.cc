@@ -1,0 +1,147 @@
+#include "adviser/fence.h"
+
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <climits>
+#include <set>
+
+#include "adviser/record.h"
+#include "adviser/settings.h"
+#include "container/cgroups/cgroup_walk.h"
+#include "container/cgroups/hierarchy.h"
+
+namespace spillway::adviser {
+namespace {
+
+// On the root: the agent that keeps the fence up.
+constexpr const char* kKeeperAttribute = "trusted.spillway.fence";
+// On each cgroup that the fence has closed: the setting that it had.
+constexpr const char* kOwnSettingAttribute = "trusted.spillway.closed";
+
+std::optional<std::string> read_attribute(const Path& cgroup, const char* name) {
+  std::array<char, PATH_MAX> text{};
+  const ssize_t length = ::getxattr(cgroup.c_str(), name, text.data(), text.size());
+  return length < 0 ? std::nullopt : std::optional(std::string(text.data(), length));
+}
+
+Status write_attribute(const Path& cgroup, const char* name, std::string_view text) {
+  if (::setxattr(cgroup.c_str(), name, text.data(), text.size(), 0) < 0) {
+    return errno_failure("set the attribute {} of {}", name, cgroup.string());
+  }
+  return {};
+}
+
+// The same by whichever mount it is reached.
+std::pair<dev_t, ino_t> identity_of(const Path& cgroup) {
+  struct stat status {};
+  ::stat(cgroup.c_str(), &status);
+  return {status.st_dev, status.st_ino};
+}
+
+Status close_swap(const Path& cgroup, const char* file) {
+  TRY(write_attribute(cgroup, kOwnSettingAttribute, read_setting(cgroup / file)));
+  return write_file(cgroup / file, "0");
+}
+
+// What its owner has written since stays.
+void reopen_swap(const Path& cgroup, const char* file) {
+  if (const std::optional<std::string> own = read_attribute(cgroup, kOwnSettingAttribute)) {
+    if (read_setting(cgroup / file) == "0") {
+      (void)write_file(cgroup / file, *own);
+    }
+    ::removexattr(cgroup.c_str(), kOwnSettingAttribute);
+  }
+}
+
+// On version 1, a cgroup that was made behind the fence has copied its parent's zero.
+void inherit_swappiness_anew(const Path& cgroup) {
+  if (!read_attribute(cgroup, kOwnSettingAttribute) && read_setting(cgroup / kSwappiness) == "0") {
+    (void)write_file(cgroup / kSwappiness, read_setting(cgroup / ".." / kSwappiness));
+  }
+}
+
+}  // namespace
+
+struct Fence::Openings {
+  std::set<std::pair<dev_t, ino_t>> containers;
+  std::set<std::pair<dev_t, ino_t>> their_ancestors;
+};
+
+Fence::Fence(const Path& agent_socket)
+    : agent_(agent_name(agent_socket)),
+      root_(root_of_cgroups("memory")),
+      is_version1_(!read_setting(root_ / kSwappiness).empty()) {}
+
+Status Fence::raise() const {
+  TRY(start_upkeep());
+  if (!is_version1_) {
+    return close_beneath(root_, {});
+  }
+  return for_each_cgroup(root_, [](const Path& cgroup) { (void)close_swap(cgroup, kSwappiness); });
+}
+
+void Fence::lift() const {
+  const bool was_inherited = is_version1_ && read_attribute(root_, kOwnSettingAttribute);
+  (void)for_each_cgroup(root_, [&](const Path& cgroup) {
+    if (was_inherited) {
+      inherit_swappiness_anew(cgroup);
+    }
+    reopen_swap(cgroup, is_version1_ ? kSwappiness : kSwapMax);
+  });
+}
+
+Status Fence::start_upkeep() const {
+  return write_attribute(root_, kKeeperAttribute, agent_);
+}
+
+void Fence::end_upkeep() const {
+  ::removexattr(root_.c_str(), kKeeperAttribute);
+}
+
+bool Fence::has_upkeep() const {
+  return read_attribute(root_, kKeeperAttribute) == agent_;
+}
+
+// Version 1 needs none: a cgroup's setting does not bind those beneath it, and new ones copy it.
+void Fence::keep(const std::vector<Path>& containers) const {
+  if (is_version1_ || !has_upkeep()) {
+    return;
+  }
+  Openings openings;
+  for (Path cgroup : containers) {
+    openings.containers.insert(identity_of(cgroup));
+    do {
+      cgroup = cgroup.parent_path();
+    } while (openings.their_ancestors.insert(identity_of(cgroup)).second);
+  }
+  (void)close_beneath(root_, openings);
+}
+
+void Fence::admit(const Path& newcomer, std::vector<Path> containers) const {
+  if (!is_version1_ && has_upkeep()) {
+    (void)for_each_cgroup(newcomer, [](const Path& cgroup) { reopen_swap(cgroup, kSwapMax); });
+    containers.push_back(newcomer);
+    keep(containers);
+  }
+}
+
+// An ancestor is opened only once its other children are closed. Any of them may go meanwhile.
+Status Fence::close_beneath(const Path& parent, const Openings& openings) const {
+  TRY_ASSIGN(const std::vector<Path> entries, list_folder(parent));
+  for (const Path& child : entries) {
+    const std::string most = read_setting(child / kSwapMax);
+    if (most.empty() || openings.containers.contains(identity_of(child))) {
+      continue;
+    }
+    if (openings.their_ancestors.contains(identity_of(child))) {
+      (void)close_beneath(child, openings);
+      reopen_swap(child, kSwapMax);
+    } else if (most != "0" && has_upkeep()) {
+      (void)close_swap(child, kSwapMax);
+    }
+  }
+  return {};
+}
+
+}  // namespace spillway::adviser

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "os/fd.h"
+
+// Once a host's TCP sockets have used up net.ipv4.tcp_mem, a connection moves only a few packets a
+// second, unless it has reserved part of that limit beforehand. All calls are thread-safe.
+namespace spillway {
+
+// That limit, in bytes. Zero outside the host's network namespace.
+uint64_t tcp_memory_limit();
+
+// From now on each of new_tcp_socket()'s has a reserve, where the kernel grants one: that takes
+// cgroup v2, outside its root. Some are made at once, for when the limit has been reached.
+void start_reserving_socket_memory();
+
+// It does not block, and is closed on exec.
+Fd new_tcp_socket(int family);
+
+}  // namespace spillway

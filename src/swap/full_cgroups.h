@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace spillway::swap {
+
+// Fails, with the remedy, for each cgroup whose pages in swap would not fit its limit. To make room
+// for those, swapoff kills the cgroup's processes, or fails with ENOMEM.
+Status check_pages_fit_their_cgroups();
+
+}  // namespace spillway::swap

@@ -1,0 +1,18 @@
+"""A host that is not modelled: whom it pages, and what the doctor makes of it. See fence.sh."""
+
+import pytest
+
+from swap.guests import HERE, run_checks
+
+pytestmark = pytest.mark.guest
+
+
+def play(script, scenes, kernel, transport):
+    commands = (HERE / script).read_text() + "\n".join(scenes)
+    return run_checks("real_host.sh", commands, kernel, [transport], cluster=None, memory="1G", processors=2)
+
+
+@pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), ("6.1", "nbd")], ids=["v2", "v1"])
+def test_nothing_but_containers_is_paged(kernel, transport):
+    assert play("fence.sh", ["only_containers_are_paged", "a_modelled_host_changes_no_stranger",
+                             "swap_off_names_a_full_cgroup", "the_doctor_checks_the_swap"], kernel, transport) == 0

@@ -1,0 +1,53 @@
+"""A whole host runs short of memory, with donors that are outside it. See shortage.sh."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.network import private_network
+from swap.outside import Donors, flood_source, meeting_place
+
+pytestmark = pytest.mark.guest
+
+
+@pytest.fixture
+def start_donors(cleanup, start_cluster):
+    for surrounding in (private_network, flood_source, meeting_place):
+        cleanup.enter_context(surrounding())
+    return lambda count: Donors(start_cluster(hosts=count, lend="512M", slab="4M", delay_us=0))
+
+
+@pytest.mark.parametrize("kernel, transport", [
+    ("6.12", "ublk"),
+    *(pytest.param(*pair, marks=pytest.mark.repeats)
+      for pair in [("6.12", "nbd"), ("6.12", "loop"), ("7.x", "ublk")])])
+def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, transport):
+    scene = "lift_limit_on_sockets; overcommit flood 40"
+    assert start_donors(3).run_guest("shortage.sh", scene, kernel, transport) == 0
+
+
+@pytest.mark.repeats
+@pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), ("6.1", "nbd")], ids=["v2", "v1"])
+def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kernel, transport):
+    assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
+
+
+def test_pages_move_while_sockets_are_at_their_limit(start_donors):
+    assert start_donors(3).run_guest("shortage.sh", "pages_while_sockets_are_at_their_limit", "6.12", "ublk") == 0
+
+
+def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
+    scene = "start_paging; silent_donors_kill_nobody; eat_all_memory; finish_paging"
+    assert start_donors(3).run_guest("shortage.sh", scene, "6.12", "ublk", disk_limit=0) == 0
+
+
+def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors):
+    """Each page-out needs the other guest: there is one donor besides, and no local disk."""
+    donors = start_donors(1)
+
+    def run(port, other):
+        return donors.run_guest("shortage.sh", "lends_while_both_are_short", "6.12", "ublk", port, [other],
+                                lend="128M", headroom="1M", pressure_percent=0, disk_limit=0)
+
+    with ThreadPoolExecutor() as guests:
+        assert list(guests.map(run, [7460, 7461], [7461, 7460])) == [0, 0]
