@@ -154,6 +154,14 @@ groups:
           summary: "The agent at {{ $labels.instance }} does not answer."
           runbook: docs/alerts.md#spillwayagentdown
 
+      - alert: SpillwaySwapUnserved
+        expr: spillway_host_swap_lacks_server + spillway_host_swap_lacks_standby > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The swap of {{ $labels.instance }} has no server, or no standby."
+          runbook: docs/alerts.md#spillwayswapunserved
+
       - alert: SpillwayPeersStale
         expr: spillway_host_peers_stale == 1
         for: 10m

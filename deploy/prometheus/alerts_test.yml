@@ -261,3 +261,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="SpillwaySecretNotShared"}', value: 1}
       - {<<: *none, eval_time: 3m}
+
+  - name: a swap may lack its server or standby for a moment
+    interval: 1m
+    input_series:
+      - {series: 'spillway_host_swap_lacks_server{instance="sick"}', values: 0x4}
+      - {series: 'spillway_host_swap_lacks_standby{instance="sick"}', values: 0 1 1 0 0}
+      - {series: 'spillway_host_swap_lacks_server{instance="well"}', values: 0 0 1 0 0}
+      - {series: 'spillway_host_swap_lacks_standby{instance="well"}', values: 0x4}
+    promql_expr_test:
+      - {<<: *none, eval_time: 1m}
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpillwaySwapUnserved", instance="sick"}', value: 1}
+      - {<<: *none, eval_time: 3m}

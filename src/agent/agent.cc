@@ -284,6 +284,8 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
          .peers = roster_->terms().candidates.size(),
          .peers_stale = membership_->is_stale(),
          .draining = offer_->is_draining(),
+         .swap_lacks_server = swap_->lacks_server(),
+         .swap_lacks_standby = swap_->lacks_standby(),
          .needs_restart = needs_restart(),
          .donor = donor_->stats(),
          .local_loans = local_loans_.stats(),

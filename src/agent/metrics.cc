@@ -77,6 +77,9 @@ void add_host(Exposition& out, const HostStatus& status) {
   out.host_gauge("peers", status.peers, "Hosts that a borrower may ask for memory.");
   out.host_gauge("peers_stale", status.peers_stale, "1 while Serf or DNS does not answer.");
   out.host_gauge("draining", status.draining, "1 from `spillway drain` until `spillway lend`.");
+  out.host_gauge("swap_lacks_server", status.swap_lacks_server, "1 while its swap has no server.");
+  out.host_gauge("swap_lacks_standby", status.swap_lacks_standby,
+                 "1 while its swap has no standby.");
   out.host_gauge("borrowers", status.borrowers.size(), "This host's own borrowers.");
   for (const auto& figure : kDonorFigures) {
     out.family("donor", figure.name, figure.kind, figure.help);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/wait.h>
 
+#include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
 #include "swap/folder.h"
@@ -35,6 +36,14 @@ void SwapHost::need_swap(Done done) {
     return done({});
   }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
+}
+
+bool SwapHost::lacks_server() const {
+  return is_ours() && !pid_file_owner(swap::folder::kServerPid);
+}
+
+bool SwapHost::lacks_standby() const {
+  return is_ours() && !pid_file_owner(swap::folder::kStandbyPid);
 }
 
 bool SwapHost::is_ours() const {

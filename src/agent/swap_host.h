@@ -21,6 +21,10 @@ class SwapHost {
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
+  // False while the swap is off, or is another host's.
+  bool lacks_server() const;
+  bool lacks_standby() const;
+
  private:
   struct Command {
     pid_t pid = 0;

@@ -4,6 +4,7 @@
 #include "doctor/container.h"
 #include "doctor/host.h"
 #include "doctor/peers.h"
+#include "doctor/swap.h"
 #include "doctor/sweep.h"
 
 namespace spillway {
@@ -73,21 +74,37 @@ void examine_agent(const DoctorOptions& options, Report& report) {
                                                terms.error().message)});
   }
   if (terms->engine == EngineKind::kSwap) {
+    report.add("swap", doctor::check_swap(options.agent));
     report.add("sweep", {doctor::check_sweep()});
   }
   report.add("disk", doctor::check_disk(terms->system.disk_directory, status->donor.offer_bytes));
   report.add("peers", doctor::check_peers(*terms));
 }
 
+// The running agent's, or else the one that it would start with.
+EngineKind engine_to_check(const DoctorOptions& options) {
+  if (const auto terms = ask_agent<Terms>(options.agent, BorrowRequest{})) {
+    return terms->engine;
+  }
+  const Path file = options.config.empty() ? kPackagedConfig : options.config;
+  return parse_config(file, read_file(file).value_or("")).value_or({}).terms.engine;
+}
+
 Result<int> examine(const DoctorOptions& options) {
   Report report;
-  report.add("kernel", doctor::check_kernel());
-  report.add("privileges", doctor::check_privileges());
-  report.add("cgroups", doctor::check_cgroups());
-  report.add("cores", doctor::check_core_dumps());
+  const EngineKind engine = engine_to_check(options);
+  const bool swaps = engine == EngineKind::kSwap;
+  report.add("kernel", swaps ? doctor::check_kernel_for_swap() : doctor::check_kernel());
+  report.add("kernel", doctor::check_huge_pages());
+  report.add("privileges",
+             swaps ? doctor::check_privileges_for_swap() : doctor::check_privileges());
+  report.add("cgroups", doctor::check_cgroups(engine));
+  if (!swaps) {
+    report.add("cores", doctor::check_core_dumps());
+  }
   examine_agent(options, report);
   if (!options.cgroup.empty()) {
-    report.add("container", doctor::check_container(options.cgroup));
+    report.add("container", doctor::check_container(options.cgroup, engine));
   }
   return report.exit_status();
 }

@@ -60,6 +60,10 @@ void print_for_people(const HostStatus& status) {
   if (!status.needs_restart.empty()) {
     fmt::print("restart  needed for {}\n", fmt::join(status.needs_restart, ", "));
   }
+  if (status.swap_lacks_server || status.swap_lacks_standby) {
+    fmt::print("swap     has no {}: see the log\n",
+               status.swap_lacks_server ? "server" : "standby");
+  }
   fmt::print("listen   {}\n", status.listen);
   if (!status.metrics.empty()) {
     fmt::print("metrics  http://{}/metrics\n", status.metrics);

@@ -154,6 +154,8 @@ void describe(HostStatus& status, auto&& field) {
   field("peers", status.peers);
   field("peers_stale", status.peers_stale);
   field("draining", status.draining);
+  field("swap_lacks_server", status.swap_lacks_server);
+  field("swap_lacks_standby", status.swap_lacks_standby);
   field("needs_restart", status.needs_restart);
   for (const auto& figure : kDonorFigures) {
     field(figure.name, status.donor.*figure.value);

@@ -114,6 +114,8 @@ struct HostStatus {
   uint64_t peers = 0;
   bool peers_stale = false;  // Serf or DNS does not answer.
   bool draining = false;
+  bool swap_lacks_server = false;  // Both are false unless this host has the swap.
+  bool swap_lacks_standby = false;
   std::vector<std::string> needs_restart;  // Changed settings that the last reload could not apply.
   DonorStats donor;
   LocalLoanStats local_loans;

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "adviser/record.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
 #include "container/cgroups/hierarchy.h"
@@ -208,7 +209,7 @@ Findings check_resident_memory(const Cgroup& cgroup, const std::vector<pid_t>& p
 
 }  // namespace
 
-Findings check_container(const Path& path) {
+Findings check_container(const Path& path, EngineKind engine) {
   const Result<Cgroup> cgroup = Cgroup::open(path);
   if (!cgroup) {
     return {failed(cgroup.error().message,
@@ -219,6 +220,11 @@ Findings check_container(const Path& path) {
   if (!limit) {
     return {failed("it has no memory limit, and a container is paged only at its limit",
                    "set one, as with `docker update --memory`")};
+  }
+  if (engine == EngineKind::kSwap) {
+    return {good(fmt::format("it uses {} of its limit of {}, and is {}",
+                             format_size(cgroup->usage()), format_size(*limit),
+                             adviser::has_record(path) ? "opted in" : "not opted in yet"))};
   }
   const bool has_pager = Cgroup::is_claimed(path);
   Findings findings = {

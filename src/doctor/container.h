@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/engine.h"
 #include "doctor/findings.h"
 #include "os/file.h"
 
@@ -7,6 +8,6 @@ namespace spillway::doctor {
 
 // Whether the running container in this memory cgroup can be paged, and if not, why. It only reads
 // /proc and the cgroup, so it misses the obstacles that only an attempt to attach would show.
-Findings check_container(const Path& cgroup);
+Findings check_container(const Path& cgroup, EngineKind engine);
 
 }  // namespace spillway::doctor

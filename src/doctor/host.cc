@@ -73,8 +73,11 @@ Path nearest_existing(Path path) {
 }  // namespace
 
 Findings check_kernel() {
+  return {check_paging()};
+}
+
+Findings check_huge_pages() {
   Findings findings;
-  findings.push_back(check_paging());
   const Path huge_pages = "/sys/kernel/mm/transparent_hugepage/enabled";
   if (read_setting(huge_pages).find("[never]") != std::string::npos) {
     findings.push_back(warning("without huge pages, giving lent memory back is ten times slower",
@@ -127,7 +130,7 @@ Findings check_privileges() {
                           : findings;
 }
 
-Findings check_cgroups() {
+Findings check_cgroups(EngineKind engine) {
   const Result<Path> own = Cgroup::path_of(::getpid());
   if (!own) {
     return {failed(own.error().message, "")};
@@ -141,7 +144,7 @@ Findings check_cgroups() {
     return {failed(errno_failure("cannot make a cgroup in {}", own->string()).message,
                    "run as root, with the cgroup file system writable")};
   }
-  if (controllers && !has_capability(CAP_SYS_RESOURCE)) {
+  if (engine == EngineKind::kUserfaultfd && controllers && !has_capability(CAP_SYS_RESOURCE)) {
     return {warning("on version 2, one very large read() can get a container OOM-killed",
                     "grant CAP_SYS_RESOURCE, with which the pager prevents that")};
   }

@@ -1,0 +1,166 @@
+#include "doctor/swap.h"
+
+#include <sched.h>
+#include <sys/utsname.h>
+
+#include "adviser/fence.h"
+#include "adviser/settings.h"
+#include "base/drop_pages.h"
+#include "base/text.h"
+#include "block/device_record.h"
+#include "os/pid_file.h"
+#include "os/socket_reserve.h"
+#include "swap/folder.h"
+#include "swap/kernel_swap.h"
+#include "swap/oom_watchdog.h"
+
+namespace spillway::doctor {
+namespace {
+
+namespace folder = swap::folder;
+
+std::string read_of_process(pid_t process, std::string_view file) {
+  return read_file(fmt::format("/proc/{}/{}", process, file)).value_or("");
+}
+
+bool has_watchdog(pid_t server) {
+  return std::ranges::any_of(
+      list_folder(fmt::format("/proc/{}/task", server)).value_or({}), [](const Path& thread) {
+        return adviser::read_setting(thread / "comm") == swap::OomWatchdog::kThreadName;
+      });
+}
+
+Finding check_server(pid_t server) {
+  if (read_of_process(server, "status").find("\nState:\tT") != std::string::npos) {
+    return failed("the server has been stopped, so no page moves",
+                  fmt::format("kill -CONT {}", server));
+  }
+  const std::optional<pid_t> standby = pid_file_owner(folder::kStandbyPid);
+  if (!standby) {
+    return warning("the server has no standby to take over if it dies",
+                   "it tries to start one each second; the agent's log says why that fails");
+  }
+  return good(fmt::format("the server is process {}, and its standby {}", server, *standby));
+}
+
+Finding check_transport() {
+  const Result<block::DeviceRecord> device = block::DeviceRecord::read(folder::device_of(0));
+  if (!device) {
+    return failed(device.error().message, "spillway swap off");
+  }
+  if (device->transport == block::Transport::kLoop) {
+    return warning("on loop devices, pages are lost if the server and its standby die together",
+                   "install the module ublk_drv or nbd, and leave swap_transport unset");
+  }
+  return good(fmt::format("on {}, pages outlive the server and its standby",
+                          block::name_of(device->transport)));
+}
+
+Finding check_server_can_outlast_shortage(pid_t server) {
+  std::vector<std::string_view> lacking;
+  for (const auto& [name, has] :
+       {std::pair{"locked memory",
+                  number_after(read_of_process(server, "status"), "VmLck:\t") > 0U},
+        {"real-time priority", ::sched_getscheduler(server) == SCHED_RR},
+        {"an oom_score_adj of -1000", read_of_process(server, "oom_score_adj") == "-1000\n"},
+        {"its watchdog", has_watchdog(server)}}) {
+    if (!has) {
+      lacking.emplace_back(name);
+    }
+  }
+  if (!lacking.empty()) {
+    return failed(fmt::format("the host can hang if it runs out of memory: the server lacks {}",
+                              fmt::join(lacking, ", ")),
+                  "run `spillway swap off`, and restart the agent");
+  }
+  return good("the server is locked in memory, real-time, spared by the OOM killer, and watched");
+}
+
+// The server cannot swap, so at a limit it would wait for ever.
+Findings check_server_has_no_limit(pid_t server) {
+  for (auto cgroup = Cgroup::open(Cgroup::path_of(server).value_or("/")); cgroup;
+       cgroup = Cgroup::open(cgroup->path().parent_path())) {
+    if (const std::optional<uint64_t> limit = cgroup->limit()) {
+      return {warning(
+          fmt::format("all paging stops if the server's cgroup reaches its limit of {}",
+                      format_size(*limit)),
+          fmt::format("lift {}", (cgroup->path() / cgroup->limit_file().filename()).string()))};
+    }
+  }
+  return {};
+}
+
+Findings check_limit_on_sockets() {
+  if (tcp_memory_limit() / kPageSize <= static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) / 4) {
+    return {};
+  }
+  return {warning(fmt::format("unread sockets may take {}, for which other programs are killed",
+                              format_size(tcp_memory_limit())),
+                  "lower the sysctl net.ipv4.tcp_mem, which counts pages")};
+}
+
+Findings check_who_is_paged(const swap::Settings& settings) {
+  if (!settings.is_fenced()) {
+    return {settings.page_whole_host
+                ? good("it is open to the whole host, as page_whole_host asks")
+                : warning("any cgroup that reaches its limit is paged, opted in or not",
+                          "in production, leave `modelled` unset")};
+  }
+  if (!adviser::Fence(settings.agent_socket).has_upkeep()) {
+    return {warning("`spillway swap off` has begun, or has failed", "run it again")};
+  }
+  if (swap::count_areas() > settings.areas) {
+    return {
+        warning("the host's own swap is closed too, to all but the containers that are opted in",
+                "if others need swap, set page_whole_host; their pages then go to donors too")};
+  }
+  return {good("it is open only to the containers that are opted in")};
+}
+
+}  // namespace
+
+Findings check_kernel_for_swap() {
+  utsname system{};
+  ::uname(&system);
+  if (!can_drop_locked_pages() || !read_file("/proc/swaps")) {
+    return {failed(fmt::format("Linux {} cannot run the swap engine", system.release),
+                   "use Linux 5.18 or later, built with CONFIG_SWAP")};
+  }
+  return {good(fmt::format("Linux {} can run the swap engine", system.release))};
+}
+
+Findings check_privileges_for_swap() {
+  return {::geteuid() == 0 ? good("root")
+                           : failed("the swap engine needs root", "run this again with sudo")};
+}
+
+Findings check_swap(const Path& agent_socket) {
+  const Result<swap::Settings> settings = folder::read_settings();
+  if (!settings) {
+    return {folder::is_created()
+                ? failed(settings.error().message, "")
+                : warning("it is off, so its server has not been checked",
+                          "the next container turns it on, or is told why that fails")};
+  }
+  if (adviser::agent_name(settings->agent_socket) != adviser::agent_name(agent_socket)) {
+    return {failed(fmt::format("a machine has one swap, and {} ({}) has it", settings->host,
+                               settings->agent_socket.string()),
+                   "stop that cluster, or run `spillway swap off`")};
+  }
+  const std::optional<pid_t> server = pid_file_owner(folder::kServerPid);
+  if (!server) {
+    return {failed("it has no server, so no page moves", "spillway swap recover")};
+  }
+  Findings findings = {check_server(*server), check_transport()};
+  findings.push_back(settings->modelled
+                         ? warning("a modelled host can hang if the machine runs out of memory",
+                                   "in production, leave `modelled` unset")
+                         : check_server_can_outlast_shortage(*server));
+  for (const Findings& more : {check_server_has_no_limit(*server), check_limit_on_sockets(),
+                               check_who_is_paged(*settings)}) {
+    findings.insert(findings.end(), more.begin(), more.end());
+  }
+  return findings;
+}
+
+}  // namespace spillway::doctor
