@@ -53,7 +53,8 @@ In emulated guests of one processor, two containers of 48 MiB paged together and
 and after 24 s on an overloaded machine, where some guests also ran out of time. With sweeping taken out, 6.12 still stored 66 MB after 30 s for a
 survivor that had 45 MB in swap.
 
-A planted bug that used each reading 20 ms late lost nothing in a guest, probably because writes take longer there. So it is the unit tests that cover that race.
+A planted bug that kept using a reading for a second gave `SIGBUS` in the test of hard paging. One that used it 20 ms late lost nothing, probably because
+writes take longer than that in a guest. So narrow races are left to the unit tests.
 
 ## Wrong guesses
 
