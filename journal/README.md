@@ -59,6 +59,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [first-touches](first-touches.md) | Memory that is freed and touched again, and mappings that live for a moment. |
 | [store-lock](store-lock.md) | Taking faults and sealing off the volume's lock. |
 | [shared-memory](shared-memory.md) | Paging anonymous shared mappings, why not the other kinds, and why not by swap. |
+| [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
+| [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
 | [compressing-page-outs](compressing-page-outs.md) | LZ4 before sealing: built, measured and removed. |
 | [huge-pages](huge-pages.md) | Whole regions as huge pages, and then first touches alone: built, measured and removed. |
 
