@@ -41,11 +41,13 @@ Result<NbdSockets> make_nbd_sockets() {
 }
 
 // Whether one of the kernel's workers is receiving the device's replies, as its name then says.
+// On a busy host it can be the queue's rescuer, which Linux 6.1 does not call "kworker".
 bool has_nbd_receiver(uint32_t number) {
+  constexpr size_t kLongestProgramName = 16;
   const std::string suffix = fmt::format("+{}{}-recv\n", kNbdPrefix, number);
   return std::ranges::any_of(list_folder("/proc").value_or({}), [&](const Path& process) {
     const std::string name = read_file(process / "comm").value_or("");
-    return name.starts_with("kworker/") && name.ends_with(suffix);  // Too long for a program's.
+    return name.size() > kLongestProgramName && name.ends_with(suffix);
   });
 }
 
