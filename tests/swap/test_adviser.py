@@ -166,7 +166,9 @@ def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up
     puppet = Puppet(container.pager)
     puppet.send("grow 160")
     wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
-    assert container.running and swapped(puppet.pid) == pytest.approx(32 * MIB, abs=8 * MIB)
+    # VmSwap alone would not do: it counts pages that are on their way out, and still resident.
+    held = swapped(puppet.pid) + int(status_of(puppet.pid)["RssAnon"]) * 1024
+    assert container.running and held == pytest.approx(LIMIT + 32 * MIB, abs=4 * MIB)
 
 
 def test_those_limits_go_with_a_resident_size(hooked):
