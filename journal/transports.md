@@ -46,6 +46,9 @@ From revival to serving took 0.30 to 0.47 s before and 0.10 to 0.44 s after; a w
 which is within the noise). The test that had failed then had 1.17 s, in one run at a load of 63. So the load is probably most of the miss, and the test can
 still fail on a crowded machine.
 
+A second hundred kills, at a load of 60 to 85, had no wrong byte, and longest waits of 1.90 s on ublk and 1.37 s on NBD. The loop device's was cut off from
+outside during its last check. The clearing of the heap was then put after the takeover too, unmeasured by itself, and the loop device's hundred had 1.78 s.
+
 ## What is left
 
 - Linux 6.12 has a narrow race if a server is killed while its command to end a ublk recovery is under way: the device could

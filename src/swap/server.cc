@@ -121,6 +121,9 @@ class Server {
 
 void run_server(const Inheritance& inheritance, pid_t predecessor) {
   spdlog::set_default_logger(spdlog::default_logger()->clone("spillway[swap]"));
+  if (predecessor != 0) {
+    give_way_to(predecessor);
+  }
   Server server(inheritance);
   Status status = server.prepare();
   if (status) {

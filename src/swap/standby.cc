@@ -87,7 +87,6 @@ Status stand_by_for(pid_t predecessor) {
     return {};
   }
   TRY(process);
-  give_way_to(predecessor);
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY(block::reserve_locked_buffers(settings.areas));
   // The standby that this one replaces may hold the file for another moment.

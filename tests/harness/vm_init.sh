@@ -33,6 +33,7 @@ fi
 # comes or the last goes. So it boots on one processor, and gets the rest once it has both for good.
 mkdir $memory_cgroups/lasting
 count_faults
+nc 127.0.0.1 1 2>/dev/null # The first TCP connection is another such occasion, even if refused.
 echo "${modules?}" | xargs -r -n 1 insmod
 for processor in /sys/devices/system/cpu/cpu[1-9]*; do
   [ -d "$processor" ] && echo 1 >"$processor/online"
