@@ -116,7 +116,7 @@ void RegionReclaim::look_at_mappings() {
     // The kernel moves pages only out of writable memory. To make it so for a moment would let an
     // io_uring's worker, which no stop holds, write where it ought to fail.
     if (!space_.process().pageable(*mapping, injected_) ||
-        (mapping->protection & kReadWrite) != kReadWrite) {
+        (mapping->protection & PROT_WRITE) == 0) {
       continue;
     }
     pageable |= PageSet::within(base_, piece);

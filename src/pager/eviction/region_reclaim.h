@@ -48,7 +48,8 @@ class RegionReclaim {
   PageSet shared_;    // With another process, since a fork.
   PageSet locked_;
   PageSet discard_pending_;
-  PageSet executable_;  // In the mappings below, which are writable too.
+  PageSet executable_;  // In the mappings below.
+  // They are writable too. The rare one with PROT_WRITE alone is treated in the same way.
   std::vector<Mapping> executable_mappings_;
   std::optional<std::vector<int>> protection_keys_;
   std::optional<Tracer::PtraceStop> stop_;

@@ -146,11 +146,20 @@ HAZARD(read_only_memory_comes_back_and_stays) {
 }
 
 // UFFDIO_MOVE takes pages only from writable mappings, into ones with the same protection.
-HAZARD(executable_memory) {
+void read_with_protection(int protection) {
   const Pages pages = spilled();
-  SYS(mprotect(pages.at(0), pages.bytes(), kReadWrite | PROT_EXEC));
+  SYS(mprotect(pages.at(0), pages.bytes(), protection));
   pages.check_all();
   pages.check_all();
+}
+
+HAZARD(executable_memory) {
+  read_with_protection(kReadWrite | PROT_EXEC);
+}
+
+// The processor lets a program read it all the same.
+HAZARD(write_only_memory) {
+  read_with_protection(PROT_WRITE);
 }
 
 bool store_is_refused(char* address) {
