@@ -76,6 +76,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
+| [351](bug-351-full-coded-pool-cannot-compact.md) | open | In a full coded pool, scattered trims make no room |
 
 ## Fixed
 
@@ -364,3 +365,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [348](bug-348-state-folder-known-by-a-passing-path.md) | A killed volume was freed though its state folder was still there |
 | [349](bug-349-copied-state-folder-freed-the-original.md) | A device that was started on a copy of a state folder destroyed the original's pages |
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
+| [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |

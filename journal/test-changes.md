@@ -218,7 +218,7 @@ Older expected failures that still accept any failure, and were not changed: tho
 
 ## With the last fixes of bugs 20 and 113
 
-Listed by their author, for someone else to check. [The decision](pages-before-room.md) is that a deadline or room yields to a page.
+Listed by their author. [The decision](pages-before-room.md) is that a deadline or room yields to a page.
 
 | test | change |
 |---|---|
@@ -245,7 +245,7 @@ Listed by their author, for someone else to check. [The decision](pages-before-r
 
 ## With the refusals
 
-These changed with [the refusals](refusing-calls.md). Their author lists them, and nobody else has read them yet. Paths are under `tests/pager`, unless they begin with `promises/`.
+These changed with [the refusals](refusing-calls.md). Their author lists them. Paths are under `tests/pager`, unless they begin with `promises/`.
 A star marks a test that was seen to fail on the program from before.
 
 | bug | test | change |
@@ -273,3 +273,24 @@ A star marks a test that was seen to fail on the program from before.
 |---|---|
 | `donor_attack_test.cc` | The victim's slab on the donor has id 2, not 1: a slab on local disk is now numbered when it is set aside. |
 | The planted bugs `seal_unchecked` and `stale_copy_served` | Refreshed. |
+
+## A second reading of all changes since bca17be
+
+Someone who wrote none of them read every change to a file that bca17be had in `tests/` or `sim/`. The three lists above are true to the code. Where a test demanded a loss or a deletion, reversing it
+was right, and the pager's tests are looser only where a call is now refused. No seed has changed. All 15 planted bugs of the simulator are still caught; the fuzzers' and the audit's were not run. These were looser than they had to be:
+
+| test | what had slipped | now |
+|---|---|---|
+| The simulator's accounts | They were checked only after the new endings, whose restarts make volumes call anew, which frees a leaked slab. | Checked before those too. |
+| The referee | A donor that writes behind and was frozen had until 3 s after all faults, even on a sound disk. | 2 s from its thaw, as before. 1,200 seeds pass with both changes. |
+| `WriteBehind.AnswersByTheDeadline...` | It never asked for the memory. | It is back 2 s after the volume wakes. |
+| `reclaim_both_from_a_paused_volume` | It took the donor's word for the memory. | It asks the machine. |
+| `BlockDeviceTest.ReadsPassWritesThatWaitForRoom` | Since writes are paced, the read came before the write had met the full store. | The write is first again. |
+| `storm/pressure.sh`, and the judge's F9 | Unchanged, but `dropped_bytes` no longer says anything of a reclaim. | Both also demand no `late_reclaims`. |
+| `bench/storms/reclaim.py` | Any failure of the command passed for lateness. | Only lateness does. |
+
+Bug 98's three expected failures remain, with `CLONE_UNTRACED`: that bug is narrower, and not gone.
+
+That reader replaced one new test, and nobody else has checked this yet. `test_writes_that_are_too_many_to_keep_are_refused_so_that_a_read_passes` demanded an `ENOSPC` that
+[breaks promise B4](bug-346-full-device-refused-writes.md). Its workload and its bound on memory are now in `test_a_read_passes_writes_that_are_too_many_to_keep`, where no write may fail and
+the read is expected not to pass. `test_a_read_passes_as_many_writes_as_are_kept` is new.
