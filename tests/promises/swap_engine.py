@@ -14,7 +14,7 @@ from time import sleep
 from harness import machine_swap
 
 from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from .rig import M, SPILLWAY, Attached, Host, Program, shell, together, until
+from .rig import EVERYTHING, M, SPILLWAY, Attached, Host, Program, shell, together, until
 from .scenarios import PROTECTIONS, hold
 
 AREAS = [f"swap-{number}" for number in range(4)]
@@ -128,6 +128,10 @@ def off_and_on(rig):
     home, donors = rig.cluster([0, 1, 2, 3])
     programs = [Program(rig, "heap"), Program(rig, "shared"), Attached(rig, "churn")]
     programs[-1].process.kill()  # Its `attach`, which the container does not need.
+    for program in programs:  # Its limit holds until `swap off` raises it.
+        peak = int((program.cgroup() / "memory.max_usage_in_bytes").read_text())
+        rig.saw("G6", f"the peak of {program.name} before `swap off`", peak, "<=", (48 + 8) * M)
+        rig.log("limit", name=program.name, bytes=EVERYTHING)
     with donors[0].paused(), donors[1].paused(), donors[2].cut("inbound", "outbound"):
         rig.saw("W3", "the status of `swap off` with silent donors", swap_off(), "!=", 0)
     rig.settle()
