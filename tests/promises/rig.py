@@ -80,6 +80,7 @@ def within(cgroup):
 class Rig:
     swap_areas = ()  # Under the swap engine, the names of the volumes that all programs share.
     common_settings = {}
+    rows_of_calls = slice(None)
 
     def __init__(self, record, scratch, tools, seed, seconds):
         self.record, self.scratch, self.tools, self.seed, self.seconds = (

@@ -14,7 +14,7 @@ from time import sleep
 from harness import machine_swap
 
 from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from .rig import EVERYTHING, M, SPILLWAY, Attached, Host, Program, shell, together, until
+from .rig import EVERYTHING, M, SPILLWAY, Attached, Host, Program, together, until
 from .scenarios import PROTECTIONS, hold
 
 AREAS = [f"swap-{number}" for number in range(4)]
@@ -36,9 +36,11 @@ def turn_off(cgroup):
             if not os.path.samestat(os.fstat(network.fileno()), os.stat("/proc/self/ns/net")):
                 heal = "nsenter --net=/dev/stdin nft flush table ip faults"
                 subprocess.run(heal.split(), stdin=network)
-    # Other cgroups' pages may be in the areas too, and cannot return while those are at their limits.
-    if not until(lambda: swap_off() == 0 or sleep(1), 120):
-        shell(SPILLWAY, "swap", "off", "--force")
+    # Never by force: other programs' pages may be in the areas too, and be slow to return.
+    handler = signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    while swap_off() != 0:
+        sleep(1)
+    signal.signal(signal.SIGTERM, handler)
 
 
 def held_for_swap(donors):
@@ -62,6 +64,20 @@ def on_swap(scenario, protections=PROTECTIONS):
 
     run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
     return run
+
+
+def in_parts(scenario):
+    """A table of calls in three scenarios, so that others who wait for the swap get their turn."""
+
+    def part(number, rows):
+        def run(rig):
+            rig.rows_of_calls = rows
+            scenario(rig)
+
+        run.__name__, run.__doc__ = f"{scenario.__name__}_{number}", scenario.__doc__
+        return run
+
+    return part(1, slice(8)), part(2, slice(8, 16)), part(3, slice(16, None))
 
 
 def freed(rig):
@@ -166,12 +182,12 @@ ALL = [
         scenarios.crowded,
         scenarios.loans,
         scenarios.late_loans,
-        triggers.calls,
+        *in_parts(triggers.calls),
         operations.found_containers,
         pager_triggers.hooked_containers,
         pager_triggers.next_jobs,
-        pager_triggers.rare_calls,
-        pager_triggers.rare_calls_amid_faults,
+        *in_parts(pager_triggers.rare_calls),
+        *in_parts(pager_triggers.rare_calls_amid_faults),
         pager_triggers.signals,
         pager_triggers.stopped_jobs_loan,
         late_triggers.late_calls,

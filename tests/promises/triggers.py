@@ -21,7 +21,8 @@ def calls(rig):
 
 def run_calls(rig, table, meanwhile=lambda: None):
     """Runs each program of that table by itself, and then paged, four at a time."""
-    for name, promise in map(str.split, shell(rig.tools / table).stdout.splitlines()):
+    rows = shell(rig.tools / table).stdout.splitlines()[rig.rows_of_calls]
+    for name, promise in map(str.split, rows):
         command = [rig.tools / table, name, rig.seed]
         shell(*command)  # The control.
         options = ["--total", "128M"] if name.endswith("within_total") else []
