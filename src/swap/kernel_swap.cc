@@ -17,6 +17,21 @@ constexpr int kSwapFlagDiscardPages = 0x40000;
 constexpr int kHighestPriority = SWAP_FLAG_PRIO_MASK;
 constexpr Duration kSwapOffPollInterval = 5ms;
 
+// Gives zero or an errno. The kernel says EINVAL while an earlier call for the area, perhaps a
+// killed one, is still waiting for a page.
+int swap_off_when_free(const Path& node) {
+  while (::swapoff(node.c_str()) != 0) {
+    if (errno != EINVAL) {
+      return errno;
+    }
+    if (const auto used = used_bytes(node); used && !*used) {
+      break;
+    }
+    std::this_thread::sleep_for(kSwapOffPollInterval);
+  }
+  return 0;
+}
+
 }  // namespace
 
 Result<std::optional<uint64_t>> used_bytes(const Path& node) {
@@ -59,7 +74,7 @@ Result<SwapOff> SwapOff::begin(std::vector<Path> nodes) {
     }
     if (child == 0) {
       ::closefrom(0);  // It may outlive its parent, and must not hold that one's locks or pipes.
-      ::_exit(::swapoff(node.c_str()) == 0 ? 0 : errno);
+      ::_exit(swap_off_when_free(node));
     }
     TRY_ASSIGN(Fd process, open_pidfd(child));
     swap_off.children_.push_back({std::move(node), std::move(process)});

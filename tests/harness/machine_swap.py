@@ -49,5 +49,5 @@ def reserved():
             yield
         finally:
             if left := areas().keys() - before:
-                spillway("swap", "off", "--force")
+                spillway("swap", "off")
                 raise RuntimeError(f"swap was left on: {sorted(left)}")

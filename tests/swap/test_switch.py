@@ -65,11 +65,14 @@ def test_swap_off_needs_no_agent_and_frees_every_slab(cluster, puppet):
 def test_swap_off_gives_up_no_page_while_donors_are_silent(cluster, puppet):
     for donor in cluster.hosts[1:]:
         donor.pause()
-    refused = spillway("swap", "off", check=False)
-    assert refused.returncode != 0
-    assert "the swap stays on" in refused.stderr
+    for _ in range(2):  # The first one's system calls are still waiting when the second begins.
+        refused = spillway("swap", "off", check=False)
+        assert refused.returncode != 0
+        assert re.search("the swap stays on.* none has come back", refused.stderr)
     for donor in cluster.hosts[1:]:
         donor.resume()
+    spillway("swap", "off")
+    assert_off()
     puppet.do("check")
 
 
