@@ -17,6 +17,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [swap-first-timings](swap-first-timings.md) | The swap engine against the pager, and three settings, each alone. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the correctness fixes cost the engines. |
 | [engines](engines.md) | Before those fixes: engines at the size of a real job, against each target. |
 | [speed](speed.md) | Before that: small programs against the first version, and against each aim. |
@@ -24,11 +25,20 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [bound](bound.md) | How few page-ins would do: the policy against Belady's optimum, and how much of its read-ahead is wasted. |
 | [device](device.md) | What one page costs, beside raw TCP and nbdkit. |
 | [full-pool-blocks-nbd](full-pool-blocks-nbd.md) | How NBD reads and trims get past writes that wait for room. |
+| [storms](storms.md) | Reclaims, herds and a lost rack, with real processes. |
+| [fleet](fleet.md) | The same on 2,400 simulated hosts. |
+
+## The swap engine
+
+| | |
+|---|---|
+| [swap-server](swap-server.md) | Who restarts the server, and who turns swap on and off. |
 | [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
 | [loop-over-fuse](loop-over-fuse.md) | A block device that outlives its server, without ublk or NBD. |
 | [block-speed](block-speed.md) | What a request to a kernel device costs, and what each change gained. |
-| [storms](storms.md) | Reclaims, herds and a lost rack, with real processes. |
-| [fleet](fleet.md) | The same on 2,400 simulated hosts. |
+| [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
+| [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
+| [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |
 
 ## The pager: being right
 
@@ -59,8 +69,6 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [first-touches](first-touches.md) | Memory that is freed and touched again, and mappings that live for a moment. |
 | [store-lock](store-lock.md) | Taking faults and sealing off the volume's lock. |
 | [shared-memory](shared-memory.md) | Paging anonymous shared mappings, why not the other kinds, and why not by swap. |
-| [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
-| [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |
 | [compressing-page-outs](compressing-page-outs.md) | LZ4 before sealing: built, measured and removed. |
 | [huge-pages](huge-pages.md) | Whole regions as huge pages, and then first touches alone: built, measured and removed. |
 
@@ -69,7 +77,6 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | | |
 |---|---|
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
-| [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |
 | [stripes-and-moves](stripes-and-moves.md) | One way to store pages, and one way to move them. |
 | [protection](protection.md) | Why two copies are the default. |
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |

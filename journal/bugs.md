@@ -77,6 +77,13 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 | [351](bug-351-full-coded-pool-cannot-compact.md) | open | In a full coded pool, scattered trims make no room |
+| [360](swap-engine-open-bugs.md) | open | On a kernel that cannot be swept, dead pages stay on donors |
+| [361](swap-engine-open-bugs.md) | open | Pages that were being written when their container died stay on donors |
+| [362](swap-engine-open-bugs.md) | open | A restarted donor's slabs stay parked in a full pool |
+| [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
+| [364](swap-engine-open-bugs.md) | open | On cgroup v2, a container whose pages cannot leave passes its limit or is killed |
+| [365](swap-engine-open-bugs.md) | open | On cgroup v1, system calls fail when swap is full |
+| [366](swap-engine-open-bugs.md) | open | A loop device dies with the server and its standby |
 
 ## Fixed
 
