@@ -54,7 +54,8 @@ Status DeviceRecord::note_started() const {
 
 Status DeviceRecord::erase() const {
   TRY_ASSIGN(std::vector<Path> files, list_folder(folder));
-  std::ranges::partition(files, [](const Path& file) { return file.filename() != kRecordLink; });
+  std::partition(files.begin(), files.end(),
+                 [](const Path& file) { return file.filename() != kRecordLink; });
   for (const Path& file : files) {
     if (::unlink(file.c_str()) != 0) {
       return errno_failure("remove {}", file.string());

@@ -61,7 +61,8 @@ Status remove() {
   const bool unmount = has(kMountedByUs);
   TRY_ASSIGN(std::vector<Path> entries, list_folder(kRoot));
   // The settings go last, so that a removal which is cut short is taken up again.
-  std::ranges::partition(entries, [](const Path& entry) { return entry != kSettings; });
+  std::partition(entries.begin(), entries.end(),
+                 [](const Path& entry) { return entry != kSettings; });
   for (const Path& entry : entries) {
     if (std::error_code problem; std::filesystem::remove_all(entry, problem), problem) {
       return error_from_errno(problem.value(), fmt::format("remove {}", entry.string()));
