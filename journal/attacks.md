@@ -61,7 +61,7 @@ Someone who had written none of them tried these on real processes, with cgroup 
 
 | fixes | tried | found |
 |---|---|---|
-| Revival, 20, unparking | 65 random trials of 30 s or more, with three clients that checked every read, write, trim and `NO_HOLE`. They had 820 rounds of faults and 2,071 kills of the device, with 2, 3 and 4+2, `write_behind`, `unsaved_floor`, `park_limit = 0` and `disk_limit = 0`. Donors were killed, restarted or paused, or all reclaimed, while the device ran, was paused or was dead, also past its lease. Each trial ended with the accounts and the freeing of all slabs. Four had donors of bca17be, and nine its device. | Nothing |
+| Revival, 20, unparking | 73 random trials of 30 s or more, with three clients that checked every read, write, trim and `NO_HOLE`. They had 914 rounds of faults and 2,344 kills of the device, with 2, 3 and 4+2, `write_behind`, `unsaved_floor`, `park_limit = 0` and `disk_limit = 0`. Donors were killed, restarted or paused, or all reclaimed, while the device ran, was paused or was dead, also past its lease. Each trial ended with the accounts and the freeing of all slabs. 12 had donors of bca17be, and 9 its device. | Nothing |
 | Revival | A full tmpfs; another `--size`; a path that goes away; a copied folder. 200 calls with one epoch, each cutting off a write, to our donor and to bca17be's. | 348, 349 |
 | 20 | All holders at once on throttled disks; frozen and shut-down file systems; a second reclaim while one is late; lateness ended by `lend`, a trim, a kill, a drain and room elsewhere. | Nothing |
 | 113, `forget` | Doubles of a lasting volume; writes and a reclaim after a double, and a restart after a reboot, on donors without disks; paused and dead lasting volumes across restarts of their agent; eleven mistyped names; agents of bca17be; two hosts with one name. | 350 |
@@ -69,7 +69,7 @@ Someone who had written none of them tried these on real processes, with cgroup 
 | Leaving local disk | 4+2 at peak load, with room first on one donor, then with one paused, and one killed. 240 MiB left in 6 to 7 s. | Nothing |
 | A full pool | fio with deep queues; scattered trims. | 346, 351 |
 | `job_cpu_seconds` | Orphans by `setsid`, `runuser`, `setpriv`, a PID namespace and an ignored `SIGCHLD`. | Only the documented gap: an orphan that runs with another effective user was missed, 0.006 s for 1 s |
-| 311, 98, 27, 124, 170 | gcc, a leak check, gdb, strace, Valgrind, Node.js, Java, Go, Python's pools and spawns, Perl's threads, git, xz, busybox and `unshare`. pandas, Redis, its background save, the JVM and Go with a donor killed. Memory of each protection, also across forks. The rules for `clone`, `vmsplice` and `recvmmsg` were only read. | 347, 352 |
+| 311, 98, 27, 124, 170 | gcc, a leak check, gdb, strace, Valgrind, Node.js, Java, Go, Python's pools and spawns, Perl's threads, git, xz, busybox and `unshare`. DuckDB, Polars, pandas, Redis, its background save, the JVM and Go, at 8% of their size, with a donor killed. Memory of each protection, also across forks. The rules for `clone`, `vmsplice` and `recvmmsg` were only read. | 347, 352 |
 
 While the file systems of both holders were frozen, reads of parked pages waited for the thaw, as they do on bca17be.
 

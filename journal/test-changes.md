@@ -277,7 +277,7 @@ A star marks a test that was seen to fail on the program from before.
 ## A second reading of all changes since bca17be
 
 Someone who wrote none of them read every change to a file that bca17be had in `tests/` or `sim/`. The three lists above are true to the code. Where a test demanded a loss or a deletion, reversing it
-was right, and the pager's tests are looser only where a call is now refused. No seed has changed. All 15 planted bugs of the simulator are still caught; the fuzzers' and the audit's were not run. These were looser than they had to be:
+was right, and the pager's tests are looser only where a call is now refused. No seed has changed. All 15 planted bugs of the simulator are still caught, and so is the NBD fuzzer's; the others were not run. These were looser than they had to be:
 
 | test | what had slipped | now |
 |---|---|---|
