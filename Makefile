@@ -5,7 +5,7 @@ INSTALL := scripts/install-packages
 IMAGE := localhost/spillway:latest
 export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
-.PHONY: all test test-repeats test-long test-planted test-sanitized lint fuzz deb image test-package \
+.PHONY: all test test-swap test-repeats test-long test-planted test-sanitized lint fuzz deb image test-package \
 	test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
 	bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
 
@@ -17,6 +17,10 @@ all:
 test:
 	@$(INSTALL) build workloads test
 	@scripts/run-tests plain
+
+test-swap:
+	@$(INSTALL) build workloads test
+	@scripts/run-tests swap
 
 test-repeats:
 	@$(INSTALL) build workloads test

@@ -34,7 +34,6 @@ def test_output_is_right(cluster, name):
     run_over_limit(cluster, name, overrun=1.2)
 
 
-@pytest.mark.repeats
 @pytest.mark.parametrize("name, fault", zip(["sort", "pandas", "sqlite", "matmul", "redis"], FAULTS))
 def test_output_is_right_despite(cluster, name, fault):
     run_over_limit(cluster, name, overrun=2, fault=fault)

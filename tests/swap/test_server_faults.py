@@ -22,7 +22,6 @@ def test_kills_and_an_upgrade_on_other_kernels(kernel, transport):
     assert check(f"survives_kills_and_an_upgrade {transport} 2", kernel, transport) == 0
 
 
-@pytest.mark.repeats
 @pytest.mark.parametrize("transport", MODULES)
 def test_pages_that_are_given_up_raise_sigbus(transport):
     assert check("unreachable_pages_can_be_given_up", "6.12", transport) == 0
