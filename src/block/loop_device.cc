@@ -80,8 +80,13 @@ std::optional<int> LoopDevice::number_if_backed_by(const Path& file) const {
 }
 
 Path LoopDevice::node() const {
-  const std::optional<int> number = number_if_backed_by(backing_);
-  return number ? loop_node(*number) : Path();
+  // The kernel calls the file "/" once the mount namespace has ended, as a service's own can.
+  for (const Path& name : {backing_, Path("/")}) {
+    if (const std::optional<int> number = number_if_backed_by(name)) {
+      return loop_node(*number);
+    }
+  }
+  return {};
 }
 
 Status LoopDevice::serve(EventLoop& loop, Device& device) {

@@ -199,7 +199,102 @@ pagers_survive_removal() {
   done
 }
 
-(($# > 0)) || set -- podman_calls_the_hook the_agent_finds_docker the_agent_finds_a_service \
+# Their names lose the /dev when the agent that turned them on has gone.
+has_areas() { [ "$(grep --count "/$1" /proc/swaps)" = "$2" ]; }
+swap_server() { cat /run/spillway-swap/serving; }
+runs_installed_program() { [ "/proc/$(swap_server)/exe" -ef /usr/bin/spillway ]; }
+
+start_service() {
+  start "$1" systemd-run --quiet --pipe --unit "$1" --slice spillway.slice \
+    --property MemoryMax=64M /usr/local/bin/puppet
+  eventually "$1 is opted in" status_says "any(.containers[]; .name == \"$1.service\")"
+}
+
+# switch_to_swap TRANSPORT
+switch_to_swap() {
+  systemctl stop spillway
+  sed --in-place --regexp-extended $config -e 's/^#?engine = .*/engine = "swap"/' \
+    -e "s/^#?swap_transport =.*/swap_transport = \"$1\"/"
+  systemctl start spillway
+  eventually "the swap is on" has_areas "$1" 4
+  spillway doctor || fail "the doctor found fault"
+}
+
+is_killed_at_its_limit() {
+  [[ $(echo grow 96 | "$@") != ok ]] || fail "this was paged, though not opted in: $*"
+}
+
+swap_survives_the_service() {
+  local server
+  server=$(swap_server)
+  systemctl restart spillway
+  systemctl kill --kill-whom main --signal KILL spillway
+  sleep 1
+  eventually "the agent has been restarted" status_says ".containers | length == ${#to[@]}"
+  [ "$(swap_server)" = "$server" ] || fail "the server has changed"
+  apt-get install --yes --quiet=2 --reinstall ./upgrade.deb >/dev/null
+  eventually "the server has been upgraded" runs_installed_program
+  status_says '[.containers[].swapped_bytes > 0] | unique == [true]' || fail "pages have come home"
+  all_are_intact
+}
+
+swap_is_off() {
+  has_areas "" 0 || fail "the swap is still on"
+  if pgrep spillway-swap; then fail "the server still runs"; fi
+  grep --quiet max /sys/fs/cgroup/system.slice/memory.swap.max || fail "system.slice stays closed"
+}
+
+end_all() {
+  for name in "${!to[@]}"; do
+    echo crash >&"${to[$name]}"
+    unset "to[$name]"
+  done
+}
+
+stopping_turns_swap_off() {
+  switch_to_swap ublk
+  start_service on-ublk
+  start hooked podman --runtime crun run "${confined[@]}" --memory 64m \
+    --annotation spillway.enable=true puppets /bin/puppet
+  tell on-ublk grow 96
+  tell hooked grow 96
+  swap_survives_the_service
+  is_killed_at_its_limit systemd-run --quiet --pipe --property MemoryMax=64M /usr/local/bin/puppet
+  is_killed_at_its_limit docker run "${confined[@]}" --memory 64m puppets /bin/puppet
+  is_killed_at_its_limit podman run "${confined[@]}" --memory 64m puppets /bin/puppet
+  systemctl stop spillway
+  swap_is_off
+  all_are_intact
+  end_all
+}
+
+# Their FUSE mounts are the agent's own, and end with the last process that it started.
+dead_loop_devices_are_cleared() {
+  switch_to_swap loop
+  systemctl restart spillway
+  local server
+  server=$(swap_server)
+  kill -STOP "$server"
+  kill -KILL "$(cat /run/spillway-swap/standby.pid)" "$server"
+  eventually "the dead areas are off" has_areas loop 0
+}
+
+removal_turns_swap_off() {
+  switch_to_swap loop
+  start_service on-loop
+  tell on-loop grow 96
+  swap_survives_the_service
+  dpkg --remove spillway >/dev/null
+  swap_is_off
+  all_are_intact
+  end_all
+  sed --in-place '/^engine = /d' $config
+  apt-get install --yes --quiet=2 ./spillway.deb >/dev/null
+  systemctl start spillway
+}
+
+(($# > 0)) || set -- stopping_turns_swap_off dead_loop_devices_are_cleared removal_turns_swap_off \
+  podman_calls_the_hook the_agent_finds_docker the_agent_finds_a_service \
   throttles_survive_systemd pagers_survive_the_service stopping_drains_first pagers_survive_removal
 for check in install_and_configure "$@"; do
   echo "=== $check (at $SECONDS s)"
