@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "cli/commands.h"
 #include "swap/server.h"
 #include "swap/switch.h"

@@ -1,12 +1,12 @@
 # shellcheck shell=dash
 # Scenes for test_host.py. The host has no peers, so its pages go to local disk.
-switch_file=memory.swap.max
-[ $limit_file = memory.max ] || switch_file=memory.swappiness
+top=${top:?} limit_file=${limit_file:?} switch_file=memory.swap.max
+[ "$limit_file" = memory.max ] || switch_file=memory.swappiness
 
 # make_parent NAME
 make_parent() {
   mkdir "$top/$1"
-  [ $limit_file != memory.max ] || echo +memory >"$top/$1/cgroup.subtree_control"
+  [ "$limit_file" != memory.max ] || echo +memory >"$top/$1/cgroup.subtree_control"
 }
 
 # outgrow STATUS WRAPPER...: a program needs more than the limit of 16 MiB that the wrapper sets.
@@ -41,7 +41,7 @@ only_containers_are_paged() {
   kill -KILL "$(cat /var/tmp/host/agent.pid)"
   is_not_paged old/stranger
   start_agent
-  [ $limit_file != memory.max ] || echo max >"$top/old/stranger/$switch_file"
+  [ "$limit_file" != memory.max ] || echo max >"$top/old/stranger/$switch_file"
   sleep 1
   is_not_paged old/stranger
   finish_checker container 0
@@ -70,7 +70,7 @@ swap_off_names_a_full_cgroup() {
   start_lone_host "page_whole_host = true"
   start_checker stranger hold anonymous 40 in_cgroup old/stranger 100
   # Unlike a lower memory.max, this never kills.
-  [ $limit_file != memory.max ] || await "echo 8M >$top/old/stranger/memory.high
+  [ "$limit_file" != memory.max ] || await "echo 8M >$top/old/stranger/memory.high
     [ \$(cat $top/old/stranger/memory.current) -lt 9000000 ] && echo max >$top/old/stranger/memory.high"
   echo 24M >"$top/old/stranger/$limit_file"
   ! spillway swap off 2>/tmp/refusal || fail "the swap went off"

@@ -3,6 +3,15 @@
 
 KINDS=fork # More would leave the guest no time for anything else.
 
+echo -1000 >/proc/self/oom_score_adj # Somebody must be left to tell what happened.
+
+# killable OOM_SCORE_ADJ COMMAND...
+killable() (
+  echo "$1" >/proc/self/oom_score_adj
+  shift
+  "$@"
+)
+
 available_mib() { awk '/^MemAvailable/ {print int($2 / 1024)}' /proc/meminfo; }
 socket_mib() { awk '/^TCP:/ {print int($NF / 256)}' /proc/net/sockstat; }
 
@@ -14,27 +23,26 @@ report_kills() {
 
 # flood SOCKETS: each takes in up to 2 MiB.
 flood() {
-  in_cgroup flood unlimited unread_sockets 10.0.2.2 "${FLOOD_PORT:?}" "$1" &
+  killable 0 in_cgroup flood unlimited unread_sockets 10.0.2.2 "${FLOOD_PORT:?}" "$1" &
 }
 
 meet_other_guest() { nc 10.0.2.2 "${MEETING_PORT:?}" -e head -n 1; }
-
-# With the usual limit, sockets could take only a tenth of so small a host.
-lift_limit_on_sockets() { echo 1000000 1000000 1000000 >/proc/sys/net/ipv4/tcp_mem; }
 
 # overcommit [COMMAND...]: containers that fit their limits, but not the host. The command runs
 # once the host has begun to swap. Each container must end with the right bytes, or be killed.
 # A small one that has pages out must be spared.
 overcommit() {
-  start_checker bystander hold anonymous 10 spillway run --memory 8M --
+  start_checker bystander hold anonymous 10 killable "${bystanders_adjustment:-0}" \
+    spillway run --memory 8M --
   local size=$(($(available_mib) / 3)) before
+  say "$(available_mib) MiB is available"
   before=$(grep pswpout /proc/vmstat)
   for job in 1 2 3 4; do
     rm -rf /tmp/job$job
     mkdir /tmp/job$job
     (
       set +e
-      spillway run --memory 1G -- page_checker hold anonymous $size /tmp/job$job
+      killable 0 spillway run --memory 1G -- page_checker hold anonymous $size /tmp/job$job
       echo $? >/tmp/job$job/status
     ) &
   done
@@ -54,15 +62,29 @@ overcommit() {
   finish_checker bystander 0
 }
 
+flood_until_killed() {
+  flood 200
+  ! wait $! || fail "the flood has ended by itself"
+}
+
+# With the usual limit, sockets can take only a tenth of the host. Without one they take all, and
+# the kernel's own OOM killer, which does not count them, spares only those whom it is told to.
+a_flood_takes_all_memory() {
+  echo 1000000 1000000 1000000 >/proc/sys/net/ipv4/tcp_mem
+  bystanders_adjustment=-1000
+  overcommit flood_until_killed
+  report_kills | grep -q unread_sockets || fail "nobody has killed the flood's owner"
+}
+
 start_paging() {
   for kind in $KINDS; do
-    start_checker "$kind" churn "$kind" 9 spillway run --memory 8M --total 64M --
+    start_checker "$kind" churn "$kind" 9 killable 0 spillway run --memory 8M --total 64M --
   done
 }
 
 # eat_all_memory: a program that may not swap, and which alone deserves to be killed.
 eat_all_memory() {
-  start_checker eater hold anonymous 1000 in_cgroup eater unlimited
+  start_checker eater hold anonymous 1000 killable 0 in_cgroup eater unlimited
   finish_checker eater 137
   say "the eater has been killed"
   await_progress
@@ -88,7 +110,7 @@ pages_while_sockets_are_at_their_limit() {
 
 # The host has less available than the watchdog calls short, and all of that is page cache.
 silent_donors_kill_nobody() {
-  start_checker ballast hold anonymous $(($(available_mib) - 24)) in_cgroup ballast unlimited
+  start_checker ballast hold anonymous $(($(available_mib) - 24)) killable 0 in_cgroup ballast unlimited
   ip link set eth0 down
   dd if=/dev/zero of=/var/tmp/cached bs=1M count=64 2>/dev/null &
   sleep 12

@@ -22,8 +22,7 @@ def start_donors(cleanup, start_cluster):
     *(pytest.param(*pair, marks=pytest.mark.repeats)
       for pair in [("6.12", "nbd"), ("6.12", "loop"), ("7.x", "ublk")])])
 def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, transport):
-    scene = "lift_limit_on_sockets; overcommit flood 40"
-    assert start_donors(3).run_guest("shortage.sh", scene, kernel, transport) == 0
+    assert start_donors(3).run_guest("shortage.sh", "a_flood_takes_all_memory", kernel, transport) == 0
 
 
 @pytest.mark.repeats
