@@ -12,7 +12,8 @@ namespace spillway {
 uint64_t tcp_memory_limit();
 
 // From now on each of new_tcp_socket()'s has a reserve, where the kernel grants one: that takes
-// cgroup v2, outside its root. Some are made at once, for when the limit has been reached.
+// a memory cgroup that counts its sockets, which the root does not. Some are made at once, for when
+// the limit has been reached.
 void start_reserving_socket_memory();
 
 // It does not block, and is closed on exec.

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <deque>
 
+#include "container/cgroups/cgroup.h"
 #include "os/limits.h"
 #include "os/log.h"
 #include "os/pid_file.h"
@@ -27,6 +28,15 @@ constexpr Duration kRestAfterFailure = 1s;
 [[noreturn]] void exit_server(int status) {
   finish_logging();
   ::_exit(status);
+}
+
+// Only sockets that a cgroup counts can have a reserve. Version 1 counts once this has been
+// written.
+void count_own_sockets() {
+  const Path file = Cgroup::path_of(::getpid()).value_or("/") / "memory.kmem.tcp.limit_in_bytes";
+  if (const Result<std::string> limit = read_file(file)) {
+    (void)write_file(file, *limit);
+  }
 }
 
 class Server {
@@ -62,6 +72,7 @@ class Server {
     }
     if (!settings_.modelled) {
       watchdog_.arm();
+      count_own_sockets();
       start_reserving_socket_memory();
     }
     standby_.emplace(*loop_, inheritance_);

@@ -32,6 +32,7 @@ fi
 # with "Oops: int3". It does so as it boots, and whenever the first memory cgroup or counter of faults
 # comes or the last goes. So it boots on one processor, and gets the rest once it has both for good.
 mkdir $memory_cgroups/lasting
+[ "$cgroup" = 2 ] || echo -1 >$memory_cgroups/lasting/memory.kmem.tcp.limit_in_bytes # Likewise.
 count_faults
 nc 127.0.0.1 1 2>/dev/null # The first TCP connection is another such occasion, even if refused.
 echo "${modules?}" | xargs -r -n 1 insmod
