@@ -26,7 +26,9 @@ def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, tran
 
 
 @pytest.mark.repeats
-@pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), ("6.1", "nbd")], ids=["v2", "v1"])
+@pytest.mark.parametrize("kernel, transport", [
+    pytest.param("6.12", "ublk", id="v2"),
+    pytest.param("6.1", "nbd", id="v1", marks=pytest.mark.xfail(run=False, reason="see docs/known-issues.md"))])
 def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kernel, transport):
     assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
 

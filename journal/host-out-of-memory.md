@@ -1,0 +1,63 @@
+# A host that runs out of memory
+
+**The problem.** To free a page the server must send it, and the network needs memory. Incoming packets may drain the kernel's
+reserve further than even a real-time thread may. Every reclaimer then waits in the device's queue, and none reaches the OOM killer.
+
+All trials ran in guests of 384 MiB with two processors, on Linux 6.12 and ublk unless said, with three donors outside. The machine
+was overloaded, so times mean little. Most rows are one run. At first about 115 MiB was available, and in the last table 48.
+
+## The watchdog
+
+| option | |
+|---|---|
+| Kill when requests stop moving | It would kill for silent donors. Not built. |
+| Compare free memory with the watermarks | It must imitate zones, boosts and the kernel's other reserves. Not built. |
+| **An ordinary thread asks for a page, with no I/O** | Chosen. It drops page cache if there is any, and so fails only when memory has really gone. |
+| Kill by sysrq's `f` | That needs an idle worker of the kernel's, which takes memory to make. Not tried. |
+| **Kill through descriptors that are open already** | Chosen. They are renewed whenever a quarter of the available memory has gone. |
+
+Four containers that together exceed the host, and 40 unread sockets of 2 MiB with `tcp_mem` lifted:
+
+| trial | result |
+|---|---|
+| No flood, no watchdog, 512 MiB | Finished. |
+| No watchdog, 512 and 384 MiB | No progress for a minute, until stopped. |
+| The watchdog, by `oom_score` alone | No hang, but all four jobs were killed: each kill fed the flood. |
+| The same, with a small bystander | The kernel then killed the agent and the bystander too. |
+| A cgroup's sockets count against its processes | The flood's owner was killed, with all four jobs. The bystander's bytes were right. |
+| The same, with 48 MiB available | No hang. On loop the bystander lived. On ublk the kernel killed it, and on 7.3 the test's shell. On NBD the watchdog did, after killing the flood's owner had freed nothing. |
+
+A killed process keeps its sockets until it exits, and it cannot exit while it waits for the device. Sockets are also counted only
+when the victims are renewed, so the first kill under a sudden flood is usually of the largest job.
+
+**The test was changed twice.** It first demanded that one of the four jobs live, and then that an ordinary bystander do. Neither can be
+promised under a flood that is larger than the host, as the kernel's own killer does not count sockets. Now the flood is five times as
+large, its owner must be killed, and the bystander, which must have every byte right, has an `oom_score_adj` of -1000. In the other scenes it has none.
+
+## Sockets at `tcp_mem`
+
+A flood that stops at the usual limit leaves memory free, but starves the server's connections. A job of 48 MiB under a limit of 16:
+
+| trial | result |
+|---|---|
+| No reserve | Unfinished after 70 s. |
+| `SO_RESERVE_MEM` at each connect | 15 to 30 pages in a second. Connections are made at the first page-out, when the limit has been reached. |
+| Sockets that are made and reserved in advance | Finished in 57 s, with over 200 pages in a second. |
+
+## As it stands
+
+| scene | result |
+|---|---|
+| A flood takes all memory: ublk and NBD on 6.12, ublk on 7.3 | Its owner is killed. Right bytes. |
+| A shortage, and a flood within `tcp_mem` | One kill by the watchdog. Right bytes. |
+| No network for 12 s, with 22 MiB available | No kill. |
+| A program that may not swap eats all memory | It alone is killed, by the kernel. That was so without the watchdog too. |
+| Two guests that lend to each other run short together | One and two kills by the watchdog, and right bytes (115 MiB available). |
+| **Linux 6.1 with cgroup v1,** a shortage and a flood within `tcp_mem` | **Failed, 3 of 3.** Twice unfinished after 170 and 240 s. Once all that could be killed was, and the kernel panicked. |
+
+On 6.1 the host stalled with 32 MiB free and nothing being written, and once before the flood had begun. The likely cause, not
+confirmed: a container that fits has a swappiness of 1 and all others 0, so the kernel thrashes the page cache, from which the watchdog's
+thread gets its page. Next to try: give containers their full swappiness while the host is short. The test for it is marked as failing, and runs only with `--runxfail`.
+
+Two changes rest on reasoning alone, and no trial isolates them: the server loads all its code at the start, and the agent's threads,
+but for the adviser's, have `PR_SET_IO_FLUSHER`. The reserve on v1, which needs `memory.kmem.tcp.limit_in_bytes` written, is granted, but its gain was not measured.
