@@ -33,6 +33,7 @@ when the victims are renewed, so the first kill under a sudden flood is usually 
 **The test was changed twice.** It first demanded that one of the four jobs live, and then that an ordinary bystander do. Neither can be
 promised under a flood that is larger than the host, as the kernel's own killer does not count sockets. Now the flood is five times as
 large, its owner must be killed, and the bystander, which must have every byte right, has an `oom_score_adj` of -1000. In the other scenes it has none.
+The jobs also got a least size: two lending guests with 24 MiB available had jobs smaller than the bystander, which both killed first.
 
 ## Sockets at `tcp_mem`
 

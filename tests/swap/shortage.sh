@@ -35,6 +35,7 @@ overcommit() {
   start_checker bystander hold anonymous 10 killable "${bystanders_adjustment:-0}" \
     spillway run --memory 8M --
   local size=$(($(available_mib) / 3)) before
+  [ $size -ge 16 ] || size=16 # Or the bystander would rightly be killed first.
   say "$(available_mib) MiB is available"
   before=$(grep pswpout /proc/vmstat)
   for job in 1 2 3 4; do
