@@ -37,3 +37,6 @@ The agent's mounts are private, so a unit of its own mounts the ramfs. The loop 
 server and standby die after the agent has been restarted, that namespace ends, and the kernel calls the backing file `/`. The devices
 were then not known for ours, **the dead areas stayed on,** and later page-outs failed. The first check of this passed wrongly, since
 `/proc/swaps` had dropped the `/dev` for which it looked.
+
+Removing the package at first **killed a paged service** after all its pages had come home. The removal reloads systemd, which wrote
+`MemoryMax=` back over the raised limit. So the stop tells systemd of each limit that it has raised. `spillway swap off` by hand does not.
