@@ -12,7 +12,8 @@ def play(script, scenes, kernel, transport):
     return run_checks("real_host.sh", commands, kernel, [transport], cluster=None, memory="1G", processors=2)
 
 
-@pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), ("6.1", "nbd")], ids=["v2", "v1"])
+@pytest.mark.parametrize("kernel, transport", [
+    pytest.param("6.12", "ublk", id="v2"), pytest.param("6.1", "nbd", id="v1", marks=pytest.mark.repeats)])
 def test_nothing_but_containers_is_paged(kernel, transport):
     assert play("fence.sh", ["only_containers_are_paged", "a_modelled_host_changes_no_stranger",
                              "swap_off_names_a_full_cgroup", "the_doctor_checks_the_swap"], kernel, transport) == 0

@@ -33,6 +33,7 @@ def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kern
     assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
 
 
+@pytest.mark.repeats
 def test_pages_move_while_sockets_are_at_their_limit(start_donors):
     assert start_donors(3).run_guest("shortage.sh", "pages_while_sockets_are_at_their_limit", "6.12", "ublk") == 0
 
@@ -42,6 +43,7 @@ def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
     assert start_donors(3).run_guest("shortage.sh", scene, "6.12", "ublk", disk_limit=0) == 0
 
 
+@pytest.mark.repeats
 def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors):
     """Each page-out needs the other guest: there is one donor besides, and no local disk."""
     donors = start_donors(1)
