@@ -79,7 +79,6 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [lasting-state](lasting-state.md) | Reviving a volume whose process was killed. |
 | [swap-fence](swap-fence.md) | Keeping swap from all that is not opted in, and turning it off with the service. |
 | [host-out-of-memory](host-out-of-memory.md) | A kill in place of a hang, also under a flood of unread sockets. |
-| [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |
 | [stripes-and-moves](stripes-and-moves.md) | One way to store pages, and one way to move them. |
 | [protection](protection.md) | Why two copies are the default. |
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |
