@@ -54,6 +54,7 @@ A flood that stops at the usual limit leaves memory free, but starves the server
 | No network for 12 s, with 22 MiB available | No kill. |
 | A program that may not swap eats all memory | It alone is killed, by the kernel. That was so without the watchdog too. |
 | Two guests that lend to each other run short together | One and two kills by the watchdog, and right bytes (115 MiB available). |
+| **The same with 31 MiB available** | No deadlock, but **failed:** four kills in a row freed too little, and one was of the bystander. Scores count swapped and shared pages, which a kill does not free. Another run ended with an assertion in qemu's user network. That size is marked as failing, and the test has a second, of 448 MiB. |
 | **Linux 6.1 with cgroup v1,** a shortage and a flood within `tcp_mem` | **Failed, 3 of 3.** Twice unfinished after 170 and 240 s. Once all that could be killed was, and the kernel panicked. |
 
 On 6.1 the host stalled with 32 MiB free and nothing being written, and once before the flood had begun. The likely cause, not

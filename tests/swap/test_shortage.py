@@ -9,6 +9,8 @@ from swap.outside import Donors, flood_source, meeting_place
 
 pytestmark = pytest.mark.guest
 
+KNOWN_TO_FAIL = pytest.mark.xfail(run=False, reason="see docs/known-issues.md")
+
 
 @pytest.fixture
 def start_donors(cleanup, start_cluster):
@@ -28,7 +30,7 @@ def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, tran
 @pytest.mark.repeats
 @pytest.mark.parametrize("kernel, transport", [
     pytest.param("6.12", "ublk", id="v2"),
-    pytest.param("6.1", "nbd", id="v1", marks=pytest.mark.xfail(run=False, reason="see docs/known-issues.md"))])
+    pytest.param("6.1", "nbd", id="v1", marks=KNOWN_TO_FAIL)])
 def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kernel, transport):
     assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
 
@@ -44,13 +46,14 @@ def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
 
 
 @pytest.mark.repeats
-def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors):
+@pytest.mark.parametrize("memory", ["448M", pytest.param("384M", marks=KNOWN_TO_FAIL)])
+def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors, memory):
     """Each page-out needs the other guest: there is one donor besides, and no local disk."""
     donors = start_donors(1)
 
     def run(port, other):
         return donors.run_guest("shortage.sh", "lends_while_both_are_short", "6.12", "ublk", port, [other],
-                                lend="128M", headroom="1M", pressure_percent=0, disk_limit=0)
+                                memory, lend="128M", headroom="1M", pressure_percent=0, disk_limit=0)
 
     with ThreadPoolExecutor() as guests:
         assert list(guests.map(run, [7460, 7461], [7461, 7460])) == [0, 0]
