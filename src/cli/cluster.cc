@@ -16,11 +16,7 @@ void add_up(Command cluster) {
   up.size("--slab", plan->slab_bytes, "The unit of lending");
   up.number("--delay-us", plan->delay_us, "Microseconds added to each round trip (default: 10)");
   up.flag("--serf", plan->serf, "Give each host a Serf agent, in place of a list of peers");
-  const auto take_settings = [plan](std::string_view lines) -> Status {
-    plan->settings = lines;
-    return {};
-  };
-  up.option("--set", "TOML", take_settings, "More lines for every agent.toml");
+  up.lines("--set", "TOML", plan->settings, "More lines for every agent.toml; may be repeated");
   up.on_run([plan]() -> Result<int> {
     TRY(start_cluster(*plan));
     fmt::print("{} hosts are up. To act as the first:\n  export SPILLWAY_AGENT={}\n", plan->hosts,

@@ -124,6 +124,11 @@ void Command::option(const std::string& name, const std::string& kind, Parser pa
       ->required(presence == Presence::kRequired);
 }
 
+void Command::lines(const std::string& name, const std::string& kind, std::string& target,
+                    const std::string& help) {
+  app_->add_option(name, target, help)->type_name(kind)->join();
+}
+
 void Command::rest(const std::string& name, std::vector<std::string>& target,
                    const std::string& help) {
   app_->footer(fmt::format("{} {}...\n  {}", kRestHelp, name, help));

@@ -46,6 +46,9 @@ class Command {
   // Any other kind of value; `kind` names it in the help.
   void option(const std::string& name, const std::string& kind, Parser parser,
               const std::string& help, Presence presence = Presence::kOptional);
+  // May be given many times. Each adds a line to the target.
+  void lines(const std::string& name, const std::string& kind, std::string& target,
+             const std::string& help);
   // The words after "--", as they are. There must be at least one.
   void rest(const std::string& name, std::vector<std::string>& target, const std::string& help);
 

@@ -174,3 +174,10 @@ def test_a_host_with_the_wrong_secret_gets_no_slab(cluster, start_device):
     device.write(os.urandom(MIB))
     assert cluster.lent_bytes() == 0
     wait_until(lambda: "secret" in device.log.read_text(), "the log names the problem")
+
+
+def test_cluster_up_takes_set_more_than_once(tmp_path):
+    result = spillway("cluster", "up", "--dir", tmp_path, "--hosts=1", "--racks=1", "--lend=0",
+                      "--set", "swap_areas = 3", "--set", 'swap_size = "4K"', check=False)
+    spillway("cluster", "down", "--dir", tmp_path, check=False)
+    assert "swap_size" in result.stderr and "each of 3 areas" in result.stderr
