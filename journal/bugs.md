@@ -77,6 +77,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 | [351](bug-351-full-coded-pool-cannot-compact.md) | open | In a full coded pool, scattered trims make no room |
+| [370](bug-370-one-large-fallocate.md) | open | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
+| [372](bug-372-areas-went-off-unnoticed.md) | partly fixed | Containers waited for a swap that had been turned off behind Spillway's back |
+| [373](bug-373-deleted-cluster-folder.md) | open | A modelled cluster whose folder was deleted cannot be stopped |
+| [374](bug-374-job-outlives-run-after-swap-off.md) | open | After `swap off`, a job outlives the killing of its `run` |
 | [360](swap-engine-open-bugs.md) | open | On a kernel that cannot be swept, dead pages stay on donors |
 | [361](swap-engine-open-bugs.md) | open | Pages that were being written when their container died stay on donors |
 | [362](swap-engine-open-bugs.md) | open | A restarted donor's slabs stay parked in a full pool |
@@ -373,3 +377,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [349](bug-349-copied-state-folder-freed-the-original.md) | A device that was started on a copy of a state folder destroyed the original's pages |
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
 | [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |
+| [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |

@@ -24,15 +24,19 @@ AttachRequest request_for(const Cgroup& cgroup, const BorrowerOptions& options, 
           .supervisor = by};
 }
 
-nlohmann::ordered_json figures_of(const Record& record, uint64_t total) {
+// `spillway swap off` removes the record, and the peaks with it. The kernel's counts remain.
+nlohmann::ordered_json figures_of(const Record& record, uint64_t total, bool peaks_are_known) {
+  const auto peak = [&](uint64_t bytes) {
+    return peaks_are_known ? nlohmann::ordered_json(bytes) : nlohmann::ordered_json();
+  };
   return {{"total_bytes", total},
-          {"peak_total_bytes", record.stats.peak_total_bytes},
+          {"peak_total_bytes", peak(record.stats.peak_total_bytes)},
           {"killed_past_total", record.killed_past_total},
-          {"peak_local_loan_bytes", record.stats.peak_loan_bytes},
+          {"peak_local_loan_bytes", peak(record.stats.peak_loan_bytes)},
           {"faults", record.stats.faults},
           {"paged_out_bytes", record.stats.paged_out_bytes},
           {"paged_in_bytes", record.stats.paged_in_bytes},
-          {"peak_remote_bytes", record.stats.peak_swapped_bytes}};
+          {"peak_remote_bytes", peak(record.stats.peak_swapped_bytes)}};
 }
 
 std::string summary_of(const ContainerStats& stats, Duration wall) {
@@ -77,7 +81,8 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   const Job::Outcome outcome = job.wait({.have_ended = [&] { return cgroup.is_empty(); },
                                          .processes = [&] { return cgroup.processes(); }});
   const Duration wall = monotonic_now() - start;
-  Record record = load_record(cgroup.folder()).value_or(Record());
+  const std::optional<Record> kept = load_record(cgroup.folder());
+  Record record = kept.value_or(Record());
   add_reading(record.stats, meter.usage());
   drop_dead_swap_cache(cgroup);
   if (!record.kill_reason.empty()) {
@@ -88,7 +93,7 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
                                   .wall = wall,
                                   .killed = !record.kill_reason.empty(),
                                   .summary = summary_of(record.stats, wall),
-                                  .figures = figures_of(record, options.total)});
+                                  .figures = figures_of(record, options.total, kept.has_value())});
 }
 
 // The limit may have to rise first, so the agent lets go before the pages come back.

@@ -7,6 +7,7 @@
 #include "os/pidfd.h"
 #include "os/spawn.h"
 #include "swap/folder.h"
+#include "swap/switch.h"
 
 namespace spillway {
 namespace {
@@ -32,7 +33,8 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
 }
 
 void SwapHost::need_swap(Done done) {
-  if (is_ours() && swap::folder::has(swap::folder::kOn) && swap::folder::has_server()) {
+  if (is_ours() && swap::folder::has(swap::folder::kOn) && swap::folder::has_server() &&
+      !swap::has_lost_an_area()) {
     return done({});
   }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));

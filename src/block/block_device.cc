@@ -111,12 +111,25 @@ void BlockDevice::discard_early(const Job& discard, const Request& within) {
   }
 }
 
+void BlockDevice::abandon_reads(const void* client) {
+  abandon_if([client](const Request& request) {
+    return request.client == client && request.operation == Operation::kRead;
+  });
+}
+
+void BlockDevice::abandon_all(const void* client) {
+  abandon_if([client](const Request& request) { return request.client == client; });
+}
+
+void BlockDevice::abandon_writes() {
+  abandon_if([](const Request& request) { return request.operation == Operation::kWrite; });
+}
+
 // The latest first, so that none of them is unblocked by the end of another.
-void BlockDevice::abandon(const void* client, bool writes_too) {
+void BlockDevice::abandon_if(const std::function<bool(const Request&)>& is_chosen) {
   std::vector<Job*> chosen;
   for (Job& job : jobs_) {
-    if (job.request.client == client && !job.abandoned &&
-        (writes_too || job.request.operation == Operation::kRead)) {
+    if (!job.abandoned && is_chosen(job.request)) {
       chosen.push_back(&job);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <list>
 #include <memory_resource>
 #include <vector>
@@ -40,8 +41,10 @@ class BlockDevice final : public Device {
 
   // These end a client's requests soon, however long they would have waited. Each may fail, and a
   // write may have been carried out in part. No `done` may call them.
-  void abandon_reads(const void* client) { abandon(client, /*writes_too=*/false); }
-  void abandon_all(const void* client) { abandon(client, /*writes_too=*/true); }
+  void abandon_reads(const void* client);
+  void abandon_all(const void* client);
+  // The same for the writes of every client.
+  void abandon_writes();
   // Whether another client's request is waiting for one of this client's.
   bool holds_others_up(const void* client) const;
 
@@ -80,7 +83,7 @@ class BlockDevice final : public Device {
   static bool conflict(const Request& a, const Request& b);
   bool holds(uint64_t offset) const;
 
-  void abandon(const void* client, bool writes_too);
+  void abandon_if(const std::function<bool(const Request&)>& is_chosen);
   void abandon(Job& job);
   void discard_early(const Job& discard, const Request& within);
   void advance();

@@ -1,6 +1,7 @@
 #include "doctor/swap.h"
 
 #include <sched.h>
+#include <sys/sysinfo.h>
 #include <sys/utsname.h>
 
 #include "adviser/fence.h"
@@ -13,6 +14,7 @@
 #include "swap/folder.h"
 #include "swap/kernel_swap.h"
 #include "swap/oom_watchdog.h"
+#include "swap/switch.h"
 
 namespace spillway::doctor {
 namespace {
@@ -41,6 +43,22 @@ Finding check_server(pid_t server) {
                    "it tries to start one each second; the agent's log says why that fails");
   }
   return good(fmt::format("the server is process {}, and its standby {}", server, *standby));
+}
+
+Finding check_areas() {
+  if (swap::has_lost_an_area()) {
+    return failed("an area has been turned off, as by `swapoff -a`, so containers may be waiting",
+                  "restart the agent, or start a container");
+  }
+  struct sysinfo host {};
+  ::sysinfo(&host);
+  const std::string room =
+      fmt::format("{} of {} is free", format_size(host.freeswap * host.mem_unit),
+                  format_size(host.totalswap * host.mem_unit));
+  return host.freeswap < host.totalswap / 8
+             ? warning(room + ", and containers wait when none is",
+                       "raise swap_size, which applies from the next time that swap is turned on")
+             : good(room);
 }
 
 Finding check_transport() {
@@ -151,7 +169,7 @@ Findings check_swap(const Path& agent_socket) {
   if (!server) {
     return {failed("it has no server, so no page moves", "spillway swap recover")};
   }
-  Findings findings = {check_server(*server), check_transport()};
+  Findings findings = {check_server(*server), check_areas(), check_transport()};
   findings.push_back(settings->modelled
                          ? warning("a modelled host can hang if the machine runs out of memory",
                                    "in production, leave `modelled` unset")

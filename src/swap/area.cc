@@ -10,6 +10,19 @@
 #include "sweep/kernel_slot_reader.h"
 
 namespace spillway::swap {
+namespace {
+
+constexpr Duration kSwapOffCheckInterval = 20ms;
+
+// swapoff waits for every page that is being written, so in a full pool it would wait for ever.
+// The kernel keeps a page in memory if its write fails.
+void fail_writes_that_hold_up_swapoff(block::BlockDevice& pages) {
+  if (pages.lacks_room() && !folder::has(folder::kOn)) {
+    pages.abandon_writes();
+  }
+}
+
+}  // namespace
 
 Status Area::start(Fd kept) {
   TRY_ASSIGN(loop_, EventLoop::create());
@@ -61,8 +74,12 @@ Status Area::serve(std::promise<Status>& serving) {
                                                                  : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
+  const auto swap_off_check = loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages); });
   while (!is_closing_) {
     loop_->turn(Duration::max());
+    if (pages.lacks_room()) {
+      swap_off_check->set_no_later_than(loop_->now() + kSwapOffCheckInterval);
+    }
   }
   formatted.close();
   swept.stop();

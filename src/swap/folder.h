@@ -19,6 +19,7 @@ inline const Path kServing = kRoot / "serving";
 // Holds the reason why the last server did not.
 inline const Path kFailure = kRoot / "failure";
 // Exists from when every area is on until somebody begins to turn them off.
+// Lists their devices, one on each line.
 inline const Path kOn = kRoot / "on";
 // Exists once the pages are no longer wanted. Only then does a server obey SIGTERM.
 inline const Path kClosed = kRoot / "closed";

@@ -1,5 +1,6 @@
 #include "swap/kernel_swap.h"
 
+#include <sys/prctl.h>
 #include <sys/swap.h>
 #include <sys/wait.h>
 
@@ -73,6 +74,8 @@ Result<SwapOff> SwapOff::begin(std::vector<Path> nodes) {
       return errno_failure("start to turn off {}", node.string());
     }
     if (child == 0) {
+      // Or the area could go off after a later command had found it on.
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
       ::closefrom(0);  // It may outlive its parent, and must not hold that one's locks or pipes.
       ::_exit(swap_off_when_free(node));
     }

@@ -19,7 +19,8 @@ size_t count_areas();
 Status swap_on(const Path& node);
 
 // Turns areas off, which reads all their pages back. That can wait uninterruptibly for as long as
-// a donor is silent, so child processes do it. Destroying this asks them to leave the areas on.
+// a donor is silent, so child processes do it. Destroying this, or the death of the calling
+// thread, asks them to leave the areas on.
 class SwapOff {
  public:
   static Result<SwapOff> begin(std::vector<Path> nodes);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "adviser/fence.h"
 #include "adviser/settings.h"
 #include "block/kernel_device.h"
@@ -62,10 +64,12 @@ Status create_devices_and_server(const Settings& settings) {
 
 Status turn_areas_on(const Settings& settings) {
   TRY_ASSIGN(const Devices devices, open_devices(settings));
+  std::string nodes;
   for (const auto& device : devices) {
     TRY(swap_on(device->node()));
+    nodes += device->node().string() + "\n";
   }
-  return write_file(folder::kOn, "");
+  return replace_file(folder::kOn, nodes);
 }
 
 // A loop device's connection ends with the last process that holds it.
@@ -195,6 +199,16 @@ Status turn_off(Stranded stranded, const Path& only_of) {
   const bool is_meant =
       only_of.empty() || adviser::agent_name(only_of) == adviser::agent_name(present.agent_socket);
   return is_meant ? turn_off_locked(stranded) : Status();
+}
+
+bool has_lost_an_area() {
+  std::istringstream nodes(read_file(folder::kOn).value_or(""));
+  for (std::string node; std::getline(nodes, node);) {
+    if (const auto used = used_bytes(node); used && !*used) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Status recover() {

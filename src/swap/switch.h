@@ -21,6 +21,10 @@ enum class Stranded : uint8_t {
 // host's swap alone.
 Status turn_off(Stranded stranded, const Path& only_of = {});
 
+// Whether somebody else has turned an area off, as with `swapoff -a`. turn_on() mends that.
+// This call alone does not block.
+bool has_lost_an_area();
+
 // If the server and its standby have both died: starts another where the transport allows it, and
 // turns the swap off if it does not, or if the host was a modelled one and is gone.
 Status recover();
