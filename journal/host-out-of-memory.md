@@ -54,12 +54,17 @@ A flood that stops at the usual limit leaves memory free, but starves the server
 | No network for 12 s, with 22 MiB available | No kill. |
 | A program that may not swap eats all memory | It alone is killed, by the kernel. That was so without the watchdog too. |
 | Two guests that lend to each other run short together | One and two kills by the watchdog, and right bytes (115 MiB available). |
-| **The same with 31 MiB available** | No deadlock, but **failed:** four kills in a row freed too little, and one was of the bystander. Scores count swapped and shared pages, which a kill does not free. Another run ended with an assertion in qemu's user network. That size is marked as failing, and the test has a second, of 448 MiB. |
+| **The same with 31 MiB available** | No deadlock, but **failed:** four kills in a row freed too little, and one was of the bystander. Scores count swapped and shared pages, which a kill does not free. Another run ended with an assertion in qemu's user network. |
+| **The same with 90 MiB available** | **Hung** after three kills, for 150 s until stopped. The test is marked as failing. |
 | **Linux 6.1 with cgroup v1,** a shortage and a flood within `tcp_mem` | **Failed, 3 of 3.** Twice unfinished after 170 and 240 s. Once all that could be killed was, and the kernel panicked. |
 
 On 6.1 the host stalled with 32 MiB free and nothing being written, and once before the flood had begun. The likely cause, not
 confirmed: a container that fits has a swappiness of 1 and all others 0, so the kernel thrashes the page cache, from which the watchdog's
 thread gets its page. Next to try: give containers their full swappiness while the host is short. The test for it is marked as failing, and runs only with `--runxfail`.
+
+The two hung guests were mostly idle, and were not rereading files. The likely cause, not confirmed: neither lends while it is short and
+neither has a disk, so page-outs have no room and all who reclaim stay in the device's queue, while a kill has left enough free for the
+watchdog's one page. Next to try: also kill while threads have been in global reclaim for seconds and no page-out has ended.
 
 Two changes rest on reasoning alone, and no trial isolates them: the server loads all its code at the start, and the agent's threads,
 but for the adviser's, have `PR_SET_IO_FLUSHER`. The reserve on v1, which needs `memory.kmem.tcp.limit_in_bytes` written, is granted, but its gain was not measured.

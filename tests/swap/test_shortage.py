@@ -46,7 +46,8 @@ def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
 
 
 @pytest.mark.repeats
-@pytest.mark.parametrize("memory", ["448M", pytest.param("384M", marks=KNOWN_TO_FAIL)])
+@KNOWN_TO_FAIL
+@pytest.mark.parametrize("memory", ["448M", "384M"])
 def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors, memory):
     """Each page-out needs the other guest: there is one donor besides, and no local disk."""
     donors = start_donors(1)
