@@ -562,3 +562,64 @@ Scenarios ran side by side, about one for each core or fewer, and were judged to
 at loads of 239 and 485. Both held on 07c8c39. On 32d0031 `disturb` held, and in `losses` one program was silent for 12 s.
 
 **The simulator,** on 50825bd: all 2,000 seeds from 11860000 passed.
+
+## The swap engine and lasting state, by someone who wrote none of the code
+
+New are five scenarios that kill and revive a volume, three for late reclaims, unparking and `forget`, and 35 on the machine's own swap: Linux 7.3, cgroup v1, a loop device,
+and a kernel that cannot be swept. Other tests shared the machine and its swap. **In no run was a read wrong, or a page lost within the model.**
+
+| commit, seed | scenarios | cores, load | broken |
+|---|---|---|---|
+| 5464589, 270801 | The 116 old ones and five new, four at a time | 3, 32 to 222 | B3, B5, B7, S1, F5, F22, G1, G3, G4, G5, L2 |
+| 5464589, 270802 | `revivals`, `forgetting`, `late_reclaims`, `swap_smoke` | The same 3, beside that run | F21 |
+| 5464589, fded471 and a301e56, 270801 | 21 on swap, each on one of those | 3, and 8 for the last nine; 34 to 113 | B5, B7, F5, G2, G6, G10, W3 |
+| bca17be beside 5464589, 270801 | `stopped_jobs_loan`, `loans`, `pager_costs`, `found_containers`, `disturb`, `calls` | 3, 30 to 98 | B3, B7, F5, L2, on both |
+| **e398d22, 270803** | **All 124 of the default engine,** eight at a time | 12, 42 to 162 | **B3, B5, B7, S1, F5, F22, G3, G5, L2;** 70 held |
+| **e398d22, 270803** | **13 on swap** | 5, 22 to 133 | **B5, G5, G16;** 29 held |
+
+In the last two the judge caught all its planted errors: 27 in each `smoke`, and 7 in `revivals`. The revivals held throughout, each within 2 s.
+
+**Cut short.** The last run was stopped to free the machine. Seven scenarios have **never run on swap:** `old_disks`, `waits_across_pauses`, `damage`, `crowded` and the three parts of `rare_calls_amid_faults`.
+Earlier, `damage` ran out of time on the three cores, and so did the first `swap_smoke` and the undivided `swap_calls`. `found_containers` once stopped at a mistake in the rig. Nothing after e398d22 was checked.
+
+### On swap
+
+| broken | by | on |
+|---|---|---|
+| B5 | 30 s after three of four containers had died, donors held 623 and 852 MiB, where 298 and 295 were allowed. 30 s after the last they held 72 and 2 MiB (360, 361) | 5464589, e398d22 |
+| B7, G2 | **New.** `attach` said "every page is resident again" and let go of `churn`, which moves its mappings. With the donors then paused, one of its threads hung for all 90 s. That breaks G8 (`swap_contract`) | fded471, not run since |
+| G10 | **New.** A program waited 7 s for silent donors, and neither it nor an area showed a stall. Only `unreachable_bytes` told (`swap_figures`) | fded471, not run since |
+| G16 | **New.** Under `attach_under`, a modelled host's first job was OOM-killed 50 ms before its swap was on (`swap_next_jobs`) | e398d22 |
+| W3 | A `swap off` that followed one which had given up failed with `EINVAL` | fded471. Fixed, and held on e398d22 |
+| G5 | A signal to the group came twice (179) | e398d22 |
+| F5 | Programs took 10 to 16 s for their last pass, in which they report nothing | Three shared cores. `swap_disturb` and `swap_losses` held on five; `swap_full` was not run again |
+
+All programs of `corners`, `calls`, `rare_calls` and `late_calls` passed, including those that the pager fails.
+
+After one `swap_losses`, `swap off --force` failed twice with `ENOMEM`, and an area stayed on for 44 s more. Its use rose and fell, though every container had ended, so probably a cgroup that was never opted in
+was at its limit. Cgroups with no limit had a few pages there too. So the checker never forces the swap off, and keeps its donors until it is off.
+
+### On the default engine
+
+| broken | by | on |
+|---|---|---|
+| B5 | **Worse than bca17be, by design:** a rebooted host's slabs stay on donors' disks until `forget`. Also a host that never returns (57) | Both whole runs |
+| B3, S1 | **Likewise:** a donor with no disk is late for as long as its borrower is paused | Both |
+| B7 | **Likewise:** read-only memory past the limit gets a program killed, and a plain `CLONE_VM` is refused. A `recvmmsg(MSG_WAITALL)` is now refused, where it was short (170) | Both |
+| B7, G3, G5 | As before: 43, 50, 59, 62, 171, 178, 179, 180, 254, 255 | Both |
+| F5, F22 | A donor that restarts in a pool whose offers are full stays parked, and the volume degraded (362) | Both |
+| F22 | 4 MiB were still parked 60 ms after a repair had ended, probably on their way out. The check allows no time for that, and was left as it is | The last |
+| B3, L2 | A loan on a disk that had turned slow took 5 s (58). Others took up to 10 s in the first run, and 2.6 and 2.8 s in the last. Side by side, bca17be took 2.5 to 4.6 s and 5464589 took 2.0 to 6.1 (272) | Both |
+| F5 | Silent programs, for up to 42 s in the first run; in the last only the final pass of `pager_costs`. Side by side in `disturb`, 22 times on bca17be and 18 on 5464589 | Both |
+| B3, F21 | Commands took 2.0 to 2.6 s. In `disturb` the agents counted 130 ms at most | Three cores |
+| B7, G4 | `many_shared_mappings` did not end in 90 s. It did on both builds side by side, and in the last run | The first |
+| B7, G1 | In `beyond`, a program with lost pages ended with `SIGSEGV`, probably for a lost stack as in `lost_programs` | The first |
+
+### Checks that changed
+
+- **Made strict again.** B5 passed after a reboot only because donors no longer list such volumes, and now counts `retained_bytes`. `reclaim_without_a_disk` judges B3 and S1 again.
+  `plain_sharer` makes the call that the other sharers no longer make. Any `late_reclaims` under default settings breaks B3.
+- **Wrong at first, and not yet reviewed by anyone else.** `swap_off_and_on` held containers to G6 after `swap off` had raised their limits, as it must; it now holds them to it until then.
+  One planted error was dated before its promise was on trial, and so was missed. The long tables of calls run on swap in three parts, with the same programs and limits.
+- **Not the same on swap.** The borrowers' own agent never comes back with an empty disk, and a "paused borrower" is a paused `run`. `beyond` and `lost_programs` lose pages on purpose, so they are left to guests.
+  These have programs but no form for swap: `nested_containers`, `hostile_container`, `pager_costs`, `paused_pager`, `rejected`, `swamped_links`, `loan_and_restart` and `loan_without_a_runtime_folder`.
