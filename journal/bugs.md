@@ -77,6 +77,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
 | [351](bug-351-full-coded-pool-cannot-compact.md) | open | In a full coded pool, scattered trims make no room |
+| [367](swap-engine-open-bugs.md) | open | `attach` lets go while pages are still in swap |
+| [368](swap-engine-open-bugs.md) | open | A stalled page-in does not show in the status |
+| [369](swap-engine-open-bugs.md) | open | A modelled host's first discovered container is killed before swap is on |
 | [370](bug-370-one-large-fallocate.md) | open | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [372](bug-372-areas-went-off-unnoticed.md) | partly fixed | Containers waited for a swap that had been turned off behind Spillway's back |
 | [373](bug-373-deleted-cluster-folder.md) | open | A modelled cluster whose folder was deleted cannot be stopped |
@@ -88,6 +91,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [364](swap-engine-open-bugs.md) | open | On cgroup v2, a container whose pages cannot leave passes its limit or is killed |
 | [365](swap-engine-open-bugs.md) | open | On cgroup v1, system calls fail when swap is full |
 | [366](swap-engine-open-bugs.md) | open | A loop device dies with the server and its standby |
+| [375](host-out-of-memory.md) | open | On cgroup v1, a host that runs out of memory stalls, or loses every program |
+| [376](host-out-of-memory.md) | open | The watchdog goes on to kill small programs |
+| [377](host-out-of-memory.md) | open | Two hosts with no local disk that lend to each other can hang |
+| [378](../docs/swap.md#turning-it-on-and-off) | open | After `swap off` by hand, a reload of systemd lowers the raised limits |
 
 ## Fixed
 

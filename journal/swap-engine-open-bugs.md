@@ -1,4 +1,4 @@
-# Bugs 360 to 366: what building the swap engine left open
+# Bugs 360 to 369: what building the swap engine left open
 
 None has an expected failure among the tests yet.
 
@@ -11,3 +11,6 @@ None has an expected failure among the tests yet.
 | 364 | On cgroup v2, a container whose pages cannot leave creeps past its limit, and is killed if the agent is away just then, or its pod's limit comes first. | The creep was measured: 16 to 18 MiB in a stall of 20 s. See [the adviser](adviser.md). | Freeze it. |
 | 365 | On cgroup v1, system calls fail with `ENOMEM` or `EFAULT` when swap, or the container's own share of it, is full. | Read in the kernel's source. | The same. |
 | 366 | A loop device does not survive the death of the server and its standby at once. | [By design](swap-server.md); the guest tests show `SIGBUS` and the clearing of the area. | Have the agent or systemd hold the descriptors too. |
+| 367 | `attach` can let go while pages are still in swap. | The promise check `swap_contract`: with donors then paused, the program waited. | Find which pages its check misses. |
+| 368 | A stalled page-in does not show in the status. | The promise check `swap_figures`, with a stall of 7 s. | Have each area report its oldest read. |
+| 369 | A modelled host turns swap on for its first container, which takes 0.4 s. One that is discovered does not wait for that. | The promise check `swap_next_jobs`: killed 50 ms before `swapon`. | With `attach_under`, turn it on at the start. |
