@@ -294,3 +294,20 @@ Bug 98's three expected failures remain, with `CLONE_UNTRACED`: that bug is narr
 That reader replaced one new test, and nobody else has checked this yet. `test_writes_that_are_too_many_to_keep_are_refused_so_that_a_read_passes` demanded an `ENOSPC` that
 [breaks promise B4](bug-346-full-device-refused-writes.md). Its workload and its bound on memory are now in `test_a_read_passes_writes_that_are_too_many_to_keep`, where no write may fail and
 the read is expected not to pass. `test_a_read_passes_as_many_writes_as_are_kept` is new.
+
+## A third reading: the swap engine's tests, and bug 346
+
+Someone who wrote none of these read them at 0a04e96, and ran nothing. A star marks a change made before the test's first commit, so that only its result could be read.
+
+| change | verdict |
+|---|---|
+| The flood in `shortage.sh`: no job need live\*, the bystander has `oom_score_adj` -1000, and there are 200 sockets, not 40 | **Weaker than it was,** and changed after failures. It is as strict as "a kill and not a hang", and now demands the death of the flood's owner. But it passes if every ordinary program is killed too, which is a known issue. No expected failure keeps the old scene. |
+| `xfail(run=False)` in `test_shortage.py` | **Weaker.** Three cases never run: the only one on cgroup v1, and both of two hosts that lend to each other. That test's jobs and guests were enlarged first, and it still hung. The known issues say so, but those two promises are neither kept nor checked by CI. |
+| A container that fits and scans a file became an expected failure\* | **Weaker.** It has no `raises` and no bound, so it also accepts a killed job, or any amount of paging. It should demand status 0 and only a few pages. Without a scan, no page may leave. |
+| A waiting container: `RssAnon` plus `VmSwap`, within 4 MiB, for `VmSwap` within 8 | Stricter on the sum, and from below. **Weaker from above:** nothing bounds what is in swap alone, which is what the two limits are about. |
+| `smaps_rollup` in `lets_go`\* | As strict as the promise: it demands zero, and unlike `VmSwap` it counts the memfd. |
+| `holds_the_limit_and_the_total`: 16 and 32 MiB, for 32 and 72 | As strict on the peak and the kill, with smaller margins in MiB. **Slightly weaker** on bytes: a third as much must leave, and the `check` before `write` is gone. The larger test on the machine keeps it, but only for that machine's cgroup version. |
+| The replaced test of `ENOSPC` | The old test was wrong, as it demanded a breach of B4. The workload and the bound on memory are kept, no write may fail, and the expected failure accepts only the waiting read. Stricter for writes, **weaker for reads:** on one connection they are shown to pass 256 MiB of writes, not 800. The rest is bug 346, still open. |
+| After `swap recover` on ublk or NBD the program must survive\* | Stricter than a `SIGBUS`, and what `docs/swap.md` promises. The areas must still go, and on a loop device it must still be `SIGBUS`. |
+| `make test-swap` | As strict. bca17be had no `tests/swap`, the other stages select as before, and CI runs the new target, with its `repeats`. So no test has left CI by this move; those replaced or deleted are listed above. The hundred kills are `long`, and CI makes six. |
+| `Cgroup.create` closes swap when it has a limit | As strict: no test can pass by somebody else's swap, and `attach` must open swap itself. The benchmarks' one limited cgroup asks for `may_swap`. |
