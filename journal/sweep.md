@@ -64,3 +64,6 @@ writes take longer than that in a guest. So narrow races are left to the unit te
 - The test first allowed for all of `SwapCached`, and so one run on 7.3 met its bound with no sweep at all. It now allows only for what the survivor can have there.
 - "A dead container's slots are free." Not those of pages that were being written: two runs on 6.12 kept 8 and 11 MB too much. They sat in the swap cache of the removed
   cgroup. `run` and `attach` now reclaim an empty cgroup. With donors paused during the kill, that took the swap cache from 12 MiB to nothing.
+
+On Linux 6.1 with cgroup v1, `run` never reclaimed its empty cgroup, and the test of that failed twice, with 2.3 and 2.5 MiB left. It went by the
+count of the swap cache in `memory.stat`, which seems to be missing there. It now goes by the anonymous lists too.

@@ -55,7 +55,9 @@ void drop_dead_swap_cache(const Cgroup& cgroup) {
   const uint64_t uncertainty = kKernelCountBatch * ::get_nprocs();
   while (cgroup.is_empty() && monotonic_now() < deadline) {
     const MemoryBreakdown memory = cgroup.breakdown();
-    if (memory.swap_cache <= uncertainty) {
+    // Linux 6.1 has no count of it on cgroup v1. With no process left, it is what the anonymous
+    // lists hold beside tmpfs files.
+    if (std::max(memory.swap_cache, minus_or_zero(memory.unlocked, memory.shared)) <= uncertainty) {
       return;
     }
     if (memory.writeback <= uncertainty) {
