@@ -92,7 +92,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [365](swap-engine-open-bugs.md) | open | On cgroup v1, system calls fail when swap is full |
 | [366](swap-engine-open-bugs.md) | open | A loop device dies with the server and its standby |
 | [375](host-out-of-memory.md) | open | On cgroup v1, a host that runs out of memory stalls, or loses every program |
-| [376](host-out-of-memory.md) | open | The watchdog goes on to kill small programs |
+| [376](host-out-of-memory.md) | open | Under a flood of unread sockets, every program can be killed, and the kernel then panics |
 | [377](host-out-of-memory.md) | open | Two hosts with no local disk that lend to each other can hang |
 | [378](../docs/swap.md#turning-it-on-and-off) | open | After `swap off` by hand, a reload of systemd lowers the raised limits |
 

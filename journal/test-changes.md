@@ -311,3 +311,6 @@ Someone who wrote none of these read them at 0a04e96, and ran nothing. A star ma
 | After `swap recover` on ublk or NBD the program must survive\* | Stricter than a `SIGBUS`, and what `docs/swap.md` promises. The areas must still go, and on a loop device it must still be `SIGBUS`. |
 | `make test-swap` | As strict. bca17be had no `tests/swap`, the other stages select as before, and CI runs the new target, with its `repeats`. So no test has left CI by this move; those replaced or deleted are listed above. The hundred kills are `long`, and CI makes six. |
 | `Cgroup.create` closes swap when it has a limit | As strict: no test can pass by somebody else's swap, and `attach` must open swap itself. The benchmarks' one limited cgroup asks for `may_swap`. |
+
+After that reading, the file scan's expected failure accepts only page-outs, and the dropped `check` is back. A crash or a hang of the guest in
+`test_a_flood_that_takes_all_memory_ends_in_a_kill` became an expected failure (bug 376), with no second reader.

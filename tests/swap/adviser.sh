@@ -48,7 +48,7 @@ ends_with() {
 
 holds_the_limit_and_the_total() {
   start_run --memory 16M --total 32M
-  perform "grow 18" "memfd 8" write check
+  perform "grow 18" "memfd 8" check write check
   [ "$(cat "$cgroup/$peak_file")" -le $((16 * MIB)) ] || fail "its peak is $(cat "$cgroup/$peak_file")"
   send "grow 16"
   await has_answered

@@ -11,6 +11,7 @@ import pytest
 
 from harness import MIB, SPILLWAY, wait_until
 from harness.cgroup import V2, Cgroup
+from harness.checks import KnownFailure, known_failure_if
 from harness.container import Container
 from harness.oci import OciContainer
 from harness.process import children, state
@@ -125,14 +126,14 @@ def test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process(clus
     assert cluster[0].status()["totals"]["pages_out"] == 0
 
 
-@pytest.mark.xfail(reason="at the lowest swappiness that can swap at all, the kernel takes a few pages")
+@pytest.mark.xfail(raises=KnownFailure, reason="at the lowest swappiness that can swap at all, the kernel takes a few pages")
 def test_a_container_that_fits_pages_nothing_while_it_scans_a_file(cluster, run, tmp_path):
     with (tmp_path / "sparse").open("w") as file:
         file.truncate(512 * MIB)
     script = ("import sys; held = b'x' * (160 << 20); piece = bytearray(1 << 20)\n"
               "for _ in range(3):\n  file = open(sys.argv[1], 'rb', 0)\n  while file.readinto(piece): pass")
     assert run(command=(sys.executable, "-c", script, file.name), limit=256 * MIB).finish().status == 0
-    assert cluster[0].status()["totals"]["pages_out"] == 0
+    known_failure_if(cluster[0].status()["totals"]["pages_out"] != 0)
 
 
 def test_the_hook_lowers_the_limit_follows_updates_and_says_why_it_kills(hooked):

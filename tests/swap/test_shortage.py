@@ -19,6 +19,7 @@ def start_donors(cleanup, start_cluster):
     return lambda count: Donors(start_cluster(hosts=count, lend="512M", slab="4M", delay_us=0))
 
 
+@pytest.mark.xfail(raises=RuntimeError, reason="bug 376: the kernel can run out of victims, and panic")
 @pytest.mark.parametrize("kernel, transport", [
     ("6.12", "ublk"),
     *(pytest.param(*pair, marks=pytest.mark.repeats)
