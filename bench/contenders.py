@@ -12,7 +12,7 @@ import time
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from harness import GIB, SPILLWAY, Cluster, machine_swap
+from harness import GIB, SPILLWAY, Cluster, machine_swap, wait_until
 from harness.cgroup import Cgroup
 from harness.container import Container
 
@@ -78,7 +78,13 @@ def usage_since(before):
 
 def _kill_a_donor_near_the_peak(trial, cluster, container):
     overflow = trial.reference.peak_bytes - trial.limit
-    if not container.wait_until_borrowed(overflow // 2, trial.patience_seconds):
+
+    def remote_bytes():  # The host has no other job.
+        return sum(borrower["remote_bytes"] for borrower in cluster[0].status()["borrowers"])
+
+    wait_until(lambda: not container.running or remote_bytes() >= overflow // 2,
+               "half of the overflow is on donors", trial.patience_seconds)
+    if not container.running:
         return False
     cluster.fullest_donor().kill()
     return True
