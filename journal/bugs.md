@@ -385,3 +385,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
 | [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |
 | [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |
+| [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |

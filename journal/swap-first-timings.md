@@ -26,3 +26,12 @@ unconstrained run of that engine (5.7, 12.2, 9.5 and 8.9 s, peaks of 2.4 to 4.1 
   Four stay the default for now, because one thread writes only [420 MiB/s](block-speed.md). Polling that four threads do at once is the likely cost.
 - **A larger `page-cluster`** cut Polars's faults to a third, and its time by a tenth, and slowed H2. One value for a host will not do.
 - Lucene and H2 vary twofold from run to run under swap, and so does what they page in. Three runs cannot show a small gain on them.
+
+## With a donor killed
+
+On the same kind of machine, `--kill-donor --percent 20 --seed 90817`, once each: the pager at 328db8f and swap at d4099dc. All 14 outputs were right.
+
+| | DuckDB | Polars | Dask | Lucene | XGBoost | H2 | memcached |
+|---|---|---|---|---|---|---|---|
+| the pager | 1.95 | 1.76 | 1.90 | 1.64 | 1.26 | ended before the kill | 2.12 |
+| swap | 1.56 | 2.02 | 2.31 | ended before the kill | 2.02 | 3.09 | 2.21 |

@@ -178,10 +178,10 @@ void DonorLink::tick() {
 }
 
 void DonorLink::on_end(const Channel::Ending& ending) {
-  if (!call_->is_welcome() && (ending.violation || call_->was_turned_away())) {
+  turned_away_ = call_->was_turned_away() ? turned_away_ + 1 : 0;
+  if (!call_->is_welcome() && (ending.violation || turned_away_ >= kTurnedAwayOnPurpose)) {
     ++context_.totals.failed_handshakes;
   }
-  turned_away_ = call_->was_turned_away() ? turned_away_ + 1 : 0;
   if (ending.violation && !is_distrusted()) {
     distrust();
     spdlog::warn("{} is unusable: {}", describe(), ending.violation->message);
