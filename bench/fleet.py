@@ -11,7 +11,10 @@ from harness import BUILD
 STORMS = "herd calm exposure reclaim reclaim-tenth rack audit"
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}  # The simulator mostly waits for memory.
 PROTECTIONS = ("2", "3", "4+2")
+# The swap engine's volumes, and the mean rates of the benchmark's engines at 20% over their limits.
+ENGINES = ["--volumes-a-host=4", "--page-out-rate=117M", "--page-in-rate=206M"]
 RUNS = {
+    "engines": (ENGINES, "herd paging reclaim rack audit"),
     **{f"storms-{protection}": ([f"--protection={protection}"], STORMS)
        for protection in PROTECTIONS},
     **{f"herd-and-rack-{protection}": ([f"--protection={protection}"], "herd-and-rack audit")

@@ -2,6 +2,7 @@
 
 #include "sim/cluster/log_clock.h"
 #include "sim/fleet/exposure.h"
+#include "sim/fleet/paging.h"
 #include "sim/fleet/storms.h"
 
 namespace spillway::sim {
@@ -12,6 +13,7 @@ using Event = Figures (*)(Fleet&);
 const std::map<std::string, Event> kEvents = {{"herd", herd},
                                               {"herd-and-rack", herd_with_rack_loss},
                                               {"calm", calm},
+                                              {"paging", measure_paging},
                                               {"exposure", measure_exposure},
                                               {"reclaim", reclaim_fullest},
                                               {"reclaim-tenth", reclaim_tenth},
@@ -57,11 +59,17 @@ void add_fleet_command(Command program) {
   command.number("--containers", options->fleet.containers, "Spilling at once; 3000 by default.");
   command.size("--spill", options->fleet.spill, "The mean for a container; 6.7 GB by default.");
   command.number("--copyset", options->fleet.copyset, "Keep each volume within so many hosts.");
+  command.number("--volumes-a-host", options->fleet.volumes_a_host,
+                 "A host's containers share so many volumes. By default each has its own.");
+  command.size("--page-out-rate", options->fleet.page_out_rate,
+               "What each container rewrites in a second, once it has spilled.");
+  command.size("--page-in-rate", options->fleet.page_in_rate, "And what it reads meanwhile.");
   command.protection(options->protection);
   command.flag("--log", options->log, "Show what donors and volumes say.");
-  command.rest("EVENT", options->events,
-               "herd or herd-and-rack; then any of calm, exposure, reclaim, reclaim-tenth and "
-               "rack; then audit.");
+  command.rest(
+      "EVENT", options->events,
+      "herd or herd-and-rack; then any of calm, paging, exposure, reclaim, reclaim-tenth and "
+      "rack; then audit.");
   command.on_run([options] { return run(*options); });
 }
 

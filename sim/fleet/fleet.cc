@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/bits.h"
 #include "base/size.h"
 #include "sim/fleet/scale.h"
 
@@ -24,7 +25,13 @@ constexpr Duration kMeanTimeToFault = 1s;
 constexpr Duration kMeanLife = 10min;
 constexpr double kKilled = 0.1;  // The share of containers that end without closing their volume.
 
+constexpr uint32_t kSeats = 8;  // The most containers that spill to one host's volumes at once.
+
 constexpr Duration kStep = 500ms;
+
+Duration time_for_batch(uint64_t real_rate) {
+  return Duration(1s) * (kSpillBatch * kBytesAPage) / real_rate;
+}
 
 Cluster::Options cluster_for(const FleetOptions& options) {
   DonorOptions donor;
@@ -40,7 +47,8 @@ Fleet::Fleet(const FleetOptions& options)
     : options_(options),
       world_(options.seed),
       cluster_(world_, cluster_for(options)),
-      links_(cluster_, options.racks) {
+      links_(cluster_, options.racks),
+      seats_taken_(options.hosts) {
   SeededRandom& random = world_.random();
   std::vector<Candidate> group;
   for (Host& host : cluster_.hosts()) {
@@ -64,49 +72,79 @@ void Fleet::start_herd() {
   }
 }
 
-void Fleet::launch(bool in_herd) {
-  Random& random = world_.random();
+Fleet::Run Fleet::Job::batch_of(uint32_t page) const {
+  const uint32_t batch = page / kSpillBatch;
+  Resident& volume = *volumes[batch % volumes.size()];
+  const uint32_t first = seat * (volume.page_count() / kSeats);
+  return {volume, page_range(first + batch / volumes.size() * kSpillBatch,
+                             std::min(kSpillBatch, page_count - batch * kSpillBatch))};
+}
+
+Host& Fleet::draw_host() {
   Host* host = &cluster_.random_host();
-  while (!host->donor) {
+  while (!host->donor || seats_taken_[host->index] == low_bits(kSeats)) {
     host = &cluster_.random_host();
   }
+  return *host;
+}
+
+Resident& Fleet::open_volume(Host& host, VolumeOptions volume, uint32_t page_count) {
+  Resident& resident = cluster_.launch(host, std::move(volume), page_count);
+  resident.machine().disk().rate = scaled_down(kDiskRate);
+  return resident;
+}
+
+uint32_t Fleet::pages_a_seat() const {
+  return options_.spill / kBytesAPage * 3 / 2 / options_.volumes_a_host + 2 * uint64_t{kSpillBatch};
+}
+
+void Fleet::launch(bool in_herd) {
+  Random& random = world_.random();
+  Host& host = draw_host();
   VolumeOptions volume{.protection = options_.protection, .page_size = kStampSize};
   volume.repair_rate = scaled_down(volume.repair_rate);
   if (!copysets_.empty()) {
     volume.candidates = copysets_[random.below(copysets_.size())];
   }
   const uint64_t mean_pages = options_.spill / kBytesAPage;
-  Resident& container =
-      cluster_.launch(*host, volume, mean_pages / 2 + random.below(mean_pages + 1));
-  container.machine().disk().rate = scaled_down(kDiskRate);
-
-  Job& job = jobs_.emplace(&container, Job{container, in_herd}).first->second;
-  job.next = container.machine().new_timer([this, &job] { act(job); });
+  const auto pages = static_cast<uint32_t>(mean_pages / 2 + random.below(mean_pages + 1));
+  Job& job = jobs_.emplace_back(Job{.page_count = pages, .in_herd = in_herd});
+  if (options_.volumes_a_host == 0) {
+    job.volumes = {&open_volume(host, volume, pages)};
+  } else {
+    while (host.residents.size() < options_.volumes_a_host) {
+      open_volume(host, volume, kSeats * pages_a_seat());
+    }
+    job.volumes = host.residents;
+    job.seat = std::countr_one(seats_taken_[host.index]);
+    seats_taken_[host.index] |= bit(job.seat);
+  }
+  job.next = job.machine().new_timer([this, &job] { act(job); });
   job.next->set_soon();
 }
 
 void Fleet::act(Job& job) {
-  const Container& container = job.container;
-  if (!container.is_running() || resting_) {
+  if (!job.volumes.front()->is_running() || resting_) {
     return;
   }
-  if (job.pages_out < container.page_count()) {
+  const bool has_rate = options_.page_out_rate != 0;
+  const Duration interval = has_rate ? time_for_batch(options_.page_out_rate) : kMeanTimeToFault;
+  if (job.pages_out < job.page_count) {
     spill_more(job);
-  } else if (world_.random().chance(1.0 * kMeanTimeToFault / kMeanLife)) {
+  } else if (world_.random().chance(1.0 * interval / kMeanLife)) {
     end(job);
   } else {
     leave_herd(job);
-    fault(job);
+    has_rate ? page_at_rate(job) : fault(job);
   }
 }
 
 void Fleet::spill_more(Job& job) {
-  Container& container = job.container;
-  const uint32_t count = std::min(kSpillBatch, container.page_count() - job.pages_out);
-  const Instant start = container.machine().now();
-  CHECK(container.page_out(page_range(job.pages_out, count), [this, &job, count, start] {
+  const Run run = job.batch_of(job.pages_out);
+  const Instant start = job.machine().now();
+  CHECK(run.volume.page_out(run.pages, [this, &job, count = run.pages.size(), start] {
     if (job.pages_out == 0) {
-      first_acknowledgements_.record(job.container.machine().now() - start);
+      first_acknowledgements_.record(job.machine().now() - start);
     }
     job.pages_out += count;
     job.next->set(start + kSpillInterval);
@@ -114,16 +152,46 @@ void Fleet::spill_more(Job& job) {
 }
 
 void Fleet::fault(Job& job) {
-  const Container::Pages page = page_range(world_.random().below(job.pages_out), 1);
-  CHECK(job.container.page_in(page, [this, &job, page] {
-    CHECK(job.container.page_out(page, [this, &job] {
-      job.next->set(job.container.machine().now() + draw_wait(kMeanTimeToFault));
+  const auto number = static_cast<uint32_t>(world_.random().below(job.pages_out));
+  const Run run = job.batch_of(number);
+  const Container::Pages page = {run.pages[number % kSpillBatch]};
+  CHECK(run.volume.page_in(page, [this, &job, &volume = run.volume, page] {
+    CHECK(volume.page_out(
+        page, [this, &job] { job.next->set(job.machine().now() + draw_wait(kMeanTimeToFault)); }));
+  }));
+}
+
+// Reads batches, one after another, and then rewrites one. Like a program, it waits for each, and
+// does not make up for lost time.
+void Fleet::page_at_rate(Job& job) {
+  const Run run = job.batch_of(world_.random().below(job.page_count));
+  const auto pages = static_cast<int64_t>(run.pages.size());
+  if (job.reads_owed > 0) {
+    job.reads_owed -= pages * static_cast<int64_t>(options_.page_out_rate);
+    CHECK(run.volume.page_in(run.pages, [this, &job, pages] {
+      paging_.bytes_in += pages * kStampSize;
+      page_at_rate(job);
     }));
+    return;
+  }
+  job.reads_owed += pages * static_cast<int64_t>(options_.page_in_rate);
+  CHECK(run.volume.page_out(run.pages, [this, &job, pages] {
+    paging_.bytes_out += pages * kStampSize;
+    job.due = std::max(job.due + time_for_batch(options_.page_out_rate), job.machine().now());
+    job.next->set(job.due);
   }));
 }
 
 void Fleet::end(Job& job) {
-  world_.random().chance(kKilled) ? cluster_.kill(job.container) : cluster_.exit(job.container);
+  if (options_.volumes_a_host == 0) {
+    Resident& own = *job.volumes.front();
+    return world_.random().chance(kKilled) ? cluster_.kill(own) : cluster_.exit(own);
+  }
+  for (uint32_t page = 0; page < job.page_count; page += kSpillBatch) {
+    const Run run = job.batch_of(page);
+    run.volume.discard(run.pages);
+  }
+  job.has_ended = true;
 }
 
 void Fleet::leave_herd(Job& job) {
@@ -132,14 +200,16 @@ void Fleet::leave_herd(Job& job) {
 
 Fleet::Totals Fleet::step() {
   world_.run_for(kStep);
-  for (Resident& container : cluster_.containers()) {
-    if (const auto job = jobs_.find(&container);
-        job != jobs_.end() && container.ended_at != Instant::max()) {
-      leave_herd(job->second);
-      jobs_.erase(job);
-      world_.after(world_.random().between(0s, kStep), [this] { launch(false); });
+  jobs_.remove_if([this](Job& job) {
+    const Resident& volume = *job.volumes.front();
+    if (!job.has_ended && volume.ended_at == Instant::max()) {
+      return false;
     }
-  }
+    leave_herd(job);
+    seats_taken_[volume.host.index] &= ~bit(job.seat);
+    world_.after(world_.random().between(0s, kStep), [this] { launch(false); });
+    return true;
+  });
   Totals totals;
   for (const Host& host : cluster_.hosts()) {
     share_repair(host, totals);
@@ -187,7 +257,9 @@ void Fleet::read_everything() {
     }
   };
   settle();
-  for (uint32_t first = 0; first < 2 * options_.spill / kBytesAPage; first += kMaxBatchPages) {
+  const uint64_t most_pages = options_.volumes_a_host == 0 ? 2 * options_.spill / kBytesAPage
+                                                           : uint64_t{kSeats} * pages_a_seat();
+  for (uint32_t first = 0; first < most_pages; first += kMaxBatchPages) {
     for (Resident* container : cluster_.running()) {
       const uint32_t left = minus_or_zero(container->page_count(), first);
       CHECK(container->page_in(page_range(first, std::min<uint32_t>(left, kMaxBatchPages))));

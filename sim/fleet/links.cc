@@ -71,6 +71,7 @@ Duration Links::carry(const Host& from, const Host& to, Bytes bytes) {
   queue(hosts_[from.index].out_free_at, kHostRate);
   queue(hosts_[to.index].in_free_at, kHostRate);
   if (from.rack != to.rack) {
+    total.uplink_bytes += sent.page_bytes;
     queue(racks_[from.rack].out_free_at, rack_rate_);
     queue(racks_[to.rack].in_free_at, rack_rate_);
   }

@@ -14,13 +14,16 @@ class Links {
   struct Traffic {
     uint64_t control_bytes = 0;  // Handshakes, and frames that are neither reads nor writes.
     uint64_t control_messages = 0;
-    uint64_t page_bytes = 0;  // Scaled down.
+    uint64_t page_bytes = 0;    // Scaled down.
+    uint64_t uplink_bytes = 0;  // Those of them that left the rack.
   };
 
   Links(Cluster& cluster, size_t racks);
 
   // What each host has sent since the last call.
   std::vector<Traffic> take_traffic();
+  // What all racks together can send to the others, in real bytes a second.
+  double uplink_rate() const { return rack_rate_ * static_cast<double>(racks_.size()); }
 
  private:
   struct Link {

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.fleet import simulate
+from bench.fleet import ENGINES, simulate
 
 SMALL = ("--hosts=120", "--racks=12", "--containers=60", "--spill=1G")
 
@@ -45,6 +45,15 @@ def test_rerouted_writes_do_not_choke_a_saturated_uplink():
     figures = simulate("--hosts=40", "--racks=20", "--containers=160", "--spill=1G", events="herd")
     least_seconds = 2 * figures["herd"]["stored_gb"] / (40 * 25 / 8 / 4)
     assert figures["herd"]["seconds"] < 4 * least_seconds
+
+
+def test_hosts_that_page_at_the_engines_rates():
+    figures = simulate("--hosts=48", "--racks=6", "--containers=60", "--spill=1G", *ENGINES,
+                       events="herd paging rack audit")
+    assert_intact(figures)
+    assert figures["paging"]["mb_out_a_container_a_second"] > 115
+    assert figures["paging"]["mb_in_a_container_a_second"] > 200
+    assert figures["rack"]["seconds_until_whole"] < 30
 
 
 @pytest.mark.long
