@@ -7,7 +7,7 @@ for room, and eviction for the tracer.
 
 **Fix.** On a descriptor of the program's, the tracer itself makes only calls that take none of its locks: `statx` without a server, `F_GETFL`, options of
 `SOL_SOCKET`, `poll` of a pipe or a Unix or TCP socket, and a read of `fdinfo` for the position. All others, and the `close`, are errands
-(`src/container/tracing/errand.h`): another thread makes them, and is left behind after 100 ms, or 5 ms while an earlier one is still stuck.
+(`src/pager/process/tracing/errand.h`): another thread makes them, and is left behind after 100 ms, or 5 ms while an earlier one is still stuck.
 
 Without an answer, a TCP connection counts as the one on which the call began (see bug 77), and a terminal's write stays short. If no thread can be
 started, the tracer closes the descriptor itself. A BPF program on `getsockopt` in the pager's cgroup would make that call take the socket's lock; that was not tried.

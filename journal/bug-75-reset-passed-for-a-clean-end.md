@@ -8,7 +8,7 @@ connection. The program got 10 and then 0, instead of 10 and then `ECONNRESET`.
 **Cause.** The rest of a call that a stop has cut short is made as a call of its own. A call that has moved something leaves
 the socket's error for the next. The rest had moved nothing, so it took the error, and the pager dropped that.
 
-**Fix.** `Remainder` (`src/container/tracing`) first has the thread wait in `poll`, and makes the rest only when that can move
+**Fix.** `Remainder` (`src/pager/process/tracing`) first has the thread wait in `poll`, and makes the rest only when that can move
 something. If the connection breaks in the microseconds between the two, or the program's seccomp filter forbids `poll`, the
 call returns the error instead of its count. The rest raises no `SIGPIPE` on a socket, except that of `sendfile` or `splice`,
 and is not made at `RLIMIT_FSIZE`.

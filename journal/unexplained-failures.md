@@ -86,7 +86,7 @@ on 1 to 16 crowded cores.
 ## A socket's stream out of step
 
 The soak met this twice, in a hazard that did not check what `recv` returned. Either that call had
-come back short, or the pager, which [completes the transfers](../src/container/tracing/interrupted_call.h)
+come back short, or the pager, which [completes the transfers](../src/pager/process/tracing/interrupted_call.h)
 that its stops cut short, had skipped or repeated bytes.
 
 To tell which, four pairs of threads sent streams whose every byte depends on its offset, through

@@ -128,7 +128,6 @@ Status Agent::start_discovery() {
   if (config_.terms.engine == EngineKind::kSwap && !config_.swap.modelled) {
     swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
   }
-  pager_cleanup_.emplace(loop_, config_.socket);
   ContainerDiscovery::Found found;
   if (config_.terms.engine == EngineKind::kSwap) {
     swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {

@@ -9,7 +9,6 @@
 #include "agent/launcher.h"
 #include "agent/metrics_server.h"
 #include "agent/offer_keeper.h"
-#include "agent/pager_cleanup.h"
 #include "agent/roster.h"
 #include "agent/swap_containers.h"
 #include "agent/swap_host.h"
@@ -64,7 +63,6 @@ class Agent {
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
   std::optional<SwapHost> swap_;
-  std::optional<PagerCleanup> pager_cleanup_;
   std::optional<Launcher> launcher_;  // This or the next, by the engine.
   std::optional<SwapContainers> swap_containers_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/engines.h"
 #include "os/limits.h"
 #include "os/service_manager.h"
 #include "os/signal_watch.h"
@@ -35,7 +36,9 @@ Result<int> run_agent(const Path& config_file) {
   int received = 0;
   TRY_ASSIGN(const auto signals, SignalWatch::start(*loop, {SIGINT, SIGTERM, SIGHUP},
                                                     [&](int signal) { received = signal; }));
+  const Path socket = config.socket;
   TRY_ASSIGN(const auto agent, Agent::start(*loop, std::move(config)));
+  const auto cleanup = start_engine_cleanup(*loop, socket);
   notify_ready();
   while (received == 0) {
     loop->turn(Duration::max());

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
+#include "cli/engines.h"
 #include "cli/paging.h"
 #include "engine/attaching.h"
 #include "oci/bundle.h"

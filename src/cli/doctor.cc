@@ -1,5 +1,6 @@
 #include "agent/config.h"
 #include "cli/commands.h"
+#include "cli/engines.h"
 #include "control/client.h"
 #include "doctor/container.h"
 #include "doctor/host.h"
@@ -92,16 +93,12 @@ EngineKind engine_to_check(const DoctorOptions& options) {
 
 Result<int> examine(const DoctorOptions& options) {
   Report report;
-  const EngineKind engine = engine_to_check(options);
-  const bool swaps = engine == EngineKind::kSwap;
-  report.add("kernel", swaps ? doctor::check_kernel_for_swap() : doctor::check_kernel());
+  const doctor::EngineChecks engine = checks_of(engine_to_check(options));
+  report.add("kernel", engine.kernel());
   report.add("kernel", doctor::check_huge_pages());
-  report.add("privileges",
-             swaps ? doctor::check_privileges_for_swap() : doctor::check_privileges());
-  report.add("cgroups", doctor::check_cgroups(engine));
-  if (!swaps) {
-    report.add("cores", doctor::check_core_dumps());
-  }
+  report.add("privileges", engine.privileges());
+  report.add("cgroups", engine.cgroups());
+  report.add("cores", engine.core_dumps());
   examine_agent(options, report);
   if (!options.cgroup.empty()) {
     report.add("container", doctor::check_container(options.cgroup, engine));

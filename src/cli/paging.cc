@@ -1,16 +1,6 @@
 #include "cli/paging.h"
 
-#include "adviser/swap_engine.h"
-#include "control/client.h"
-#include "pager/pager_engine.h"
-
 namespace spillway {
-
-// An agent forgets a caller that hangs up after the terms.
-Result<std::unique_ptr<engine::Engine>> engine_of(const Path& agent_socket) {
-  TRY_ASSIGN(const Terms terms, ask_restarting_agent<Terms>(agent_socket, BorrowRequest{}));
-  return terms.engine == EngineKind::kSwap ? adviser::make_engine() : pager::make_engine();
-}
 
 void add_paging_options(Command& command, engine::PagingOptions& options,
                         std::string_view default_name) {

@@ -5,9 +5,6 @@
 
 namespace spillway {
 
-// The engine with which the agent's host pages.
-Result<std::unique_ptr<engine::Engine>> engine_of(const Path& agent_socket);
-
 // The options that `run` and `attach` have in common. `default_name` is for the help.
 void add_paging_options(Command& command, engine::PagingOptions& options,
                         std::string_view default_name);

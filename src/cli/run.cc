@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/engines.h"
 #include "cli/paging.h"
 #include "os/log.h"
 

@@ -1,1 +1,1 @@
-spillway_library(doctor spillway_agent spillway_pager spillway_sweep)
+spillway_library(doctor spillway_agent spillway_sweep)

@@ -1,19 +1,13 @@
 #pragma once
 
-#include "control/engine.h"
 #include "doctor/findings.h"
 #include "os/file.h"
 
 // Checks of this machine. They try things out where they can, and leave nothing changed.
 namespace spillway::doctor {
 
-// These three are for the pager.
-Findings check_kernel();
-Findings check_privileges();
-Findings check_core_dumps();
-
 Findings check_huge_pages();
-Findings check_cgroups(EngineKind engine);
+Findings check_cgroups();
 // `lendable_bytes` is what the agent might have to park there.
 Findings check_disk(const Path& directory, uint64_t lendable_bytes);
 

@@ -50,4 +50,10 @@ class Engine {
   virtual Status attach(const AttachOptions& options, const std::function<void()>& attached) = 0;
 };
 
+// For as long as it exists, it undoes what an engine's killed processes have left on the host.
+class Cleanup {
+ public:
+  virtual ~Cleanup() = default;
+};
+
 }  // namespace spillway::engine

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "container/helper/call_ban.h"
 #include "os/fd.h"
+#include "pager/process/helper/call_ban.h"
 
 namespace spillway::pager {
 

@@ -2,7 +2,6 @@
 
 #include <mutex>
 
-#include "container/supervision/watchdog.h"
 #include "pager/dumps/core_dumps.h"
 #include "pager/eviction/evictor.h"
 #include "pager/faults/early_faults.h"
@@ -10,6 +9,7 @@
 #include "pager/limit/descriptor_budget.h"
 #include "pager/limit/size_monitor.h"
 #include "pager/options.h"
+#include "pager/process/watchdog/watchdog.h"
 #include "pager/referrals.h"
 #include "pager/stall_monitor.h"
 

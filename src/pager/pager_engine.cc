@@ -6,10 +6,13 @@
 #include <sys/syscall.h>
 
 #include "container/supervision/kill_notice.h"
-#include "container/supervision/watchdog.h"
-#include "container/tracing/tracee.h"
 #include "engine/attaching.h"
 #include "engine/running.h"
+#include "pager/checks/checks.h"
+#include "pager/pager_cleanup.h"
+#include "pager/process/memory/remote_pin.h"
+#include "pager/process/tracing/tracee.h"
+#include "pager/process/watchdog/watchdog.h"
 #include "pager/report.h"
 
 namespace spillway::pager {
@@ -57,7 +60,8 @@ Result<int> run_in(const Cgroup& cgroup, const RunOptions& options, EventLoop& l
               std::bind_front(&Borrower::set_stalls, &borrower), unsafe,
               job.take_childs_descriptor(), std::move(debug));
   const Job::Outcome outcome = job.wait({.have_ended = [&] { return pager.container_has_ended(); },
-                                         .processes = [&] { return pager.processes(); }});
+                                         .processes = [&] { return pager.processes(); }},
+                                        RemotePin::while_there_is_none);
   const Duration wall = monotonic_now() - start;
   return engine::finish(options, {.engine = EngineKind::kUserfaultfd,
                                   .outcome = outcome,
@@ -206,6 +210,18 @@ class PagerEngine final : public engine::Engine {
 
 std::unique_ptr<engine::Engine> make_engine() {
   return std::make_unique<PagerEngine>();
+}
+
+doctor::EngineChecks doctor_checks() {
+  return {.kernel = checks::check_kernel,
+          .privileges = checks::check_privileges,
+          .cgroups = checks::check_cgroups,
+          .core_dumps = checks::check_core_dumps,
+          .container = checks::check_container};
+}
+
+std::unique_ptr<engine::Cleanup> start_cleanup(Clock& clock, const Path& agent_socket) {
+  return std::make_unique<PagerCleanup>(clock, agent_socket);
 }
 
 }  // namespace spillway::pager

@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "container/helper/room_for_helper.h"
 #include "container/procfs.h"
+#include "pager/process/helper/room_for_helper.h"
 
 namespace spillway::pager {
 namespace {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "container/helper/call_ban.h"
-#include "container/helper/ring_restrictor.h"
-#include "container/helper/xdp_buffers.h"
 #include "os/worker.h"
 #include "pager/eviction/splices.h"
 #include "pager/limit/attach_gate.h"
+#include "pager/process/helper/call_ban.h"
+#include "pager/process/helper/ring_restrictor.h"
+#include "pager/process/helper/xdp_buffers.h"
 
 namespace spillway::pager {
 

@@ -160,10 +160,10 @@ Job::Signal Job::next_signal(LoanInterlude& interlude) const {
   return {};
 }
 
-Job::Outcome Job::wait(const Remains& remains) const {
+Job::Outcome Job::wait(const Remains& remains, StopGuard stop_guard) const {
   ::eventfd_write(go_.get(), 1);
   std::array waits = {pollfd{handle_.get(), POLLIN}, pollfd{signals_.get(), POLLIN}};
-  LoanInterlude interlude(cgroup_);
+  LoanInterlude interlude(cgroup_, stop_guard);
   for (Instant wary_until{}; waits[0].revents == 0;) {
     const bool wary = monotonic_now() < wary_until;
     ::poll(waits.data(), waits.size(), wary || interlude.is_on() ? kForkCheckMilliseconds : -1);

@@ -41,7 +41,7 @@ class Job {
 
   // Lets the command begin, which until now it has not. Passes signals on until the command and
   // everything that it started have exited.
-  Outcome wait(const Remains& remains) const;
+  Outcome wait(const Remains& remains, StopGuard stop_guard = stop_unconditionally) const;
 
  private:
   struct Signal {

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "container/memory/remote_pin.h"
 #include "container/procfs.h"
 #include "os/fd.h"
 
@@ -41,7 +40,7 @@ void LoanInterlude::review() {
     ::killpg(::getpgrp(), SIGCONT);
   } else if (monotonic_now() > *until_) {
     if (std::ranges::none_of(job_.processes(), is_stopped_in_our_group) ||
-        RemotePin::while_there_is_none([] { ::raise(SIGSTOP); })) {
+        stop_guard_([] { ::raise(SIGSTOP); })) {
       until_.reset();
     }
   }

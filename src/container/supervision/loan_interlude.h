@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
@@ -7,11 +8,19 @@
 
 namespace spillway {
 
+// Calls `stop` if every thread of this process is able to stop now, and returns whether it did.
+using StopGuard = bool (*)(const std::function<void()>& stop);
+
+inline bool stop_unconditionally(const std::function<void()>& stop) {
+  stop();
+  return true;
+}
+
 // The few seconds for which a stopped `run` is resumed so that a local loan can leave. Its shell
 // takes the job for running meanwhile, and so would not resume the rest of it. Not thread-safe.
 class LoanInterlude {
  public:
-  explicit LoanInterlude(const Cgroup& job) : job_(job) {}
+  LoanInterlude(const Cgroup& job, StopGuard stop_guard) : job_(job), stop_guard_(stop_guard) {}
 
   void begin();
   // Somebody has resumed the job itself.
@@ -24,6 +33,7 @@ class LoanInterlude {
 
  private:
   const Cgroup& job_;
+  const StopGuard stop_guard_;
   std::optional<Instant> until_;
   bool began_in_foreground_ = false;
 };

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <optional>
 
-#include "container/memory/userfaultfd.h"
+#include "pager/process/memory/userfaultfd.h"
 
 namespace spillway::pager {
 

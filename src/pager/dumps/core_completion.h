@@ -1,8 +1,8 @@
 #pragma once
 
-#include "container/dumps/dump_hold.h"
 #include "pager/dumps/cores_in_memory.h"
 #include "pager/pages/backing_store.h"
+#include "pager/process/dumps/dump_hold.h"
 #include "pager/shared/shared_objects.h"
 
 namespace spillway::pager {

@@ -6,12 +6,12 @@
 #include <mutex>
 #include <thread>
 
-#include "container/dumps/dump_notices.h"
-#include "container/supervision/dump_stand_in.h"
 #include "pager/accounting/counters.h"
 #include "pager/dumps/core_ban.h"
 #include "pager/dumps/cores_in_memory.h"
 #include "pager/pages/backing_store.h"
+#include "pager/process/dumps/dump_notices.h"
+#include "pager/process/watchdog/dump_stand_in.h"
 #include "pager/shared/shared_objects.h"
 
 namespace spillway::pager {

@@ -3,8 +3,8 @@
 #include <list>
 #include <mutex>
 
-#include "container/dumps/core_file.h"
 #include "pager/accounting/memory_budget.h"
+#include "pager/process/dumps/core_file.h"
 
 namespace spillway::pager {
 

@@ -1,7 +1,7 @@
 #include "pager/eviction/awaited_mutexes.h"
 
 #include "container/procfs.h"
-#include "container/tracing/interrupted_call.h"
+#include "pager/process/tracing/interrupted_call.h"
 
 namespace spillway::pager {
 namespace {

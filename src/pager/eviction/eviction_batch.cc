@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "container/memory/plain_references.h"
+#include "pager/process/memory/plain_references.h"
 
 namespace spillway::pager {
 namespace {

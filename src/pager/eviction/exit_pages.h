@@ -5,10 +5,10 @@
 #include <mutex>
 
 #include "base/clock.h"
-#include "container/helper/helper.h"
-#include "container/memory/memory_view.h"
 #include "pager/eviction/awaited_mutexes.h"
 #include "pager/pages/page_set.h"
+#include "pager/process/helper/helper.h"
+#include "pager/process/memory/memory_view.h"
 #include "pager/spaces/process_handle.h"
 
 namespace spillway::pager {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "container/memory/plain_references.h"
+#include "pager/process/memory/plain_references.h"
 
 namespace spillway::pager {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "container/memory/remote_pin.h"
+#include "pager/process/memory/remote_pin.h"
 #include "pager/spaces/paged_space.h"
 
 namespace spillway::pager {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "container/helper/call_listener.h"
+#include "pager/process/helper/call_listener.h"
 #include "pager/shared/shared_objects.h"
 
 namespace spillway::pager {

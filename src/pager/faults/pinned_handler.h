@@ -2,8 +2,8 @@
 
 #include <sched.h>
 
-#include "container/memory/fault_ring.h"
 #include "pager/policy/pointer_walks.h"
+#include "pager/process/memory/fault_ring.h"
 #include "pager/spaces/space_registry.h"
 
 namespace spillway::pager {

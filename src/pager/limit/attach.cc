@@ -6,15 +6,15 @@
 #include <set>
 #include <thread>
 
-#include "container/dumps/core_warning.h"
-#include "container/helper/name_page.h"
-#include "container/helper/obstacles.h"
-#include "container/helper/room_for_helper.h"
-#include "container/helper/thread_limit_lift.h"
 #include "container/procfs.h"
 #include "os/threads.h"
 #include "pager/limit/growing_edge.h"
 #include "pager/limit/stretch.h"
+#include "pager/process/dumps/core_warning.h"
+#include "pager/process/helper/name_page.h"
+#include "pager/process/helper/obstacles.h"
+#include "pager/process/helper/room_for_helper.h"
+#include "pager/process/helper/thread_limit_lift.h"
 
 namespace spillway::pager {
 namespace {

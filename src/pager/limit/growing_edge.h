@@ -1,6 +1,6 @@
 #pragma once
 
-#include "container/memory/memory_view.h"
+#include "pager/process/memory/memory_view.h"
 
 // Two mappings that have each had a page written can merge only if they were one before. Memory
 // that is added beside a registered mapping starts as one of its own, so a process would gain a

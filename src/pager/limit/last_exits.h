@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "container/exit_notices.h"
+#include "pager/process/exit_notices.h"
 
 namespace spillway::pager {
 

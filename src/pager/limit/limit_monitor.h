@@ -2,8 +2,6 @@
 
 #include <thread>
 
-#include "container/cgroups/limit_writes.h"
-#include "container/supervision/watchdog.h"
 #include "pager/accounting/container_size.h"
 #include "pager/limit/kernel_caches.h"
 #include "pager/limit/overhead.h"
@@ -12,6 +10,8 @@
 #include "pager/limit/throttle.h"
 #include "pager/limit/usage_poller.h"
 #include "pager/pages/backing_store.h"
+#include "pager/process/cgroups/limit_writes.h"
+#include "pager/process/watchdog/watchdog.h"
 
 namespace spillway::pager {
 

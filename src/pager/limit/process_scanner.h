@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "container/procfs.h"
-#include "container/supervision/pager_record.h"
 #include "pager/accounting/counters.h"
 #include "pager/accounting/memory_budget.h"
 #include "pager/dumps/core_ban.h"
@@ -16,6 +15,7 @@
 #include "pager/limit/last_exits.h"
 #include "pager/limit/mapping_slack.h"
 #include "pager/limit/read_ahead_room.h"
+#include "pager/process/watchdog/pager_record.h"
 #include "pager/shared/shared_registrar.h"
 
 namespace spillway::pager {

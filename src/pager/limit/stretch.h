@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "container/memory/memory_view.h"
-#include "container/memory/userfaultfd.h"
+#include "pager/process/memory/memory_view.h"
+#include "pager/process/memory/userfaultfd.h"
 
 namespace spillway::pager {
 

@@ -8,9 +8,9 @@
 
 #include "base/size.h"
 #include "base/text.h"
-#include "container/memory/memory_view.h"
 #include "container/procfs.h"
 #include "os/threads.h"
+#include "pager/process/memory/memory_view.h"
 
 namespace spillway::pager {
 namespace {

@@ -3,8 +3,8 @@
 #include <future>
 #include <map>
 
-#include "container/cgroups/setting_changes.h"
 #include "pager/accounting/memory_budget.h"
+#include "pager/process/cgroups/setting_changes.h"
 
 namespace spillway::pager {
 

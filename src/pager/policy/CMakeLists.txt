@@ -7,7 +7,7 @@ compile_by_folder(spillway_policy)
 # The policy must run without a process to page. So it links nothing of Spillway, and is compiled
 # with only these plain types on its include path.
 set(includes ${CMAKE_CURRENT_BINARY_DIR}/include)
-foreach(visible base container/range.h container/memory/fault_sample.h
+foreach(visible base container/range.h pager/process/memory/fault_sample.h
                 pager/pages/page_set.h pager/policy)
   get_filename_component(folder ${includes}/${visible} DIRECTORY)
   file(MAKE_DIRECTORY ${folder})

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "container/memory/fault_sample.h"
+#include "pager/process/memory/fault_sample.h"
 
 namespace spillway::pager {
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "container/cgroups/cgroup.h"
-#include "container/memory/memory_view.h"
+#include "pager/process/memory/memory_view.h"
 
 namespace spillway::pager {
 

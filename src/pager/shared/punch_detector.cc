@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "container/memory/memory_view.h"
-#include "container/memory/userfaultfd.h"
 #include "os/file.h"
+#include "pager/process/memory/memory_view.h"
+#include "pager/process/memory/userfaultfd.h"
 
 namespace spillway::pager {
 namespace {

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "container/memory/userfaultfd.h"
+#include "pager/process/memory/userfaultfd.h"
 #include "pager/spaces/range_set.h"
 
 namespace spillway::pager {

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <thread>
 
-#include "container/memory/ring_advice.h"
 #include "container/procfs.h"
+#include "pager/process/memory/ring_advice.h"
 
 namespace spillway::pager {
 namespace {

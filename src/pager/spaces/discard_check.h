@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "container/cgroups/frozen_thread.h"
+#include "pager/process/cgroups/frozen_thread.h"
 #include "pager/spaces/changes.h"
 #include "pager/spaces/event_callers.h"
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/spin_mutex.h"
-#include "container/memory/userfaultfd.h"
+#include "pager/process/memory/userfaultfd.h"
 
 namespace spillway::pager {
 

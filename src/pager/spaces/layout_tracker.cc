@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "container/memory/spinning_threads.h"
 #include "container/procfs.h"
+#include "pager/process/memory/spinning_threads.h"
 #include "pager/spaces/inheritance.h"
 #include "pager/spaces/marker_audit.h"
 

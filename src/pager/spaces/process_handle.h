@@ -7,7 +7,7 @@
 
 #include "base/guarded.h"
 #include "container/cgroups/cgroup.h"
-#include "container/tracing/tracer.h"
+#include "pager/process/tracing/tracer.h"
 #include "pager/spaces/uffd_handles.h"
 
 namespace spillway::pager {

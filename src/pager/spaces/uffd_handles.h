@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "container/helper/fd_keep_alive.h"
-#include "container/helper/helper.h"
-#include "container/memory/memory_view.h"
-#include "container/memory/userfaultfd.h"
+#include "pager/process/helper/fd_keep_alive.h"
+#include "pager/process/helper/helper.h"
+#include "pager/process/memory/memory_view.h"
+#include "pager/process/memory/userfaultfd.h"
 
 namespace spillway::pager {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "container/memory/spinning_threads.h"
+#include "pager/process/memory/spinning_threads.h"
 
 namespace spillway::pager {
 namespace {

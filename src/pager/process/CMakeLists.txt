@@ -1,0 +1,1 @@
+spillway_library(process spillway_container)

@@ -1,0 +1,141 @@
+#include "pager/process/cgroups/freezer.h"
+
+#include <sched.h>
+#include <sys/ptrace.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "base/text.h"
+#include "container/cgroups/hierarchy.h"
+#include "container/procfs.h"
+#include "os/threads.h"
+#include "pager/process/tracing/ptrace_calls.h"
+
+namespace spillway {
+namespace {
+
+constexpr int kMostListings = 16;
+
+std::string freezer_name_for(const Cgroup& cgroup) {
+  return fmt::format("spillway-frozen-{}", cgroup.id());
+}
+
+// A host without version 1's freezer may have version 2's, with no controllers.
+Status set_frozen_at(const Path& freezer, bool frozen) {
+  return ::access((freezer / "freezer.state").c_str(), F_OK) == 0
+             ? write_file(freezer / "freezer.state", frozen ? "FROZEN" : "THAWED")
+             : write_file(freezer / "cgroup.freeze", frozen ? "1" : "0");
+}
+
+// They stay stopped until the calling thread exits. One that cannot be traced runs until it is
+// frozen, unless it is the pager that traces it.
+std::set<pid_t> interrupt_every_thread(const Cgroup& cgroup) {
+  std::set<pid_t> processes;
+  std::set<pid_t> threads;
+  for (int listing = 0; listing < kMostListings; ++listing) {
+    const size_t known = threads.size();
+    for (const pid_t process : cgroup.processes()) {
+      processes.insert(process);
+      for (const pid_t thread : threads_of(process)) {
+        if (threads.insert(thread).second && ::ptrace(PTRACE_SEIZE, thread, 0, 0) == 0) {
+          interrupt_running(thread);
+        }
+      }
+    }
+    if (threads.size() == known) {
+      break;
+    }
+  }
+  return processes;
+}
+
+// A new cgroup namespace has its maker's cgroups for its root, for good. A fork that waits for the
+// paused pager has yet to make it, and stands still anyway. The flags of clone3() may be cold.
+bool may_be_about_to_make_a_namespace(pid_t thread) {
+  const auto call = wait_channel(thread).starts_with("userfaultfd_event_wait")
+                        ? sleeping_call(thread)
+                        : std::nullopt;
+  return call && (call->number == SYS_clone3 ||
+                  (call->number == SYS_clone && (call->arguments[0] & CLONE_NEWCGROUP) != 0));
+}
+
+void move_back_from(const Path& freezer) {
+  const std::string members = read_file(freezer / "cgroup.procs").value_or("");
+  for (const std::string_view process : split(members, '\n')) {
+    (void)write_file(freezer.parent_path() / "cgroup.procs", process);
+  }
+}
+
+}  // namespace
+
+Status Freezer::freeze() {
+  if (cgroup_.version() == 2) {
+    return cgroup_.set_frozen(true);
+  }
+  TRY(cgroup_of(::getpid(), "freezer"));
+  pid_t tracer = 0;
+  Status frozen;
+  start_thread("freezer", [&] {
+    tracer = ::gettid();
+    frozen = move_and_freeze();
+  }).join();
+  while (::tgkill(::getpid(), tracer, 0) == 0) {  // It lets go of its tracees last of all.
+    std::this_thread::sleep_for(100us);
+  }
+  return frozen;
+}
+
+// The first move takes the kernel as long as a program needs to fill the whole reserve.
+Status Freezer::move_and_freeze() {
+  const std::string name = freezer_name_for(cgroup_);
+  std::set<pid_t> processes = interrupt_every_thread(cgroup_);
+  for (int listing = 0; listing < 2; ++listing) {  // A fork may have been under way.
+    for (const pid_t process : processes) {
+      const Result<Path> usual = cgroup_of(process, "freezer");
+      if (!usual || usual->filename() == name) {
+        continue;
+      }
+      const Path freezer = *usual / name;
+      if (::mkdir(freezer.c_str(), 0755) < 0 && errno != EEXIST) {
+        return errno_failure("create {}", freezer.string());
+      }
+      made_.insert(freezer);
+      (void)write_file(freezer / "cgroup.procs", std::to_string(process));
+      for (const pid_t thread : threads_of(process)) {
+        // Version 2's freezer takes a process whole or not at all.
+        if (may_be_about_to_make_a_namespace(thread) &&
+            !write_file(*usual / "tasks", std::to_string(thread))) {
+          (void)write_file(*usual / "cgroup.procs", std::to_string(process));
+        }
+      }
+      TRY(set_frozen_at(freezer, true));
+    }
+    const std::vector<pid_t> listed = cgroup_.processes();
+    processes = {listed.begin(), listed.end()};
+  }
+  return {};
+}
+
+void Freezer::thaw() {
+  if (cgroup_.version() == 2) {
+    return (void)cgroup_.set_frozen(false);
+  }
+  const std::string name = freezer_name_for(cgroup_);
+  for (const pid_t process : cgroup_.processes()) {
+    // The first thread may have been left out.
+    if (const Result<Path> found = cgroup_of(process, "freezer")) {
+      made_.insert(found->filename() == name ? *found : *found / name);
+    }
+  }
+  for (const Path& freezer : std::exchange(made_, {})) {
+    move_back_from(freezer);  // That thaws them, so that none runs in this cgroup.
+    (void)set_frozen_at(freezer, false);
+    for (const Instant deadline = monotonic_now() + 1s;
+         ::rmdir(freezer.c_str()) < 0 && errno == EBUSY && monotonic_now() < deadline;
+         std::this_thread::sleep_for(100us)) {
+      move_back_from(freezer);
+    }
+  }
+}
+
+}  // namespace spillway
