@@ -6,10 +6,10 @@
 
 #include <csignal>
 
+#include "container/ptrace_calls.h"
 #include "os/threads.h"
 #include "pager/dumps/core_completion.h"
 #include "pager/process/dumps/core_warning.h"
-#include "pager/process/tracing/ptrace_calls.h"
 
 namespace spillway::pager {
 namespace {

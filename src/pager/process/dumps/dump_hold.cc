@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "pager/process/tracing/ptrace_calls.h"
+#include "container/ptrace_calls.h"
 #include "pager/process/tracing/registers.h"
 
 namespace spillway {

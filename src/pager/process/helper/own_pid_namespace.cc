@@ -14,10 +14,10 @@
 
 #include "base/clock.h"
 #include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "container/thread_handle.h"
 #include "os/descriptors.h"
 #include "os/file.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/seccomp_filters.h"
 
 namespace spillway {

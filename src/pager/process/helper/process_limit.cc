@@ -6,9 +6,9 @@
 #include <sstream>
 
 #include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "os/pidfd.h"
 #include "pager/process/memory/memory_view.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/seccomp_filters.h"
 
 namespace spillway {

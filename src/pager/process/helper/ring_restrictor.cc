@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
+#include "container/ptrace_calls.h"
 #include "pager/process/memory/memory_view.h"
 #include "pager/process/memory/remote_pin.h"
 #include "pager/process/tracing/interrupted_call.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/tracee.h"
 
 namespace spillway {

@@ -1,6 +1,6 @@
 // The functions of traced_threads.h that trace one thread, without a TracedThreads.
 
-#include "pager/process/tracing/ptrace_calls.h"
+#include "container/ptrace_calls.h"
 #include "pager/process/tracing/traced_threads.h"
 
 namespace spillway {

@@ -12,10 +12,10 @@
 #include <climits>
 
 #include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "os/threads.h"
 #include "pager/process/memory/memory_view.h"
 #include "pager/process/tracing/interrupted_call.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/seccomp_filters.h"
 #include "pager/process/tracing/timed_wait.h"
 

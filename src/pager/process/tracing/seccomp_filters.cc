@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "pager/process/tracing/ptrace_calls.h"
+#include "container/ptrace_calls.h"
 
 namespace spillway {
 namespace {

@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "pager/process/memory/memory_view.h"
 #include "pager/process/tracing/interrupted_call.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/replaced_file.h"
 #include "pager/process/tracing/ring_workers.h"
 

@@ -8,8 +8,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "container/ptrace_calls.h"
 #include "pager/process/memory/memory_view.h"
-#include "pager/process/tracing/ptrace_calls.h"
 
 namespace spillway {
 namespace {

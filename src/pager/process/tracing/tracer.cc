@@ -6,8 +6,8 @@
 #include <future>
 #include <thread>
 
+#include "container/ptrace_calls.h"
 #include "os/threads.h"
-#include "pager/process/tracing/ptrace_calls.h"
 #include "pager/process/tracing/tracer_session.h"
 
 namespace spillway {

@@ -11,10 +11,10 @@
 
 #include "base/size.h"
 #include "base/text.h"
+#include "container/cgroups/freezer.h"
 #include "container/procfs.h"
 #include "os/process_identity.h"
 #include "os/threads.h"
-#include "pager/process/cgroups/freezer.h"
 #include "pager/process/helper/fd_keep_alive.h"
 
 namespace spillway {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "pager/process/cgroups/freezer.h"
+#include "container/cgroups/freezer.h"
 #include "pager/process/cgroups/oom_shield.h"
 #include "pager/process/cgroups/setting_changes.h"
 #include "pager/process/watchdog/pager_record.h"

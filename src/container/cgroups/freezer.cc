@@ -1,4 +1,4 @@
-#include "pager/process/cgroups/freezer.h"
+#include "container/cgroups/freezer.h"
 
 #include <sched.h>
 #include <sys/ptrace.h>
@@ -8,8 +8,8 @@
 #include "base/text.h"
 #include "container/cgroups/hierarchy.h"
 #include "container/procfs.h"
+#include "container/ptrace_calls.h"
 #include "os/threads.h"
-#include "pager/process/tracing/ptrace_calls.h"
 
 namespace spillway {
 namespace {

@@ -1,4 +1,4 @@
-#include "pager/process/tracing/ptrace_calls.h"
+#include "container/ptrace_calls.h"
 
 #include <sys/wait.h>
 
