@@ -4,21 +4,27 @@ Odd seeds stay within the fault model, where nothing may be lost. Even seeds go 
 reads may fail but never be wrong. Seeds take turns, in pairs, at small slabs and the default ones.
 After those come further trials, with the next seeds, in which a host also makes local loans and
 every reclaim there calls them. Needs root.
+
+A machine has one swap. So under the swap engine trials run one at a time, and all of a trial's
+programs are on one host. Its swap server is paused with that host, and its programs go beyond the
+model, only with --own-machine.
 """
 
 import argparse
 import collections
+import contextlib
 import pickle
 import random
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BUILD, MIB, SPILLWAY
+from harness import BUILD, MIB, SPILLWAY, machine_swap
 
 from . import programs
 from .checker import violations
 from .episodes import BEYOND_MODEL, WITHIN_MODEL
+from .stage import Engine
 from .trial import run_trial
 
 EPISODES = {episode.__name__: episode for episode in WITHIN_MODEL + BEYOND_MODEL}
@@ -37,8 +43,8 @@ def exposure(record):
     """What the faults met. A run that paged nothing, or fell between faults, proves little."""
     struck = [run for run in record.runs if run.report.get("paged_out_bytes") and any(
         run.began < time < run.ended for time, _ in record.faults)]
-    ahead = sum(run.report["along_pointers_bytes"] for run in struck)
-    lent = sum(run.report.get("peak_local_loan_bytes", 0) > 0 for run in struck)
+    ahead = sum(run.report["along_pointers_bytes"] or 0 for run in struck)
+    lent = sum(bool(run.report.get("peak_local_loan_bytes")) for run in struck)
     return (f"paged through a fault: {dict(collections.Counter(run.program for run in struck))}, "
             f"with {ahead / MIB:.0f} MiB read along pointers and {lent} programs on a local loan")
 
@@ -88,10 +94,11 @@ def report(seed, record):
     return False
 
 
-def run_in_namespace(seed, with_loans):
+def run_in_namespace(engine, seed, with_loans):
     command = ["timeout", "--signal=INT", str(TRIAL_SECONDS), "unshare", "--net", sys.executable,
                "-m", "audit", *sys.argv[1:], f"--inside={seed}", *["--inside-loans"] * with_loans]
-    trial = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    with machine_swap.reserved() if engine.swaps else contextlib.nullcontext():
+        trial = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     print(trial.stdout, end="", flush=True)
     return trial.returncode == 0
 
@@ -109,6 +116,9 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="the first trial's")
     parser.add_argument("--trials", type=int, default=40, help="each takes about 2 minutes")
     parser.add_argument("--parallel", type=int, default=2, help="each wants 4 cores")
+    parser.add_argument("--engine", choices=["swap", "userfaultfd"], default="swap")
+    parser.add_argument("--own-machine", action="store_true",
+                        help="nothing else here matters, so its swap may stall and lose pages")
     parser.add_argument("--episodes", nargs="+", choices=EPISODES, metavar="NAME",
                         help=f"instead of all, in the seed's order: {', '.join(EPISODES)}")
     parser.add_argument("--programs", nargs="*", choices=PROGRAMS,
@@ -119,16 +129,17 @@ def main():
     parser.add_argument("--inside-loans", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--inside", type=int, help=argparse.SUPPRESS)
     options = parser.parse_args()
+    engine = Engine(options.engine, options.own_machine)
 
     if (seed := options.inside) is not None:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         episodes = [EPISODES[name] for name in options.episodes or ()] or schedule(seed)
         wanted = programs.ALL if options.programs is None else map(PROGRAMS.get, options.programs)
         wanted = list(dict.fromkeys([*wanted, *[programs.on_loan] * options.inside_loans]))
-        return report(seed, run_trial(seed, episodes, wanted))
+        return report(seed, run_trial(seed, episodes, wanted, engine))
     plan = plan_trials(options)
-    with ThreadPoolExecutor(options.parallel) as pool:
-        kept = list(pool.map(run_in_namespace, plan, plan.values()))
+    with ThreadPoolExecutor(1 if engine.swaps else options.parallel) as pool:
+        kept = list(pool.map(lambda trial: run_in_namespace(engine, *trial), plan.items()))
     print(f"{sum(kept)} of {len(kept)} trials kept every promise")
     return all(kept)
 

@@ -45,9 +45,6 @@ class Striker:
         hosts = self.busiest_rack() + self.random.sample(self.stage.hosts, others)
         return list(dict.fromkeys(hosts))
 
-    def borrowing_hosts(self):
-        return [borrower.host for borrower in self.stage.devices + self.stage.loops]
-
     def cut_power(self, hosts):
         self.inflict(self.stage.cut, hosts)
         self.inflict(self.stage.kill, hosts)
@@ -93,7 +90,7 @@ def all_reclaim(striker):
 
 def reclaim_from_the_silent(striker):
     fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
-    striker.inflict(fault, striker.borrowing_hosts())
+    striker.inflict(fault, striker.stage.borrowing_hosts())
     striker.inflict(striker.stage.reclaim, striker.stage.hosts)
     striker.linger()
 
@@ -119,7 +116,7 @@ def outlast_the_lease(striker):
     """Borrowers come back to slabs that were parked, and a rack has died meanwhile."""
     rack = striker.busiest_rack()
     fault = striker.random.choice((striker.stage.pause, striker.stage.cut))
-    striker.inflict(fault, [host for host in striker.borrowing_hosts() if host not in rack])
+    striker.inflict(fault, [host for host in striker.stage.borrowing_hosts() if host not in rack])
     time.sleep(PAST_THE_LEASE)
     striker.inflict(striker.stage.kill, rack)
 
@@ -174,7 +171,7 @@ def squeeze_the_pool(striker):
     """Full donors oust whoever has more than a fair share, and some cannot answer."""
     striker.inflict(striker.stage.squeeze, striker.stage.hosts)
     striker.linger(1, 2)
-    striker.inflict(striker.stage.pause, striker.random.sample(striker.borrowing_hosts(), 2))
+    striker.inflict(striker.stage.pause, striker.random.sample(striker.stage.borrowing_hosts(), 2))
     time.sleep(PAST_MAKING_WAY)
 
 
@@ -183,7 +180,7 @@ def reclaim_on_bad_disks(striker):
     stage, rack = striker.stage, striker.busiest_rack()
     striker.spoil_disks(rack)
     striker.linger(0, 2)
-    resume = stage.pause([host for host in striker.borrowing_hosts() if host not in rack])
+    resume = stage.pause([host for host in striker.stage.borrowing_hosts() if host not in rack])
     striker.inflict(stage.reclaim, rack)
     resume()
     striker.inflict(stage.reclaim, [host for host in stage.hosts if host not in rack])

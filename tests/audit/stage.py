@@ -7,8 +7,9 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
-from harness import MIB, Cluster, Device, process, throttle, wait_until
+from harness import MIB, Cluster, Device, machine_swap, process, throttle, wait_until
 
 from .network import Network
 from .record import Account, Outage, Reclaim, Recovery, Release
@@ -41,13 +42,30 @@ def seconds_until(condition):
     return math.inf
 
 
+class Engine(NamedTuple):
+    name: str
+    own_machine: bool  # Nothing else on it matters.
+
+    @property
+    def swaps(self):
+        return self.name == "swap"
+
+    @property
+    def may_harm_pages(self):
+        """Any program of the machine can have pages in its swap."""
+        return self.own_machine or not self.swaps
+
+
 class Stage:
     """Two hosts a rack. One more lends nothing, so that its death harms no other volume."""
 
-    def __init__(self, cleanup, record, slab, local_loans):
+    def __init__(self, cleanup, record, slab, local_loans, engine):
         self.record = record
+        self.engine = engine
         self.cluster = cleanup.enter_context(
-            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab))
+            Cluster(hosts=2 * RACKS + 1, racks=RACKS, lend=OFFER, slab=slab, engine=engine.name))
+        if engine.swaps:
+            cleanup.callback(machine_swap.turn_off)
         self.secret_file = self.cluster.directory / "secret"
         *self.hosts, self.outsider = self.cluster.hosts
         self.outsider.configure(lend=0)
@@ -66,6 +84,9 @@ class Stage:
 
     def rack(self, host):
         return [other for other in self.hosts if other.rack == host.rack]
+
+    def borrowing_hosts(self):
+        return list(dict.fromkeys(borrower.host for borrower in self.devices + self.loops))
 
     def note(self, fault, hosts):
         self.record.faults.append((time.monotonic(), f"{fault} {hosts}"))
@@ -93,6 +114,9 @@ class Stage:
         pids += [device.process.pid for device in self.devices if device.host in hosts]
         pids += [-loop.container.pager.pid for loop in self.loops
                  if loop.host in hosts and loop.running]  # The whole process group.
+        if self.engine.swaps and self.engine.may_harm_pages and any(
+                loop.host in hosts for loop in self.loops):
+            pids.append(machine_swap.server_pid())
 
         def send(number):
             for pid in pids:
@@ -156,8 +180,7 @@ class Stage:
         volumes = []
 
         def is_whole():
-            hosts = [borrower.host for borrower in self.devices + self.loops]
-            statuses = at_once(lambda host: host.status()["borrowers"], hosts)
+            statuses = at_once(lambda host: host.status()["borrowers"], self.borrowing_hosts())
             volumes[:] = [volume for status in statuses for volume in status]
             return all(statuses[:len(self.devices)]) and all(
                 volume["responsive"] and volume["degraded_bytes"] <= volume["lost_bytes"]

@@ -23,12 +23,13 @@ PLANTED_BUGS = {
 }
 
 
-def audit(*options, program="spillway"):
+def audit(*options, program="spillway", engine="userfaultfd"):
     if os.geteuid() != 0:
         give_up("THE AUDIT DID NOT RUN: it needs root, for network namespaces and paging")
     environment = {**os.environ, "PYTHONPATH": f"{ROOT}/tests:{ROOT}", "SPILLWAY_PROGRAM": program}
-    result = subprocess.run([sys.executable, "-m", "audit", "--trials=1", *options], text=True,
-                            env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    command = [sys.executable, "-m", "audit", "--trials=1", f"--engine={engine}", *options]
+    result = subprocess.run(command, text=True, env=environment, stdout=subprocess.PIPE,
+                            stderr=subprocess.STDOUT)
     print(result.stdout)
     return result
 

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import time
 from pathlib import Path
 
 from .program import spillway
@@ -24,6 +25,12 @@ def areas():
 
 def server_pid():
     return int((FOLDER / "serving").read_text())
+
+
+def turn_off():
+    """Waits for as long as it takes, since giving pages up could harm programs that are not ours."""
+    while spillway("swap", "off", check=False, timeout=None).returncode != 0:
+        time.sleep(1)
 
 
 def _free_share():

@@ -79,7 +79,7 @@ def within(cgroup):
 
 class Rig:
     swap_areas = ()  # Under the swap engine, the names of the volumes that all programs share.
-    common_settings = {}
+    common_settings = {"engine": "userfaultfd"}
     rows_of_calls = slice(None)
 
     def __init__(self, record, scratch, tools, seed, seconds):
