@@ -40,7 +40,8 @@ def parse_options():
 
 
 def run_traced(trial, trace, *options):
-    run = run_spillway(dataclasses.replace(trial, options=("--trace", trace, *options)))
+    run = run_spillway(dataclasses.replace(trial, options=("--trace", trace, *options)),
+                       engine="userfaultfd")
     if run["failure"]:
         raise RuntimeError(f"{trace.name}: {run['failure']}\n{run['log']}")
     return run

@@ -56,7 +56,7 @@ def under_spillway(program, mode, options, threads=THREADS, gib=None, overrun=OV
     gib = gib or options.gib
     command = [PROGRAMS / "bulk_job", *arguments(mode, threads, gib, options)]
     with Cluster(hosts=HOSTS, lend="8G", delay_us=options.delay_us, program=program,
-                 **options.set) as cluster, \
+                 **{"engine": "userfaultfd"} | options.set) as cluster, \
             Container(cluster[0], int(gib * GIB / overrun) // PAGE * PAGE, command) as container:
         next_line()
         agents = {host: agent_usage(host) for host in cluster.hosts}

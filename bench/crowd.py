@@ -71,7 +71,7 @@ def main():
     parser.add_argument("--delay-us", type=int, default=10, help="added to each round trip")
     options = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
-    with Cluster(hosts=HOSTS, lend="4G", delay_us=options.delay_us) as cluster:
+    with Cluster(hosts=HOSTS, lend="4G", delay_us=options.delay_us, engine="userfaultfd") as cluster:
         measure(cluster, options.containers)
 
 

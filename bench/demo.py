@@ -73,7 +73,7 @@ def main():
     say(f"   {base_seconds:.1f} s, with a peak of {peak // MIB} MiB.")
 
     say(f"2. Starting {HOSTS} hosts on this machine, 10 µs apart.")
-    with Cluster(hosts=HOSTS, lend="1G", delay_us=10) as cluster:
+    with Cluster(hosts=HOSTS, lend="1G", delay_us=10, engine="userfaultfd") as cluster:
         say(f"3. spillway run --memory {limit_mib}M -- {PROGRAM}")
         with Container(cluster[0], f"{limit_mib}M", command) as container:
             victim = watch_and_kill_a_donor(cluster, container, peak, base_seconds / 2)

@@ -127,7 +127,7 @@ def unspilled(cluster, _options, _raw):
 
 
 def start_cluster(options):
-    return Cluster(hosts=HOSTS, lend="1G", delay_us=options.delay_us)
+    return Cluster(hosts=HOSTS, lend="1G", delay_us=options.delay_us, engine="userfaultfd")
 
 
 def main():

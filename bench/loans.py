@@ -54,7 +54,7 @@ def measure(count, trouble, options):
     with contextlib.ExitStack() as cleanup:
         cluster = cleanup.enter_context(
             Cluster(hosts=8, lend=0 if trouble == "pool full" else "4G", lend_locally="8G",
-                    loan_return_rate=options.return_rate))
+                    engine="userfaultfd", loan_return_rate=options.return_rate))
         puppets = start_borrowers(cleanup, cluster[0], count, options)
         status = cluster[0].status()
         for puppet in puppets:

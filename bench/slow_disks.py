@@ -19,7 +19,8 @@ from .table import print_table
 
 @contextlib.contextmanager
 def slow_cluster(disks, rate):
-    with Cluster(hosts=HOSTS, lend="8G") as cluster, contextlib.ExitStack() as throttles:
+    with (Cluster(hosts=HOSTS, lend="8G", engine="userfaultfd") as cluster,
+          contextlib.ExitStack() as throttles):
         for host in cluster.hosts if disks != "shared" else ():
             host.configure(disk_board=None)
             host.restart()

@@ -11,7 +11,11 @@ from harness.checks import assert_no_crash, give_up
 OLDEST_KERNEL = (6, 11)
 
 
+@pytest.hookimpl(tryfirst=True)  # Before -m chooses.
 def pytest_collection_modifyitems(items):
+    for item in items:
+        if "machine_can_page" in item.fixturenames:
+            item.add_marker("pager")
     items.sort(key=lambda item: not item.get_closest_marker("lengthy"))
 
 
@@ -23,10 +27,12 @@ def cleanup():
 
 
 @pytest.fixture
-def start_cluster(cleanup):
+def start_cluster(cleanup, request):
     """Takes Cluster's arguments. It ends with the test, which fails if an agent crashed."""
 
     def start(**options):
+        if request.node.get_closest_marker("pager"):
+            options.setdefault("engine", "userfaultfd")
         cluster = cleanup.enter_context(Cluster(**options))
         cleanup.callback(lambda: assert_no_crash(cluster.logs()))
         return cluster
@@ -48,6 +54,7 @@ def start_device(cleanup):
 
 @pytest.fixture
 def machine_can_page():
+    """For a test of the userfaultfd pager. It gives the test the mark `pager`."""
     release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     if os.geteuid() != 0 or release < OLDEST_KERNEL:
         give_up("PAGING IS UNTESTED: it needs root and Linux 6.11 or later")

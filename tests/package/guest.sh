@@ -77,6 +77,7 @@ install_and_configure() {
   peers=$(sed -n 's/^listen = \(.*\)/{ address = \1 },/p' $others/host*/agent.toml | tr -d '\n')
   sed --in-place $config -e 's/^#rack = .*/rack = "ours"/' -e 's/^#lend = .*/lend = "256M"/' \
     -e 's/^#listen = .*/listen = "127.0.0.1:7460"/' -e "s/^#peers = .*/peers = [$peers]/" \
+    -e 's/^#engine = .*/engine = "userfaultfd"/' \
     -e 's|^#attach_under =.*|attach_under = "/sys/fs/cgroup/spillway.slice"|'
   systemctl start spillway
   spillway doctor || fail "the doctor found fault"
@@ -288,7 +289,7 @@ removal_turns_swap_off() {
   swap_is_off
   all_are_intact
   end_all
-  sed --in-place '/^engine = /d' $config
+  sed --in-place 's/^engine = .*/engine = "userfaultfd"/' $config
   apt-get install --yes --quiet=2 ./spillway.deb >/dev/null
   systemctl start spillway
 }

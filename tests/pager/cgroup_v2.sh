@@ -242,7 +242,7 @@ total_is_shown_and_enforced() {
 loan_comes_and_goes() {
   local host=/var/tmp/lending/host0
   spillway cluster up --dir ${host%/*} --hosts 3 --racks 3 --lend 256M --slab 4M \
-    --set "$(printf 'lend_locally = "64M"\nloan_return_rate = "512M"')" >/dev/null
+    --set "$(printf 'engine = "userfaultfd"\nlend_locally = "64M"\nloan_return_rate = "512M"')" >/dev/null
   start_puppet spillway run --agent $host/agent.sock --memory 32M -- puppet
   tell grow 20
   eventually "it has a loan" has_limit $((96 << 20))
@@ -296,7 +296,7 @@ uses_over() {
 limit_is_rewritten_during_a_loan() {
   local host=/var/tmp/lending/host0 puppet
   spillway cluster up --dir ${host%/*} --hosts 3 --racks 3 --lend 256M --slab 4M \
-    --set "$(printf 'lend_locally = "128M"\nloan_return_rate = "512M"')" >/dev/null
+    --set "$(printf 'engine = "userfaultfd"\nlend_locally = "128M"\nloan_return_rate = "512M"')" >/dev/null
   mkdir $cgroups/lent
   echo 64M >$cgroups/lent/memory.max
   start_puppet start_inside $cgroups/lent puppet

@@ -13,7 +13,8 @@ import pytest
 
 from harness.checks import KnownFailure, known_failure_if
 from harness.puppet import WITHOUT_SYS_RESOURCE, hazard_names
-from harness.vm import PROCESSOR, run_in_vm
+from harness.vm import PROCESSOR
+from pager.guests import run_in_vm
 
 CHECKS = Path(__file__).with_name("cgroup_v2.sh").read_text()
 HAZARDS_BY_GUEST = [["clean_pages_dirtied", "fork_and_both_write", "mremap_grow_and_shrink",

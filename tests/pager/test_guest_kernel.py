@@ -6,7 +6,8 @@ import pytest
 
 from harness import SPILLWAY
 from harness.checks import KnownFailure, known_failure_if
-from harness.vm import PROCESSOR, run_in_vm
+from harness.vm import PROCESSOR
+from pager.guests import run_in_vm
 
 SLOW_PUNCHING = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_punching.so "
                  "spillway run --memory 32M -- env -u LD_PRELOAD")

@@ -6,7 +6,7 @@ import re
 
 import pytest
 
-from harness.vm import run_in_vm
+from pager.guests import run_in_vm
 
 MADVISE = 28
 SPLIT = ("STALL_TRIGGER=/tmp/stall LD_PRELOAD=/bin/libslow_reading.so spillway run --memory 32M "

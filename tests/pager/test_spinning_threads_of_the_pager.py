@@ -4,7 +4,7 @@ but the guest's first do."""
 import pytest
 
 from harness.checks import KnownFailure, known_failure_if
-from harness.vm import run_in_vm
+from pager.guests import run_in_vm
 
 pytestmark = pytest.mark.guest
 

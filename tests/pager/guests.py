@@ -1,0 +1,7 @@
+"""Guests whose cluster pages with the pager."""
+
+from functools import partial
+
+from harness import vm
+
+run_in_vm = partial(vm.run_in_vm, cluster=["--set", 'engine = "userfaultfd"'])
