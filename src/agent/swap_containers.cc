@@ -44,8 +44,9 @@ void SwapContainers::admit(const AttachRequest& request, Done done) {
 void SwapContainers::admit_if_new(const AttachRequest& request) {
   const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = clock_.now()](const auto& entry) { return entry.second <= now; });
+  // A claim may be that of a pager, which an earlier agent with the other engine has started.
   if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
-      adviser::has_record(cgroup)) {
+      adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup)) {
     return;
   }
   admit(request, [this, cgroup](const Status& admitted) {
