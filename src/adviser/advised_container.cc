@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include "adviser/pod_limit.h"
+#include "base/text.h"
 #include "container/supervision/kill_notice.h"
 #include "engine/attaching.h"
+#include "os/memory_gauge.h"
 
 namespace spillway::adviser {
 namespace {
@@ -14,6 +17,18 @@ constexpr Duration kSaveInterval = 50ms;
 constexpr Duration kOwnerCheckInterval = 500ms;
 // Cgroup v1 takes a lower limit only once usage is under it, so a busy container needs short steps.
 constexpr uint64_t kLoweringStep = 4 * kMiB;
+// The kernel itself holds a container to its quota of swap. The brake comes this part earlier.
+constexpr uint64_t kBrakingShareDivisor = 32;
+// With less than this free, a full container cannot even exchange pages.
+constexpr uint64_t kLeastUsefulSwap = 1 * kMiB;
+// No container is let past its limit once the host has only this part of its memory available.
+constexpr uint64_t kHostReserveDivisor = 16;
+
+uint64_t free_swap() {
+  struct sysinfo host {};
+  ::sysinfo(&host);
+  return host.freeswap * host.mem_unit;
+}
 
 }  // namespace
 
@@ -26,7 +41,8 @@ AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter m
       reclaimers_(reclaimers),
       policy_(cgroup_->version(), ::get_nprocs()),
       record_(std::move(record)),
-      settings_(read_settings(*cgroup_)) {}
+      settings_(read_settings(*cgroup_)),
+      brake_(*cgroup_, record_.may_be_frozen) {}
 
 Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record record, HostOptions host,
                                                                     Reclaimers& reclaimers) {
@@ -40,6 +56,8 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
     record.imposed = earlier->imposed;
     record.imposed_before = earlier->imposed_before;
     record.loan = earlier->loan;
+    record.may_be_frozen = earlier->may_be_frozen;
+    record.size_at_shortage = earlier->size_at_shortage;
     record.stats = earlier->stats;
   } else {
     TRY(check_surroundings(*cgroup));
@@ -65,14 +83,19 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
 
 Allowance AdvisedContainer::allowance() const {
   return {.limit = record_.sizes.resident_for(record_.configured),
-          .loan = granted_,
+          .loan = granted_ + excess_,
           .total = std::min(record_.sizes.total_for(record_.configured), Cgroup::kUnlimited)};
 }
 
 bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   observe(now, swap_is_nearly_full);
-  if ((seen_.charges.resident == 0 && cgroup_->removed()) || !has_record(cgroup_->folder())) {
+  if (seen_.charges.resident == 0 && cgroup_->removed()) {
+    brake_.release();
+    fit_pod();
     return false;
+  }
+  if (!has_record(cgroup_->folder())) {
+    return look_after_release(now);
   }
   if (now - owner_checked_at_ >= kOwnerCheckInterval) {
     owner_checked_at_ = now;
@@ -84,6 +107,8 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
     lowering_.get();
   }
   notice_owners_limit();
+  apply_brake();
+  choose_excess();
   advice_ = policy_.advise(allowance(), seen_);
   (void)apply_settings();  // What the kernel refuses now is tried again at the next look.
   apply_limit();
@@ -92,7 +117,7 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
     kill(advice_.verdict);
   }
   is_being_killed_ = is_being_killed_ && cgroup_->signal_all(SIGKILL);
-  reclaimers_.assign(cgroup_, is_being_killed_ ? 0 : advice_.reclaimers);
+  reclaimers_.assign(cgroup_, is_being_killed_ || brake_.is_frozen() ? 0 : advice_.reclaimers);
   // On a common beat, so that quiet containers share one wake-up.
   next_look_ = now - now.time_since_epoch() % advice_.next_look + advice_.next_look;
   return true;
@@ -115,10 +140,34 @@ void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
   seen_.swap_is_nearly_full = swap_is_nearly_full;
 }
 
+// `spillway swap off` has let go of it. Only a job that must not outlive its `run` is still
+// watched.
+bool AdvisedContainer::look_after_release(Instant now) {
+  brake_.release();
+  reclaimers_.assign(cgroup_, 0);
+  advice_ = {};
+  granted_ = record_.loan = 0;
+  process_ = 0;
+  next_look_ = now + kOwnerCheckInterval;
+  return record_.supervisor == Supervisor::kRun && end_if_orphaned();
+}
+
 // Whoever made the cgroup may have written over our settings, as systemd does, or may have died.
 bool AdvisedContainer::check_on_owner() {
   settings_ = read_settings(*cgroup_);
   update_nested(*cgroup_, settings_, record_.original);
+  fit_pod();
+  return end_if_orphaned();
+}
+
+void AdvisedContainer::fit_pod() const {
+  if (!record_.pod.empty()) {
+    fit_pod_limit(path().parent_path());
+  }
+}
+
+// Returns false once the cgroup has been removed.
+bool AdvisedContainer::end_if_orphaned() {
   if (!has_lost_its_run(*cgroup_, record_)) {
     return true;
   }
@@ -138,6 +187,7 @@ void AdvisedContainer::notice_owners_limit() {
   const uint64_t limit = cgroup_->limit().value_or(Cgroup::kUnlimited);
   if (limit != record_.imposed && limit != record_.imposed_before) {
     record_.configured = limit;
+    settings_ = read_settings(*cgroup_);
   }
   if (limit != record_.imposed || limit != record_.imposed_before) {
     record_.imposed = limit;
@@ -150,8 +200,51 @@ void AdvisedContainer::note_imposed(uint64_t limit) {
   save_record(*cgroup_, record_);
 }
 
+// When swap is nearly full, each container may grow by as much as it leaves free. So swap never
+// runs out, and those that do not grow can go on paging, and end.
+void AdvisedContainer::apply_brake() {
+  if (cgroup_->version() != 1) {
+    return;
+  }
+  const uint64_t needed = seen_.usage.needed;
+  const uint64_t resident = allowance().limit + granted_;
+  uint64_t most = resident + record_.swap_quota - record_.swap_quota / kBrakingShareDivisor;
+  if (!seen_.swap_is_nearly_full) {
+    record_.size_at_shortage = 0;
+  } else {
+    if (record_.size_at_shortage == 0) {
+      record_.size_at_shortage = needed;
+    }
+    most = std::min(most,
+                    std::max(record_.size_at_shortage, resident) + free_swap() - kLeastUsefulSwap);
+  }
+  const bool must_stop = needed > most && process_ != 0 && !is_being_killed_;
+  if (const bool flag = must_stop || !brake_.is_thawed(); flag != record_.may_be_frozen) {
+    record_.may_be_frozen = flag;
+    save_record(*cgroup_, record_);
+  }
+  brake_.steer(must_stop, seen_.now);
+}
+
+// Two kinds of system call would fail at the limit: a large fallocate(), and one that was under way
+// when its container was frozen for want of swap. They get what memory the host can spare.
+void AdvisedContainer::choose_excess() {
+  const uint64_t limit = allowance().limit;
+  const bool is_endangered = fallocate_.is_running(*cgroup_, seen_.usage, limit) ||
+                             (brake_.is_on() && seen_.swap_is_nearly_full);
+  if (!is_endangered) {
+    excess_ = 0;
+  } else if (const Result<MemoryReading> host = read_memory({})) {
+    const uint64_t spare = minus_or_zero(host->available, host->total / kHostReserveDivisor);
+    excess_ = round_down(minus_or_zero(seen_.charges.resident + spare / 2, limit + granted_),
+                         kLoweringStep);
+  }
+}
+
 Status AdvisedContainer::apply_settings() {
-  const SwapTerms terms{allowance(), record_.imposed, record_.swap_quota, host_.compressed_tier,
+  // A call that was under way when the container was frozen needs room to end.
+  const uint64_t quota = brake_.is_frozen() ? backstop_for(record_.swap_quota) : record_.swap_quota;
+  const SwapTerms terms{allowance(), record_.imposed, quota, host_.compressed_tier,
                         advice_.is_full};
   const uint64_t throttle = terms.allowance.throttle_from();
   Status outcome;
@@ -174,10 +267,24 @@ Status AdvisedContainer::apply_settings() {
   return outcome;
 }
 
+// On version 2 only the throttle holds the container, so the limit rises once that is in force.
+uint64_t AdvisedContainer::wanted_limit() const {
+  const Allowance sizes = allowance();
+  uint64_t wanted = sizes.resident() + advice_.overdraft;
+  if (cgroup_->version() == 2) {
+    const uint64_t killing =
+        killing_limit_for(std::max(record_.configured, sizes.resident()), sizes.total);
+    if (killing <= record_.imposed || read_setting(cgroup_->folder() / kThrottleFile) != "max") {
+      wanted = std::max(wanted, killing);
+    }
+  }
+  return std::min(wanted, Cgroup::kUnlimited);
+}
+
 // Version 2 kills if it cannot reclaim down to a new limit, so there the throttle goes first.
 void AdvisedContainer::apply_limit() {
   const bool is_version1 = cgroup_->version() == 1;
-  const uint64_t wanted = std::min(allowance().resident() + advice_.overdraft, Cgroup::kUnlimited);
+  const uint64_t wanted = wanted_limit();
   if (wanted == record_.imposed || (is_version1 && lowering_.valid())) {
     return;
   }
@@ -197,8 +304,9 @@ void AdvisedContainer::apply_limit() {
 
 void AdvisedContainer::update_record() {
   const Allowance sizes = allowance();
-  record_.loan = std::max(
-      granted_, std::min(record_.loan, minus_or_zero(record_.imposed_before, sizes.limit)));
+  const uint64_t throttled_at = lowering_.valid() ? Cgroup::kUnlimited : seen_.charges.resident;
+  const uint64_t may_hold = cgroup_->version() == 1 ? record_.imposed_before : throttled_at;
+  record_.loan = std::max(granted_, std::min(record_.loan, minus_or_zero(may_hold, sizes.limit)));
   ContainerStats& stats = record_.stats;
   add_reading(stats, seen_.usage);
   stats.limit_bytes = sizes.limit;
@@ -206,9 +314,12 @@ void AdvisedContainer::update_record() {
   stats.resident_bytes = seen_.charges.resident;
   stats.overdrawn_bytes = minus_or_zero(seen_.charges.resident, sizes.limit + record_.loan);
   stats.peak_loan_bytes = std::max(stats.peak_loan_bytes, loan().used);
-  if (std::exchange(stats.waiting, advice_.waiting) == 0 && advice_.waiting) {
-    spdlog::warn("{} is waiting at its limit, with {} in swap, for more pages to leave",
-                 record_.name, format_size(stats.swapped_bytes));
+  const bool lacks_room = advice_.waiting || brake_.is_frozen();
+  const bool is_waiting = lacks_room || page_ins_.is_stalled(*cgroup_, seen_.usage, seen_.now);
+  if (std::exchange(stats.waiting, is_waiting) == 0 && is_waiting) {
+    spdlog::warn("{} is waiting, with {} in swap, for {}", record_.name,
+                 format_size(stats.swapped_bytes),
+                 lacks_room ? "more pages to leave" : "a page to come back");
   }
   if (stats != saved_stats_ && seen_.now - saved_at_ >= kSaveInterval) {
     save_record(*cgroup_, record_);
@@ -268,6 +379,8 @@ Status AdvisedContainer::let_go() {
     return failure("its limit is just being lowered; try again");
   }
   restore(*cgroup_, record_);
+  brake_.release();
+  fit_pod();
   return {};
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include "adviser/fallocate_watch.h"
+#include "adviser/growth_brake.h"
 #include "adviser/meter.h"
+#include "adviser/page_in_watch.h"
 #include "adviser/reclaimers.h"
 #include "adviser/settings.h"
 
@@ -43,9 +46,15 @@ class AdvisedContainer {
 
   Allowance allowance() const;
   void observe(Instant now, bool swap_is_nearly_full);
+  bool look_after_release(Instant now);
   bool check_on_owner();
+  bool end_if_orphaned();
+  void fit_pod() const;
+  void apply_brake();
+  void choose_excess();
   void notice_owners_limit();
   Status apply_settings();
+  uint64_t wanted_limit() const;
   void apply_limit();
   void note_imposed(uint64_t limit);
   void update_record();
@@ -60,7 +69,11 @@ class AdvisedContainer {
   Record record_;
   ContainerStats saved_stats_;
   Settings settings_;  // As last read or written.
+  GrowthBrake brake_;
+  FallocateWatch fallocate_;
+  PageInWatch page_ins_;
   uint64_t granted_ = 0;
+  uint64_t excess_ = 0;         // What it may hold past its limit, so that a system call can end.
   std::future<void> lowering_;  // Valid while a reclaimer writes a limit.
   Observation seen_;
   Advice advice_;

@@ -33,7 +33,9 @@ constexpr Duration kUnusedLoanKeptFor = 5s;
 }  // namespace
 
 uint64_t Allowance::throttle_from() const {
-  const uint64_t margin = std::clamp(resident() / 64, 1 * kMiB, 8 * kMiB);
+  // A thread takes a whole huge page before it is throttled. The smallest limits cannot spare one.
+  const uint64_t least = resident() < 16 * kMiB ? 1 * kMiB : 3 * kMiB;
+  const uint64_t margin = std::clamp(resident() / 64, least, 8 * kMiB);
   return round_down(resident() - std::min(margin, resident() / 2), kPageSize);
 }
 

@@ -32,6 +32,9 @@ struct Record {
   uint64_t imposed = 0;
   uint64_t imposed_before = 0;
   uint64_t loan = 0;
+  bool may_be_frozen = false;  // By a GrowthBrake.
+  // What it needed when the host's swap became nearly full; zero while that has room.
+  uint64_t size_at_shortage = 0;
 
   ContainerStats stats;
   std::string kill_reason;  // Empty unless the adviser has killed the container.

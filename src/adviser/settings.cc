@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "adviser/growth_brake.h"
 #include "adviser/meter.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
@@ -46,6 +47,12 @@ Status check_surroundings(const Cgroup& cgroup) {
       return {};
     }
   }
+}
+
+// The odd page keeps it apart from any limit that the owner is likely to write.
+uint64_t killing_limit_for(uint64_t limit, uint64_t total) {
+  const uint64_t most = total < Cgroup::kUnlimited ? total : limit + std::max(limit, 1 * kGiB);
+  return most <= limit ? limit : round_down(most, kPageSize) + kPageSize;
 }
 
 Settings settings_for(int cgroup_version, const SwapTerms& terms) {
@@ -119,12 +126,14 @@ void release_all(const Path& agent_socket) {
   std::this_thread::sleep_for(released.empty() ? 0s : kTimeToNotice);
   for (auto& [cgroup, record] : released) {
     const Result<Meter> meter = Meter::open(cgroup);
-    if (record.sizes.total != 0 || (meter && meter->charges().swap != 0)) {
+    if (record.sizes.total != 0 ||
+        (meter && (meter->charges().swap != 0 || meter->usage().needed > record.configured))) {
       record.configured = record.sizes.total_for(record.configured);
       const char* other_limit = cgroup.version() == 1 ? kMemoryAndSwapLimit : kThrottleFile;
       record.original[other_limit] = format_limit(cgroup.version(), Cgroup::kUnlimited);
     }
     restore(cgroup, record);
+    GrowthBrake(cgroup, record.may_be_frozen).release();
     if (has_lost_its_run(cgroup, record)) {
       cgroup.signal_all(SIGKILL);
       (void)cgroup.remove();

@@ -18,6 +18,10 @@ std::string read_setting(const Path& file);
 // keep pages on this host beyond its limit.
 Status check_surroundings(const Cgroup& cgroup);
 
+// Where a limit stands at which the kernel kills: cgroup v2's memory.max, or a container's part of
+// its pod's. It is so high that a container whose pages cannot leave needs no agent to survive.
+uint64_t killing_limit_for(uint64_t limit, uint64_t total);
+
 struct SwapTerms {
   Allowance allowance;
   uint64_t limit_in_force = 0;  // It may still have to come down to the allowance.

@@ -76,7 +76,10 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   request.total = options.total;
   TRY(ask_restarting_agent<Attached>(options.borrower.agent_socket, request));
   const Instant start = monotonic_now();
-  TRY_ASSIGN(Job job, Job::start(options.command, cgroup, options.total));
+  // On version 2 the adviser has raised memory.max, by which programs size themselves.
+  const uint64_t shown =
+      options.total == 0 && cgroup.version() == 2 ? options.memory : options.total;
+  TRY_ASSIGN(Job job, Job::start(options.command, cgroup, shown));
   if (!options.report.empty()) {
     job.count_all_cpu_time();
   }
@@ -98,11 +101,20 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
                                   .figures = figures_of(record, options.total, kept.has_value())});
 }
 
+// One round misses what the program forks or moves meanwhile, and can then seem to find nothing.
+void swap_all_in(const Cgroup& cgroup) {
+  constexpr int kMostRounds = 32;
+  constexpr int kEmptyRoundsNeeded = 3;
+  for (int round = 0, empty = 0; round < kMostRounds && empty < kEmptyRoundsNeeded; ++round) {
+    empty = std::ranges::count_if(cgroup.processes(), swap_in) == 0 ? empty + 1 : 0;
+  }
+}
+
 // The limit may have to rise first, so the agent lets go before the pages come back.
 Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
   TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
   TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup}));
-  std::ranges::for_each(cgroup.processes(), swap_in);
+  swap_all_in(cgroup);
   const uint64_t left = meter.usage().swapped;
   if (left <= 2 * kKernelCountBatch * ::get_nprocs()) {
     return {};

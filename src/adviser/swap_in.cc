@@ -54,16 +54,17 @@ void touch_swapped_pages(const Fd& pagemap, const Fd& memory, uintptr_t first, s
 
 // The advice only starts the reads, many at once. Shared memory is then read through its file,
 // since touching its mapping would fill its holes.
-void swap_in(pid_t process) {
+bool swap_in(pid_t process) {
   const pid_t thread = live_thread_of(process).value_or(process);
   const Result<Fd> handle = open_pidfd(process);
   const Fd pagemap = open_or_nothing(proc_path(thread, "pagemap"), O_RDONLY);
   const Fd memory = open_or_nothing(proc_path(thread, "mem"), O_RDONLY);
   if (!handle) {
-    return;
+    return false;
   }
+  const std::vector<SwappedMapping> mappings = mappings_with_swap(thread);
   std::vector<char> scratch(kPagesAtOnce * kPageSize);
-  for (const auto& [range, is_shared, offset] : mappings_with_swap(thread)) {
+  for (const auto& [range, is_shared, offset] : mappings) {
     const Path file = proc_path(thread, fmt::format("map_files/{:x}-{:x}", range.start, range.end));
     const Fd shared = is_shared ? open_or_nothing(file, O_RDONLY | O_NOATIME) : Fd();
     for (uintptr_t first = range.start; first < range.end; first += scratch.size()) {
@@ -77,6 +78,7 @@ void swap_in(pid_t process) {
       }
     }
   }
+  return !mappings.empty();
 }
 
 }  // namespace spillway::adviser

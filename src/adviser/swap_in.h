@@ -6,6 +6,7 @@ namespace spillway::adviser {
 
 // Brings back from swap every page that the process has mapped, by reading it from outside. The
 // process is not stopped, and may end meanwhile. It waits for the swap device.
-void swap_in(pid_t process);
+// Returns whether it found any.
+bool swap_in(pid_t process);
 
 }  // namespace spillway::adviser

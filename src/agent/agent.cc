@@ -125,7 +125,10 @@ Status Agent::start_lending() {
 
 Status Agent::start_discovery() {
   swap_.emplace(loop_, config_.swap);
-  if (config_.terms.engine == EngineKind::kSwap && !config_.swap.modelled) {
+  // A modelled host takes the machine's swap only when asked, but a discovered container cannot
+  // ask.
+  const bool is_asked_first = config_.swap.modelled && config_.attach_scope.roots.empty();
+  if (config_.terms.engine == EngineKind::kSwap && !is_asked_first) {
     swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
   }
   ContainerDiscovery::Found found;

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "agent/memory_gauge.h"
+#include "os/memory_gauge.h"
 
 namespace spillway {
 

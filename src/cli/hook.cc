@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "adviser/record.h"
 #include "cli/commands.h"
 #include "container/cgroups/cgroup.h"
 #include "container/cgroups/shown_limit.h"
@@ -53,6 +54,10 @@ Result<int> hook(const Path& socket) {
   TRY(ask_patiently(socket, *request, cgroup));
   if (total != 0) {
     TRY(show_limit_to(request->process, total));
+  } else if (const auto record = adviser::load_record(cgroup.folder());
+             record && cgroup.version() == 2) {
+    // The adviser has raised memory.max. A container that shares the host's mounts has to see that.
+    (void)show_limit_to(request->process, record->configured);
   }
   return 0;
 }

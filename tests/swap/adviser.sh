@@ -9,6 +9,14 @@ fi
 
 has_answered() { [ "$(wc -l </run/answers)" -ge "$asked" ] || ! kill -0 "$job" 2>/dev/null; }
 has_limit() { [ "$(cat "$cgroup/$limit_file")" = $(($1 * MIB)) ]; }
+# On version 2 it is the throttle that holds a paged container, 3 MiB under these small limits.
+is_held_to() {
+  if [ $limit_file = memory.max ]; then
+    [ "$(cat "$cgroup/memory.high")" = $((($1 - 3) * MIB)) ] && [ "$(cat "$cgroup/memory.current")" -le $(($1 * MIB)) ]
+  else
+    has_limit "$1"
+  fi
+}
 is_listed() { spillway status 2>/dev/null | grep -q "$1"; }
 signal_server() { kill "-$1" "$(cat /run/spillway-swap/serving)"; }
 
@@ -72,7 +80,7 @@ waits_for_a_stalled_device() {
   spillway status | tail -n 1
   signal_server CONT
   perform check
-  await "has_limit 16"
+  await "is_held_to 16"
   ends_with 0
 }
 
@@ -89,7 +97,7 @@ has_a_new_agent_while_the_device_stalls() {
   await "is_listed puppet"
   signal_server CONT
   perform check
-  await "has_limit 32"
+  await "is_held_to 32"
   ends_with 0
 }
 
@@ -123,7 +131,7 @@ lets_go() {
   perform "grow 48"
   spillway attach --cgroup $cgroup --memory 24M 3>&- &
   attach=$!
-  await "has_limit 24"
+  await "is_held_to 24"
   perform "memfd 16" check
   kill $attach
   wait $attach

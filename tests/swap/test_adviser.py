@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import MIB, SPILLWAY, wait_until
+from harness import MIB, SPILLWAY, machine_swap, wait_until
 from harness.cgroup import V2, Cgroup
 from harness.checks import KnownFailure, known_failure_if
 from harness.container import Container
@@ -172,6 +172,21 @@ def test_a_container_waits_when_its_own_limits_on_borrowing_and_disk_are_used_up
     assert container.running and held == pytest.approx(LIMIT + 32 * MIB, abs=4 * MIB)
 
 
+@pytest.mark.skipif(V2, reason="cgroup v2 only slows a container down there")
+def test_its_system_calls_wait_there_too_and_it_can_still_be_ended(cluster, run):
+    """Bug 365."""
+    container = run("--borrow-limit", "1G", "--disk-limit", "0")
+    puppet = Puppet(container.pager)
+    puppet.send("grow 570")  # Of the 576 MiB that it may have.
+    wait_until(lambda: swapped(puppet.pid) > 480 * MIB, "it has nearly used them up")
+    wait_until(lambda: any(each["waiting"] for each in cluster[0].status()["containers"]), "it waits")
+    puppet.send("load-by-parts 32")
+    time.sleep(1)
+    assert container.running
+    container.pager.terminate()
+    assert container.finish().report["exit_status"] == 128 + signal.SIGTERM
+
+
 def test_those_limits_go_with_a_resident_size(hooked):
     limits = {"spillway.borrow-limit": "32M", "spillway.disk-limit": "16M"}
     hooked(TOTAL, {"spillway.memory": "64M", **limits}).puppet().do("grow 80")
@@ -254,6 +269,12 @@ def test_discovery_opens_swap_to_a_container_and_to_the_cgroups_inside_it(cluste
     wait_until(lambda: cluster[0].status()["containers"], "it has been found")
     for puppet in puppets:
         puppet.do("grow 96", "check")
+
+
+def test_a_modelled_host_that_looks_for_containers_has_swap_before_it_finds_one(cluster, cleanup):
+    """Bug 369."""
+    reconfigure(cluster[0], attach_under=str(cleanup.enter_context(Cgroup.create()).path))
+    wait_until((machine_swap.FOLDER / "on").exists, "its swap is on")
 
 
 def test_a_local_loan_spares_paging_and_comes_back_in_time(cluster, run):

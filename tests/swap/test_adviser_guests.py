@@ -1,8 +1,8 @@
-"""The adviser on both versions of cgroups, and with a swap server that stalls. See adviser.sh."""
+"""The adviser on both versions of cgroups, and with a swap server that stalls. See adviser.sh and waiting.sh."""
 
 import pytest
 
-from swap.guests import run_checks
+from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
 
@@ -17,3 +17,23 @@ TROUBLES = "waits_for_a_stalled_device; has_a_new_agent_while_the_device_stalls;
     *(pytest.param(*pair, marks=pytest.mark.repeats) for pair in [("6.1-generic", "nbd"), ("7.x", "loop")])])
 def test_the_adviser(kernel, transport, checks):
     assert run_checks("adviser.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0
+
+
+SMALL_SWAP = ["--set", 'engine = "swap"\nswap_size = "64M"\nswap_areas = 1']
+ON_EITHER_VERSION = ["makes_one_fallocate_larger_than_its_limit", "holds_the_limit_while_it_writes_a_tmpfs_file",
+                     "waits_in_a_pod", "shows_a_stalled_page_in"]
+ON_VERSION_1 = ["finishes_a_call_when_swap_is_full", "calls_wait_when_swap_is_full"]
+ON_VERSION_2 = ["reads_its_limit_and_follows_its_owner", "waits_for_full_swap_without_an_agent"]
+LONG_STALL = "waits_for_a_stalled_device_without_an_agent"
+WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
+
+
+@pytest.mark.parametrize("kernel, transport, own_checks", [
+    pytest.param("6.12-generic", "ublk", WITH_ZSWAP, id="v2"),
+    pytest.param("6.1", "nbd", ON_VERSION_1, id="v1"),
+    pytest.param("7.x", "loop", [*WITH_ZSWAP, LONG_STALL], id="7.x", marks=pytest.mark.long),
+    pytest.param("6.1", "loop", [LONG_STALL], id="6.1", marks=pytest.mark.long)])
+def test_a_job_that_fits_its_total_waits(kernel, transport, own_checks):
+    checks = [*own_checks, *ON_EITHER_VERSION, "ends_with_its_run_after_swap_off"]
+    commands = (HERE / "waiting.sh").read_text() + "".join(f"say '{check}'; {check}\n" for check in checks)
+    assert run_checks("adviser.sh", commands, kernel, [transport], cluster=SMALL_SWAP, processors=2) == 0

@@ -49,7 +49,7 @@ def test_hazards_side_by_side(contain, kind):
         assert outcome.report["paged_out_bytes"] > 0, name
 
 
-@pytest.mark.xfail(reason="bug 370: the kernel swaps no page of a running fallocate", raises=KnownFailure)
+@pytest.mark.xfail(reason="bug 370: the call can fill so small a limit before the adviser sees it", raises=KnownFailure)
 def test_one_fallocate_can_be_larger_than_the_limit(contain):
     outcome = contain(sys.executable, "-c", ONE_LARGE_FALLOCATE, 2 * LIMIT_MIB * MIB).finish()
     known_failure_if(outcome.status == errno.ENOMEM)

@@ -1,4 +1,4 @@
-#include "agent/memory_gauge.h"
+#include "os/memory_gauge.h"
 
 #include <algorithm>
 

@@ -1,0 +1,55 @@
+#include "adviser/growth_brake.h"
+
+#include "container/procfs.h"
+#include "os/threads.h"
+
+namespace spillway::adviser {
+namespace {
+
+// Between looks for signals, and between attempts to freeze.
+constexpr Duration kBrakeCheckInterval = 100ms;
+
+bool is_told_to_end(pid_t process) {
+  const pid_t thread = live_thread_of(process).value_or(process);
+  return has_pending_signal(thread) &&
+         std::ranges::any_of(std::array{SIGKILL, SIGTERM, SIGINT, SIGHUP},
+                             std::bind_front(is_pending_for, thread));
+}
+
+}  // namespace
+
+void GrowthBrake::steer(bool wants_frozen, Instant now) {
+  if (change_.valid()) {
+    if (change_.wait_for(0s) != std::future_status::ready) {
+      return;
+    }
+    state_ = change_.get();
+  }
+  const bool is_check_due = now >= next_check_;
+  if (wants_frozen ? state_ != kThawed && !is_check_due : state_ == kThawed) {
+    return;
+  }
+  next_check_ = now + kBrakeCheckInterval;
+  if (wants_frozen && state_ == kFrozen &&
+      std::ranges::none_of(cgroup_.processes(), is_told_to_end)) {
+    return;
+  }
+  const bool thaws = !wants_frozen || state_ == kFrozen;
+  state_ = state_ == kThawed ? kFreezing : kUnknown;
+  change_ = start_task("growth-brake", [this, thaws] {
+    if (thaws) {
+      freezer_.thaw();
+      return kThawed;
+    }
+    return freezer_.freeze() ? kFrozen : kUnknown;
+  });
+}
+
+void GrowthBrake::release() {
+  change_ = {};
+  if (std::exchange(state_, kThawed) != kThawed) {
+    freezer_.thaw();
+  }
+}
+
+}  // namespace spillway::adviser
