@@ -22,7 +22,7 @@ restarted, and no limit may be left lowered.
 | Freeze the container | A long system call goes on allocating, calls return `EINTR`, and an agent that dies leaves it frozen. |
 | **Raise `memory.max` only while the container is stuck** | With 16 MiB and the device stopped for 20 s, use reached 16.1 MiB on ublk, 16.4 on our loop device, and 18.0 on a plain loop device with a queue of 2,048. None was killed. It needs a live agent. |
 
-The first two were not built. Not tried either: shortening the devices' queues to half the smallest limit, which needs no agent.
+The first two were not built then; [the first has since replaced this choice](no-page-can-leave.md). Not tried either: shortening the devices' queues to half the smallest limit, which needs no agent.
 
 ## Where the state is
 

@@ -1,6 +1,6 @@
 # Bug 370: Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start
 
-Status: open. Found by: an independent user of the swap engine.
+Status: partly fixed. Found by: an independent user of the swap engine.
 
 **How it showed.** `java -XX:+UseZGC -Xms380m` under a limit of 300 MiB ended with "Failed to commit memory (Not enough space)". ZGC commits its
 initial heap, a memfd, in one `fallocate`. When that fails it tries halves, which get all but the last 2 MiB, and gives up. `fallocate -l 24M` on a
@@ -8,7 +8,19 @@ tmpfs under 16 MiB fails likewise, with `ENOMEM`, on cgroup v2 too.
 
 **Cause,** from the kernel's source. `mm/shmem.c` swaps no page of a `fallocate` that is still running, so that it can undo the call. Any swap has this.
 
-**Not tried.** Raising the limit while such a call runs, which breaks the limit by the whole excess. Splitting the call, which needs a seccomp
-filter inside the container.
+**Fix.** The adviser raises the limit while such a call runs, and then takes the excess back as it does a loan. The counters cannot tell the call
+from a `write` to a tmpfs, which must keep to the limit. So when unmapped shared memory grows, it reads the kernel stacks of the container's running
+threads. The kernel shows no stack of a thread that is on a processor, so the adviser moves to that processor for the moment.
 
-**Test.** `test_one_fallocate_can_be_larger_than_the_limit` is expected to fail.
+**What it costs.** The limit is broken by the whole excess, for a while. That Java job now gives the right result, with a peak of 382 MiB under its 300.
+
+| not chosen | |
+|---|---|
+| Split the call | It needs a seccomp filter inside the container. |
+| Act on the kernel's notice of reclaim | Too late, by the source: one fruitless round of reclaim meets enough pages to fail the call. |
+| Touch the pages from outside, which makes them swappable | The call is quicker than that, and its pages may lie past the file's end. |
+
+**What remains.** It is a race. The call took 2 GiB a second here, and the adviser looks every 20 ms. With no agent it fails as before.
+
+**Tests.** `makes_one_fallocate_larger_than_its_limit` and `holds_the_limit_while_it_writes_a_tmpfs_file` in `tests/swap/waiting.sh`.
+`test_one_fallocate_can_be_larger_than_the_limit`, at 16 MiB, is expected to fail.

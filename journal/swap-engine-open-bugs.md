@@ -8,9 +8,9 @@ None has an expected failure among the tests yet.
 | 361 | Pages that are being written when their container dies keep their slots, in the swap cache of a cgroup that is gone. `run` and `attach` reclaim the empty cgroup first; a runtime does not. | Two guest runs on 6.12 missed the bound by 8 and 11 MB. | Reclaim from the parent. |
 | 362 | A restarted donor's slabs are torn, and torn slabs [do not return to memory](unparking.md#what-remains). With no room for another stripe anywhere, the volume stays degraded, and if every stripe is so, writes stop. | Reproduced with full disks, and by the promise check `unparking` with full offers. | Check a torn slab against its seals in place. |
 | 363 | The kernel merges reads of neighbouring slots, so a lost page can fail up to 128 KiB around it, which may be another process's. | Read in the code. The guest tests, which lose whole programs' pages, saw `SIGBUS` only in the owner. | Turn merging off while the volume has lost pages. |
-| 364 | On cgroup v2, a container whose pages cannot leave creeps past its limit, and is killed if the agent is away just then, or its pod's limit comes first. | The creep was measured: 16 to 18 MiB in a stall of 20 s. See [the adviser](adviser.md). | Freeze it. |
-| 365 | On cgroup v1, system calls fail with `ENOMEM` or `EFAULT` when swap, or the container's own share of it, is full. | Read in the kernel's source. | The same. |
+| 364 | On cgroup v2, a container whose pages cannot leave creeps past its limit, and is killed if the agent is away just then, or its pod's limit comes first. | The creep was measured: 16 to 18 MiB in a stall of 20 s. See [the adviser](adviser.md). | [Fixed](no-page-can-leave.md), but for the creep. |
+| 365 | On cgroup v1, system calls fail with `ENOMEM` or `EFAULT` when swap, or the container's own share of it, is full. | Read in the kernel's source. | [Fixed](no-page-can-leave.md) while the agent runs. |
 | 366 | A loop device does not survive the death of the server and its standby at once. | [By design](swap-server.md); the guest tests show `SIGBUS` and the clearing of the area. | Have the agent or systemd hold the descriptors too. |
-| 367 | `attach` can let go while pages are still in swap. | The promise check `swap_contract`: with donors then paused, the program waited. | Find which pages its check misses. |
-| 368 | A stalled page-in does not show in the status. | The promise check `swap_figures`, with a stall of 7 s. | Have each area report its oldest read. |
-| 369 | A modelled host turns swap on for its first container, which takes 0.4 s. One that is discovered does not wait for that. | The promise check `swap_next_jobs`: killed 50 ms before `swapon`. | With `attach_under`, turn it on at the start. |
+| 367 | `attach` can let go while pages are still in swap. | The promise check `swap_contract`: with donors then paused, the program waited. | Its check lets 512 KiB for each processor pass, and one round of reading misses what is forked or moved meanwhile. It now goes on until three rounds find nothing. Unmapped tmpfs files within that slack remain. |
+| 368 | A stalled page-in does not show in the status. | The promise check `swap_figures`, with a stall of 7 s. | Fixed: the adviser looks for a thread that sleeps in a page-in. The test is `shows_a_stalled_page_in`. |
+| 369 | A modelled host turns swap on for its first container, which takes 0.4 s. One that is discovered does not wait for that. | The promise check `swap_next_jobs`: killed 50 ms before `swapon`. | With `attach_under` it is now turned on at the start, as on a real host. The agent does not wait for that before it says that it is ready. |
