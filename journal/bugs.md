@@ -76,7 +76,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
-| [351](bug-351-full-coded-pool-cannot-compact.md) | open | In a full coded pool, scattered trims make no room |
 | [367](swap-engine-open-bugs.md) | open | `attach` lets go while pages are still in swap |
 | [368](swap-engine-open-bugs.md) | open | A stalled page-in does not show in the status |
 | [369](swap-engine-open-bugs.md) | open | A modelled host's first discovered container is killed before swap is on |
@@ -86,7 +85,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [374](bug-374-job-outlives-run-after-swap-off.md) | open | After `swap off`, a job outlives the killing of its `run` |
 | [360](swap-engine-open-bugs.md) | open | On a kernel that cannot be swept, dead pages stay on donors |
 | [361](swap-engine-open-bugs.md) | open | Pages that were being written when their container died stay on donors |
-| [362](swap-engine-open-bugs.md) | open | A restarted donor's slabs stay parked in a full pool |
+| [362](unparking.md#torn-slabs-bug-362) | partly fixed | A restarted donor's slabs stayed parked in a full pool |
 | [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
 | [364](swap-engine-open-bugs.md) | open | On cgroup v2, a container whose pages cannot leave passes its limit or is killed |
 | [365](swap-engine-open-bugs.md) | open | On cgroup v1, system calls fail when swap is full |
@@ -383,6 +382,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [348](bug-348-state-folder-known-by-a-passing-path.md) | A killed volume was freed though its state folder was still there |
 | [349](bug-349-copied-state-folder-freed-the-original.md) | A device that was started on a copy of a state folder destroyed the original's pages |
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
+| [351](bug-351-full-coded-pool-cannot-compact.md) | In a full coded pool, scattered trims made no room |
 | [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |
 | [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |
 | [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |

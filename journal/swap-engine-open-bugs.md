@@ -6,7 +6,6 @@ None has an expected failure among the tests yet.
 |---|---|---|---|
 | 360 | Where the kernel cannot be [swept](sweep.md), dead pages stay on donors until their slots are reused or swap is turned off. | The promise check `swap_freed`: 623 MiB held 30 s after three of four containers died, where 298 are allowed; 72 MiB after the last. | An area that `/proc/swaps` shows as empty can be dropped whole. The rest needs areas to be turned off in turn. |
 | 361 | Pages that are being written when their container dies keep their slots, in the swap cache of a cgroup that is gone. `run` and `attach` reclaim the empty cgroup first; a runtime does not. | Two guest runs on 6.12 missed the bound by 8 and 11 MB. | Reclaim from the parent. |
-| 362 | A restarted donor's slabs are torn, and torn slabs [do not return to memory](unparking.md#what-remains). With no room for another stripe anywhere, the volume stays degraded, and if every stripe is so, writes stop. | Reproduced with full disks, and by the promise check `unparking` with full offers. | Check a torn slab against its seals in place. |
 | 363 | The kernel merges reads of neighbouring slots, so a lost page can fail up to 128 KiB around it, which may be another process's. | Read in the code. The guest tests, which lose whole programs' pages, saw `SIGBUS` only in the owner. | Turn merging off while the volume has lost pages. |
 | 364 | On cgroup v2, a container whose pages cannot leave creeps past its limit, and is killed if the agent is away just then, or its pod's limit comes first. | The creep was measured: 16 to 18 MiB in a stall of 20 s. See [the adviser](adviser.md). | [Fixed](no-page-can-leave.md), but for the creep. |
 | 365 | On cgroup v1, system calls fail with `ENOMEM` or `EFAULT` when swap, or the container's own share of it, is full. | Read in the kernel's source. | [Fixed](no-page-can-leave.md) while the agent runs. |

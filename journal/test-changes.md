@@ -314,3 +314,8 @@ Someone who wrote none of these read them at 0a04e96, and ran nothing. A star ma
 
 After that reading, the file scan's expected failure accepts only page-outs, and the dropped `check` is back. A crash or a hang of the guest in
 `test_a_flood_that_takes_all_memory_ends_in_a_kill` became an expected failure (bug 376), with no second reader.
+
+## A spare row in coded pools (bug 351)
+
+`test_scattered_trims_make_room_in_a_full_coded_pool` is no longer expected to fail. It fills four pages fewer, since the volume now keeps that row; the pool is as full
+for page-outs as before. Its trims and its 6 s are unchanged, and it now also reads everything back.

@@ -39,10 +39,16 @@ Donors' disks are tmpfs, and the client is at peak load.
 Every page read back right, and no donor hung up. The times are within this machine's noise of each other. Repair joins in after 3 s, which is why
 something is still rewritten.
 
+## Torn slabs (bug 362)
+
+The slabs of a restarted agent are torn: nobody knows that they are current. At first they did not return, so in the first setting above a restart of all four agents
+still stopped writes. Now a volume that can find no new stripe asks for them too. They stay marked as damaged, so their stripe takes no writes, until the
+`StripeChecker` has read each live row from every member and found every seal and parity right. A change in any member's standing meanwhile voids the check.
+
+Checking before the return would spare a stale slab's memory. But a second restart leaves a torn slab torn, so nothing would show that the check was out of date.
+
 ## What remains
 
-The slabs of a restarted agent are torn: nobody knows that they are current. They do not return, so in the first setting above a restart of all four agents
-still stops writes (seen: none from 10 to 20 s after it). To count on such a slab again, the volume would have to check each of its live rows and notice a second
-restart meanwhile. A mistake there counts a stale copy as protection, and the default settings have room, so it was left.
+A slab that fails the check, as after a power cut, is not rewritten in place, and nor is one that is gone. With no room for a stripe anywhere, its stripe takes no writes.
 
 **Tests.** `tests/unit/unparking_test.cc`, and `DirectDisk.SavesAgainAfterSavesWereAbandoned`.

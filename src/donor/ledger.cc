@@ -52,7 +52,8 @@ void Ledger::restore() {
                                         .id = label->id,
                                         .size = kept.size,
                                         .disk = std::move(kept.slab),
-                                        .standing = Standing::kTorn});
+                                        .standing = Standing::kTorn,
+                                        .written_end = static_cast<uint32_t>(kept.size)});
     stats_.parked_bytes += kept.size;
     largest_slab_size_ = std::max(largest_slab_size_, kept.size);
   }
@@ -235,7 +236,7 @@ void Ledger::leave_on_disk(Slab& slab) {
 }
 
 void Ledger::return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory) {
-  CHECK(slab.standing == Standing::kParked);
+  CHECK(!slab.memory);
   slab.memory = std::move(memory);
   slab.while_in_memory = std::make_shared<bool>();
   slab.kept = slab.spare = false;

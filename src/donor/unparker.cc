@@ -26,7 +26,7 @@ Outcome Unparker::start(Slab& slab) {
   if (slab.memory || std::ranges::any_of(jobs_, [&](auto& job) { return &job->slab == &slab; })) {
     return Outcome::kOk;
   }
-  if (slab.standing != Standing::kParked || clock_.now() < slab.unreadable_until) {
+  if (slab.size != ledger_.options().slab_size || clock_.now() < slab.unreadable_until) {
     return Outcome::kDiskError;
   }
   if (jobs_.size() == kMaxUnparkings || ledger_.free_memory_for(slab.tenant) < slab.size) {
@@ -60,8 +60,8 @@ uint64_t Unparker::bytes() const {
 }
 
 bool Unparker::may_finish(const Job& job) const {
-  return job.slab.standing == Standing::kParked && !job.slab.tenant.expired &&
-         ledger_.is_leasing() && ledger_.stats().lent_bytes + bytes() <= ledger_.options().offer;
+  return !job.slab.tenant.expired && ledger_.is_leasing() &&
+         ledger_.stats().lent_bytes + bytes() <= ledger_.options().offer;
 }
 
 // A disk that hangs must not keep memory that is no longer on offer.

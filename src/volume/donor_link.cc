@@ -350,9 +350,10 @@ void DonorLink::apply(SlabReport report) {
   }
   Member& member = *found->second;
   member.standing = report.standing;
-  member.recalled_at = context_.now();
+  member.standing_since = context_.now();
   member.answer = RecallAnswer::kNone;
-  member.damaged |= report.standing == Standing::kTorn;
+  member.may_be_stale |= report.standing == Standing::kTorn;
+  member.damaged |= member.may_be_stale;
   if (report.standing == Standing::kGone) {
     members_.erase(found);
   }

@@ -149,16 +149,22 @@ Stripe* Layout::pick(Grade floor) {
 
 Stripe* Layout::pick_for_page_out(Grade floor) {
   if (!has_reservations_) {
-    return pick(floor);
+    Stripe* const stripe = pick(floor);
+    return stripe != nullptr && rows_to_spare(*stripe) > 0 ? stripe : nullptr;
   }
   Stripe* best = nullptr;
   for_each_stripe([&](Stripe& stripe) {
     if (stripe.offered_pages > 0 && stripe.grade() >= floor && !stripe.only_for_moves &&
-        (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
+        rows_to_spare(stripe) > 0 && (best == nullptr || appeal_of(stripe) > appeal_of(*best))) {
       best = &stripe;
     }
   });
   return best;
+}
+
+uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
+  const Protection shape = context_.options.protection;
+  return minus_or_zero(room(kAnyGrade), shape.is_coded() ? shape.data : 0) / stripe.shape().data;
 }
 
 void Layout::reserve_for_moves(Stripe& stripe) {
@@ -181,7 +187,8 @@ uint64_t Layout::leased_bytes_to_replace() const {
 }
 
 std::vector<uint32_t> Layout::take_rows(Stripe& stripe, uint32_t count) {
-  std::vector<uint32_t> rows = stripe.take_rows(count);
+  std::vector<uint32_t> rows =
+      stripe.take_rows(std::clamp<uint64_t>(rows_to_spare(stripe), 1, count));
   stripe.idle_ticks = 0;
   recount(stripe);
   return rows;

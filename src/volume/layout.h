@@ -24,6 +24,8 @@ class Layout {
   const Directory& directory() const { return directory_; }
   const PageTable& pages() const { return directory_.pages(); }
   Location find(Place place) const;
+  // Null if that index is not in use now. It must have been once.
+  Stripe* stripe_at(uint32_t index) const { return stripes_[index].get(); }
   Extent extent_of(uint32_t row) const { return {row * page_size_, page_size_}; }
 
   // Makes a cell the page's one place, and vacates its last.
@@ -43,13 +45,14 @@ class Layout {
   void set_lowest_open_grade(Grade grade);
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
-  // The same, but not a stripe that is reserved for moves.
+  // The same, but not a stripe that is reserved for moves, nor the RowPacker's row.
   Stripe* pick_for_page_out(Grade floor);
   void reserve_for_moves(Stripe& stripe);
   bool has_reservations() const { return has_reservations_; }
   void end_reservations();
   // Of the stripes that are degraded, or on a donor that drains.
   uint64_t leased_bytes_to_replace() const;
+  // It takes fewer if the rest are the last of the room, but at least one.
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
   void settle(Stripe& stripe, std::span<const uint32_t> rows);
 
@@ -102,6 +105,8 @@ class Layout {
   void set_offer(Stripe& stripe, uint32_t pages);
   void note_disks(Stripe& stripe);
   uint64_t holes_being_filled() const;
+  // How many rows of this stripe can be taken and still leave the RowPacker room to begin in.
+  uint64_t rows_to_spare(const Stripe& stripe) const;
   void free(Stripe& stripe);
 
   Context& context_;

@@ -60,8 +60,10 @@ class Member {
 
   Standing standing = Standing::kLent;
   bool damaged = false;  // It has returned a bad page or failed a request, or is torn.
+  // It has been torn, or may have been, so a bad page there is not its holder's fault.
+  bool may_be_stale = false;
 
-  Instant recalled_at{};
+  Instant standing_since{};
   RecallAnswer answer = RecallAnswer::kNone;
 };
 

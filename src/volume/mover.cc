@@ -32,8 +32,7 @@ constexpr unsigned kMaxRestDoublings = 7;
 // be decoded again, those without pages of their own.
 MemberMask useless_members_of(const Stripe& stripe) {
   const MemberMask left = stripe.members_left();
-  const MemberMask torn =
-      stripe.members_where([](Member& one) { return one.standing == Standing::kTorn; });
+  const MemberMask torn = left & stripe.members_where(std::mem_fn(&Member::may_be_stale));
   if (torn != 0 && stripe.are_all_pages_lost()) {
     return torn;
   }

@@ -390,7 +390,7 @@ void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
   } else {
     page.failed |= bit(member_index);
     Member& member = stripe.member(member_index);
-    context_.totals.pages_damaged += member.standing == Standing::kTorn ? 0 : 1;
+    context_.totals.pages_damaged += member.may_be_stale ? 0 : 1;
     blame(context_, member, page.number);
   }
 }

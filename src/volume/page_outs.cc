@@ -350,7 +350,7 @@ void PageOuts::end(Attempt& attempt) {
   Batch* const batch = attempt.batch;
   // A member may have said yes and been lost since. An acknowledgement means every copy is held.
   const auto is_lost = [](Member& one) {
-    return one.is_gone() || one.standing == Standing::kTorn || one.reach() == Reach::kSilent;
+    return one.is_gone() || one.may_be_stale || one.reach() == Reach::kSilent;
   };
   if (attempt.failed || attempt.stripe.members_where(is_lost) != 0) {
     reroute(attempt);

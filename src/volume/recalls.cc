@@ -52,14 +52,14 @@ void Recalls::answer(Stripe& stripe, Member& recalled, Instant now) {
   if (others_stay && recalled.answer == RecallAnswer::kSpare) {
     return;
   }
-  const Instant since = std::max(recalled.recalled_at, now - kFreshness);
+  const Instant since = std::max(recalled.standing_since, now - kFreshness);
   const MemberMask confirmed = stripe.members_where([&](const Member& member) {
     return is_staying(member) && (member.link() == nullptr || member.link()->confirm(since));
   });
   if (stripe.is_enough(confirmed)) {
     return tell(recalled, RecallAnswer::kSpare);
   }
-  const bool may_yet = others_stay && now < recalled.recalled_at + kConfirmationTime;
+  const bool may_yet = others_stay && now < recalled.standing_since + kConfirmationTime;
   if (!may_yet) {
     tell(recalled, RecallAnswer::kLastCopy);
   }

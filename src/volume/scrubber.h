@@ -1,10 +1,8 @@
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <optional>
 
-#include "volume/erasure_code.h"
-#include "volume/layout.h"
+#include "volume/row_sample.h"
 
 namespace spillway {
 
@@ -18,28 +16,8 @@ class Scrubber {
   void step();
 
  private:
-  struct Page {
-    PageNumber number;
-    uint64_t write_number;
-    size_t nth_row;
-  };
-
-  // Some rows of one stripe, as each member has them.
-  struct Sample {
-    std::vector<Page> pages;
-    size_t rows = 0;
-    Buffer copies;  // Member after member.
-    MemberMask awaited = 0;
-    MemberMask arrived = 0;
-    MemberMask erred = 0;
-    Instant asked_at;
-  };
-
   Stripe* find_stripe(Instant now);
-  void ask(Stripe& stripe);
-  std::byte* copy_in(Sample& sample, unsigned member, size_t nth_row) const;
-  void check_page(Sample& sample, const Page& page, MutableBytes scratch);
-  void check_parity(Sample& sample, Stripe& stripe, size_t nth_row, MutableBytes scratch);
+  void act_on(const RowSample::Flaw& flaw);
 
   Context& context_;
   Layout& layout_;
@@ -50,7 +28,7 @@ class Scrubber {
   uint32_t cursor_ = 0;
   Instant next_sample_at_ = Instant::max();  // While the volume is empty.
   Instant next_pass_at_{};
-  std::shared_ptr<Sample> sample_;
+  std::optional<RowSample> sample_;
 };
 
 }  // namespace spillway

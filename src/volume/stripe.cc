@@ -24,7 +24,7 @@ Stripe::Stripe(StripeRecord record, Members members)
       free_rows_(rows_) {
   CHECK(members_.size() == shape_.width());
   for (const unsigned i : SetBits(record_.damaged_members() & low_bits(members_.size()))) {
-    members_[i]->damaged = true;
+    members_[i]->damaged = members_[i]->may_be_stale = true;
   }
   for_each_page([this](Cell cell, PageNumber) {
     free_rows_ -= taken_[cell.row] ? 0 : 1;
@@ -100,6 +100,19 @@ bool Stripe::is_enough(MemberMask members) const {
   return static_cast<unsigned>(std::popcount(members)) >= shape_.data;
 }
 
+bool Stripe::list_if_partly_filled(uint32_t row, std::vector<PageNumber>& pages) const {
+  const size_t before = pages.size();
+  for (uint32_t column = 0; column < shape_.data; ++column) {
+    if (const size_t at = position_of({column, row}); record_.is_live(at)) {
+      pages.push_back(record_.cells()[at].page);
+    }
+  }
+  if (pages.size() == before + shape_.data) {
+    pages.resize(before);
+  }
+  return pages.size() > before;
+}
+
 std::vector<uint32_t> Stripe::take_rows(uint32_t count) {
   std::vector<uint32_t> rows(std::min(count, free_rows_));
   next_row_ = find_run(rows.size()).value_or(next_row_);
@@ -111,6 +124,7 @@ std::vector<uint32_t> Stripe::take_rows(uint32_t count) {
     row = next_row_++;
   }
   free_rows_ -= rows.size();
+  unsettled_rows_ += rows.size();
   rows_ever_taken_ += rows.size();
   return rows;
 }
@@ -134,6 +148,11 @@ void Stripe::fill(Cell cell, const CellRecord& contents) {
 }
 
 void Stripe::settle(uint32_t row) {
+  --unsettled_rows_;
+  free_if_vacant(row);
+}
+
+void Stripe::free_if_vacant(uint32_t row) {
   CHECK(taken_[row]);
   for (uint32_t column = 0; column < shape_.data; ++column) {
     if (record_.is_live(position_of({column, row}))) {
@@ -149,7 +168,7 @@ void Stripe::vacate(Cell cell) {
   record_.vacate(position_of(cell));
   unreadable_.erase(position_of(cell));
   --live_pages_;
-  settle(cell.row);
+  free_if_vacant(cell.row);
 }
 
 void Stripe::forget_overdue_if_all_are_back() {

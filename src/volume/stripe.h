@@ -78,10 +78,12 @@ class Stripe {
   bool depends_on_one_rack() const;
   bool is_enough(MemberMask members) const;  // To read every page.
 
+  uint32_t rows() const { return rows_; }
   uint32_t capacity() const { return rows_ * shape_.data; }
   uint32_t live_pages() const { return live_pages_; }
   uint32_t free_pages() const { return free_rows_ * shape_.data; }
   bool is_empty() const { return free_rows_ == rows_; }
+  bool is_being_written() const { return unsettled_rows_ > 0; }
   // Whether as many rows have been taken as it has, so that what is free now lies in holes.
   bool has_been_filled() const { return rows_ever_taken_ >= rows_; }
 
@@ -95,6 +97,9 @@ class Stripe {
       visit(Cell{at / rows_, at % rows_}, record_.cells()[at].page);
     });
   }
+
+  // Adds the row's pages to the list if it has some, but fewer than it has cells.
+  bool list_if_partly_filled(uint32_t row, std::vector<PageNumber>& pages) const;
 
   // Takes up to `count` free rows, side by side if there is such a run.
   std::vector<uint32_t> take_rows(uint32_t count);
@@ -133,10 +138,13 @@ class Stripe {
   // For the Mover.
   Instant rest_until{};
   unsigned failed_passes = 0;
+  // For the StripeChecker.
+  Instant check_after{};
 
  private:
   size_t position_of(Cell cell) const { return size_t{cell.column} * rows_ + cell.row; }
   std::optional<uint32_t> find_run(uint32_t count) const;
+  void free_if_vacant(uint32_t row);
 
   StripeRecord record_;
   uint32_t index_;
@@ -148,6 +156,7 @@ class Stripe {
   std::vector<bool> taken_;  // By row.
   std::map<size_t, Outlook> unreadable_;
   uint32_t free_rows_;
+  uint32_t unsettled_rows_ = 0;
   uint32_t live_pages_ = 0;
   uint32_t next_row_ = 0;
   uint64_t rows_ever_taken_ = 0;

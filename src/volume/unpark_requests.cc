@@ -15,14 +15,20 @@ constexpr Duration kUnparkingRound = 250ms;
 // Then the repair begins as well, so that a slow disk costs little of the time allowed for it.
 constexpr Duration kUnparkingHeadStart = 3s;
 
-MemberMask parked_members_of(const Stripe& stripe) {
-  return stripe.members_where([](Member& one) { return one.standing == Standing::kParked; });
+bool is_on_donors_disk(const Member& member) {
+  return member.standing == Standing::kParked || member.standing == Standing::kTorn;
 }
 
-bool is_only_parked(const Stripe& stripe) {
-  const auto has_other_trouble = [](const Member& one) {
-    return (one.standing != Standing::kLent && one.standing != Standing::kParked) || one.damaged ||
-           !one.can_ask() || one.reach() >= Reach::kSilent;
+MemberMask parked_members_of(const Stripe& stripe) {
+  return stripe.members_where(is_on_donors_disk);
+}
+
+// Members that are torn, or otherwise suspect, count again only after the StripeChecker has read
+// all their pages. That may fail, so it is worth their memory only if a repair has no room.
+bool is_only_parked(const Stripe& stripe, bool suspects_too) {
+  const auto has_other_trouble = [suspects_too](const Member& one) {
+    return (one.standing != Standing::kLent && !is_on_donors_disk(one)) ||
+           (one.damaged && !suspects_too) || !one.can_ask() || one.reach() >= Reach::kSilent;
   };
   return parked_members_of(stripe) != 0 && !stripe.exposed &&
          stripe.members_where(has_other_trouble) == 0;
@@ -45,14 +51,15 @@ void UnparkRequests::step(bool look_around) {
 }
 
 bool UnparkRequests::is_worth_waiting_for(const Stripe& stripe) const {
-  return wait_until_ && context_.now() < *wait_until_ && is_only_parked(stripe);
+  return wait_until_ && context_.now() < *wait_until_ &&
+         is_only_parked(stripe, /*suspects_too=*/false);
 }
 
 // Last first, since a repair goes the other way.
 std::vector<Stripe*> UnparkRequests::candidates() const {
   std::vector<Stripe*> stripes;
   layout_.for_each_stripe([&](Stripe& stripe) {
-    if (is_only_parked(stripe)) {
+    if (is_only_parked(stripe, context_.is_pool_full)) {
       stripes.push_back(&stripe);
     }
   });
@@ -90,9 +97,8 @@ void UnparkRequests::ask_for_slabs() {
   const std::set<SlabId> unreadable = std::exchange(unreadable_, {});
   std::map<Address, unsigned> asked;
   const auto must_wait = [&](const Member& one) {
-    return one.standing == Standing::kParked &&
-           (asked[one.link()->address()] == kUnparkingsPerDonor ||
-            room_[one.link()->address()] < one.size());
+    return is_on_donors_disk(one) && (asked[one.link()->address()] == kUnparkingsPerDonor ||
+                                      room_[one.link()->address()] < one.size());
   };
   for (const Stripe* stripe : candidates()) {
     if (stripe->members_where(must_wait) != 0) {

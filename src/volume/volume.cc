@@ -5,7 +5,9 @@
 #include "volume/recalls.h"
 #include "volume/release_message.h"
 #include "volume/revival.h"
+#include "volume/row_packer.h"
 #include "volume/scrubber.h"
+#include "volume/stripe_checker.h"
 
 namespace spillway {
 namespace {
@@ -30,6 +32,8 @@ struct Parts {
         recalls(context, layout),
         placer(context, links, layout),
         mover(context, layout, page_ins, page_outs, placer),
+        packer(context, layout, page_ins, page_outs),
+        checker(context, layout, sealer, code),
         scrubber(context, layout, sealer, code) {}
 
   Sealer sealer;
@@ -42,6 +46,8 @@ struct Parts {
   Recalls recalls;
   Placer placer;
   Mover mover;
+  RowPacker packer;
+  StripeChecker checker;
   Scrubber scrubber;
 };
 
@@ -261,6 +267,11 @@ class StripedVolume final : public Volume {
     parts.mover.step(changed || tidy);
     ask_for_room(parts);
     parts.placer.step();
+    if (lacks_room()) {
+      parts.packer.step();
+    }
+    context_.is_pool_full = parts.placer.is_stuck();
+    parts.checker.step(context_.is_pool_full && (changed || tidy));
     parts.scrubber.step();
     parts.links.revisit_former_donors();
 

@@ -164,16 +164,19 @@ def test_a_trim_makes_room_for_the_write_that_it_waits_for(full):
 
 
 @pytest.mark.idle
-@pytest.mark.xfail(reason="bug 351: compaction has no room to begin in", raises=KnownFailure)
 def test_scattered_trims_make_room_in_a_full_coded_pool(start_cluster, start_device):
     cluster = start_cluster(hosts=7, lend="4M", slab="1M", disk_limit=0)
     device = start_device(cluster[0], 32 * MIB, "4+2")
-    device.write(b"k" * 16 * MIB)
+    full = 16 * MIB - 4 * PAGE  # The volume keeps one row free, to pack the others into.
+    device.write(b"k" * full)
     client = device.connect()
-    for page in range(16 * MIB // PAGE):
+    for page in range(full // PAGE):
         if (page + page // 16) % 4 != 0:  # That leaves one of the four pages in each row.
             client.trim(PAGE, page * PAGE)
     start_write(client, b"x" * MIB, 16 * MIB)
     end = time.monotonic() + 6
     poll_until(client, lambda: client.aio_in_flight() == 0 or time.monotonic() > end)
-    known_failure_if(client.aio_in_flight() != 0)
+    assert client.aio_in_flight() == 0
+    assert read(client, MIB, 16 * MIB) == b"x" * MIB
+    assert read(client, full, 0) == b"".join(
+        (b"\0" if (page + page // 16) % 4 else b"k") * PAGE for page in range(full // PAGE))

@@ -43,5 +43,20 @@ TEST_P(ScatteredDiscards, LeaveDonorsWithWhatTheRestNeedsAndTheStatedSlack) {
   EXPECT_TRUE(volume.read_all());
 }
 
+TEST(Compaction, ScatteredRewritesGoOnInACodedPoolWithNoRoomForAnotherStripe) {
+  constexpr uint32_t kPages = 15 * kTestSlabPages;
+  TestCluster cluster({.donors = 6, .racks = 6, .slabs_each = 4});
+  CheckedVolume volume(cluster, "4+2");
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  for (uint32_t i = 0; i < kPages; ++i) {
+    const uint32_t first = cluster.world().random().below(kPages - 2);
+    ASSERT_TRUE(volume.write(CheckedVolume::range(first, 1 + i % 3), 2s)) << i;
+  }
+  cluster.crash(0);
+  cluster.crash(1);
+  EXPECT_TRUE(volume.read_all());
+}
+
 }  // namespace
 }  // namespace spillway

@@ -80,6 +80,44 @@ TEST_P(FullDisks, WritesGoOnAfterEachReclaimByAll) {
   }
 }
 
+TEST_P(FullDisks, WritesGoOnAfterEachRestartOfAllAgents) {
+  for (int round = 0; round < 2; ++round) {
+    reclaim_everywhere();  // So that nothing is unsaved.
+    for (size_t i = 0; i < cluster.size(); ++i) {
+      cluster.stop(i);
+      cluster.start(i);
+    }
+    expect_recovery(10s);
+  }
+}
+
+// The second restart falls at every stage of the first one's unparking and checking.
+TEST_P(FullDisks, ATornSlabWithWrongBytesNeverCountsAsProtection) {
+  const size_t donor = cluster.size() - 1;
+  const auto restart_with_flipped_bytes = [&] {
+    cluster.stop(donor);
+    for (auto& slab : cluster.machine(donor).disk().left) {
+      for (size_t row = 0; row <= kMaxBatchPages; ++row) {  // One more than are free.
+        slab.contents[slab.contents.size() - 1 - row * kTestPageSize] ^= std::byte{1};
+      }
+    }
+    cluster.start(donor);
+  };
+  reclaim(donor);  // So that nothing is unsaved.
+  for (uint64_t reads = 0; reads < 4; ++reads) {
+    cluster.stop(donor);
+    cluster.start(donor);
+    const uint64_t bytes = reads * kMaxBatchPages * kTestPageSize;
+    ASSERT_TRUE(
+        world.run_until([&] { return cluster.donor(donor).stats().read_bytes >= bytes; }, 10s));
+    restart_with_flipped_bytes();
+    world.run_for(30s);
+    ASSERT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
+    restart_with_flipped_bytes();
+    ASSERT_TRUE(volume.becomes_whole());
+  }
+}
+
 TEST_P(FullDisks, NoMemoryIsTakenForAStripeThatWouldStayDegraded) {
   reclaim_everywhere();
   offer_again(1);
