@@ -22,7 +22,7 @@ def slow_cluster(disks, rate):
     with (Cluster(hosts=HOSTS, lend="8G", engine="userfaultfd") as cluster,
           contextlib.ExitStack() as throttles):
         for host in cluster.hosts if disks != "shared" else ():
-            host.configure(disk_board=None)
+            host.configure(shared_disk=False)
             host.restart()
         alone = [[host] for host in cluster.hosts]
         groups = {"own": alone, "some": alone[1::3], "shared": [cluster.hosts]}[disks]

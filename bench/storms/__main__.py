@@ -26,10 +26,10 @@ def reclaim_storms(options):
 
 def last_copy_storms(_):
     """Every page is a last copy, and there are more than a disk writes in the deadline."""
-    return {f"{fate}, {mib * BORROWERS} MiB, floor {floor}":
+    return {f"{fate}, {mib * BORROWERS} MiB, unsaved {limit}":
             reclaim(BORROWERS, mib * MIB, (mib + mib % 2) * MIB, other_holder=fate,
-                    unsaved_floor=floor)
-            for floor in (0, "2G") for mib in (1, 3, 7) for fate in ("reclaims", "crashes")}
+                    unsaved_limit=limit)
+            for limit in (0, "2G") for mib in (1, 3, 7) for fate in ("reclaims", "crashes")}
 
 
 def herd_storms(_):

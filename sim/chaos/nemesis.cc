@@ -307,7 +307,7 @@ void Nemesis::reclaim_together() {
 void Nemesis::corner_a_donor() {
   if (Host* host = awake_donor()) {
     spdlog::info("FAULT the disk of host{} hangs", host->index);
-    if (host->options.write_behind) {
+    if (host->options.unsaved_limit != 0) {
       referee_.note_trouble(*host);
     }
     host->machine.disk().set_hung(true);
@@ -339,7 +339,7 @@ void Nemesis::break_donor_disks() {
   for (Host& host : cluster_.hosts()) {
     if (random_.chance(0.4)) {
       spdlog::info("FAULT the disk of host{} fills, fails or hangs", host.index);
-      if (host.options.write_behind) {
+      if (host.options.unsaved_limit != 0) {
         referee_.note_trouble(host);
       }
       random_.chance(0.3) ? host.machine.disk().set_hung(true) : break_disk(host.machine.disk());

@@ -75,7 +75,7 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
          "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
   if (HostState& state = hosts_[host.index]; report.overdue_bytes != 0) {
     const bool was_frozen = state.thawed_at >= reclaim.start;
-    demand(host.options.write_behind && (reclaim.may_be_late || was_frozen), "P3",
+    demand(host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen), "P3",
            host.options.site.host + " is late with a reclaim that its disk could have served");
     state.late_target = reclaim.target;
     state.late_since = now();

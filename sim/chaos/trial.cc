@@ -15,6 +15,7 @@ constexpr uint64_t kMostHosts = 12;
 constexpr uint64_t kMostContainers = 3;
 constexpr uint64_t kSlabsOfPages = 6;
 constexpr uint64_t kAmpleSlabs = 256;
+constexpr uint64_t kUnsavedSlabs = 6;  // The slow disk saves them in half of a reclaim's time.
 constexpr int64_t kMaxDriftPpm = 30'000;
 
 constexpr Duration kLongestFault = 45s;
@@ -34,7 +35,10 @@ T one_of(Random& random, std::initializer_list<T> choices) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : world_(seed), cluster_(world_, draw_cluster()) {
+  explicit Trial(uint64_t seed)
+      : world_(seed),
+        cluster_(world_, draw_cluster()),
+        has_disk_copies_(seed >= kFirstSeedWithDiskCopies) {
     if (seed >= kFirstSeedWithRevivals) {
       revival_chance_ = one_of(random_, {0.01, 0.05, 0.3});
     }
@@ -76,7 +80,8 @@ class Trial {
             DonorOptions{.slab_size = slab_pages_ * page_size_,
                          .offer = (uint64_t{2} << random_.below(6)) * slab_pages_ * page_size_,
                          .park_grace = kParkGrace,
-                         .write_behind = random_.chance(0.25),
+                         .unsaved_limit =
+                             random_.chance(0.25) ? kUnsavedSlabs * slab_pages_ * page_size_ : 0,
                          .save_size = slab_pages_ * page_size_ / 4,
                          .parking_window = 2 * slab_pages_ * page_size_}};
   }
@@ -101,6 +106,7 @@ class Trial {
     options.repair_rate = one_of(random_, {options.repair_rate, 8 * slab_pages_ * page_size_});
     options.read_deadline = random_.chance(0.05) ? kShortDeadline : options.read_deadline;
     options.candidates = random_.chance(0.5) ? hosts_without_racks() : nullptr;
+    options.disk_copy = has_disk_copies_;
     const auto lifetime =
         revival_chance_ > 0 ? Container::Lifetime::kRevivable : Container::Lifetime::kProcess;
     Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_, lifetime);
@@ -168,8 +174,11 @@ class Trial {
       host.donor->set_offer(kAmpleSlabs * host.options.slab_size);
     }
     const auto is_back = [this](const Resident& one) {
+      const VolumeStats stats = stats_of(one);
       return cluster_.hosts().size() <= one.protection().width() ||
-             !referee_.has_enough_racks(one) || stats_of(one).disk_bytes == 0;
+             !referee_.has_enough_racks(one) ||
+             (has_disk_copies_ && !one.protection().is_coded() ? stats.makeshift_bytes
+                                                               : stats.disk_bytes) == 0;
     };
     const Duration limit = kRecoveryTime + (anyone_was_lied_to() ? kDistrust : 0s);
     referee_.demand(wait_for_all(is_back, limit), "P4",
@@ -226,7 +235,7 @@ class Trial {
 
   // Every disk hangs under unsaved pages, and every donor then reclaims from paused containers.
   void demand_survival_of_late_reclaims() {
-    if (!cluster_.hosts().front().options.write_behind || anyone_was_lied_to()) {
+    if (cluster_.hosts().front().options.writes_through() || anyone_was_lied_to()) {
       return;
     }
     spdlog::info("FAULT every disk hangs, and every host reclaims");
@@ -397,6 +406,7 @@ class Trial {
   Referee referee_{cluster_};
   Nemesis nemesis_{cluster_, referee_};
 
+  const bool has_disk_copies_;
   double revival_chance_ = 0;  // Before each burst of work, while the last may still be in flight.
   uint64_t fingerprint_ = 0;
   uint64_t bouts_within_model_ = 0;  // Each container's bouts count apart.

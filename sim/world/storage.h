@@ -21,7 +21,6 @@ class SimulatedDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
-  DiskBoard* board() override { return shared_board; }
   uint64_t used() const;
   // While it hangs, it starts on nothing.
   void set_hung(bool hung);
@@ -40,7 +39,6 @@ class SimulatedDisk final : public Disk {
   bool writes_fail = false;
   bool reads_fail = false;
   std::optional<uint32_t> bad_offset;  // In each slab. A read that covers it fails.
-  DiskBoard* shared_board = nullptr;
 
  private:
   class Slab;

@@ -110,7 +110,6 @@ Status Agent::start_lending() {
   const SystemOptions system{.disk_directory = config_.terms.system.disk_directory,
                              .disk_limit = config_.park_limit,
                              .site = config_.donor.site,
-                             .disk_board = config_.disk_board,
                              .slab_folder = slab_folder_of(config_)};
   TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
   TRY_ASSIGN(donor_, Donor::start(system_->environment(), config_.donor));

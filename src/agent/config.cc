@@ -107,6 +107,16 @@ void read_serf(SettingsReader& in, AgentConfig& config) {
   }
 }
 
+// Accepted so that older files stay valid.
+void read_former_settings(SettingsReader& in, DonorOptions& donor) {
+  bool ignored = false;
+  in.flag("write_behind", ignored);
+  in.size("unsaved_floor", donor.unsaved_limit);
+  Path board;
+  in.path("disk_board", board);
+  donor.disk_is_shared = !board.empty();
+}
+
 void read_lending(SettingsReader& in, AgentConfig& config) {
   DonorOptions& donor = config.donor;
   in.size("lend", donor.offer);
@@ -131,9 +141,9 @@ void read_lending(SettingsReader& in, AgentConfig& config) {
   if (!donor.has_disk) {  // For Ledger::find_disk_for().
     config.park_limit = config.terms.system.disk_limit;
   }
-  in.flag("write_behind", donor.write_behind);
-  in.size("unsaved_floor", donor.unsaved_floor);
-  in.path("disk_board", config.disk_board);
+  read_former_settings(in, donor);
+  in.size("unsaved_limit", donor.unsaved_limit);
+  in.flag("shared_disk", donor.disk_is_shared);
 }
 
 void read_quotas(SettingsReader& in, AgentConfig& config) {
@@ -166,6 +176,10 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.path("disk_directory", terms.system.disk_directory);
   in.size("disk_limit", terms.system.disk_limit);
   read_parsed<Protection>(in, "protection", terms.protection);
+  in.flag("disk_copy", terms.disk_copy);
+  if (terms.disk_copy && (terms.protection.is_coded() || terms.system.disk_limit == 0)) {
+    in.reject("disk_copy", "it needs a `protection` of 2 or 3 copies, and a `disk_limit` above 0");
+  }
   in.parsed("engine", [&](std::string_view name) -> Status {
     TRY_ASSIGN(terms.engine, parse_engine(name));
     return {};

@@ -21,9 +21,6 @@ struct AgentConfig {
   std::optional<Address> metrics;
   DonorOptions donor;  // With no rack, if Serf is to supply it.
   uint64_t park_limit = 1024 * kGiB;
-  // Has agents that share a disk share its queue and its rate. The gain was not measured. Off
-  // because a real host has one agent; `cluster up` turns it on. See journal/write-behind.md.
-  Path disk_board;
   Terms terms;  // But for the candidates, which membership supplies.
   swap::Settings swap;
   MembershipOptions membership;

@@ -18,7 +18,7 @@ constexpr size_t kSecretBytes = 32;
 constexpr int kMostLinks = 8;
 // The files that all the hosts map. A write to a mapped file on a disk can wait for its journal,
 // so these are links into memory where that is possible.
-constexpr std::array kSharedTables = {"disk-board", "links"};
+constexpr std::array kSharedTables = {"links"};
 constexpr std::string_view kTablePrefix = "/dev/shm/spillway-";
 
 // Each host gets its own address in 127.0.0.0/8, from a random block, and all share four ports
@@ -172,7 +172,7 @@ socket = "agent.sock"
 pid_file = "agent.pid"
 secret_file = "../secret"
 disk_directory = "disk"
-disk_board = "../disk-board"
+shared_disk = true
 link_file = "../links"
 )",
                      host, place, addresses.listen(host), addresses.metrics(host));

@@ -31,7 +31,7 @@ void DiskProbe::try_disk() {
 // A full disk has no room for a new slab, but must still take writes to those that it has.
 bool DiskProbe::rewrite_a_lent_page(uint64_t size) {
   ledger_.for_each_slab([&](Slab& slab) {
-    if (slab.is_writable() && while_rewriting_.expired()) {
+    if (slab.is_writable() && slab.disk && while_rewriting_.expired()) {
       while_rewriting_ = slab.while_in_memory;
       const Extent first{0, static_cast<uint32_t>(size)};
       slab.disk->save({&first, 1}, slab.memory->bytes(), [this](const Status& saved) {

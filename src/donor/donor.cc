@@ -6,11 +6,10 @@
 #include <set>
 
 #include "donor/fair_share.h"
-#include "donor/held_writes.h"
 #include "donor/ledger.h"
 #include "donor/reclaimer.h"
 #include "donor/session.h"
-#include "donor/write_through.h"
+#include "donor/write_to_memory.h"
 
 namespace spillway {
 namespace {
@@ -26,21 +25,14 @@ constexpr Duration kHandshakeSlice = 4ms;
 constexpr Duration kParkingStep = 5ms;
 constexpr Duration kLoadingStep = 20ms;
 
-std::unique_ptr<WritePolicy> choose_write_policy(Ledger& ledger,
-                                                 std::function<void()> on_fitness_changed) {
-  if (ledger.options().writes_through()) {
-    return std::make_unique<WriteThrough>(ledger, std::move(on_fitness_changed));
-  }
-  return std::make_unique<HeldWrites>(ledger, std::move(on_fitness_changed));
-}
-
 class LeasingDonor final : public Donor, private Session::Host {
  public:
   LeasingDonor(const Environment& env, DonorOptions options)
       : clock_(env.clock),
         key_(env.random.draw<Digest>()),
         ledger_(env, std::move(options), [this] { writes_->wake(); }),
-        writes_(choose_write_policy(ledger_, [this] { reclaimer_.review_standings(); })),
+        writes_(
+            std::make_unique<WriteToMemory>(ledger_, [this] { reclaimer_.review_standings(); })),
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
@@ -273,7 +265,8 @@ class LeasingDonor final : public Donor, private Session::Host {
       if (!tenant.expired) {
         continue;
       }
-      for (auto& [id, slab] : tenant.slabs) {
+      for (auto next = tenant.slabs.begin(); next != tenant.slabs.end();) {
+        Slab& slab = next++->second;  // Parking may destroy it.
         if (tenant.is_death_attested) {
           ledger_.find_disk_for(slab);
         }

@@ -41,25 +41,21 @@ struct DonorOptions {
   // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim is late
   // unless the volumes move their pages in time. See Ledger::find_disk_for() for one exception.
   bool has_disk = true;
-  // Acknowledges writes before the disk has them, so that page-outs do not wait for it: on a
-  // saturated disk a lone write took 0.1 ms, against 1.8 to 7. Off, because a reclaim is then late
-  // if the disk is suddenly busy, and a restart loses this donor's unsaved copies. Turn it on where
-  // the host can wait for its memory. See journal/bug-21-acknowledged-before-saved.md.
-  bool write_behind = false;
-  // Any at all means writing behind. This much may exist only in memory however slow the disk is.
-  // If that is more than the disk writes in the deadline, a reclaim that has to park it all is
-  // late, which is why it is off. With 16 GiB, eight threads rewrote 1.4 GiB/s, against 0.6 to
-  // 0.7 without. Set it only for benchmarks on one shared disk. See journal/write-behind.md and
-  // journal/data-path.md.
-  uint64_t unsaved_floor = 0;
-  // Bytes a second that the disk is trusted with while there is no measurement. An agent leaves it
-  // at zero; only a simulation knows its disks beforehand.
-  uint64_t assumed_disk_rate = 0;
-  uint64_t save_size = 4 * kMiB;  // Of one write behind, or of all the writes through at once.
+  // Other donors use the same disk, so a volume would gain nothing by going to them for a quicker
+  // one. Off, because a real host has one agent; `cluster up` turns it on. The gain was not
+  // measured. See journal/write-behind.md.
+  bool disk_is_shared = false;
+  // This much may be acknowledged from memory alone, and saved only when it must be parked. If all
+  // that is lent fits, nothing reaches the disk in calm. Off, because a reclaim is late if the
+  // disk cannot write this much by the deadline and the borrowers do not move it, and because a
+  // restart loses these copies. Set it where the host can wait for its memory. See
+  // journal/remote-memory.md.
+  uint64_t unsaved_limit = 0;
+  uint64_t save_size = 4 * kMiB;  // Of all the writes through at once, or one save of a quiet slab.
   // How much parking to have under way at once, if that is more than a few slabs.
   uint64_t parking_window = 64 * kMiB;
 
-  bool writes_through() const { return has_disk && !write_behind && unsaved_floor == 0; }
+  bool writes_through() const { return has_disk && unsaved_limit == 0; }
 };
 
 }  // namespace spillway

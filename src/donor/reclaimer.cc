@@ -187,7 +187,7 @@ void Reclaimer::park_ahead(const std::vector<Slab*>& awaited, Instant now) {
     const uint64_t lent = ledger_.stats().lent_bytes;
     const uint64_t excess = minus_or_zero(lent, requests_.back().target);
     if (ledger_.parking_bytes() < std::min(excess, ledger_.options().parking_window) &&
-        now >= slab->recalled_at + kHeadStart && ledger_.can_park(*slab)) {
+        now >= slab->recalled_at + kHeadStart && !slab->is_cache && ledger_.can_park(*slab)) {
       ledger_.park(*slab);
     }
   }
@@ -204,7 +204,7 @@ void Reclaimer::recall(Slab& slab, Instant now) {
 void Reclaimer::seize_saved_slabs(uint64_t target) {
   std::vector<Slab*> saved;
   ledger_.for_each_slab([&](Slab& slab) {
-    if (slab.memory && slab.unsaved_bytes == 0) {
+    if (slab.memory && slab.may_leave_memory()) {
       saved.push_back(&slab);
     }
   });

@@ -30,6 +30,25 @@ void Saver::note_write(Slab& slab, std::span<const Extent> extents) {
   queue_.splice(queue_.end(), queue_, slab.place_in_queue.value());
 }
 
+uint64_t Saver::most_added_by(const Slab& slab, std::span<const Extent> extents) const {
+  BlockMask blocks = 0;
+  for (const Extent& extent : extents) {
+    blocks |= blocks_of(extent);
+  }
+  const uint64_t by_blocks = std::popcount(blocks & ~slab.dirty) * block_size_;
+  const uint64_t pages = slab.dirty_pages.empty() ? 0 : total_size(extents) / grain_;
+  return std::max(by_blocks, gathered_size(pages));
+}
+
+BlockMask Saver::blocks_of(Extent extent) const {
+  return low_bits((extent.end() - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
+}
+
+uint64_t Saver::gathered_size(uint64_t pages) const {
+  const uint64_t bytes = pages * grain_;
+  return round_up(bytes + bytes / kBystanderDivisor, block_size_);
+}
+
 void Saver::follow_pages(Slab& slab) {
   if (block_size_ > grain_ && slab.disk->start_gathering()) {
     slab.dirty_pages.resize(slab.memory->bytes().size() / grain_);
@@ -40,8 +59,7 @@ void Saver::follow_pages(Slab& slab) {
 }
 
 void Saver::mark(Slab& slab, Extent extent) const {
-  slab.dirty |=
-      low_bits((extent.end() - 1) / block_size_ + 1) & ~low_bits(extent.offset / block_size_);
+  slab.dirty |= blocks_of(extent);
   if (slab.dirty_pages.empty()) {
     return;
   }
@@ -107,7 +125,7 @@ void Saver::forget(Slab& slab) {
 
 void Saver::set_saving(Slab& slab, uint64_t bytes) {
   saves_in_flight_ += size_t{bytes != 0} - size_t{slab.saving_bytes != 0};
-  bytes_in_flight_ += bytes - std::exchange(slab.saving_bytes, bytes);
+  slab.saving_bytes = bytes;
   recount(slab);
 }
 
@@ -118,8 +136,8 @@ void Saver::recount(Slab& slab) {
     queue_.erase(*std::exchange(slab.place_in_queue, std::nullopt));
   }
   uint64_t dirty_bytes = std::popcount(slab.dirty) * block_size_;
-  if (const uint64_t bytes = slab.dirty_page_count * grain_; bytes > 0) {
-    dirty_bytes = std::min(dirty_bytes, round_up(bytes + bytes / kBystanderDivisor, block_size_));
+  if (slab.dirty_page_count > 0) {
+    dirty_bytes = std::min(dirty_bytes, gathered_size(slab.dirty_page_count));
   }
   const uint64_t unsaved = dirty_bytes + slab.saving_bytes;
   unsaved_bytes_ += unsaved - std::exchange(slab.unsaved_bytes, unsaved);

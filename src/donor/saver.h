@@ -22,6 +22,8 @@ class Saver {
 
   // Call it once the bytes are there, and before they are acknowledged.
   void note_write(Slab& slab, std::span<const Extent> extents);
+  // A bound on how much that call would raise unsaved_bytes().
+  uint64_t most_added_by(const Slab& slab, std::span<const Extent> extents) const;
   // Starts on dirty blocks, about `most` bytes of them. The slab must have none on their way.
   void save(Slab& slab, uint64_t most);
   // Saves no more of it. Call it before the slab's memory is destroyed.
@@ -31,11 +33,12 @@ class Saver {
   const std::list<Slab*>& queue() const { return queue_; }
   uint64_t unsaved_bytes() const { return unsaved_bytes_; }
   size_t saves_in_flight() const { return saves_in_flight_; }
-  uint64_t bytes_in_flight() const { return bytes_in_flight_; }
   uint64_t bytes_ever_saved() const { return bytes_ever_saved_; }
 
  private:
   void follow_pages(Slab& slab);
+  BlockMask blocks_of(Extent extent) const;
+  uint64_t gathered_size(uint64_t pages) const;
   void mark(Slab& slab, Extent extent) const;
   void take_block(Slab& slab, unsigned block, std::vector<Extent>& extents) const;
   Extent written_part_of(const Slab& slab, unsigned block) const;
@@ -50,7 +53,6 @@ class Saver {
   std::list<Slab*> queue_;
   uint64_t unsaved_bytes_ = 0;
   size_t saves_in_flight_ = 0;
-  uint64_t bytes_in_flight_ = 0;
   uint64_t bytes_ever_saved_ = 0;
 };
 

@@ -317,6 +317,7 @@ Status Session::lease(const Header& request, Bytes body) {
   if (!terms || tenant_->find(request.slab) != nullptr) {
     return failure("it sent a malformed lease, or one for a slab that it already has");
   }
+  tenant_->has_disk_copy |= (request.flags & kFlagDiskCopy) != 0;
   const Outcome outcome = ledger_.lease(*tenant_, request.slab, *terms);
   ++(outcome == Outcome::kOk ? ledger_.stats().leases_granted : ledger_.stats().leases_refused);
   reply(request, outcome, bytes_of(load()));
@@ -327,7 +328,6 @@ void Session::unpark(const Header& request, Slab* slab) {
   Outcome outcome = Outcome::kNoSuchSlab;
   if (slab != nullptr) {
     outcome = writes_.holds_write_to(*slab) ? Outcome::kNoRoom : ledger_.unparker().start(*slab);
-    writes_.note_disk_read();
   }
   Load answer = load();
   answer.room = ledger_.free_memory_for(*tenant_);  // The quotas count parked slabs already.
@@ -420,7 +420,6 @@ void Session::start_disk_read(QueuedRead read) {
     }
   };
   ++disk_reads_;
-  writes_.note_disk_read();
   ledger_.parked_reads().read(this, *slab, std::move(read.extents), is_demand(request), done);
 }
 

@@ -37,7 +37,6 @@ class WritePolicy {
 
   // A save has ended, a slab has left memory, or a reclaim begins or ends.
   virtual void wake() = 0;
-  virtual void note_disk_read() {}
 
   // For Load::strain.
   virtual uint64_t strain() const = 0;

@@ -71,7 +71,7 @@ bool WriteThrough::holds_write_to(const Slab& slab) const {
 }
 
 uint64_t WriteThrough::strain() const {
-  if (is_disk_shared() || longest_wait_ < kWaitWithoutStrain) {
+  if (ledger_.options().disk_is_shared || longest_wait_ < kWaitWithoutStrain) {
     return 0;
   }
   return std::min<uint64_t>(kFullStrain, kFullStrain * longest_wait_ / kWaitAtFullStrain);
@@ -177,6 +177,8 @@ void WriteThrough::judge_disk(Instant now) {
         "asking the borrowers to leave until it is mended",
         kLongestStandstill / 1s);
     set_fit(false);
+  } else if (ledger_.options().has_disk && ledger_.disk_is_failing() && ledger_.disk_is_fit()) {
+    set_fit(false);  // It has refused the Saver, and the ledger has logged that.
   }
 }
 
@@ -196,7 +198,7 @@ bool WriteThrough::review(Write& write, Instant now) {
   longest_wait_ = std::max(longest_wait_, now - write.arrived_at);
   if (now >= write.arrived_at + kWaitAtFullStrain && !std::exchange(write.is_late, true)) {
     ++ledger_.stats().delayed_writes;
-    if (!is_disk_shared() && (write.request.flags & kFlagRepair) == 0) {
+    if (!ledger_.options().disk_is_shared && (write.request.flags & kFlagRepair) == 0) {
       write.writer->tell_of_slow_disk(*slab);
     }
   }

@@ -53,8 +53,6 @@ class WriteThrough final : public WritePolicy {
   // True if it has answered the write.
   bool review(Write& write, Instant now);
   std::optional<Outcome> refusal_for(Slab* slab);
-  // Then a volume would gain nothing by going to another of its donors.
-  bool is_disk_shared() const { return ledger_.env().disk.board() != nullptr; }
 
   Ledger& ledger_;
   Clock& clock_;

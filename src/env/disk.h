@@ -9,7 +9,6 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "env/disk_board.h"
 
 namespace spillway {
 
@@ -101,9 +100,6 @@ class Disk {
 
   // How many destroyed slabs wait to be cleared, ahead of any later read or write.
   virtual size_t releases_queued() const { return 0; }
-
-  // Null unless other donors share this disk.
-  virtual DiskBoard* board() { return nullptr; }
 };
 
 }  // namespace spillway

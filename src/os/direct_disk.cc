@@ -382,11 +382,6 @@ Status DirectDisk::prepare(SlabFile& file, uint64_t position) {
   return prepared;
 }
 
-Status DirectDisk::share_through(const Path& board_file) {
-  TRY_ASSIGN(board_, map_shared_file(board_file, sizeof(DiskBoard)));
-  return {};
-}
-
 // A local file system answers this from memory, even while it is frozen or its disk hangs.
 uint64_t DirectDisk::room_for(const SlabFile& file) const {
   struct statvfs usage {};

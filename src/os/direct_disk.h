@@ -40,10 +40,6 @@ class DirectDisk final : public Disk {
   // How much more could be allocated in `directory` by all its users together.
   static Result<uint64_t> room_in(const Path& directory);
 
-  // Joins the other processes that name the same file.
-  Status share_through(const Path& board_file);
-  DiskBoard* board() override { return static_cast<DiskBoard*>(board_.get()); }
-
  private:
   class Slab;
 
@@ -84,7 +80,6 @@ class DirectDisk final : public Disk {
   std::atomic<size_t> releases_put_off_ = 0;
   std::atomic<bool> erasure_failed_ = false;
   std::atomic<size_t> headers_due_ = 0;  // Of gathered slabs.
-  std::shared_ptr<void> board_;
 
   std::mutex mutex_;
   Status open_status_;        // Of the last file that was to be made. Guarded by the mutex.

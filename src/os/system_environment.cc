@@ -16,11 +16,6 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   system->network_ = std::make_unique<TcpNetwork>(loop);
   system->memory_ = std::make_unique<HugePageMemory>(loop);
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
-  if (const Status shared =
-          options.disk_board.empty() ? Status() : disk->share_through(options.disk_board);
-      !shared) {
-    spdlog::warn("doing without `disk_board`: {}", shared.error().message);
-  }
   if (!options.slab_folder.empty()) {
     const Status kept = disk->keep_in(options.slab_folder);
     system->keeps_slabs_ = static_cast<bool>(kept);

@@ -27,7 +27,6 @@ struct SystemOptions {
 
   Site site;  // Matters only to link caps.
   LinkOptions links;
-  Path disk_board;   // One file for all the donors that share a disk; else empty.
   Path slab_folder;  // For slabs that are to outlast the process; else empty.
 };
 

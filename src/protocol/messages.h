@@ -86,6 +86,8 @@ constexpr uint16_t kFlagListHost = 256;  // Lists the volumes of that host.
 constexpr uint16_t kFlagForget = 512;    // Deletes that volume's slabs, and lists what it deleted.
 
 constexpr uint16_t kFlagUnpark = 1024;  // On a keep: bring this parked slab back to memory.
+// On a write: the borrower's own disk holds every page of this slab. On a lease: it may come to.
+constexpr uint16_t kFlagDiskCopy = 16384;
 
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;

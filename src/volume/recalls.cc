@@ -56,6 +56,20 @@ void Recalls::answer(Stripe& stripe, Member& recalled, Instant now) {
   const MemberMask confirmed = stripe.members_where([&](const Member& member) {
     return is_staying(member) && (member.link() == nullptr || member.link()->confirm(since));
   });
+  if (context_.options.releases_spares) {
+    const auto has_one_to_spare = [&](MemberMask members) {
+      return members != 0 && stripe.is_enough(members & (members - 1));
+    };
+    if (has_one_to_spare(confirmed)) {
+      link.release(recalled);
+      return context_.note_change();
+    }
+    if (has_one_to_spare(stripe.members_where(is_staying)) &&
+        now < recalled.standing_since + kConfirmationTime) {
+      next_look_ = std::min(next_look_, now + kLookAgain);
+      return;
+    }
+  }
   if (stripe.is_enough(confirmed)) {
     return tell(recalled, RecallAnswer::kSpare);
   }

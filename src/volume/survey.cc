@@ -206,8 +206,9 @@ void Survey::lease(Offer& offer) {
   };
   offer.stage = Stage::kLeasing;
   offer.leasing_since = context_.now();
-  offer.member = std::make_unique<RemoteMember>(offer.link, context_.slab_ids.take_next(),
-                                                LeaseTerms{size, max_lent}, done);
+  offer.member = std::make_unique<RemoteMember>(
+      offer.link, context_.slab_ids.take_next(), LeaseTerms{size, max_lent},
+      context_.options.disk_copy ? kFlagDiskCopy : 0, done);
 }
 
 std::vector<Offer*> Survey::usable() const {

@@ -52,14 +52,24 @@ def test_every_holder_may_be_killed_and_restarted_at_once(cluster, start_device,
     assert_same(device.read(), data)
 
 
-def test_a_donor_that_writes_behind_keeps_what_it_has_gathered_and_parked(start_cluster,
+def save_everything(host, device):
+    """Has the donor park its slabs, and then take them back into memory."""
+    device.process.send_signal(signal.SIGSTOP)
+    host.command("reclaim", "1T", check=False)
+    wait_until(lambda: host.lent_bytes() == 0, "all is parked")
+    host.lend("64M")
+    device.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: host.status()["parked_bytes"] == 0, "nothing is parked")
+
+
+def test_a_donor_with_unsaved_pages_keeps_what_it_has_gathered_and_parked(start_cluster,
                                                                           start_device):
-    cluster = start_cluster(hosts=3, lend="64M", slab="4M", write_behind=True)
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", unsaved_limit="64M")
     device = start_device(cluster[0], SIZE)
     for _ in range(4):
         data = device.fill()
-        wait_until(lambda: all(host.status()["unsaved_bytes"] == 0 for host in cluster[1:]),
-                   "all is saved")
+        for host in cluster[1:]:
+            save_everything(host, device)
     device.process.send_signal(signal.SIGSTOP)
     for host in cluster[1:]:
         host.reclaim()
@@ -136,7 +146,7 @@ def freezable_disk(cleanup, cluster):
                        stdout=subprocess.DEVNULL)
         subprocess.run(["mount", "-o", "loop", image, mount], check=True)
         cleanup.callback(subprocess.run, ["umount", "-l", mount])
-        host.configure(disk_directory=str(mount), disk_board=None)
+        host.configure(disk_directory=str(mount), shared_disk=False)
         host.restart()
 
         def freeze():
@@ -276,7 +286,7 @@ def test_a_reclaim_loses_nothing_on_full_copy_on_write_disks(cleanup, cluster, s
         subprocess.run(["mkfs.btrfs", "-q", image], check=True, stdout=subprocess.DEVNULL)
         subprocess.run(["mount", "-o", "loop", image, mount], check=True)
         cleanup.callback(subprocess.run, ["umount", "-l", mount])
-        host.configure(disk_directory=str(mount), disk_board=None)
+        host.configure(disk_directory=str(mount), shared_disk=False)
         host.restart()
     device = start_device(cluster[0], SIZE)
     for _ in range(3):
@@ -313,14 +323,15 @@ def test_files_that_are_restored_after_the_start_keep_no_donor_from_lending(clus
     assert_same(device.read(), data)
 
 
-@pytest.mark.parametrize("write_behind", [False, True], ids=["through", "behind"])
+@pytest.mark.parametrize("unsaved_limit", [0, "64M"])
 def test_an_earlier_build_would_find_files_that_came_late(cleanup, start_cluster, start_device, tmp_path,
-                                                          write_behind):
+                                                          unsaved_limit):
     def wait_until_saved(device):
         wait_until(lambda: device.status()["disk_bytes"] == 0, "both copies are on donors")
-        wait_until(lambda: cluster[1].status()["unsaved_bytes"] == 0, "all is saved")
+        while cluster[1].status()["unsaved_bytes"] != 0:
+            save_everything(cluster[1], device)
 
-    cluster = start_cluster(hosts=3, lend="64M", slab="1M", write_behind=write_behind)
+    cluster = start_cluster(hosts=3, lend="64M", slab="1M", unsaved_limit=unsaved_limit)
     first = start_device(cluster[0], SIZE)
     first_data = first.fill()
     wait_until_saved(first)

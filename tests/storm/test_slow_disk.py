@@ -26,12 +26,12 @@ OVERHEAD = 10 * MIB
 @pytest.mark.parametrize("disk_rate, other_holder, borrowers", [
     (SLOW, "stays", "paused"), (HUNG, "stays", "paused"),
     (HUNG, "crashes", "answer"), (SLOW, "crashes", "paused")])
-@pytest.mark.parametrize("unsaved_floor", [0, "2G"])
+@pytest.mark.parametrize("unsaved_limit", [0, "2G"])
 def test_a_reclaim_waits_only_for_pages_that_are_on_no_disk(disk_rate, other_holder, borrowers,
-                                                            unsaved_floor):
-    cluster = Cluster(hosts=5, lend=0, slab="32M", unsaved_floor=unsaved_floor, overtime_seconds=0,
+                                                            unsaved_limit):
+    cluster = Cluster(hosts=5, lend=0, slab="32M", unsaved_limit=unsaved_limit, overtime_seconds=0,
                       refusal_grace_seconds=5)
-    must_be_late = unsaved_floor != 0 and borrowers == "paused"
+    must_be_late = unsaved_limit != 0 and borrowers == "paused"
     with Cgroup.create() as cgroup, cluster:
         borrower, donor, other, *spares = cluster.hosts
         donor.restart(cgroup.wrap([]))
@@ -82,13 +82,14 @@ def test_a_reclaim_keeps_a_paused_borrowers_last_copies_on_any_disk(disk_rate):
 
 @needs_root
 @pytest.mark.alone
-@pytest.mark.parametrize("write_behind", [False, True], ids=["through", "behind"])
-def test_disks_that_were_slow_from_the_start_lose_nothing(write_behind):
-    cluster = Cluster(hosts=3, lend="1G", write_behind=write_behind)
+@pytest.mark.parametrize("unsaved_limit", [0, "40M"])
+def test_disks_that_were_slow_from_the_start_lose_nothing(unsaved_limit):
+    """40M is what they write in half of a reclaim's time."""
+    cluster = Cluster(hosts=3, lend="1G", unsaved_limit=unsaved_limit)
     with cluster, contextlib.ExitStack() as throttles:
         borrower, *donors = cluster.hosts
         for donor in donors:
-            donor.configure(disk_board=None)
+            donor.configure(shared_disk=False)
             donor.restart()
             throttles.enter_context(throttled([donor.pid], donor.directory, 50 * MIB))
         with Load([borrower], 134 * MIB, processes=1) as load:

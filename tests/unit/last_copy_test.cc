@@ -37,12 +37,12 @@ class LastCopy : public testing::Test {
   CheckedVolume volume_{cluster_};
 };
 
-// Only a donor that writes behind has anything to save when it reclaims.
+// Only a donor with an unsaved limit has anything to save when it reclaims.
 class AnyLastCopy : public LastCopy, public testing::WithParamInterface<bool> {
  protected:
-  AnyLastCopy() : LastCopy({.write_behind = GetParam()}) {}
+  AnyLastCopy() : LastCopy({.unsaved_limit = GetParam() ? kGiB : 0}) {}
 };
-INSTANTIATE_TEST_SUITE_P(WriteBehind, AnyLastCopy, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Unsaved, AnyLastCopy, testing::Bool());
 
 TEST_P(AnyLastCopy, SurvivesAReclaimJustAfterTheOtherHolderLostPower) {
   cluster_.machine(0).set_isolated(true);
@@ -72,7 +72,7 @@ TEST_F(LastCopy, IsNotMadeByAReclaimWhileTheDiskHangs) {
 // The disk of donor 1 has hung from the start.
 class UnsavedLastCopy : public LastCopy {
  protected:
-  UnsavedLastCopy() : LastCopy({.write_behind = true}) {
+  UnsavedLastCopy() : LastCopy({.unsaved_limit = kGiB}) {
     cluster_.machine(1).disk().set_hung(true);
   }
 };

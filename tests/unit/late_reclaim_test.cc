@@ -30,7 +30,7 @@ class LateReclaim : public testing::TestWithParam<Obstacle> {
   TestCluster cluster_{
       {.donors = 2,
        .racks = 2,
-       .donor = {.has_disk = GetParam() != Obstacle::kNoDisk, .unsaved_floor = kGiB}}};
+       .donor = {.has_disk = GetParam() != Obstacle::kNoDisk, .unsaved_limit = kGiB}}};
   CheckedVolume volume_{cluster_};
   std::optional<ReclaimReport> report_;
 };

@@ -49,10 +49,10 @@ class ThreeBadHolders : public testing::TestWithParam<size_t> {};
 INSTANTIATE_TEST_SUITE_P(LostBytes, ThreeBadHolders, testing::Values(1, 2, 3));
 
 TEST_P(ThreeBadHolders, CountAsSoonAsAReadHasFailed) {
-  TestCluster cluster({.donors = 6, .racks = 6, .donor = {.write_behind = true}});
+  TestCluster cluster({.donors = 6, .racks = 6, .donor = {.unsaved_limit = kGiB}});
   CheckedVolume volume(cluster, "4+2");
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
-  cluster.world().run_for(1min);
+  save_everything(cluster, volume);
   for (size_t i = 0; i < 3; ++i) {
     cluster.machine(i).disk().set_hung(true);
   }

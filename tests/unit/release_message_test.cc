@@ -149,7 +149,7 @@ class AttestedDeathWithUnsavedPages : public AttestedDeath,
                                       public testing::WithParamInterface<bool> {
  protected:
   AttestedDeathWithUnsavedPages()
-      : AttestedDeath({.has_disk = GetParam(), .unsaved_floor = kGiB}) {}
+      : AttestedDeath({.has_disk = GetParam(), .unsaved_limit = kGiB}) {}
 };
 INSTANTIATE_TEST_SUITE_P(HasDisk, AttestedDeathWithUnsavedPages, testing::Bool());
 

@@ -8,7 +8,7 @@ namespace spillway {
 namespace {
 
 // The donors' disks hold just what they lend, all of it is in use, and the borrower has no disk. So
-// no page can be moved. The parameters are the protection, and whether donors write behind.
+// no page can be moved. The parameters are the protection, and whether donors leave pages unsaved.
 class FullDisks : public testing::TestWithParam<std::tuple<const char*, bool>> {
  protected:
   static constexpr uint64_t kSlabs = 12;
@@ -54,7 +54,7 @@ class FullDisks : public testing::TestWithParam<std::tuple<const char*, bool>> {
   TestCluster cluster{{.donors = shape.width(),
                        .racks = shape.width(),
                        .slabs_each = kSlabs,
-                       .donor = {.write_behind = std::get<1>(GetParam())}}};
+                       .donor = {.unsaved_limit = std::get<1>(GetParam()) ? kGiB : 0}}};
   sim::World& world = cluster.world();
   CheckedVolume volume{cluster, std::get<0>(GetParam())};
 };
@@ -94,8 +94,14 @@ TEST_P(FullDisks, WritesGoOnAfterEachRestartOfAllAgents) {
 // The second restart falls at every stage of the first one's unparking and checking.
 TEST_P(FullDisks, ATornSlabWithWrongBytesNeverCountsAsProtection) {
   const size_t donor = cluster.size() - 1;
-  const auto restart_with_flipped_bytes = [&] {
+  const auto stop_with_all_saved = [&] {
+    if (cluster.donor(donor).stats().unsaved_bytes != 0) {
+      reclaim(donor);
+    }
     cluster.stop(donor);
+  };
+  const auto restart_with_flipped_bytes = [&] {
+    stop_with_all_saved();
     for (auto& slab : cluster.machine(donor).disk().left) {
       for (size_t row = 0; row <= kMaxBatchPages; ++row) {  // One more than are free.
         slab.contents[slab.contents.size() - 1 - row * kTestPageSize] ^= std::byte{1};
@@ -103,9 +109,8 @@ TEST_P(FullDisks, ATornSlabWithWrongBytesNeverCountsAsProtection) {
     }
     cluster.start(donor);
   };
-  reclaim(donor);  // So that nothing is unsaved.
   for (uint64_t reads = 0; reads < 4; ++reads) {
-    cluster.stop(donor);
+    stop_with_all_saved();
     cluster.start(donor);
     const uint64_t bytes = reads * kMaxBatchPages * kTestPageSize;
     ASSERT_TRUE(

@@ -165,4 +165,20 @@ bool CheckedVolume::becomes_whole(Duration limit) {
   return stats().degraded_bytes == 0;
 }
 
+void save_everything(TestCluster& cluster, CheckedVolume& volume) {
+  volume.machine().pause();
+  cluster.world().run_for(20s);
+  ASSERT_EQ(cluster.lent_bytes(), 0);
+  std::vector<uint64_t> rates(cluster.size());
+  for (size_t i = 0; i < cluster.size(); ++i) {  // Or a repair would begin to rewrite pages.
+    rates[i] = std::exchange(cluster.machine(i).disk().rate, kGiB);
+  }
+  volume.machine().resume();
+  cluster.world().run_for(10s);
+  ASSERT_EQ(cluster.parked_bytes(), 0);
+  for (size_t i = 0; i < cluster.size(); ++i) {
+    cluster.machine(i).disk().rate = rates[i];
+  }
+}
+
 }  // namespace spillway

@@ -81,4 +81,7 @@ class CheckedVolume {
   std::unique_ptr<Volume> volume_;
 };
 
+// Lets the volume's leases run out and its slabs return, after which donors have nothing unsaved.
+void save_everything(TestCluster& cluster, CheckedVolume& volume);
+
 }  // namespace spillway

@@ -32,9 +32,6 @@ void TestCluster::start(size_t i) {
   options.secrets = {kSecret};
   options.slab_size = shape_.slab_size;
   options.offer = shape_.slabs_each * shape_.slab_size;
-  if (shape_.disks_known) {
-    options.assumed_disk_rate = shape_.disk_rate / 4;
-  }
   options.save_size = shape_.slab_size / 4;
   options.parking_window = shape_.slab_size;
   donors_[i] = *Donor::start(machines_[i].environment(), std::move(options));

@@ -23,8 +23,6 @@ struct ClusterShape {
   uint64_t slab_size = kTestSlabSize;
   DonorOptions donor;  // For its limits and times; the cluster fills in the rest.
   uint64_t disk_rate = kGiB;
-  // If not, donors start as an agent's does, knowing nothing of their disks.
-  bool disks_known = true;
 };
 
 // Real donors in a simulated world. Donor i is in rack i mod racks.

@@ -1,26 +1,23 @@
-// A donor that writes behind never holds more only in memory than a reclaim could park in time.
+// A donor never holds more in memory alone than its `unsaved_limit`, which a reclaim parks in time.
 
 #include <gtest/gtest.h>
 
 #include "support/checked_volume.h"
 
-namespace spillway {
-namespace write_behind_test {
+namespace spillway::unsaved_limit_test {
 
 constexpr uint32_t kSlabs = 60;
 constexpr uint32_t kPages = kSlabs * kTestSlabPages;
 constexpr uint64_t kDiskRate = 6 * kTestSlabSize;  // Ten seconds for all of it.
-const CheckedVolume::Pages kAll = CheckedVolume::range(0, kPages);
-const DonorOptions kBehind{.write_behind = true};
+constexpr uint64_t kLimit = 5 * kTestSlabSize;
+
+CheckedVolume::Pages all_pages() {
+  return CheckedVolume::range(0, kPages);
+}
 
 // Donors 0 and 1 hold everything, and the others have no room.
-class WriteBehind : public testing::Test {
+class UnsavedLimit : public testing::Test {
  protected:
-  explicit WriteBehind(bool disks_known = true)
-      : cluster_(
-            {.donor = {.write_behind = true}, .disk_rate = kDiskRate, .disks_known = disks_known}) {
-  }
-
   void SetUp() override { offer_elsewhere(0); }
 
   void offer_elsewhere(uint64_t bytes) {
@@ -46,18 +43,18 @@ class WriteBehind : public testing::Test {
   DonorStats stats() { return cluster_.donor(0).stats(); }
   sim::SimulatedDisk& disk(size_t donor) { return cluster_.machine(donor).disk(); }
 
-  TestCluster cluster_;
+  TestCluster cluster_{{.donor = {.unsaved_limit = kLimit}, .disk_rate = kDiskRate}};
   CheckedVolume volume_{cluster_};
 };
 
-TEST_F(WriteBehind, LetsBothHoldersReclaimWhatWasJustWritten) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, LetsBothHoldersReclaimWhatWasJustWritten) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   EXPECT_GT(stats().delayed_writes, 0);
   EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, DoesNotGiveUpOnASlowDiskThatIsKeptBusy) {
+TEST_F(UnsavedLimit, DoesNotGiveUpOnASlowDiskThatIsKeptBusy) {
   for (uint32_t first = 0; first < kPages; first += kMaxBatchPages) {
     while (!volume_.start_write(CheckedVolume::range(first, kMaxBatchPages))) {
       cluster_.world().run_for(5ms);
@@ -66,8 +63,8 @@ TEST_F(WriteBehind, DoesNotGiveUpOnASlowDiskThatIsKeptBusy) {
   }
 }
 
-TEST_F(WriteBehind, SavesAgainWhatChangedUnderASave) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, SavesAgainWhatChangedUnderASave) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   for (int i = 0; i < 3000; ++i) {
     volume_.start_something(2 * kTestSlabPages);
     cluster_.world().run_for(5ms);
@@ -77,15 +74,32 @@ TEST_F(WriteBehind, SavesAgainWhatChangedUnderASave) {
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, SavesEvenASmallLoanAtOnce) {
-  ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kTestSlabPages / 4)));
-  EXPECT_EQ(stats().delayed_writes, 0);
-  cluster_.world().run_for(100ms);
-  EXPECT_EQ(stats().unsaved_bytes, 0);
+TEST_F(UnsavedLimit, KeepsRewritesWithinItOffTheDisk) {
+  for (int second = 0; second < 60; ++second) {
+    ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kTestSlabPages)));
+    cluster_.world().run_for(1s);
+  }
+  EXPECT_EQ(stats().saved_bytes, 0);
 }
 
-TEST_F(WriteBehind, AnswersReadsAtOnceWhileWritesWaitForTheDisk) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, IsNeverPassed) {
+  for (int i = 0; i < 3000; ++i) {
+    volume_.start_something(kPages);
+    cluster_.world().run_for(5ms);
+    ASSERT_LE(stats().unsaved_bytes, kLimit);
+  }
+  EXPECT_GT(stats().saved_bytes, kLimit);
+}
+
+TEST_F(UnsavedLimit, IsNotKeptFullByQuietSlabs) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
+  EXPECT_EQ(stats().unsaved_bytes, kLimit);
+  cluster_.world().run_for(1min);
+  EXPECT_LE(stats().unsaved_bytes, kLimit / 4 * 3);
+}
+
+TEST_F(UnsavedLimit, AnswersReadsAtOnceWhileWritesWaitForTheDisk) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   for (uint32_t first = kPages; first < 2 * kPages; first += kMaxBatchPages) {
     while (!volume_.start_write(CheckedVolume::range(first, kMaxBatchPages))) {
       ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
@@ -96,8 +110,8 @@ TEST_F(WriteBehind, AnswersReadsAtOnceWhileWritesWaitForTheDisk) {
   EXPECT_LT(volume_.longest_read(), 1ms);
 }
 
-TEST_F(WriteBehind, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   disk(2).rate = disk(3).rate = kGiB;
   offer_elsewhere(kGiB);
   const uint64_t before = stats().written_bytes;
@@ -111,53 +125,15 @@ TEST_F(WriteBehind, IsLeftByAVolumeThatKeepsRewritingIfOtherDisksAreQuicker) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_F(WriteBehind, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
+TEST_F(UnsavedLimit, DoesNotMakeAVolumeLeaseMoreIfAllDisksAreSlow) {
   for (int round = 0; round < 3; ++round) {
     ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
   }
   EXPECT_LT(stats().lent_bytes, (kSlabs / 2 + 10) * kTestSlabSize);
 }
 
-class UnknownDisks : public WriteBehind {
- protected:
-  UnknownDisks() : WriteBehind(false) {}
-};
-
-TEST_F(UnknownDisks, GetNoMoreThanTheyAreSeenToSave) {
-  ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 3), 1min));
-  EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
-  EXPECT_TRUE(volume_.read_all(1min));
-}
-
-TEST_F(UnknownDisks, AreMeasuredAgainAfterARest) {
-  disk(0).rate = disk(1).rate = 100 * kDiskRate;
-  ASSERT_TRUE(volume_.write(CheckedVolume::range(0, kPages / 2), 1min));
-  cluster_.world().run_for(40s);
-  disk(0).rate = disk(1).rate = kDiskRate;
-  cluster_.world().run_for(20s);
-  ASSERT_TRUE(volume_.write(CheckedVolume::range(kPages / 2, kPages / 2), 1min));
-  EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
-  EXPECT_TRUE(volume_.read_all(1min));
-}
-
-TEST_F(UnknownDisks, AreMeasuredAgainWhileWritesStayWithinTheBudget) {
-  disk(0).rate = disk(1).rate = 20 * kDiskRate;
-  ASSERT_TRUE(volume_.write(kAll, 1min));
-  disk(0).rate = disk(1).rate = kDiskRate;
-  for (int second = 0; second < 20; ++second) {
-    ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 1), 1min));
-    cluster_.world().run_for(1s);
-  }
-  EXPECT_LE(stats().unsaved_limit_bytes, kDiskRate);
-}
-
-TEST_F(UnknownDisks, TakeABurstOfHalfTheirBudgetInAThirdOfTheTimeThatSavingItWouldTake) {
-  disk(0).rate = disk(1).rate = kSlabs * kTestSlabSize * 5 / 2;
-  EXPECT_TRUE(volume_.write(kAll, 130ms));
-}
-
-TEST_F(WriteBehind, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   disk(0).rate = disk(1).rate = kDiskRate / 10;
   EXPECT_GT(reclaim_both_from_a_paused_volume(), 2s);
   EXPECT_EQ(stats().late_reclaims, 1);
@@ -165,8 +141,8 @@ TEST_F(WriteBehind, IsLateRatherThanLosePagesWhenTheDiskHasJustTurnedSlow) {
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, AnswersByTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAHungDisk) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, AnswersByTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAHungDisk) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   disk(0).set_hung(true);
   volume_.machine().pause();
   std::optional<ReclaimReport> report;
@@ -179,9 +155,9 @@ TEST_F(WriteBehind, AnswersByTheDeadlineAndLosesNothingWhenOneHolderReclaimsOnAH
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, IsLateOnlyWithTheUnsavedSlabsWhenBothHoldersReclaimOnHungDisks) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
-  cluster_.world().run_for(1min);
+TEST_F(UnsavedLimit, IsLateOnlyWithTheUnsavedSlabsWhenBothHoldersReclaimOnHungDisks) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
+  save_everything(cluster_, volume_);
   disk(0).set_hung(true);
   disk(1).set_hung(true);
   // Holes are first choice once they are a quarter of a slab.
@@ -204,11 +180,12 @@ TEST_F(WriteBehind, IsLateOnlyWithTheUnsavedSlabsWhenBothHoldersReclaimOnHungDis
   EXPECT_EQ(stats().parked_bytes, 0);
 }
 
-TEST_F(WriteBehind, HearsReleasesBehindWritesThatWaitForASlowDisk) {
+TEST_F(UnsavedLimit, HearsReleasesBehindWritesThatWaitForASlowDisk) {
   disk(0).rate = disk(1).rate = kGiB;
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
+  save_everything(cluster_, volume_);
   disk(0).rate = kDiskRate / 10;
-  for (int i = 0; stats().unsaved_bytes < 2 * stats().unsaved_limit_bytes; ++i) {
+  for (int i = 0; stats().delayed_writes == 0; ++i) {
     ASSERT_LT(i, 10'000);
     volume_.start_something(kPages);
     cluster_.world().run_for(1ms);
@@ -221,24 +198,24 @@ TEST_F(WriteBehind, HearsReleasesBehindWritesThatWaitForASlowDisk) {
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, IsNotHurtByADiskThatFillsUp) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, IsNotHurtByADiskThatFillsUp) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   disk(0).limit = disk(1).limit = 0;
   EXPECT_LT(reclaim_both_from_a_paused_volume(), 1600ms);
   EXPECT_TRUE(volume_.read_all(1min));
 }
 
-TEST_F(WriteBehind, LendsNoMoreThanThereIsRoomToPark) {
+TEST_F(UnsavedLimit, LendsNoMoreThanThereIsRoomToPark) {
   disk(0).limit = 3 * kTestSlabSize;
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   EXPECT_EQ(stats().lent_bytes, 3 * kTestSlabSize);
 }
 
-TEST_F(WriteBehind, SendsBorrowersAwayFromAFailingDiskUntilItIsMended) {
-  ASSERT_TRUE(volume_.write(kAll, 1min));
+TEST_F(UnsavedLimit, SendsBorrowersAwayFromAFailingDiskUntilItIsMended) {
+  ASSERT_TRUE(volume_.write(all_pages(), 1min));
   offer_elsewhere(kGiB);
   disk(0).writes_fail = true;
-  ASSERT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 1; }, 1s));
+  ASSERT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 1; }, 31s));
   ASSERT_TRUE(cluster_.world().run_until([&] { return stats().lent_bytes == 0; }, 1min));
   cluster_.world().run_for(10s);
   EXPECT_EQ(stats().disk_unfit, 1);
@@ -246,20 +223,20 @@ TEST_F(WriteBehind, SendsBorrowersAwayFromAFailingDiskUntilItIsMended) {
   EXPECT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 0; }, 2s));
 }
 
-TEST_F(WriteBehind, DoesNotLetAHungDiskStopPageOuts) {
+TEST_F(UnsavedLimit, DoesNotLetAHungDiskStopPageOuts) {
   disk(0).set_hung(true);
   ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8)));
   offer_elsewhere(kGiB);
-  EXPECT_TRUE(volume_.write(kAll, 30s));
+  EXPECT_TRUE(volume_.write(all_pages(), 30s));
   EXPECT_EQ(stats().disk_unfit, 1);
 }
 
 // Each of two donors has ten seconds' worth unsaved. One crashes, and the other reclaims.
-TEST(UnsavedFloor, KeepsASmallLoanOffTheDiskAndMakesAReclaimLate) {
-  const DonorOptions options{.unsaved_floor = 64 * kTestSlabSize};
+TEST(LargeUnsavedLimit, KeepsASmallLoanOffTheDiskAndMakesAReclaimLate) {
+  const DonorOptions options{.unsaved_limit = 64 * kTestSlabSize};
   TestCluster cluster({.donors = 2, .donor = options, .disk_rate = kDiskRate});
   CheckedVolume volume(cluster);
-  ASSERT_TRUE(volume.write(kAll));
+  ASSERT_TRUE(volume.write(all_pages()));
   EXPECT_EQ(cluster.donor(0).stats().saved_bytes + cluster.donor(0).stats().delayed_writes, 0);
   volume.machine().pause();
   cluster.crash(1);
@@ -278,11 +255,12 @@ class ScatteredPages : public testing::TestWithParam<bool> {};
 TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
   constexpr uint32_t kSlabPages = 1023;  // No multiple of a real page, so that blocks are small.
   constexpr uint64_t kSize = kSlabPages * kTestPageSize;
-  TestCluster cluster({.donors = 2, .slabs_each = 1, .slab_size = kSize, .donor = kBehind});
+  TestCluster cluster(
+      {.donors = 2, .slabs_each = 1, .slab_size = kSize, .donor = {.unsaved_limit = kGiB}});
   cluster.machine(0).disk().limit = GetParam() ? 4 * kSize : kSize;
   CheckedVolume volume(cluster);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, kSlabPages)));
-  cluster.world().run_for(1min);
+  save_everything(cluster, volume);
   CheckedVolume::Pages every_third;
   for (uint32_t page = 0; page < kSlabPages; page += 3) {
     every_third.push_back(PageNumber{page});
@@ -296,7 +274,8 @@ TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
   std::optional<ReclaimReport> report;
   cluster.reclaim_all(0, report);
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_NEAR(cluster.donor(0).stats().saved_bytes - before, GetParam() ? kSize / 3 : kSize,
+  constexpr uint64_t kGathered = kSize / 3 * 5 / 4;  // A quarter is counted for their neighbours.
+  EXPECT_NEAR(cluster.donor(0).stats().saved_bytes - before, GetParam() ? kGathered : kSize,
               kSize / 20);
   volume.machine().resume();
   EXPECT_TRUE(volume.read_all());
@@ -304,47 +283,8 @@ TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
 
 INSTANTIATE_TEST_SUITE_P(Room, ScatteredPages, testing::Bool());
 
-TEST(SharedDisk, LetsNoDonorHoldMoreThanItsOwnWorkersCouldSave) {
-  const auto board = std::make_unique<DiskBoard>();
-  TestCluster cluster({.donors = 3, .racks = 3, .donor = kBehind, .disk_rate = kDiskRate});
-  for (size_t i = 0; i < cluster.size(); ++i) {
-    cluster.machine(i).disk().shared_board = board.get();
-    cluster.machine(i).disk().rate = i == 0 ? kDiskRate : 10 * kDiskRate;
-    cluster.start(i);
-  }
-  CheckedVolume volume(cluster, "3");
-  for (uint32_t first = 0; first < kPages; first += kMaxBatchPages) {
-    ASSERT_TRUE(volume.write(CheckedVolume::range(first, kMaxBatchPages)));
-  }
-  volume.machine().pause();
-  std::optional<ReclaimReport> report;
-  cluster.reclaim_all(0, report);
-  ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
-  EXPECT_EQ(report->overdue_bytes, 0);
-}
-
-TEST(SharedDisk, IsGivenWorkByOnlyAFewDonorsAtATime) {
-  const auto board = std::make_unique<DiskBoard>();
-  TestCluster cluster({.donors = 16, .racks = 16, .donor = kBehind});
-  for (size_t i = 0; i < cluster.size(); ++i) {
-    cluster.machine(i).disk().shared_board = board.get();
-    cluster.machine(i).disk().latency = 100ms;
-    cluster.start(i);
-  }
-  CheckedVolume volume(cluster, "14+2");
-  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kMaxBatchPages)));
-  const auto seats = std::span(board->seats).first(cluster.size());
-  for (const Instant end = cluster.world().now() + 40s; cluster.world().now() < end;) {
-    cluster.world().run_for(20ms);
-    ASSERT_LE(std::ranges::count_if(seats, [](const auto& seat) { return !!seat.saving; }), 4);
-  }
-  for (size_t i = 0; i < cluster.size(); ++i) {
-    EXPECT_EQ(cluster.donor(i).stats().unsaved_bytes, 0);
-  }
-}
-
 TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
-  TestCluster cluster({.donors = 2, .donor = kBehind});
+  TestCluster cluster({.donors = 2, .donor = {.unsaved_limit = kGiB}});
   std::list<CheckedVolume> volumes;
   for (int i = 0; i < 5; ++i) {
     ASSERT_TRUE(volumes.emplace_back(cluster).write(CheckedVolume::range(0, 1)));
@@ -364,12 +304,12 @@ TEST(PartialReclaim, AsksForOtherSlabsInPlaceOfThoseThatAHungDiskHasNotSaved) {
 
 TEST(Rescue, GetsTheUnsavedPagesAwayWhileReadsOfParkedOnesWaitForAHungDisk) {
   constexpr uint32_t kSlabPages = 8 * kMaxBatchPages;
-  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize, .donor = kBehind});
+  TestCluster cluster({.slab_size = kSlabPages * kTestPageSize, .donor = {.unsaved_limit = kGiB}});
   cluster.donor(2).set_offer(0);
   cluster.donor(3).set_offer(0);
   CheckedVolume volume(cluster);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, kSlabPages)));
-  cluster.world().run_for(1min);
+  save_everything(cluster, volume);
   ASSERT_TRUE(volume.write(CheckedVolume::range(kSlabPages, kSlabPages)));
   cluster.donor(2).set_offer(kGiB);
   cluster.donor(3).set_offer(kGiB);
@@ -399,5 +339,4 @@ TEST(DonorWithoutADisk, LendsAndHandsLastCopiesOn) {
   EXPECT_TRUE(volume.read_all());
 }
 
-}  // namespace write_behind_test
-}  // namespace spillway
+}  // namespace spillway::unsaved_limit_test
