@@ -1,6 +1,7 @@
 #include "sim/fleet/command.h"
 
 #include "sim/cluster/log_clock.h"
+#include "sim/fleet/disks.h"
 #include "sim/fleet/exposure.h"
 #include "sim/fleet/paging.h"
 #include "sim/fleet/storms.h"
@@ -14,9 +15,11 @@ const std::map<std::string, Event> kEvents = {{"herd", herd},
                                               {"herd-and-rack", herd_with_rack_loss},
                                               {"calm", calm},
                                               {"paging", measure_paging},
+                                              {"disks", measure_disks},
                                               {"exposure", measure_exposure},
                                               {"reclaim", reclaim_fullest},
                                               {"reclaim-tenth", reclaim_tenth},
+                                              {"reclaim-500", reclaim_from_500},
                                               {"rack", rack_loss},
                                               {"audit", audit}};
 
@@ -35,6 +38,12 @@ Result<int> run(Options options) {
   }
   if (options.fleet.racks == 0 || options.fleet.hosts < options.fleet.racks) {
     return failure("a fleet needs racks, and a host in each");
+  }
+  if (options.fleet.borrower_disk_rate < kMiB) {
+    return failure("a borrower's disk must take at least 1M a second");
+  }
+  if (options.fleet.volumes_a_host != 0 && std::ranges::count(options.events, "reclaim-500") > 0) {
+    return failure("reclaim-500 opens volumes of its own, so leave out --volumes-a-host");
   }
   options.fleet.protection = options.protection.value_or(Protection());
   spdlog::set_level(options.log ? spdlog::level::info : spdlog::level::off);
@@ -64,12 +73,19 @@ void add_fleet_command(Command program) {
   command.size("--page-out-rate", options->fleet.page_out_rate,
                "What each container rewrites in a second, once it has spilled.");
   command.size("--page-in-rate", options->fleet.page_in_rate, "And what it reads meanwhile.");
+  command.size("--donor-disk-rate", options->fleet.donor_disk_rate,
+               "1G by default; 0 for no disks.");
+  command.size("--borrower-disk-rate", options->fleet.borrower_disk_rate, "1G by default.");
+  command.size("--unsaved-limit", options->fleet.unsaved_limit, "As the agent's setting.");
+  command.flag("--disk-copy", options->fleet.disk_copy, "As the agent's setting.");
+  command.flag("--release-spares", options->fleet.releases_spares,
+               "Give a recalled slab up at once, if its stripe still has a member to spare.");
   command.protection(options->protection);
   command.flag("--log", options->log, "Show what donors and volumes say.");
-  command.rest(
-      "EVENT", options->events,
-      "herd or herd-and-rack; then any of calm, paging, exposure, reclaim, reclaim-tenth and "
-      "rack; then audit.");
+  command.rest("EVENT", options->events,
+               "herd or herd-and-rack; then any of calm, paging, disks, exposure, reclaim, "
+               "reclaim-500, reclaim-tenth and "
+               "rack; then audit.");
   command.on_run([options] { return run(*options); });
 }
 

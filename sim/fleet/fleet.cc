@@ -15,7 +15,6 @@ constexpr uint64_t kLeastOffer = 20'000'000'000;
 constexpr uint64_t kMostOffer = 157'000'000'000;
 constexpr uint64_t kIdleOffer = 240'000'000'000;
 constexpr double kIdleHosts = 0.01;
-constexpr uint64_t kDiskRate = 1 * kGiB;
 constexpr uint64_t kParkLimit = 256 * kGiB;
 constexpr int64_t kMaxDriftPpm = 100;
 
@@ -38,6 +37,8 @@ Cluster::Options cluster_for(const FleetOptions& options) {
   donor.slab_size = scaled_down(donor.slab_size);
   donor.save_size = scaled_down(donor.save_size);
   donor.parking_window = scaled_down(donor.parking_window);
+  donor.unsaved_limit = scaled_down(options.unsaved_limit);
+  donor.has_disk = scaled_down(options.donor_disk_rate) != 0;
   return {options.hosts, options.racks, kMaxDriftPpm, donor};
 }
 
@@ -56,7 +57,7 @@ Fleet::Fleet(const FleetOptions& options)
                                          ? kIdleOffer
                                          : kLeastOffer + random.below(kMostOffer - kLeastOffer));
     host.donor->set_offer(host.options.offer);
-    host.machine.disk().rate = scaled_down(kDiskRate);
+    host.machine.disk().rate = scaled_down(options.donor_disk_rate);
     host.machine.disk().limit = scaled_down(kParkLimit);
     group.push_back(candidate_for(host));  // Neighbours in the list are in different racks.
     if (group.size() == options.copyset) {
@@ -90,8 +91,22 @@ Host& Fleet::draw_host() {
 
 Resident& Fleet::open_volume(Host& host, VolumeOptions volume, uint32_t page_count) {
   Resident& resident = cluster_.launch(host, std::move(volume), page_count);
-  resident.machine().disk().rate = scaled_down(kDiskRate);
+  resident.machine().disk().rate = scaled_down(options_.borrower_disk_rate);
   return resident;
+}
+
+VolumeOptions Fleet::volume_options() const {
+  VolumeOptions volume{.protection = options_.protection, .page_size = kStampSize};
+  volume.repair_rate = scaled_down(volume.repair_rate);
+  volume.disk_copy = options_.disk_copy;
+  volume.releases_spares = options_.releases_spares;
+  return volume;
+}
+
+Resident& Fleet::open_idle_volume(Host& host, Candidates candidates, uint32_t page_count) {
+  VolumeOptions volume = volume_options();
+  volume.candidates = std::move(candidates);
+  return open_volume(host, std::move(volume), page_count);
 }
 
 uint32_t Fleet::pages_a_seat() const {
@@ -101,8 +116,7 @@ uint32_t Fleet::pages_a_seat() const {
 void Fleet::launch(bool in_herd) {
   Random& random = world_.random();
   Host& host = draw_host();
-  VolumeOptions volume{.protection = options_.protection, .page_size = kStampSize};
-  volume.repair_rate = scaled_down(volume.repair_rate);
+  VolumeOptions volume = volume_options();
   if (!copysets_.empty()) {
     volume.candidates = copysets_[random.below(copysets_.size())];
   }

@@ -24,6 +24,13 @@ struct FleetOptions {
   // it only faults a page in and out about once a second.
   uint64_t page_out_rate = 0;
   uint64_t page_in_rate = 0;
+  // In real bytes a second. Donors have no disks if theirs is zero.
+  uint64_t donor_disk_rate = kGiB;
+  uint64_t borrower_disk_rate = kGiB;
+  // As in DonorOptions, in real bytes, and in VolumeOptions.
+  uint64_t unsaved_limit = 0;
+  bool disk_copy = false;
+  bool releases_spares = false;
 };
 
 // A large cluster at work. Each container spills at a steady pace until it has its size out, then
@@ -52,6 +59,9 @@ class Fleet {
   World& world() { return world_; }
   Cluster& cluster() { return cluster_; }
   Links& links() { return links_; }
+
+  // A volume with no job, which the caller may fill. It leases only from these candidates.
+  Resident& open_idle_volume(Host& host, Candidates candidates, uint32_t page_count);
 
   // Starts all the containers within one second from now.
   void start_herd();
@@ -94,6 +104,7 @@ class Fleet {
 
   void launch(bool in_herd);
   Host& draw_host();
+  VolumeOptions volume_options() const;
   Resident& open_volume(Host& host, VolumeOptions volume, uint32_t page_count);
   uint32_t pages_a_seat() const;
   void act(Job& job);

@@ -14,6 +14,8 @@ constexpr Duration kTimeToNotice = 6s;
 constexpr Duration kLongestRepair = 5min;
 constexpr Duration kReclaimPromise = 2s;
 constexpr double kTenth = 0.1;
+constexpr size_t kStormBorrowers = 500;
+constexpr uint64_t kStormBytes = 40'000'000'000;
 
 // Each donor's part of what is lent, over its part of what is offered.
 Figures balance(Fleet& fleet) {
@@ -121,11 +123,36 @@ Figures reclaim(Fleet& fleet, const std::vector<Host*>& hosts,
                      {"overdue_gb", gigabytes(total.overdue_bytes)},
                      {"median_reclaim_seconds", reports[reports.size() / 2].took / 1.0s},
                      {"longest_reclaim_seconds", reports.back().took / 1.0s}};
+  const auto has_all_back = [](const Host* host) {
+    return host->donor->stats().overdue_bytes == 0;
+  };
+  if (total.overdue_bytes != 0) {
+    while (!std::ranges::all_of(hosts, has_all_back) &&
+           fleet.world().now() < start + kLongestRepair) {
+      fleet.step();
+    }
+    figures["longest_reclaim_seconds"] = (fleet.world().now() - start) / 1.0s;
+  }
   figures.update(await_repair(fleet, start));
   for (Host* host : hosts) {
     host->donor->set_offer(host->options.offer);
   }
   return figures;
+}
+
+// This donor, and as few others as a stripe needs: so it has a member of every stripe.
+Candidates one_stripe_with(Fleet& fleet, const Host& donor, const Host& borrower) {
+  const FleetOptions& options = fleet.options();
+  const bool has_disk_copy = options.disk_copy && !options.protection.is_coded();
+  const size_t count =
+      std::min(options.protection.width() - (has_disk_copy ? 1 : 0), options.racks - 1);
+  auto list = std::make_shared<std::vector<Candidate>>(1, candidate_for(donor));
+  for (std::set<size_t> racks = {donor.rack, borrower.rack}; list->size() < count;) {
+    if (const Host& other = fleet.cluster().random_host(); racks.insert(other.rack).second) {
+      list->push_back(candidate_for(other));
+    }
+  }
+  return list;
 }
 
 }  // namespace
@@ -194,6 +221,31 @@ Figures reclaim_fullest(Fleet& fleet) {
   }
   Figures figures = {{"borrowers", borrowers}};
   figures.update(reclaim(fleet, {&fullest}, paused));
+  return figures;
+}
+
+Figures reclaim_from_500(Fleet& fleet) {
+  std::deque<Host>& hosts = fleet.cluster().hosts();
+  CHECK(hosts.size() > 1);
+  Host& donor = hosts.front();
+  donor.donor->set_offer(donor.donor->stats().lent_bytes + scaled_down(2 * kStormBytes));
+  const auto everyone = std::make_shared<std::vector<Candidate>>();
+  std::ranges::transform(hosts, std::back_inserter(*everyone), candidate_for);
+  constexpr uint32_t kPages = kStormBytes / kStormBorrowers / kBytesAPage + 1;
+  std::vector<Machine*> paused;
+  for (size_t i = 0; i < kStormBorrowers; ++i) {
+    Host& host = hosts[1 + i % (hosts.size() - 1)];
+    Resident& borrower = fleet.open_idle_volume(host, one_stripe_with(fleet, donor, host), kPages);
+    CHECK(borrower.page_out(page_range(0, kPages)));
+    CHECK(fleet.world().run_until([&] { return borrower.is_idle(); }, kLongestRepair));
+    borrower.volume().set_candidates(everyone);
+    if (i % 10 == 0) {
+      paused.push_back(&borrower.machine());
+    }
+  }
+  fleet.run_for(kCalmTime);
+  Figures figures = {{"borrowers", donor.donor->stats().volumes}};
+  figures.update(reclaim(fleet, {&donor}, paused));
   return figures;
 }
 

@@ -18,6 +18,8 @@ Figures herd_with_rack_loss(Fleet& fleet);
 Figures calm(Fleet& fleet);
 // The donor that has lent the most takes it all back, while a tenth of its borrowers are paused.
 Figures reclaim_fullest(Fleet& fleet);
+// One donor takes back 40 GB from 500 new borrowers, of which a tenth are paused. It needs no herd.
+Figures reclaim_from_500(Fleet& fleet);
 // A tenth of the donors take everything back at the same instant.
 Figures reclaim_tenth(Fleet& fleet);
 // A rack loses power, stays silent until all is repaired, and then comes back empty.

@@ -79,6 +79,7 @@ class SimulatedDisk::Slab final : public DiskSlab {
   void store(uint32_t offset, Bytes data) {
     if (!disk_.writes_fail) {
       std::ranges::copy(data, &contents_.at(offset));
+      disk_.written_bytes_ += data.size();
     }
   }
 

@@ -22,6 +22,7 @@ class SimulatedDisk final : public Disk {
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
   uint64_t used() const;
+  uint64_t written_bytes() const { return written_bytes_; }
   // While it hangs, it starts on nothing.
   void set_hung(bool hung);
   bool is_hung() const { return hung_; }
@@ -54,6 +55,7 @@ class SimulatedDisk final : public Disk {
 
   Machine& machine_;
   uint64_t used_ = 0;
+  uint64_t written_bytes_ = 0;
   std::list<Operation> queue_;
   bool busy_ = false;  // With the first of them.
   bool hung_ = false;
