@@ -7,7 +7,7 @@ export PYTHONPATH := $(CURDIR)/tests:$(CURDIR)
 
 .PHONY: all test test-swap test-repeats test-long test-planted test-sanitized lint fuzz deb image test-package \
 	test-kubernetes audit promises demo bench bench-bound bench-bulk bench-faults bench-crowd bench-device bench-disks \
-	bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
+	bench-disk-costs bench-block bench-loans bench-storms sim-chaos sim-fleet format clean
 
 all:
 	@$(INSTALL) build
@@ -102,6 +102,10 @@ bench-loans: all
 bench-disks: all
 	@$(INSTALL) workloads bench
 	@$(PYTHON) -m bench.slow_disks $(OPTIONS)
+
+bench-disk-costs: all
+	@$(INSTALL) bench
+	@$(PYTHON) -m bench.disk_costs $(OPTIONS)
 
 bench-bound: all
 	@$(INSTALL) workloads bench

@@ -62,7 +62,7 @@ def measure(design: str, disks: str, seconds: int) -> list[float]:
         bulk = fio(device, "--iodepth=16", "--norandommap", "--time_based", f"--runtime={seconds}")
         costs = [(end - start) / bulk["io_bytes"] for start, end in zip(before, totals())]
         lone = fio(device, "--number_ios=500", "--verify=crc32c")
-        return [bulk["bw_bytes"] / MIB, lone["clat_ns"]["percentile"]["50.000000"] / 1000, *costs]
+    return [bulk["bw_bytes"] / MIB, lone["clat_ns"]["percentile"]["50.000000"] / 1000, *costs]
 
 
 def main() -> None:

@@ -91,6 +91,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [leaving-local-disk](leaving-local-disk.md) | Why pages stayed on local disk at peak load. |
 | [giving-slabs-back](giving-slabs-back.md) | The slack that a volume keeps after scattered discards. |
 | [pages-before-room](pages-before-room.md) | Late reclaims, doubles, and forgetting a host. |
+| [remote-memory](remote-memory.md) | Keeping page-outs off donors' disks, and why that is not the default. |
 | [write-behind](write-behind.md) | Saving last copies before anybody asks. |
 | [polling](polling.md) | When a donor polls, and why a volume has a home. |
 | [losing-the-home](losing-the-home.md) | Keeping faults quick when that donor dies, or answers late. |

@@ -319,3 +319,19 @@ After that reading, the file scan's expected failure accepts only page-outs, and
 
 `test_scattered_trims_make_room_in_a_full_coded_pool` is no longer expected to fail. It fills four pages fewer, since the volume now keeps that row; the pool is as full
 for page-outs as before. Its trims and its 6 s are unchanged, and it now also reads everything back.
+
+## Writing behind became `unsaved_limit`
+
+No test of the default changed. These had turned on the mechanism that is gone:
+
+| test | now |
+|---|---|
+| The quarter of the simulator's seeds that wrote behind | The same seeds, faults and verdicts, with a limit of six slabs: what the slow disk saves in 0.75 s, where the budget was 0.8 s. |
+| `last_copy_test`, `unparking_test`, `ThreeBadHolders` | Everything is unsaved, which is more than before. Same verdicts. |
+| `write_behind_test` | `unsaved_limit_test`, with five slabs for the budget's 4.8. Where a test waited for all to be saved, slabs are now parked and brought back. |
+| Its `SavesEvenASmallLoanAtOnce` | The opposite is now wanted: `KeepsRewritesWithinItOffTheDisk`, `IsNotKeptFullByQuietSlabs`. |
+| Its `UnknownDisks.*` and `SharedDisk.*`, and `disk_gauge_test` | Deleted with the measured budget. `IsNeverPassed` holds the bound that replaces it. |
+| Its `SendsBorrowersAwayFromAFailingDiskUntilItIsMended` | **Weaker:** 31 s to notice, not 1, since an idle donor no longer writes at once. |
+| Its `ScatteredPages` | Expects the quarter that is counted for neighbours, since no part is saved before the reclaim any more. Same tolerance. |
+| `test_disks_that_were_slow_from_the_start_lose_nothing[behind]` | A limit of 40M, which is 0.8 s of those disks. |
+| Two tests of `test_donor_disks.py` | They park and bring back the slabs, where they waited for saves. |

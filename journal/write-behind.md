@@ -1,6 +1,6 @@
 # Saving last copies before anybody asks
 
-This is now the setting `write_behind`. By default a donor [writes through](bug-21-acknowledged-before-saved.md).
+This was the setting `write_behind`, until [`unsaved_limit` replaced it](remote-memory.md). By default a donor [writes through](bug-21-acknowledged-before-saved.md).
 
 ## The problem
 

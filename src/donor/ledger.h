@@ -92,11 +92,12 @@ class Ledger {
   uint64_t parking_bytes() const { return parking_bytes_; }
   uint64_t bytes_ever_parked() const { return bytes_ever_parked_; }
 
+  // `visit` may destroy the slab that it is given.
   template <typename Visit>
   void for_each_slab(Visit visit) {
     for (auto& [token, tenant] : tenants_) {
-      for (auto& [id, slab] : tenant.slabs) {
-        visit(slab);
+      for (auto next = tenant.slabs.begin(); next != tenant.slabs.end();) {
+        visit(next++->second);
       }
     }
   }

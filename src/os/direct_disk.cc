@@ -139,8 +139,8 @@ class DirectDisk::Slab final : public DiskSlab {
   }
 
   bool start_gathering() override {
-    if (!SlabArea::can_gather(file_.slab_size()) || !disk_.has_plenty(file_)) {
-      return false;
+    if (is_gathering_ || !SlabArea::can_gather(file_.slab_size()) || !disk_.has_plenty(file_)) {
+      return is_gathering_;  // It may have begun in an earlier process.
     }
     const Result<uint64_t> spare = disk_.set_aside(file_);
     if (spare) {

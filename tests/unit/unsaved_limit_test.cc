@@ -276,7 +276,7 @@ TEST_P(ScatteredPages, AreSavedWithoutTheirBlocksIfThereIsRoomToGatherThem) {
   ASSERT_TRUE(cluster.world().run_until([&] { return report.has_value(); }, 2s));
   constexpr uint64_t kGathered = kSize / 3 * 5 / 4;  // A quarter is counted for their neighbours.
   EXPECT_NEAR(cluster.donor(0).stats().saved_bytes - before, GetParam() ? kGathered : kSize,
-              kSize / 20);
+              kSize / 20.0);
   volume.machine().resume();
   EXPECT_TRUE(volume.read_all());
 }
