@@ -12,17 +12,11 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness import process, wait_until
-
-from .logbook import read_events
+from harness import machine_swap, process, wait_until
 
 TABLE = "spillway_faults"
 BALLAST = "ballast"
 CLOCK_JUMPS = (-400 * 86400, -7200, -40, 40, 7200, 400 * 86400)
-
-
-def latest(book, kind):
-    return [event for event in read_events(book.directory) if event["kind"] == kind][-1]
 
 
 def nft(script, check=True):
@@ -58,9 +52,13 @@ def lose_packets(book):
 
 @contextlib.contextmanager
 def pause(book):
-    """The agent, and the borrowers with their programs."""
+    """The agent, and the borrowers, swap server included, with their programs."""
     host = book.host()
-    pids = [host.pid] + [borrower["pid"] for borrower in host.status()["borrowers"]]
+    status = host.status()
+    pids = {host.pid, *(borrower["pid"] for borrower in status["borrowers"])}
+    for container in (each for each in status["containers"] if each["pid"]):
+        with contextlib.suppress(ProcessLookupError):
+            pids.add(os.getpgid(container["pid"]))
 
     def send(number):
         for pid in pids:
@@ -86,7 +84,7 @@ def jump_clock(book):
 @contextlib.contextmanager
 def fill_disk(book):
     """The agent's disk should be a file system of its own."""
-    path = Path(latest(book, "boot")["disk"], BALLAST)
+    path = Path(book.latest("boot")["disk"], BALLAST)
     size, step = 0, 1 << 40
     try:
         with path.open("wb") as ballast:
@@ -101,7 +99,7 @@ def fill_disk(book):
 
 @contextlib.contextmanager
 def reclaim(book):
-    host, boot, idle = book.host(), latest(book, "boot"), latest(book, "agent")["resident"]
+    host, boot, idle = book.host(), book.latest("boot"), book.latest("agent")["resident"]
     lent, began = host.lent_bytes(), book.now()
     done = host.command("reclaim", boot["lend"], check=False).returncode == 0
     book.note("reclaim", began=began, seconds=book.now() - began if done else math.inf, lent=lent,
@@ -119,9 +117,23 @@ def kill_agent(book):
     yield
 
 
+@contextlib.contextmanager
+def kill_swap_server(_book):
+    """It lasts until there is a new standby, since a loop device does not survive the death of both."""
+    def has_successors():
+        standby = (machine_swap.FOLDER / "standby.pid").read_text().strip()
+        return standby and len({killed, machine_swap.server_pid(), int(standby)}) == 3
+
+    killed = machine_swap.server_pid()
+    os.kill(killed, signal.SIGKILL)
+    wait_until(has_successors, "the swap server has a successor")
+    yield
+
+
 # A reclaim is left out: a loss that follows one, before the repair, is beyond the fault model.
 DISTURBANCES = (cut_off, deafen, lose_packets, pause, jump_clock, fill_disk)
-FAULTS = {fault.__name__: fault for fault in (*DISTURBANCES, reclaim, kill_agent)}
+SWAP_DISTURBANCES = (*DISTURBANCES, kill_swap_server)
+FAULTS = {fault.__name__: fault for fault in (*SWAP_DISTURBANCES, reclaim, kill_agent)}
 
 
 def heal(book, disk):
@@ -144,6 +156,7 @@ def disturb(book, options):
     draws = random.Random(f"{options.seed} {book.directory.name}")
     while book.now() + (gap := draws.expovariate(1 / options.mean_gap)) < options.until:
         time.sleep(gap)
-        fault, seconds = draws.choice(DISTURBANCES), draws.uniform(0, draws.choice((1, 6, 25)))
+        choices = SWAP_DISTURBANCES if book.swaps() and machine_swap.areas() else DISTURBANCES
+        fault, seconds = draws.choice(choices), draws.uniform(0, draws.choice((1, 6, 25)))
         with contextlib.suppress(RuntimeError):  # The agent was down, and could not be asked.
             strike(book, fault, seconds)

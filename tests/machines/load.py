@@ -4,7 +4,6 @@ import contextlib
 import gzip
 import pickle
 import random
-import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -42,15 +41,6 @@ def draw_program(draws):
     return name, programs.Job(command, "", unlimited.limit(OVERRUN), unlimited.output)
 
 
-@contextlib.contextmanager
-def unique_name(book):
-    """A link to `env`. Donors know a volume by its command's name, and P5 must tell them apart."""
-    link = book.directory / f"{book.directory.name}-{book.now():.1f}"
-    link.symlink_to(shutil.which("env"))
-    yield link
-    link.unlink()
-
-
 def note_refusal(book, began, last_words):
     book.note("refusal", began=began, last_words=last_words)
     time.sleep(1)
@@ -59,8 +49,9 @@ def note_refusal(book, began, last_words):
 def run_program(book, draws):
     name, (command, script, limit, expected) = draw_program(draws)
     protection, began = draws.choice(PROTECTIONS), book.now()
-    with (unique_name(book) as launcher,
-          Container(book.host(), limit, [launcher, *command], protection) as container):
+    if book.swaps():
+        protection = None  # It is the host's.
+    with Container(book.host(), limit, command, protection) as container:
         status, output, report = None, "", {}
         with contextlib.suppress(subprocess.TimeoutExpired):
             output, _ = container.pager.communicate(script, PATIENCE_SECONDS)
@@ -73,7 +64,8 @@ def run_program(book, draws):
     book.keep_log(f"{name}, {protection}, from {began:.0f}", log)
     book.note("run", name=name, command=" ".join(map(str, command)), protection=protection,
               began=began, status=status, last_words=output[-100:] + log[-1500:] if status else "",
-              paged_in=report.get("paged_in_bytes", 0), paged_out=report.get("paged_out_bytes", 0))
+              paged_in=report.get("paged_in_bytes") or 0,
+              paged_out=report.get("paged_out_bytes") or 0)
 
 
 def exercise(device, draws, seconds):

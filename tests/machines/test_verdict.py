@@ -17,6 +17,11 @@ def borrowing(seconds, degraded=0, lost=0):
     return statuses(seconds, volumes=[("job", True, degraded, lost)])
 
 
+def swapping(seconds, stored=0, needed=0, servers=(1,)):
+    swap = {"servers": servers, "stored": stored, "needed": needed}
+    return [{"time": 0, "kind": "boot"}, *({**each, "swap": swap} for each in statuses(seconds))]
+
+
 def lending(seconds):
     return statuses(seconds, tenants=["job"])
 
@@ -50,6 +55,12 @@ def reclaim(seconds, kept=0):
     ("P5", borrowing(5), lending(40)),
     ("P5", borrowing(5), [*lending(40), fault("jump_clock", 0, 40)]),
     (None, borrowing(5), [*lending(40), fault("fill_disk", 0, 20)]),
+    ("P5", swapping(40, stored=2, needed=1), []),
+    (None, swapping(25, stored=2, needed=1), []),
+    (None, swapping(40, stored=2, needed=2), []),
+    (None, [*swapping(40, stored=2, needed=1), fault("pause", 0, 20)], []),
+    ("P6", swapping(5, servers=(1, 2)), []),
+    (None, [*swapping(5, servers=(1, 2)), fault("kill_swap_server", 0, 1)], []),
     ("P6", [run(None)], []),
     (None, [*statuses(5), refusal(6), {"time": 7, "kind": "agent"}], []),
     ("P6", [*statuses(5), refusal(2), {"time": 7, "kind": "agent"}], []),

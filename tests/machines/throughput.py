@@ -29,16 +29,18 @@ def round_trip_ms(host):
     return 1000 * statistics.median(times)
 
 
-def counters(host, container):
+def counters(host):
     status = host.status()
-    [volume] = status["borrowers"]
+    volume = {key: sum(each[key] for each in status["borrowers"])
+              for key in ("pages_out", "pages_in", "hedged_reads", "rerouted_writes")}
+    [pager] = {each["pid"] for each in status["borrowers"]}  # Or the swap server.
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     return {"seconds": time.monotonic(),
             "out_mib": volume["pages_out"] * PAGE / MIB, "in_mib": volume["pages_in"] * PAGE / MIB,
             "served_mib": (status["read_bytes"] + status["written_bytes"]) / MIB,
             "hedged_reads": volume["hedged_reads"], "rerouted_writes": volume["rerouted_writes"],
             "agent_cores": process.cpu_seconds(host.pid),
-            "pager_cores": process.cpu_seconds(container.pager.pid),
+            "pager_cores": process.cpu_seconds(pager),
             "busy_cores": (sum(ticks) - ticks[3] - ticks[4]) / 100}
 
 
@@ -50,9 +52,9 @@ def measure(book, options):
     with Container(host, LIMIT_MIB * MIB, [PUPPET]) as container:
         Puppet(container.pager).send("pin", f"grow {2 * LIMIT_MIB}", *["check", "write"] * 1000)
         time.sleep(WARM_UP_SECONDS)
-        before = counters(host, container)
+        before = counters(host)
         time.sleep(options.seconds)
-        after = counters(host, container)
+        after = counters(host)
         time.sleep(WARM_UP_SECONDS / 4)  # So that a late machine is measured under the same load.
         assert container.running, container.log()
     seconds = after.pop("seconds") - before["seconds"]

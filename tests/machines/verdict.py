@@ -52,8 +52,27 @@ def outages(machine):
         yield Outage(machine.name, max((time for time in asked if time < start), default=0), start)
 
 
+def swap_violations(machine):
+    """No donor knows a container of the swap engine, so P5 weighs what its host's areas store."""
+    samples = [(status["time"], status["swap"]) for status in machine.events["status"]
+               if "swap" in status]
+    times = [time for time, _ in samples]
+    for last, time in enumerate(times):
+        since = time - RELEASE_SECONDS
+        if since < max(times[0], calm_since(machine.faults, time, SILENCES)):
+            continue
+        window = [swap for _, swap in samples[bisect.bisect(times, since) - 1:last + 1]]
+        dead = min(swap["stored"] for swap in window) - max(swap["needed"] for swap in window)
+        if dead > 0:
+            yield Violation(time, "P5", f"its swap still stores {dead / MIB:.1f} MiB for nobody")
+    servers = {pid for _, swap in samples for pid in swap["servers"]}
+    kills = sum(fault.name == "kill_swap_server" for fault in machine.faults)
+    if len(servers) > len(machine.events["boot"]) + kills:
+        yield Violation(times[-1], "P6", "a swap server has died by itself")
+
+
 def own_violations(machine):
-    """P1 to P4 and P6, which one machine's borrowers and agent show."""
+    """What one machine's borrowers and agent show."""
     events = machine.events
     record = Record(began=0)
     record.runs = [Run(run["command"], run["began"], run["time"], run["status"], run["last_words"])
@@ -68,6 +87,7 @@ def own_violations(machine):
     yield from failed_runs(record)
     yield from wrongful_refusals(record)
     yield from missed_deadlines(record)
+    yield from swap_violations(machine)
     yield from (Violation(*found) for device in events["device"] for found in device["violations"])
     yield from (Violation(each["time"], "P6", each["error"]) for each in events["load failed"])
     yield from (Violation(each["time"], "P6", f"the agent ended with {each['status']}")

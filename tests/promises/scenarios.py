@@ -289,13 +289,14 @@ def damage(rig):
     rig.log("damaged", pages=sum(b.figures().get("pages_damaged", 0) for b in rig.borrowers))
 
 
-def storm(rig):
+def storm(rig, start_others=lambda: None):
     """500 borrowers on each of two donors, a tenth of them paused. One reclaims, and then all do."""
     _, donors = rig.cluster([0, 1, 2, 3, 4], slab=M, lend=2048 * M)
     together(lambda h: h.lend(0), donors[2:])
     devices = [
         d for batch in range(20) for d in together(lambda _: Device(rig, M).do("fill"), range(25))
     ]
+    start_others()
     rig.log("storm")
     for hosts in donors[:1], donors:
         rig.settle()
@@ -346,6 +347,10 @@ def herd(rig):
     devices = together(lambda _: Device(rig, 2 * M), range(150))
     together(Host.lend, donors[:3])
     together(lambda d: d.do("fill"), devices)
+    weigh_herd(rig, home, donors)
+
+
+def weigh_herd(rig, home, donors):
     lent = [h.status()["lent_bytes"] for h in donors]
     rig.saw(
         "S2", "the fullest donor's load over the mean", max(lent) * len(lent) / sum(lent), "<=", 2

@@ -14,10 +14,12 @@ from time import sleep
 from harness import machine_swap
 
 from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from .rig import EVERYTHING, M, SPILLWAY, Attached, Host, Program, together, until
+from . import volume_triggers
+from .rig import EVERYTHING, M, SPILLWAY, Attached, Device, Host, Program, together, until
 from .scenarios import PROTECTIONS, hold
 
 AREAS = [f"swap-{number}" for number in range(4)]
+SETTINGS = {"engine": "swap", "modelled": True, "swap_areas": len(AREAS)}
 
 
 def swap_off():
@@ -38,8 +40,7 @@ def turn_off(cgroup):
                 subprocess.run(heal.split(), stdin=network)
     # Never by force: other programs' pages may be in the areas too, and be slow to return.
     handler = signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    while swap_off() != 0:
-        sleep(1)
+    machine_swap.turn_off()
     signal.signal(signal.SIGTERM, handler)
 
 
@@ -51,16 +52,22 @@ def held_for_swap(donors):
 def on_swap(scenario, protections=PROTECTIONS):
     def run(rig):
         rig.swap_areas = AREAS
-        rig.common_settings = {
-            "engine": "swap",
-            "modelled": True,
-            "swap_areas": len(AREAS),
-            "protection": rig.random.choice(protections),
-        }
+        rig.common_settings = {**SETTINGS, "protection": rig.random.choice(protections)}
         rig.trying("W1")
         scenario(rig)
         written = sum(b["pages_out"] for b in rig.hosts[0].status()["borrowers"] if b["name"] in AREAS)
         rig.saw("W1", "pages that the areas took", written, ">", 0)
+
+    run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
+    return run
+
+
+def among_swap_agents(scenario):
+    """For one with no programs, which turns no swap on. These agents lock the memory that they lend."""
+
+    def run(rig):
+        rig.common_settings = SETTINGS
+        scenario(rig)
 
     run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
     return run
@@ -139,6 +146,21 @@ def reclaim_then_loss(rig):
     second.start()
 
 
+def herd_of_programs(rig):
+    """A host's 25 containers spill at once, just after three empty donors have joined thirteen."""
+    home, donors = rig.cluster([0] + [1, 2, 3, 4] * 4, slab=M, lend=256 * M)
+    together(lambda h: h.lend(0), donors[:3])
+    together(lambda _: Device(rig, 2 * M).do("fill"), range(50))
+    together(Host.lend, donors[:3])
+    together(lambda _: Program(rig, "hold", size=32, memory=16, workers=1), range(25))
+    scenarios.weigh_herd(rig, home, donors)
+
+
+def storm_under_programs(rig):
+    """The storm, with the host's swap among the borrowers."""
+    scenarios.storm(rig, lambda: [Program(rig, mode) for mode in ("heap", "shared")])
+
+
 def off_and_on(rig):
     """`spillway swap off` under load: with all donors silent, and then with no agent."""
     home, donors = rig.cluster([0, 1, 2, 3])
@@ -163,7 +185,7 @@ def off_and_on(rig):
 
 
 TWO_COPIES = ["2"]  # For scenarios whose programs have that under the pager.
-ALL = [
+USING_THE_SWAP = [
     on_swap(scenarios.disturb),
     on_swap(scenarios.losses, TWO_COPIES),
     on_swap(scenarios.double_losses, PROTECTIONS[1:]),
@@ -196,5 +218,19 @@ ALL = [
         totals,
         reclaim_then_loss,
         off_and_on,
+        herd_of_programs,
+        storm_under_programs,
+        triggers.rejected,
+        volume_triggers.swamped_links,
+    )
+]
+ALL = USING_THE_SWAP + [
+    among_swap_agents(scenario)
+    for scenario in (
+        scenarios.storm,
+        scenarios.spike,
+        scenarios.herd,
+        scenarios.slow_disk,
+        scenarios.hung_disk,
     )
 ]
