@@ -41,9 +41,11 @@ def swap_figures(status):
 def sample(book, host):
     asked = book.now()
     status = json.loads(host.command("status", "--json", timeout=SAMPLE_SECONDS * 2).stdout)
+    tenants = [tenant | holding
+               for tenant, holding in zip(status["tenants"], status["holdings"], strict=True)]
     book.note("status", asked=asked, lent=status["lent_bytes"], parked=status["parked_bytes"],
               dropped=status["dropped_bytes"], resident=process.resident_bytes(host.pid),
-              tenants=[unique_name(tenant) for tenant in status["tenants"] if tenant["lent_bytes"]],
+              tenants=[unique_name(tenant) for tenant in tenants if tenant["lent_bytes"]],
               volumes=[(unique_name(each), each["responsive"], each["degraded_bytes"],
                         each["lost_bytes"]) for each in status["borrowers"]],
               swap=swap_figures(status))

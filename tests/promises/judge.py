@@ -21,7 +21,7 @@ SURVIVES = {
 }  # Any so many donors; or a rack, of at least so many.
 # These forbid a loss within the model too, from when a scenario says that it tries them.
 ON_TRIAL = {"B8", "F17", "F19", "F20", "M7", "M8", "M9", "G16", "X1", "X3", "X4"}
-ON_TRIAL |= {"F21", "F22", "F23", "M11", "R1", "W1"}
+ON_TRIAL |= {"F21", "F22", "F23", "F24", "F25", "F26", "F27", "M11", "R1", "W1"}
 CUT_OFF = -2  # In place of an errno: the device was killed on purpose before it answered.
 
 
@@ -82,8 +82,9 @@ def in_force(record, borrower, figures):
     """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so.
 
     Faults add up until a status that was asked for after them has said that the volume is whole.
+    Where hosts have zones, a zone takes the place of a rack.
     """
-    racks = {e["host"]: e["rack"] for e in record.of("host")}
+    racks = {e["host"]: e["settings"].get("zone", e["rack"]) for e in record.of("host")}
     (most, racks_needed), name = SURVIVES[borrower["protection"]], borrower["name"]
     allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
     allowed |= ON_TRIAL

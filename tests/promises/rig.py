@@ -242,6 +242,11 @@ class Host(Node):
         else:
             shell("mount", "-t", "tmpfs", "-o", "size=8G", "disk", self.disk)
 
+    @property
+    def domain(self):
+        """The largest part of the cluster that may fail with it."""
+        return self.settings.get("zone", self.rack)
+
     def configure(self, peers, settings):
         self.peers, self.settings = peers, settings
         self.offer, self.watched = settings["lend"], settings.get("watch_cgroup")
@@ -469,7 +474,7 @@ class Borrower(Node):
             name=self.name,
             volumes=self.volumes,
             host=self.host.name,
-            racks=len({h.rack for h in self.rig.hosts if h is not self.host}),
+            racks=len({h.domain for h in self.rig.hosts if h is not self.host}),
             **fields,
         )
 

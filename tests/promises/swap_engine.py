@@ -14,7 +14,7 @@ from time import sleep
 from harness import machine_swap
 
 from . import donor_disks, late_triggers, operations, pager_triggers, scenarios, triggers
-from . import volume_triggers
+from . import fleet, volume_triggers
 from .rig import EVERYTHING, M, SPILLWAY, Attached, Device, Host, Program, together, until
 from .scenarios import PROTECTIONS, hold
 
@@ -57,17 +57,6 @@ def on_swap(scenario, protections=PROTECTIONS):
         scenario(rig)
         written = sum(b["pages_out"] for b in rig.hosts[0].status()["borrowers"] if b["name"] in AREAS)
         rig.saw("W1", "pages that the areas took", written, ">", 0)
-
-    run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
-    return run
-
-
-def among_swap_agents(scenario):
-    """For one with no programs, which turns no swap on. These agents lock the memory that they lend."""
-
-    def run(rig):
-        rig.common_settings = SETTINGS
-        scenario(rig)
 
     run.__name__, run.__doc__ = f"swap_{scenario.__name__}", scenario.__doc__
     return run
@@ -192,6 +181,9 @@ USING_THE_SWAP = [
     on_swap(scenarios.damage),
     on_swap(scenarios.maintenance),
     on_swap(donor_disks.old_disks),
+    on_swap(fleet.zones),
+    on_swap(fleet.loss_beside_a_slow_donor),
+    on_swap(fleet.disk_copy_losses, PROTECTIONS[:2]),
     on_swap(operations.no_master, PROTECTIONS[:2]),
 ] + [
     on_swap(scenario, TWO_COPIES)
@@ -220,12 +212,14 @@ USING_THE_SWAP = [
         off_and_on,
         herd_of_programs,
         storm_under_programs,
+        fleet.own_rack,
         triggers.rejected,
         volume_triggers.swamped_links,
     )
 ]
+# The rest have no programs, and so turn no swap on. Their agents lock the memory that they lend.
 ALL = USING_THE_SWAP + [
-    among_swap_agents(scenario)
+    fleet.with_settings(scenario, f"swap_{scenario.__name__}", **SETTINGS)
     for scenario in (
         scenarios.storm,
         scenarios.spike,
