@@ -24,6 +24,10 @@ $machines load $HERE --seed 1 --until $UNIX_TIME &
 $machines disturb $HERE --seed 1 --until $UNIX_TIME --mean-gap 90 &
 ```
 
+`serve` uses the swap engine unless it is given `--engine userfaultfd`. Programs then have their host's protection, so vary that with
+`--set 'protection="4+2"'`. A machine without `CAP_SYS_RESOURCE` needs `--set modelled=true`. `disturb` then also kills the swap server,
+and P5 also fails if a host's areas store more than its containers need for 30 s. Afterwards, run `spillway swap off` before stopping any donor.
+
 | command | does |
 |---|---|
 | `serve` | Runs the agent, and notes its status each second. |

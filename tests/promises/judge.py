@@ -482,7 +482,7 @@ def judge_statuses(record, add):
         )
         if e["reclaims"] and host not in unsound:
             add(["F9"], not e["dropped_bytes"], f"{host} has dropped slabs, with a sound disk")
-        if e["reclaims"] and not (own.get("park_limit") == 0 or own.get("unsaved_floor")):
+        if e["reclaims"] and not (own.get("park_limit") == 0 or own.get("unsaved_limit")):
             # Also of the reclaims that nobody has ordered, and so nobody has timed.
             add(["B3"], not e["late_reclaims"], f"{host} counts a late reclaim")
         if "lend_locally" in own:

@@ -29,7 +29,7 @@ def late_reclaims(rig):
     memory_returns(donors)
     rig.finish()
 
-    _, donors = rig.cluster([0, 1, 2], ext4=(1, 2), unsaved_floor=64 * M, slab=32 * M)
+    _, donors = rig.cluster([0, 1, 2], ext4=(1, 2), unsaved_limit=64 * M, slab=32 * M)
     disk = Device(rig, 8 * M).do("fill")
     with donors[0].disk_hung(), donors[1].disk_hung(), disk.do("fill").paused():
         together(reclaim, donors)

@@ -27,7 +27,9 @@ from pathlib import Path
 from harness import MIB, Cluster, machine_swap, wait_until
 from harness.container import Container
 from harness.memory_testers import TOOLS, WITHOUT_LOCKING
-from harness.puppet import PROGRAMS, hazard_names
+from harness.puppet import PROGRAMS
+
+from .hazards import hazards_for
 
 REPAIR_SECONDS = 30
 HUNG_AFTER_SECONDS = 180
@@ -79,7 +81,7 @@ class Hosts:
         return report["lost_pages"] != 0
 
 
-def pick_command(draws, limit_mib, only):
+def pick_command(draws, limit_mib, engine, only):
     kind = "hazard" if only else draws.choices(["model", "hazard", "tool"], [3, 12, 1])[0]
     linkage = draws.choice(["", "", "_static"])
     if kind == "model":
@@ -87,7 +89,7 @@ def pick_command(draws, limit_mib, only):
         return kind, [PROGRAMS / f"model{linkage}", draws.randrange(10**9), 3 * limit_mib, threads,
                       6000 // threads]
     if kind == "hazard":
-        names = [name for name in hazard_names() if only in name]
+        names = [name for name in hazards_for(engine) if only in name]
         return kind, [PROGRAMS / f"hazards{linkage}", draws.choice(names), limit_mib]
     return kind, f"{WITHOUT_LOCKING} {draws.choice(list(TOOLS.values()))}".split()
 
@@ -178,7 +180,7 @@ def run_lane(hosts, until, seed, options):
     for number in itertools.takewhile(lambda _: time.time() < until, itertools.count()):
         draws = random.Random(f"{seed}/{number}")
         limit_mib = draws.choice([48, 64])
-        kind, command = pick_command(draws, limit_mib, options.only)
+        kind, command = pick_command(draws, limit_mib, options.engine, options.only)
         harms, trouble = run_once(draws, hosts, limit_mib, command, options.own_machine)
         totals += harms + collections.Counter({f"{kind} runs": 1, "failures": bool(trouble)})
         if trouble:
