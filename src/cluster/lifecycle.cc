@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/daemon.h"
+#include "cluster/orphans.h"
 #include "control/client.h"
 #include "membership/serf_client.h"
 #include "os/limits.h"
@@ -118,16 +119,12 @@ std::vector<pid_t> running_daemons(const std::vector<HostFiles>& hosts) {
   return pids;
 }
 
-Status turn_off_swap_of(const std::vector<HostFiles>& hosts) {
+Status turn_off_swap_of(const Path& directory, const std::vector<pid_t>& daemons) {
   const Result<swap::Settings> present = swap::folder::read_settings();
-  const auto has_the_swap = [&](const HostFiles& host) {
-    std::error_code gone;
-    return std::filesystem::equivalent(host.directory, present->agent_socket.parent_path(), gone);
-  };
-  if (!present || std::ranges::none_of(hosts, has_the_swap)) {
+  if (!present || !belongs_to_cluster(present->agent_socket, directory)) {
     return {};
   }
-  for (const pid_t daemon : running_daemons(hosts)) {
+  for (const pid_t daemon : daemons) {
     if (const Result<Fd> process = open_pidfd(daemon)) {
       (void)send_signal(*process, SIGCONT);  // A paused one may hold pages.
     }
@@ -159,13 +156,19 @@ Status start_cluster(const ClusterPlan& plan) {
 
 Status stop_cluster(const Path& directory) {
   raise_descriptor_limit();
-  TRY_ASSIGN(const std::vector<HostFiles> hosts, find_hosts(directory));
-  TRY(turn_off_swap_of(hosts));
-  if (!stop_daemons(running_daemons(hosts))) {
+  const Result<std::vector<HostFiles>> hosts = find_hosts(directory);
+  const auto daemons = [&] {
+    return hosts ? running_daemons(*hosts) : find_orphaned_daemons(directory);
+  };
+  if (!hosts && (hosts.error().code != ENOENT || daemons().empty())) {
+    return hosts.error();
+  }
+  TRY(turn_off_swap_of(directory, daemons()));
+  if (!stop_daemons(daemons())) {
     return failure("some agents in {} would not stop; are they yours?", directory.string());
   }
   remove_shared_tables(directory);
-  return turn_off_swap_of(hosts);  // A container may have started meanwhile.
+  return turn_off_swap_of(directory, {});  // A container may have started meanwhile.
 }
 
 }  // namespace spillway
