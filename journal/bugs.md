@@ -76,19 +76,15 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
 | [345](bug-345-a-stop-was-not-reported.md) | partly fixed | On a host with FUSE or NFS, a shell was not told that `run` had stopped |
 | [346](bug-346-full-device-refused-writes.md) | partly fixed | In a full pool, `spillway device` refused writes |
-| [367](swap-engine-open-bugs.md) | open | `attach` lets go while pages are still in swap |
-| [368](swap-engine-open-bugs.md) | open | A stalled page-in does not show in the status |
-| [369](swap-engine-open-bugs.md) | open | A modelled host's first discovered container is killed before swap is on |
-| [370](bug-370-one-large-fallocate.md) | open | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
+| [367](swap-engine-open-bugs.md) | partly fixed | `attach` lets go while pages are still in swap |
+| [369](swap-engine-open-bugs.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
+| [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [372](bug-372-areas-went-off-unnoticed.md) | partly fixed | Containers waited for a swap that had been turned off behind Spillway's back |
-| [373](bug-373-deleted-cluster-folder.md) | open | A modelled cluster whose folder was deleted cannot be stopped |
-| [374](bug-374-job-outlives-run-after-swap-off.md) | open | After `swap off`, a job outlives the killing of its `run` |
 | [360](swap-engine-open-bugs.md) | open | On a kernel that cannot be swept, dead pages stay on donors |
 | [361](swap-engine-open-bugs.md) | open | Pages that were being written when their container died stay on donors |
 | [362](unparking.md#torn-slabs-bug-362) | partly fixed | A restarted donor's slabs stayed parked in a full pool |
 | [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
-| [364](swap-engine-open-bugs.md) | open | On cgroup v2, a container whose pages cannot leave passes its limit or is killed |
-| [365](swap-engine-open-bugs.md) | open | On cgroup v1, system calls fail when swap is full |
+| [365](no-page-can-leave.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
 | [366](swap-engine-open-bugs.md) | open | A loop device dies with the server and its standby |
 | [375](host-out-of-memory.md) | open | On cgroup v1, a host that runs out of memory stalls, or loses every program |
 | [376](host-out-of-memory.md) | open | Under a flood of unread sockets, every program can be killed, and the kernel then panics |
@@ -384,5 +380,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [350](bug-350-forget-on-a-clone.md) | `spillway forget --dead-only` on a clone deleted the pages of the original's paused volume |
 | [351](bug-351-full-coded-pool-cannot-compact.md) | In a full coded pool, scattered trims made no room |
 | [352](bug-352-write-only-memory-stayed.md) | A container was killed for memory that it had mapped with `PROT_WRITE` alone |
+| [364](no-page-can-leave.md) | On cgroup v2, a container whose pages cannot leave was killed |
+| [368](swap-engine-open-bugs.md) | A stalled page-in does not show in the status |
 | [371](bug-371-swap-off-in-a-full-pool.md) | In a full pool, `swap off` failed and `cluster down` gave up sound pages |
+| [373](bug-373-deleted-cluster-folder.md) | A modelled cluster whose folder was deleted cannot be stopped |
+| [374](bug-374-job-outlives-run-after-swap-off.md) | After `swap off`, a job outlives the killing of its `run` |
 | [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |

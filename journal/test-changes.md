@@ -335,3 +335,8 @@ No test of the default changed. These had turned on the mechanism that is gone:
 | Its `ScatteredPages` | Expects the quarter that is counted for neighbours, since no part is saved before the reclaim any more. Same tolerance. |
 | `test_disks_that_were_slow_from_the_start_lose_nothing[behind]` | A limit of 40M, which is 0.8 s of those disks. |
 | Two tests of `test_donor_disks.py` | They park and bring back the slabs, where they waited for saves. |
+
+## `memory.max` at the total
+
+On cgroup v2, three checks in `tests/swap/adviser.sh` waited for `memory.max` to be the limit, which [it no longer is](no-page-can-leave.md). They now wait for
+`memory.high` to be just under the limit, and for the usage to be within it. The check of the peak, and that of `memory.max` after letting go, are unchanged.
