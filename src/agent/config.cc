@@ -213,6 +213,11 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
     swap.transport = name;
     return {};
   });
+  in.size("huge_page_size", swap.huge_page_size);
+  if (const uint64_t size = swap.huge_page_size;
+      size != 0 && (!std::has_single_bit(size) || size < 16 * kKiB || size > kMiB)) {
+    in.reject("huge_page_size", "expected 0, or a power of two from 16K to 1M");
+  }
   in.flag("page_whole_host", swap.page_whole_host);
   in.flag("modelled", swap.modelled);
 }

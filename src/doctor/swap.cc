@@ -12,6 +12,7 @@
 #include "os/pid_file.h"
 #include "os/socket_reserve.h"
 #include "swap/folder.h"
+#include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/oom_watchdog.h"
 #include "swap/switch.h"
@@ -178,6 +179,7 @@ Findings check_swap(const Path& agent_socket) {
                                check_who_is_paged(*settings)}) {
     findings.insert(findings.end(), more.begin(), more.end());
   }
+  std::ranges::transform(swap::describe_host_tuning(), std::back_inserter(findings), good);
   return findings;
 }
 

@@ -23,6 +23,8 @@ inline const Path kFailure = kRoot / "failure";
 inline const Path kOn = kRoot / "on";
 // Exists once the pages are no longer wanted. Only then does a server obey SIGTERM.
 inline const Path kClosed = kRoot / "closed";
+// The ledger of the kernel's settings that have been changed: see os/kernel_settings.h.
+inline const Path kHostSettings = kRoot / "host-settings";
 
 Path device_of(uint32_t area);
 Path volume_of(uint32_t area);

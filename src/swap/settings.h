@@ -24,6 +24,7 @@ struct Settings {
   // because system services would then wait for donors too; turn it on for a host that is given
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
+  uint64_t huge_page_size = 64 * kKiB;  // Given to the whole host. Zero changes nothing.
 
   bool is_fenced() const { return !modelled && !page_whole_host; }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }

@@ -11,6 +11,7 @@
 #include "os/local_socket.h"
 #include "swap/folder.h"
 #include "swap/full_cgroups.h"
+#include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/server_control.h"
 
@@ -135,6 +136,7 @@ Status turn_off_locked(Stranded stranded) {
   if (settings.is_fenced()) {
     fence.lift();
   }
+  restore_host();
   TRY(stop_server());
   for (const auto& device : devices) {
     TRY(device->remove());
@@ -182,6 +184,7 @@ Status turn_on(const Settings& settings) {
     on = fence.raise();
   }
   if (on) {
+    tune_host(settings);
     on = turn_areas_on(settings);
   }
   if (!on) {

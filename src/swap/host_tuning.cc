@@ -1,0 +1,57 @@
+#include "swap/host_tuning.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/kernel_settings.h"
+#include "swap/folder.h"
+
+namespace spillway::swap {
+namespace {
+
+void tune(const Path& file, std::string_view value) {
+  if (read_kernel_setting(file).empty()) {
+    return;
+  }
+  if (const Status set = KernelSettings(folder::kHostSettings).set(file, value); !set) {
+    spdlog::warn("paging may be slower: {}", set.error().message);
+  }
+}
+
+// The kernel has no such setting for a cgroup, and lets no process choose for another. So it is the
+// host's, and is left alone where an operator has forbidden huge pages, or has set this size.
+void allow_huge_pages(uint64_t size) {
+  const Path all_sizes = "/sys/kernel/mm/transparent_hugepage";
+  if (size == 0 || read_kernel_setting(all_sizes / "enabled") == "never") {
+    return;
+  }
+  const Path this_size = all_sizes / fmt::format("hugepages-{}kB", size / kKiB);
+  for (const auto& [file, value] :
+       {std::pair{"enabled", "always"}, {"shmem_enabled", "within_size"}}) {
+    if (read_kernel_setting(this_size / file) == "never") {
+      tune(this_size / file, value);
+    }
+  }
+}
+
+}  // namespace
+
+void tune_host(const Settings& settings) {
+  allow_huge_pages(settings.huge_page_size);
+}
+
+void restore_host() {
+  KernelSettings(folder::kHostSettings).restore();
+}
+
+std::vector<std::string> describe_host_tuning() {
+  std::vector<std::string> changes;
+  for (const auto& [file, original] : KernelSettings(folder::kHostSettings).originals()) {
+    if (const std::string present = read_kernel_setting(file); present != original) {
+      changes.push_back(fmt::format("{} is {} until swap is turned off, and then {}", file.string(),
+                                    present, original));
+    }
+  }
+  return changes;
+}
+
+}  // namespace spillway::swap
