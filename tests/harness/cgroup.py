@@ -105,6 +105,11 @@ class Cgroup:
         stat = self._counters("memory.stat")
         return stat["anon"] + stat["shmem"] if V2 else stat["total_rss"] + stat["total_shmem"]
 
+    def swap_bytes(self):
+        """What has a place in swap, even if it is resident again."""
+        stat = self._counters("memory.stat")
+        return int((self.path / "memory.swap.current").read_text()) if V2 else stat["swap"] + stat["swapcached"]
+
     def oom_kills(self):
         return self._counters("memory.events" if V2 else "memory.oom_control")["oom_kill"]
 

@@ -23,6 +23,11 @@ def areas():
     return {row[0]: int(row[3]) * 1024 for row in rows}
 
 
+def pages_written():
+    """The kernel's count. A machine that reclaims idle memory, as by DAMON, writes a few pages to any area."""
+    return int(dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))["pswpout"])
+
+
 def server_pid():
     return int((FOLDER / "serving").read_text())
 

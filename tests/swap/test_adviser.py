@@ -121,9 +121,13 @@ def test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process(clus
     hooked(LIMIT, {}).puppet().do("grow 1")  # The host's swap is now on.
     before = tasks()
     for _ in range(3):
-        hooked(LIMIT, {}).puppet().do("grow 56", "check", "write", "check")
+        container = hooked(LIMIT, {})
+        puppet = container.puppet()
+        for step in ("grow 56", "check", "write", "check"):
+            puppet.do(step)
+            assert container.cgroup.swap_bytes() == 0  # The host's figures count others' pages too.
     assert tasks() == before
-    assert cluster[0].status()["totals"]["pages_out"] == 0
+    assert [each["paged_out_bytes"] for each in cluster[0].status()["containers"]] == [0] * 4
 
 
 @pytest.mark.xfail(raises=KnownFailure, reason="at the lowest swappiness that can swap at all, the kernel takes a few pages")

@@ -1,10 +1,12 @@
 """The main job: real programs, over their limit, give their unconstrained output on kernel swap."""
 
+import math
+
 import pytest
 
 from bench.catalog import PROGRAMS
 from bench.reference import run_reference
-from harness import MIB, wait_until
+from harness import MIB, PAGE, wait_until
 from harness.container import Container
 from harness.host_faults import FAULTS
 
@@ -12,12 +14,16 @@ pytestmark = pytest.mark.swap
 
 SEED = 11
 PERCENT = 12
+# The JVM's peak is anywhere from 201 to 257 MiB, by what its compilers take. A limit that came from
+# a high one would let a run with a low one fit.
+LOWEST_PEAK = {"jvm": 200 * MIB}
 
 
 def run_over_limit(cluster, name, overrun, fault=None):
     command = PROGRAMS[name].command(SEED, PERCENT)
     reference = run_reference(command)
-    with Container(cluster[0], reference.limit(overrun), command) as container:
+    peak = min(reference.peak_bytes, LOWEST_PEAK.get(name, math.inf))
+    with Container(cluster[0], int(peak / overrun) // PAGE * PAGE, command) as container:
         if fault:
             wait_until(lambda: cluster.lent_bytes() >= 32 * MIB or not container.running,
                        "it spills", 120)
@@ -27,6 +33,7 @@ def run_over_limit(cluster, name, overrun, fault=None):
     assert (outcome.status, outcome.output) == (0, reference.output), outcome.log
     assert outcome.report["engine"] == "swap"
     assert cluster[0].status()["totals"]["pages_out"] > 0
+    assert outcome.report["paged_out_bytes"] > 0  # The host's figure counts others' pages too.
 
 
 @pytest.mark.parametrize("name", ["sort", "jvm", "bgsave"])
