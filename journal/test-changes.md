@@ -340,3 +340,13 @@ No test of the default changed. These had turned on the mechanism that is gone:
 
 On cgroup v2, three checks in `tests/swap/adviser.sh` waited for `memory.max` to be the limit, which [it no longer is](no-page-can-leave.md). They now wait for
 `memory.high` to be just under the limit, and for the usage to be within it. The check of the peak, and that of `memory.max` after letting go, are unchanged.
+
+## Swap tests that rested on luck
+
+On this machine DAMON pages out idle tmpfs pages of any cgroup, some ten a second, so a host's `pages_out` says little about one container.
+
+| test | what was wrong | now |
+|---|---|---|
+| `test_output_is_right[jvm]` | The JVM's peak is 201 to 257 MiB. CI's reference run had 257, so the limit was 214, and the job fitted: in three runs at that limit it needed 202 and paged nothing. | The limit is at most 200 MiB / 1.2, which is lower than before. Every program's own report must show page-outs too. |
+| `test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process` | It demanded that the host had paged nothing. | The kernel must show no swap for the container after each step, and the adviser no page-out. |
+| `test_swap_comes_with_the_first_container_and_borrows_nothing_yet` | A stranger's page leases a slab. | Nothing may be lent unless the kernel has written a page to swap. |
