@@ -2,13 +2,14 @@
 
 import argparse
 import contextlib
-import re
 import shlex
 import statistics
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from operator import itemgetter
+from pathlib import Path
 from typing import NamedTuple
 
 from harness import MIB, Cluster
@@ -19,18 +20,28 @@ from .table import print_table
 
 SIZE = 256 * MIB
 WRITE_STREAM = "--name=stream --rw=randwrite --bs=128k --iodepth=16"
+THREADS = "--rw=randread --bs=8k --numjobs=8 --group_reporting"
+RECLAIM = ("--name=reclaim --new_group --rw=randwrite --bsrange=4k-64k --iodepth=64 "
+           "--thinktime=4000 --thinktime_blocks=64")
 # fio's options. Only the first job is reported.
 PATTERNS = {
     "read 4K": "--rw=randread --bs=4k",
     "read 32K": "--rw=randread --bs=32k",
     "read 4K, every 2 ms": "--rw=randread --bs=4k --thinktime=2000",
+    "read 8K, 8 threads": f"{THREADS} --thinktime=200",
+    "read 8K, 8 slow threads": f"{THREADS} --thinktime=2000",
+    "read 8K, 8 threads beside writes": f"{THREADS} --thinktime=200 {RECLAIM}",
     "read 4K beside bursts": f"--rw=randread --bs=4k {WRITE_STREAM} --thinktime=8000 "
                              "--thinktime_blocks=16",
     "read 4K beside writes": f"--rw=randread --bs=4k {WRITE_STREAM}",
     "read 32K beside writes": f"--rw=randread --bs=32k {WRITE_STREAM}",
     "read 4K x32": "--rw=randread --bs=4k --iodepth=32",
+    "read 4K x128": "--rw=randread --bs=4k --iodepth=128",
+    "read 32K x64": "--rw=randread --bs=32k --iodepth=64",
+    "read 128K x32": "--rw=randread --bs=128k --iodepth=32",
     "write 4K x16": "--rw=randwrite --bs=4k --iodepth=16",
     "write 4K x96": "--rw=randwrite --bs=4k --iodepth=96",
+    "write 64K x96": "--rw=randwrite --bs=64k --iodepth=96",
     "write 128K x16": "--rw=randwrite --bs=128k --iodepth=16",
 }
 
@@ -40,32 +51,53 @@ class Figures(NamedTuple):
     p99_us: float
     mib_per_second: float
     others_mib_per_second: float
+    server_percent: float  # Of one processor.
+    donors_percent: float
 
 
-def fio(node: str, options: str) -> Figures:
-    report = run_for_json(["fio", f"--filename={node}", "--direct=1", "--ioengine=libaio",
+class Device(NamedTuple):
+    node: str
+    server: int
+    donors: list[int]
+
+
+def processor_ms(pids: list[int]) -> float:
+    # The id of a process's clock, as clock_getcpuclockid(3) makes it.
+    return 1000 * sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+
+def fio(device: Device, options: str) -> Figures:
+    server_ms, donors_ms = processor_ms([device.server]), processor_ms(device.donors)
+    report = run_for_json(["fio", f"--filename={device.node}", "--direct=1", "--ioengine=libaio",
                            "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
                            "--output-format=json", *options.split()])
     first, *others = (max(job["read"], job["write"], key=itemgetter("io_bytes"))
                       for job in report["jobs"])
     waits = first["lat_ns"]["percentile"]
     return Figures(waits["50.000000"] / 1000, waits["99.000000"] / 1000, first["bw_bytes"] / MIB,
-                   sum(other["bw_bytes"] for other in others) / MIB)
+                   sum(other["bw_bytes"] for other in others) / MIB,
+                   100 * (processor_ms([device.server]) - server_ms) / first["runtime"],
+                   100 * (processor_ms(device.donors) - donors_ms) / first["runtime"])
 
 
 @contextlib.contextmanager
-def filled_device(cluster: Cluster, server: str) -> Iterator[str]:
-    with tempfile.TemporaryDirectory() as folder:
-        command = [*shlex.split(server), f"--folder={folder}", f"--size={SIZE}",
-                   f"--agent={cluster[0].socket}"]
+def filled_device(server: str, delay_us: int, has_disks: bool) -> Iterator[Device]:
+    """Each server has donors of its own, from the same build."""
+    words = shlex.split(server)
+    build = next(Path(word).parent for word in words if Path(word).name == BENCH_TOOL.name)
+    with (Cluster(hosts=3, lend="4G", delay_us=delay_us, park_limit="1T" if has_disks else 0,
+                  program=build / "spillway") as cluster,
+          tempfile.TemporaryDirectory() as folder):
+        command = [*words, f"--folder={folder}", f"--size={SIZE}", f"--agent={cluster[0].socket}"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stdout
                 node = process.stdout.readline().strip()
                 if not node:
                     raise RuntimeError(f"{server} did not start")
-                fio(node, "--name=fill --rw=write --bs=128k --iodepth=16")
-                yield node
+                device = Device(node, process.pid, [host.pid for host in cluster.hosts[1:]])
+                fio(device, "--name=fill --rw=write --bs=128k --iodepth=16")
+                yield device
             finally:
                 process.terminate()
 
@@ -84,17 +116,19 @@ def main() -> None:
     print(f"Raw TCP: {raw['p50_us']:.1f} µs for 4K, {raw['stream_bytes_per_second'] / MIB:.0f} MiB/s")
     rows = []
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(Cluster(hosts=3, lend="4G", delay_us=options.delay_us,
-                                              park_limit=0 if options.no_disks else "1T"))
-        nodes = [stack.enter_context(filled_device(cluster, one)) for one in options.servers]
+        devices = [stack.enter_context(filled_device(one, options.delay_us, not options.no_disks))
+                   for one in options.servers]
         for pattern in options.only or PATTERNS:
             job = f"--time_based --runtime={options.milliseconds}ms --name=timed {PATTERNS[pattern]}"
-            rounds = [[fio(node, job) for node in nodes] for _ in range(options.repeats)]
-            for server, runs in zip(options.servers, zip(*rounds)):
-                rows.append([pattern, re.sub(r"\S*/", "", server),
+            rounds = [[fio(device, job) for device in devices] for _ in range(options.repeats)]
+            for number, runs in enumerate(zip(*rounds), 1):
+                rows.append([pattern, str(number),
                              *(f"{statistics.median(one):.0f} ({min(one):.0f}-{max(one):.0f})"
                                for one in zip(*runs))])
-    print_table(["median (range)", "server", "p50 µs", "p99 µs", "MiB/s", "writes' MiB/s"], rows)
+    for number, server in enumerate(options.servers, 1):
+        print(f"Server {number}: {server}")
+    print_table(["median (range)", "server", "p50 µs", "p99 µs", "MiB/s", "writes' MiB/s",
+                 "server's CPU %", "donors' CPU %"], rows)
 
 
 if __name__ == "__main__":
