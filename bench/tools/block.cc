@@ -5,6 +5,7 @@
 #include "block/kernel_device.h"
 #include "borrower/borrower.h"
 #include "os/signal_watch.h"
+#include "os/swap_safety.h"
 #include "tools.h"
 
 namespace spillway::bench {
@@ -30,6 +31,7 @@ class IdleDevice final : public block::Device {
 };
 
 Status serve_until_signalled(const BlockOptions& options) {
+  std::ignore = become_able_to_serve_swap();  // For the swap server's heap and priority.
   TRY_ASSIGN(const auto loop, EventLoop::create());
   bool stopping = false;
   TRY_ASSIGN(const auto signals,

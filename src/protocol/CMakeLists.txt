@@ -1,2 +1,3 @@
 find_library(GCRYPT gcrypt REQUIRED)
-spillway_library(protocol spillway_env ${GCRYPT})
+find_library(CRYPTO crypto REQUIRED)
+spillway_library(protocol spillway_env ${GCRYPT} ${CRYPTO})

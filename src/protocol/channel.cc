@@ -59,8 +59,8 @@ void Channel::secure(const SessionKeys& keys) {
   signer_.emplace(keys.sending);
   checker_.emplace(keys.receiving);
   if (keys.tag_payloads) {
-    tagger_.emplace(keys.sending, keys.suite);
-    tag_checker_.emplace(keys.receiving, keys.suite);
+    tagger_ = PayloadTagger::create(keys.sending, keys.suite);
+    tag_checker_ = PayloadTagger::create(keys.receiving, keys.suite);
   }
 }
 

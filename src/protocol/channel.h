@@ -8,6 +8,7 @@
 #include "env/network.h"
 #include "protocol/handshake.h"
 #include "protocol/messages.h"
+#include "protocol/payload_tagger.h"
 
 namespace spillway {
 
@@ -109,8 +110,8 @@ class Channel {
   StreamState state_ = StreamState::kOpen;
   std::optional<FrameSigner> signer_;
   std::optional<FrameSigner> checker_;
-  std::optional<PayloadTagger> tagger_;
-  std::optional<PayloadTagger> tag_checker_;
+  std::unique_ptr<PayloadTagger> tagger_;
+  std::unique_ptr<PayloadTagger> tag_checker_;
   uint64_t payloads_sent_ = 0;
   uint64_t payloads_received_ = 0;
   std::vector<std::byte> tagged_body_;  // Scratch for send().

@@ -135,10 +135,6 @@ Mac::Mac(int algorithm, Bytes key) {
   CHECK(gcry_mac_setkey(handle, key.data(), key.size()) == 0);
 }
 
-void Mac::set_nonce(Bytes nonce) {
-  CHECK(gcry_mac_setiv(handle_.get(), nonce.data(), nonce.size()) == 0);
-}
-
 void Mac::add(Bytes bytes) {
   CHECK(bytes.empty() || gcry_mac_write(handle_.get(), bytes.data(), bytes.size()) == 0);
 }
@@ -158,23 +154,6 @@ FrameSigner::Signature FrameSigner::sign_next(Bytes header, Bytes body) {
   Signature signature;
   mac_.finish(signature);
   return signature;
-}
-
-PayloadTagger::PayloadTagger(const Digest& key, Suite suite)
-    : suite_(suite),
-      mac_(suite == Suite::kApproved ? GCRY_MAC_HMAC_SHA256 : GCRY_MAC_POLY1305_AES,
-           derive(key, "payload", {})) {}
-
-PayloadTagger::Tag PayloadTagger::tag(uint64_t number, std::span<const iovec> payload) {
-  std::array<std::byte, 16> nonce{};
-  std::ranges::copy(bytes_of(number), nonce.begin());
-  suite_ == Suite::kApproved ? mac_.add(nonce) : mac_.set_nonce(nonce);
-  for (const iovec& part : payload) {
-    mac_.add({static_cast<const std::byte*>(part.iov_base), part.iov_len});
-  }
-  Tag tag;
-  mac_.finish(tag);
-  return tag;
 }
 
 }  // namespace spillway

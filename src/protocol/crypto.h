@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/uio.h>
-
 #include <array>
 #include <initializer_list>
 #include <memory>
@@ -16,7 +14,7 @@ namespace spillway {
 
 // Must come before any other use of libgcrypt. Any thread may call it, any number of times.
 void start_crypto();
-// Then libgcrypt refuses X25519 and Poly1305.
+// Then X25519 and Poly1305 are not allowed.
 bool is_in_fips_mode();
 
 // The key exchange and the payloads' tags of one connection.
@@ -56,8 +54,6 @@ class Mac {
  public:
   Mac(int algorithm, Bytes key);
 
-  // Before each message, for the algorithms that take one.
-  void set_nonce(Bytes nonce);
   void add(Bytes bytes);
   // Also readies it for the next message.
   void finish(MutableBytes result);
@@ -83,21 +79,6 @@ class FrameSigner {
  private:
   Mac mac_;
   uint64_t position_ = 0;
-};
-
-// Tags the payloads that go one way over one connection, faster than they could be signed. No two
-// payloads may be given one number.
-class PayloadTagger {
- public:
-  using Tag = std::array<std::byte, 16>;
-
-  explicit PayloadTagger(const Digest& key, Suite suite = Suite::kStandard);
-
-  Tag tag(uint64_t number, std::span<const iovec> payload);
-
- private:
-  Suite suite_;
-  Mac mac_;
 };
 
 }  // namespace spillway

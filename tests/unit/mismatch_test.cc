@@ -173,7 +173,8 @@ uint64_t fingerprint_of_the_format() {
   const auto signature =
       FrameSigner(answer.keys.sending).sign_next(bytes_of(shapes), bytes_of(answer.hello));
   const iovec payload = to_iovec(signature);
-  const auto tag = PayloadTagger(answer.keys.sending).tag(1, {&payload, 1});
+  const auto tag =
+      PayloadTagger::create(answer.keys.sending, Suite::kStandard)->tag(1, {&payload, 1});
   return *decode<uint64_t>(Bytes(tag).first(sizeof(uint64_t)));
 }
 
