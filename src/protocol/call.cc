@@ -15,7 +15,10 @@ Call::Call(std::unique_ptr<Stream> stream, std::string secret, const Claim& clai
       claim_(claim),
       random_(random),
       caller_(caller),
-      channel_(std::move(stream), *this, {sizeof(Preamble), kMaxWelcomeSize}) {}
+      channel_(std::move(stream), *this,
+               {.greeting_size = sizeof(Preamble),
+                .max_body_size = kMaxWelcomeSize,
+                .inbox_may_grow = true}) {}
 
 Status Call::on_greeting(Bytes greeting) {
   // The challenge of another version may be shorter, and must not be waited for.

@@ -9,6 +9,8 @@ namespace {
 
 // The reply to a read of one page arrives in one system call.
 constexpr size_t kInboxSize = kPageSize + 512;
+// Sixteen of them do.
+constexpr size_t kLargeInboxSize = 16 * kInboxSize;
 // Copying this much costs less than a system call of its own.
 constexpr size_t kSmallPayload = 2 * kPageSize;
 // One busy peer must not keep the others waiting.
@@ -161,6 +163,7 @@ bool Channel::receive() {
   if (!unread_.empty()) {
     return true;
   }
+  fit_inbox();
   parts_.clear();
   if (part_ == Part::kPayload) {
     for_each_piece(receiver_.payload_space(), part_done_, SIZE_MAX,
@@ -173,7 +176,18 @@ bool Channel::receive() {
   bytes_received_ += got.bytes;
   part_done_ += std::min(got.bytes, direct);
   unread_ = inbox_.bytes().first(minus_or_zero(got.bytes, direct));
-  return unread_.size() == inbox_.size() && state_ == StreamState::kOpen;
+  last_fill_ = unread_.size();
+  return last_fill_ == inbox_.size() && state_ == StreamState::kOpen;
+}
+
+// A stream of small payloads shares system calls. Large ones had better go straight to their place.
+void Channel::fit_inbox() {
+  const bool is_streaming =
+      last_fill_ >= kInboxSize && incoming_.header.payload_size < kLargePayload;
+  const size_t size = limits_.inbox_may_grow && is_streaming ? kLargeInboxSize : kInboxSize;
+  if (inbox_.size() != size) {
+    inbox_ = Buffer(size);
+  }
 }
 
 Status Channel::take_inbox() {

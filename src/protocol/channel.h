@@ -54,6 +54,8 @@ class Channel {
     size_t greeting_size;
     size_t max_body_size;
     size_t largest_idle_outbox = 512 * kKiB;
+    // While frames come faster than they are taken. A donor has too many channels to afford it.
+    bool inbox_may_grow = false;
   };
 
   Channel(std::unique_ptr<Stream> stream, Receiver& receiver, Limits limits);
@@ -96,6 +98,7 @@ class Channel {
   void update_wants();
   bool is_paused() const;
   bool receive();
+  void fit_inbox();
   Status take_inbox();
   size_t part_size() const;
   void store(Bytes bytes);
@@ -131,6 +134,7 @@ class Channel {
 
   Buffer inbox_;
   Bytes unread_;  // Within inbox_.
+  size_t last_fill_ = 0;  // How much the last system call put there.
   bool left_over_ = false;
   Part part_ = Part::kGreeting;
   size_t part_done_ = 0;
