@@ -141,6 +141,9 @@ void BlockDevice::abandon(Job& job) {
   job.abandoned = true;
   job.ok = false;
   ++job.unfinished;
+  for (const Piece* piece : to_store_) {
+    bytes_to_store_ -= &piece->job == &job ? piece->length : 0;
+  }
   for (auto* queue : {&to_fetch_, &to_store_}) {
     job.unfinished -= std::erase_if(*queue, [&job](Piece* piece) { return &piece->job == &job; });
   }
@@ -173,14 +176,14 @@ void BlockDevice::advance() {
     pacer_.note_read_begun(clock_.now());
   }
   if (!to_store_.empty()) {
-    next_slice_->set_no_later_than(pacer_.next_slice(clock_.now()));
+    next_slice_->set_no_later_than(pacer_.next_slice(clock_.now(), bytes_to_store_));
   }
 }
 
 // The store gathers the pieces of one slice into one batch. If it is full, a completion resumes.
 void BlockDevice::store_slice() {
   const Instant now = clock_.now();
-  if (pacer_.next_slice(now) == now) {
+  if (pacer_.next_slice(now, bytes_to_store_) == now) {
     const uint64_t slice = pacer_.slice_bytes(now);
     for (uint64_t bytes = 0; !to_store_.empty(); to_store_.pop_front()) {
       const uint64_t length = round_up(to_store_.front()->length, kPageSize);
@@ -190,6 +193,8 @@ void BlockDevice::store_slice() {
       if (!try_submit(*to_store_.front())) {
         return pacer_.note_slice_ended(clock_.now(), /*store_is_full=*/true);
       }
+      pacer_.note_write_begun();
+      bytes_to_store_ -= to_store_.front()->length;
       bytes += length;
     }
     pacer_.note_slice_ended(clock_.now(), /*store_is_full=*/false);
@@ -259,6 +264,7 @@ void BlockDevice::store(Piece& piece) {
   }
   piece.storing = true;
   to_store_.push_back(&piece);
+  bytes_to_store_ += piece.length;
 }
 
 bool BlockDevice::try_submit(Piece& piece) {
@@ -275,7 +281,9 @@ bool BlockDevice::try_submit(Piece& piece) {
 
 void BlockDevice::on_completion(Piece& piece, PageMask lost) {
   Job& job = piece.job;
-  if (!piece.storing) {
+  if (piece.storing) {
+    pacer_.note_write_ended();
+  } else {
     pacer_.note_read_ended();
     store_.note_wait(monotonic_now() - piece.created);
   }

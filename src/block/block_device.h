@@ -112,6 +112,7 @@ class BlockDevice final : public Device {
   // Apart, so that reads go on while writes wait for room.
   std::pmr::deque<Piece*> to_fetch_{&memory_};
   std::pmr::deque<Piece*> to_store_{&memory_};
+  uint64_t bytes_to_store_ = 0;
   WritePacer pacer_;
   std::unique_ptr<Timer> next_slice_;
 };

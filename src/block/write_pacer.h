@@ -20,26 +20,35 @@ class WritePacer {
     last_read_ = now;
   }
   void note_read_ended() { --reads_; }
+  void note_write_begun() { ++writes_; }
+  void note_write_ended() { --writes_; }
   void note_slice_ended(Instant now, bool store_is_full) {
     last_slice_ = now;
     last_full_ = store_is_full ? now : last_full_;
   }
 
+  // Each slice wakes its donors and their disks, so while one is on its way, small writes gather.
   // A read that is slow for some other reason causes one pause only.
-  Instant next_slice(Instant now) const {
+  Instant next_slice(Instant now, uint64_t waiting_bytes) const {
+    if (writes_ != 0 && waiting_bytes < kSmallSlice && now < last_slice_ + kLongestPause) {
+      return last_slice_ + kLongestPause;
+    }
     return reads_ == 0 ? now : std::max(now, std::min(last_slice_, last_read_) + kLongestPause);
   }
 
   // A slice becomes one of the few batches that the store takes, so it is small only while there
   // are reads and the store keeps up.
   uint64_t slice_bytes(Instant now) const {
-    return now < last_read_ + kLately && now >= last_full_ + kLately ? 128 * kKiB : 256 * kKiB;
+    return now < last_read_ + kLately && now >= last_full_ + kLately ? kSmallSlice : kLargeSlice;
   }
 
  private:
+  static constexpr uint64_t kSmallSlice = 128 * kKiB;
+  static constexpr uint64_t kLargeSlice = 256 * kKiB;
   static constexpr Duration kLately = 5ms;
 
   size_t reads_ = 0;
+  size_t writes_ = 0;
   Instant last_read_ = Instant::min();
   Instant last_slice_ = Instant::min();
   Instant last_full_ = Instant::min();

@@ -231,6 +231,16 @@ TEST_F(BlockDeviceTest, WritesPauseForAReadButNotForLong) {
   EXPECT_EQ(store_.batches(), 5);
 }
 
+TEST_F(BlockDeviceTest, SmallWritesGatherWhileOneIsInFlightButNotForLong) {
+  for (uint64_t page = 0; page < 3; ++page) {
+    submit(Operation::kWrite, page * kPageSize, Bytes(kPageSize));
+    world_.run_for(WritePacer::kLongestPause / 4);
+    EXPECT_EQ(store_.batches(), 1);
+  }
+  world_.run_for(WritePacer::kLongestPause / 2);
+  EXPECT_EQ(store_.batches(), 3);
+}
+
 TEST_F(BlockDeviceTest, ReadsPassWritesThatWaitForRoom) {
   submit(Operation::kWrite, 0, Bytes(kPageSize));
   complete_all();
