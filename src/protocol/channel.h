@@ -133,7 +133,7 @@ class Channel {
   std::vector<iovec> parts_;  // Scratch for one system call.
 
   Buffer inbox_;
-  Bytes unread_;  // Within inbox_.
+  Bytes unread_;          // Within inbox_.
   size_t last_fill_ = 0;  // How much the last system call put there.
   bool left_over_ = false;
   Part part_ = Part::kGreeting;
