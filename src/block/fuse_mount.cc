@@ -51,8 +51,9 @@ Status answer_fuse_init(const Fd& connection) {
 
 Result<Fd> mount_fuse_file(const Path& file) {
   TRY_ASSIGN(Fd connection, open_file("/dev/fuse", O_RDWR | O_NONBLOCK));
-  const std::string options = fmt::format("fd={},rootmode={:o},user_id=0,group_id=0,max_read={}",
-                                          connection.get(), S_IFREG, kMaxFuseTransferBytes);
+  const std::string options =
+      fmt::format("fd={},rootmode={:o},user_id={},group_id={},max_read={}", connection.get(),
+                  S_IFREG, ::getuid(), ::getgid(), kMaxFuseTransferBytes);
   if (::mount("spillway", file.c_str(), "fuse.spillway",
               MS_NOATIME | MS_NODEV | MS_NOEXEC | MS_NOSUID, options.c_str()) != 0) {
     return errno_failure("mount {}", file.string());

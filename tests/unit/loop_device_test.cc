@@ -117,6 +117,22 @@ TEST_F(LoopDeviceTest, WritesReadsAndDiscardsReachTheDisk) {
   EXPECT_EQ(disk_.contents.find('\0'), kPageSize);
 }
 
+// As under systemd's Group=.
+class LoopDeviceOfAnotherGroup : public LoopDeviceTest {
+ protected:
+  static constexpr gid_t kGroup = 61000;
+
+  LoopDeviceOfAnotherGroup() { std::ignore = ::setgid(kGroup); }
+  ~LoopDeviceOfAnotherGroup() override { std::ignore = ::setgid(usual_group_); }
+
+  const gid_t usual_group_ = ::getgid();
+};
+
+TEST_F(LoopDeviceOfAnotherGroup, CanBeRead) {
+  ASSERT_EQ(::getgid(), kGroup);
+  EXPECT_TRUE(succeeds(shell("dd if=$D bs=4k count=1 iflag=direct status=none | grep -q x")));
+}
+
 TEST_F(LoopDeviceTest, TheNextServerGetsWhatWasNotAnswered) {
   disk_.out_of_room = true;
   const auto write = shell("dd if=/dev/zero of=$D bs=1M count=1 oflag=direct status=none");
