@@ -1,6 +1,7 @@
 # shellcheck shell=dash disable=SC2016,SC2154
 # A job that fits its total waits, and is neither killed nor sees a call fail.
 # test_adviser_guests.py runs these after adviser.sh, on a host with 64 MiB of swap.
+enter='echo $$ >"$0/cgroup.procs" && exec "$@"'
 signal_agent() { kill "-$1" "$(cat /var/tmp/cluster/host0/agent.pid)"; }
 waits_or_has_ended() { grep -q "is waiting, with" /var/tmp/cluster/host0/agent.log || ! kill -0 "$job"; }
 is_frozen() { (cd /sys/fs/cgroup/freezer/spillway-frozen-* && grep -q FROZEN freezer.state && grep -q . tasks); }
@@ -65,13 +66,23 @@ reads_its_limit_and_follows_its_owner() {
   ends_with 0
 }
 
+reads_its_limit_under_the_hook() {
+  cgroup=$top/hooked
+  mkdir "$cgroup"
+  echo 16M >"$cgroup/memory.max"
+  start_puppet sh -c "$enter" "$cgroup" unshare -m
+  echo "{\"pid\": $job, \"id\": \"hooked\", \"annotations\": {\"spillway.enable\": \"true\"}}" | spillway hook
+  ! has_limit 16 || fail "the kernel would kill it at its limit"
+  [ "$(cat "/proc/$job/root$cgroup/memory.max")" = $((16 * MIB)) ] || fail "it reads another limit"
+  ends_with 0
+}
+
 # Bug 364. As under Kubernetes, the pod's limit is its container's, and its sandbox takes some of it.
 waits_in_a_pod() {
   pod=$top/pod cgroup=$top/pod/container
   mkdir "$pod" "$pod/sandbox" "$cgroup" /tmp/bundle
   [ "$limit_file" != memory.max ] || echo +memory >"$pod/cgroup.subtree_control"
   echo 16M | tee "$pod/$limit_file" >"$cgroup/$limit_file"
-  enter='echo $$ >"$0/cgroup.procs" && exec "$@"'
   sh -c "$enter" "$pod/sandbox" dd if=/dev/zero of=/dev/shm/sandbox bs=1M count=2
   sed 's/@/io.kubernetes.cri./g' >/tmp/bundle/config.json <<END
 {"annotations": {"@container-type": "container", "@sandbox-namespace": "a", "@sandbox-name": "b", "@container-name": "c"}}
