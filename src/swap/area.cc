@@ -16,9 +16,9 @@ constexpr Duration kSwapOffCheckInterval = 20ms;
 
 // swapoff waits for every page that is being written, so in a full pool it would wait for ever.
 // The kernel keeps a page in memory if its write fails.
-void fail_writes_that_hold_up_swapoff(block::BlockDevice& pages) {
+void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate& gate) {
   if (pages.lacks_room() && !folder::has(folder::kOn)) {
-    pages.abandon_writes();
+    gate.fail_writes();
   }
 }
 
@@ -69,14 +69,17 @@ Status Area::serve(std::promise<Status>& serving) {
   borrower->store().for_each_page(
       [&](PageNumber page) { swept.note_held(static_cast<uint64_t>(page), 1); });
   swept_ = &swept;
+  WriteGate gate(*loop_, swept, pages, write_terms_);
   // No area is turned on before a server has served them all.
-  FormattedDevice formatted(swept, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
-                                                                 : FormattedDevice::Age::kNew);
+  FormattedDevice formatted(gate, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
+                                                                : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
-  const auto swap_off_check = loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages); });
+  const auto swap_off_check =
+      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate); });
   while (!is_closing_) {
     loop_->turn(Duration::max());
+    gate.advance();
     if (pages.lacks_room()) {
       swap_off_check->set_no_later_than(loop_->now() + kSwapOffCheckInterval);
     }

@@ -6,6 +6,7 @@
 
 #include "block/kernel_device.h"
 #include "swap/settings.h"
+#include "swap/write_gate.h"
 #include "sweep/swept_device.h"
 
 namespace spillway::swap {
@@ -14,7 +15,8 @@ namespace spillway::swap {
 // the process exits, which leaves the device and the volume for the next server.
 class Area {
  public:
-  Area(Settings settings, uint32_t number) : settings_(std::move(settings)), number_(number) {}
+  Area(Settings settings, uint32_t number, WriteTerms& write_terms)
+      : settings_(std::move(settings)), number_(number), write_terms_(write_terms) {}
 
   // Revives or creates the volume, and returns once the kernel's requests reach it. `kept` is as
   // for KernelDevice::open().
@@ -28,6 +30,7 @@ class Area {
 
   const Settings settings_;
   const uint32_t number_;
+  WriteTerms& write_terms_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
   sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.

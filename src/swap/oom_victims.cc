@@ -6,93 +6,120 @@
 #include <sys/sysinfo.h>
 
 #include <csignal>
-#include <map>
 
 #include "base/size.h"
 #include "base/text.h"
-#include "container/cgroups/cgroup_walk.h"
-#include "container/cgroups/hierarchy.h"
+#include "container/cgroups/cgroup.h"
 #include "os/file.h"
 #include "os/pidfd.h"
+#include "swap/socket_queues.h"
 
 namespace spillway::swap {
 namespace {
 
-constexpr size_t kVictimsHeldOpen = 32;
+constexpr size_t kLargestHeldOpen = 32;
+constexpr size_t kSocketOwnersHeldOpen = 16;       // Besides those.
+constexpr int64_t kAdjustmentForAllMemory = 1000;  // The scale of oom_score_adj.
 
-Fd open_oom_score(pid_t pid) {
-  return open_or_nothing(fmt::format("/proc/{}/oom_score", pid), O_RDONLY);
+Fd open_status_of(pid_t pid) {
+  return open_or_nothing(fmt::format("/proc/{}/status", pid), O_RDONLY);
 }
 
-// Zero for a process that the kernel would never kill, or whose memory has gone. Only a
-// descriptor's first read has the kernel allocate.
-uint64_t read_oom_score(const Fd& file) {
-  std::array<char, 16> text{};
-  const ssize_t length = ::pread(file.get(), text.data(), text.size(), 0);
-  return length > 0 ? to_number({text.data(), static_cast<size_t>(length)}) : 0;
-}
-
-using Scores = std::map<pid_t, uint64_t>;
-
-// The kernel's scores leave sockets out, so it kills everybody but the owner of a flood. These
-// count a cgroup's sockets against each of its processes, on the same scale. Only version 2 knows
-// them.
-Scores scores_for_sockets() {
-  constexpr uint64_t kScoreForAllMemory = 667;
-  struct sysinfo host {};
-  ::sysinfo(&host);
-  const uint64_t bytes_per_point = (host.totalram + host.totalswap) / kScoreForAllMemory;
-  const std::string sockets = read_file("/proc/net/sockstat").value_or("");
-  Scores scores;
-  if (number_after(sockets, " mem").value_or(0) * kPageSize < bytes_per_point) {
-    return scores;
+// What a process has in memory or in swap. Nothing for a thread of the kernel's, or a process that
+// has been killed. Only a descriptor's first read has the kernel allocate.
+std::optional<uint64_t> read_footprint(const Fd& status) {
+  constexpr std::string_view kPendingSignals = "ShdPnd:\t";
+  std::array<char, kPageSize> buffer{};
+  std::ignore = ::pread(status.get(), buffer.data(), buffer.size() - 1, 0);
+  const std::string_view text = buffer.data();
+  const size_t pending = text.find(kPendingSignals);
+  if (pending == std::string_view::npos || text.find("VmPTE:") == std::string_view::npos ||
+      (to_number(text.substr(pending + kPendingSignals.size()), 16) & 1U << (SIGKILL - 1)) != 0) {
+    return std::nullopt;
   }
-  (void)for_each_cgroup(root_of_cgroups("memory"), [&](const Path& cgroup) {
-    const std::string statistics = read_file(cgroup / "memory.stat").value_or("");
-    const uint64_t score = number_after(statistics, "\nsock ").value_or(0) / bytes_per_point;
-    // The root, which has no such file, counts the sockets of all.
-    if (score == 0 || !read_file(cgroup / "memory.current")) {
-      return;
-    }
-    Scores members;
-    const std::string processes = read_file(cgroup / "cgroup.procs").value_or("");
-    for (const std::string_view process : split(processes, '\n')) {
-      members[static_cast<pid_t>(to_number(process))] = score;
-    }
-    if (!members.contains(::getpid())) {  // Our own are mostly a reserve, and no memory.
-      scores.merge(members);
-    }
-  });
-  return scores;
+  uint64_t bytes = 0;
+  for (const char* label : {"RssAnon:\t", "RssShmem:\t", "VmSwap:\t", "VmPTE:\t"}) {
+    bytes += number_after(text, label).value_or(0) * kKiB;
+  }
+  return bytes;
 }
 
-std::vector<std::pair<uint64_t, pid_t>> highest_oom_scores(
-    Scores& for_sockets, const std::function<void()>& on_progress) {
-  std::vector<std::pair<uint64_t, pid_t>> scores;
-  for (const Path& entry : list_folder("/proc").value_or({})) {
-    const pid_t pid = parse_number<pid_t>(entry.filename().native()).value_or(0);
-    if (const uint64_t score = pid != 0 ? read_oom_score(open_oom_score(pid)) : 0) {
-      scores.emplace_back(score + for_sockets[pid], pid);
-    }
-    on_progress();
-  }
-  std::ranges::sort(scores, std::greater());
-  scores.resize(std::min(scores.size(), kVictimsHeldOpen));
-  return scores;
+uint64_t read_cgroup_usage(const Fd& file) {
+  std::array<char, 32> text{};
+  return ::pread(file.get(), text.data(), text.size() - 1, 0) > 0 ? to_number(text.data())
+                                                                  : UINT64_MAX;
 }
 
 }  // namespace
 
+bool OomVictims::Victim::hold_open() {
+  Result<Fd> opened = open_pidfd(pid);
+  const Result<std::string> comm = read_file(fmt::format("/proc/{}/comm", pid));
+  if (!opened || !comm) {
+    return false;
+  }
+  process = *std::move(opened);
+  name = printable(comm->substr(0, comm->size() - 1));
+  status = open_status_of(pid);
+  if (const Result<Path> cgroup = Cgroup::path_of(pid)) {
+    cgroup_usage = open_or_nothing(*cgroup / "memory.current", O_RDONLY);
+    if (!cgroup_usage) {
+      cgroup_usage = open_or_nothing(*cgroup / "memory.usage_in_bytes", O_RDONLY);
+    }
+  }
+  first_score = score(Kill::kMostMemory);
+  return true;
+}
+
+// A page on its way to swap counts as swapped, though it still takes memory. Only the cgroup tells
+// those from the pages that have left, which a kill does not free.
+int64_t OomVictims::Victim::score(Kill rule) const {
+  if (rule == Kill::kMostInSockets) {
+    return socket_bytes != 0 && read_footprint(status) ? static_cast<int64_t>(socket_bytes) : 0;
+  }
+  const std::optional<uint64_t> footprint = read_footprint(status);
+  if (!footprint) {
+    return 0;
+  }
+  const uint64_t held = std::min(*footprint, read_cgroup_usage(cgroup_usage)) + socket_bytes;
+  return static_cast<int64_t>(held) + adjustment;
+}
+
+std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& on_progress) {
+  const int64_t thousandth = ::get_phys_pages() * int64_t{kPageSize} / kAdjustmentForAllMemory;
+  SocketQueues sockets(thousandth);
+  std::vector<Victim> all;
+  for (const Path& entry : list_folder("/proc").value_or({})) {
+    on_progress();
+    const pid_t pid = parse_number<pid_t>(entry.filename().native()).value_or(0);
+    // The kernel gives no score to its own threads, to init, or for an adjustment of -1000.
+    if (pid == 0 || to_number(read_file(entry / "oom_score").value_or("")) == 0) {
+      continue;
+    }
+    const int64_t points =
+        std::strtol(read_file(entry / "oom_score_adj").value_or("").c_str(), nullptr, 10);
+    Victim victim{.pid = pid,
+                  .adjustment = (points + kAdjustmentForAllMemory) * thousandth,
+                  .socket_bytes = sockets.take_bytes_of(pid),
+                  .status = open_status_of(pid)};
+    victim.first_score = victim.score(Kill::kMostMemory);
+    victim.status.reset();
+    all.push_back(std::move(victim));
+  }
+  return all;
+}
+
 void OomVictims::choose(const std::function<void()>& on_progress) {
+  std::vector<Victim> all = survey(on_progress);
+  std::ranges::sort(all, std::greater(), &Victim::first_score);
+  std::ranges::sort(std::span(all).subspan(std::min(all.size(), kLargestHeldOpen)), std::greater(),
+                    &Victim::socket_bytes);
+  all.resize(std::min(all.size(), kLargestHeldOpen + kSocketOwnersHeldOpen));
   std::vector<Victim> victims;
-  Scores for_sockets = scores_for_sockets();
-  for (const auto& [score, pid] : highest_oom_scores(for_sockets, on_progress)) {
-    Result<Fd> process = open_pidfd(pid);
-    Fd score_file = open_oom_score(pid);
-    const Result<std::string> name = read_file(fmt::format("/proc/{}/comm", pid));
-    if (process && name && read_oom_score(score_file) != 0) {
-      victims.push_back({pid, printable(name->substr(0, name->size() - 1)), *std::move(process),
-                         std::move(score_file), for_sockets[pid]});
+  for (Victim& victim : all) {
+    on_progress();
+    if (victim.hold_open()) {
+      victims.push_back(std::move(victim));
     }
   }
   {
@@ -100,26 +127,37 @@ void OomVictims::choose(const std::function<void()>& on_progress) {
     victims_.swap(victims);
   }
   for (const Victim& former : victims) {
-    if (former.is_killed) {
+    if (former.killed_for == Kill::kMostMemory) {
       spdlog::critical("the host was out of memory and no page could leave: killed process {} ({})",
                        former.pid, former.name);
+    } else if (former.killed_for == Kill::kMostInSockets) {
+      spdlog::critical("the host was out of memory: killed process {} ({}), with {} in its sockets",
+                       former.pid, former.name, format_size(former.socket_bytes));
     }
   }
 }
 
-void OomVictims::kill_one() {
+uint64_t OomVictims::socket_bytes() {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (const Victim& victim : victims_) {
+    bytes += victim.score(Kill::kMostInSockets);
+  }
+  return bytes;
+}
+
+void OomVictims::kill(Kill whom) {
   const std::lock_guard lock(mutex_);
   Victim* chosen = nullptr;
-  uint64_t highest = 0;
+  int64_t highest = 0;
   for (Victim& victim : victims_) {
-    const uint64_t score = read_oom_score(victim.score);
-    if (score != 0 && score + victim.score_for_sockets > highest && !victim.is_killed) {
+    if (const int64_t score = victim.score(whom); score > highest) {
       chosen = &victim;
-      highest = score + victim.score_for_sockets;
+      highest = score;
     }
   }
   if (chosen != nullptr) {
-    chosen->is_killed = true;
+    chosen->killed_for = whom;
     // Not by send_signal(), whose error has a text.
     ::syscall(SYS_pidfd_send_signal, chosen->process.get(), SIGKILL, nullptr, 0);
     // It is probably waiting for the swap device, which no signal interrupts.

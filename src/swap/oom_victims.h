@@ -4,34 +4,49 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "os/fd.h"
+#include "swap/shortage_policy.h"
 
 namespace spillway::swap {
 
-// The processes that the kernel's OOM killer would choose first, if it counted their sockets too.
-// They are held open, since even opening a file takes memory, and so one can be killed when the
-// host has none. Thread-safe.
+// The processes whose death would free the most of the host's memory. They are held open, since
+// even opening a file takes memory, and so one can be killed when the host has none. Thread-safe.
 class OomVictims {
  public:
   // Looks at every process of the host. It also logs the kills since the last call.
-  // When memory is short it can take long, so it calls `on_progress` after each.
+  // That can take long, so it calls `on_progress` after each process.
   void choose(const std::function<void()>& on_progress);
-  // Kills the one whose score is now the highest, if any has one, and frees its memory without
-  // waiting for it to exit. It allocates nothing, in this process or in the kernel.
-  void kill_one();
+
+  // These two allocate nothing, in this process or in the kernel.
+
+  // What was queued in the sockets of those that are still alive, as of choose().
+  uint64_t socket_bytes();
+  // Kills one, if there is any, and frees its memory without waiting for it to exit.
+  void kill(Kill whom);
 
  private:
   struct Victim {
+    // Opens the rest of its files. False if it has gone.
+    bool hold_open();
+    // The bytes that count against it now. Zero once it has been killed.
+    int64_t score(Kill rule) const;
+
     pid_t pid = 0;
+    int64_t adjustment = 0;  // By how much its oom_score_adj exceeds the lowest, in bytes.
+    uint64_t socket_bytes = 0;
+    int64_t first_score = 0;
     std::string name;
+    Fd status;
     Fd process;
-    Fd score;
-    uint64_t score_for_sockets = 0;  // As of choose().
-    bool is_killed = false;
+    Fd cgroup_usage;
+    Kill killed_for = Kill::kNobody;
   };
+
+  static std::vector<Victim> survey(const std::function<void()>& on_progress);
 
   std::mutex mutex_;  // Nothing is allocated while this is held.
   std::vector<Victim> victims_;

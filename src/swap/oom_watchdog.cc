@@ -1,7 +1,8 @@
 #include "swap/oom_watchdog.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
+
+#include <cstring>
 
 #include "base/size.h"
 #include "base/text.h"
@@ -11,77 +12,114 @@
 namespace spillway::swap {
 namespace {
 
-constexpr Duration kWatchdogTick = 200ms;
-// Longer than a volume takes to turn from a silent donor to another. It is counted in ticks, so
-// that time for which this process or the whole machine was paused does not count.
-constexpr int kTicksBeforeKill = 5s / kWatchdogTick;
+constexpr Duration kWatchdogTick = 100ms;
 constexpr Duration kVictimsRenewal = 10s;
-// With more than this part of the memory available, a wait has some other cause.
-constexpr uint64_t kShortageDivisor = 8;
+constexpr Duration kVictimsRenewalWhenShort = 500ms;
+// Counters that are older than this show that their reader is itself waiting for memory.
+constexpr Duration kCountersOverdue = 500ms;
 
-struct HostMemory {
-  uint64_t total;
-  uint64_t available;
-};
+// Only a real-time thread may use the kernel's reserve. The areas' threads have priority 1, and may
+// be spinning in the kernel for want of memory.
+enum class WatchdogPriority : uint8_t { kOrdinary = 0, kGathering = 1, kActing = 2 };
 
-// The buffer is also what makes enough of the thread's stack resident for a kill.
-[[gnu::noinline]] HostMemory read_host_memory(const Fd& meminfo) {
-  std::array<char, 4 * kPageSize> text{};
-  std::ignore = ::pread(meminfo.get(), text.data(), text.size() - 1, 0);
-  return {number_after(text.data(), "MemTotal:").value_or(0) * kKiB,
-          number_after(text.data(), "MemAvailable:").value_or(0) * kKiB};
+void set_priority(pthread_t thread, WatchdogPriority priority) {
+  const sched_param parameters{.sched_priority = static_cast<int>(priority)};
+  ::pthread_setschedparam(
+      thread, priority == WatchdogPriority::kOrdinary ? SCHED_OTHER : SCHED_FIFO, &parameters);
+}
+
+[[gnu::noinline]] void make_stack_resident() {
+  std::array<char, 64 * kKiB> stack{};
+  ::explicit_bzero(stack.data(), stack.size());
 }
 
 }  // namespace
 
 Status OomWatchdog::start() {
   TRY_ASSIGN(meminfo_, open_file("/proc/meminfo", O_RDONLY));
-  trial_file_.reset(::memfd_create("trial", MFD_CLOEXEC));
-  if (!trial_file_) {
-    return errno_failure("make the watchdog's file");
-  }
-  start_thread("oom-allocator", [this] { keep_allocating(); }).detach();
-  start_thread(kThreadName, [this] { watch(); }).detach();
+  std::thread gatherer = start_thread("oom-gatherer", [this] { gather(); });
+  start_thread(kThreadName, [this, other = gatherer.native_handle()] { watch(other); }).detach();
+  gatherer.detach();
   return {};
 }
 
-// The page is a file's. A fault that waited would hold a lock which the areas' threads need.
-void OomWatchdog::keep_allocating() {
-  run_promptly(0);  // No longer real-time, and so with no share in the kernel's reserve.
-  Instant chosen_at{};
+void OomWatchdog::arm() {
+  is_armed_ = true;
+  is_armed_.notify_all();
+}
+
+void OomWatchdog::gather() {
+  make_stack_resident();
+  is_armed_.wait(false);
+  Instant chosen_at = Instant::min();
   uint64_t most_available = 0;  // Since then.
-  while (true) {
+  for (; true; std::this_thread::sleep_for(kWatchdogTick)) {
+    const bool is_short = is_short_;
+    read_counters();
     const uint64_t available = available_bytes_;
     most_available = std::max(most_available, available);
     // However fast a new process eats the memory, it is among the victims before all has gone.
-    if (available < most_available / 4 * 3 || monotonic_now() - chosen_at > kVictimsRenewal ||
-        has_killed_.exchange(false)) {
-      victims_.choose([this] { has_allocated_ = true; });
+    if (has_killed_.exchange(false) || (!is_short && available < most_available / 4 * 3) ||
+        monotonic_now() > chosen_at + (is_short ? kVictimsRenewalWhenShort : kVictimsRenewal)) {
+      victims_.choose([this] { read_counters(); });
       chosen_at = monotonic_now();
       most_available = available;
     }
-    std::ignore = ::fallocate(trial_file_.get(), 0, 0, kPageSize);
-    std::ignore = ::ftruncate(trial_file_.get(), 0);
-    has_allocated_ = true;
-    std::this_thread::sleep_for(kWatchdogTick);
   }
 }
 
-void OomWatchdog::watch() {
-  // Above the areas' threads, which may be spinning in the kernel for want of memory.
-  constexpr sched_param kPriority{.sched_priority = 2};
-  ::sched_setscheduler(0, SCHED_FIFO, &kPriority);
-  for (int ticks_without_memory = 0; true; std::this_thread::sleep_for(kWatchdogTick)) {
-    const HostMemory memory = read_host_memory(meminfo_);
-    available_bytes_ = memory.available;
-    if (has_allocated_.exchange(false) || memory.available >= memory.total / kShortageDivisor) {
-      ticks_without_memory = 0;
-    } else if (is_armed_ && ++ticks_without_memory == kTicksBeforeKill) {
-      victims_.kill_one();
+void OomWatchdog::read_counters() {
+  if (monotonic_now() < counters_read_at_.load() + kWatchdogTick) {
+    return;
+  }
+  const std::string text = read_file("/proc/vmstat").value_or("");
+  uint64_t stalls = 0;
+  for (const std::string_view line : split(text, '\n')) {
+    stalls += line.starts_with("allocstall") ? number_after(line, " ").value_or(0) : 0;
+  }
+  allocation_stalls_ = stalls;
+  paged_in_bytes_ = number_after(text, "\npswpin ").value_or(0) * kPageSize;
+  kernel_kills_ = number_after(text, "\noom_kill ").value_or(0);
+  counters_read_at_ = monotonic_now();
+}
+
+void OomWatchdog::watch(pthread_t gatherer) {
+  set_priority(::pthread_self(), WatchdogPriority::kActing);
+  set_priority(gatherer, WatchdogPriority::kOrdinary);
+  make_stack_resident();
+  read_host();  // The kernel allocates for a descriptor's first read.
+  is_armed_.wait(false);
+  for (ShortagePolicy policy; true; std::this_thread::sleep_for(kWatchdogTick)) {
+    const HostReading host = read_host();
+    const ShortageResponse response = policy.respond(host);
+    available_bytes_ = host.available_bytes;
+    if (is_short_.exchange(response.is_short) != response.is_short) {
+      set_priority(gatherer,
+                   is_short_ ? WatchdogPriority::kGathering : WatchdogPriority::kOrdinary);
+    }
+    // First, since freeing the victim's memory can wait for a thread that waits for the device.
+    write_terms_.window = response.write_window;
+    write_terms_.patience = response.write_patience;
+    if (response.kill != Kill::kNobody) {
+      victims_.kill(response.kill);
       has_killed_ = true;
-      ticks_without_memory = 0;
     }
   }
+}
+
+HostReading OomWatchdog::read_host() {
+  std::array<char, kPageSize> text{};
+  std::ignore = ::pread(meminfo_.get(), text.data(), text.size() - 1, 0);
+  const Instant now = monotonic_now();
+  own_stalls_ += now > counters_read_at_.load() + kCountersOverdue ? 1 : 0;
+  return {.now = now,
+          .total_bytes = number_after(text.data(), "MemTotal:").value_or(0) * kKiB,
+          .available_bytes = number_after(text.data(), "MemAvailable:").value_or(0) * kKiB,
+          .socket_bytes = victims_.socket_bytes(),
+          .page_outs_wait = write_terms_.areas_writing != 0,
+          .paged_bytes = paged_in_bytes_ + write_terms_.written_bytes,
+          .allocation_stalls = allocation_stalls_ + own_stalls_,
+          .kernel_kills = kernel_kills_};
 }
 
 }  // namespace spillway::swap

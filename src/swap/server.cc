@@ -92,7 +92,7 @@ class Server {
   Status start_areas() {
     std::vector<std::future<Status>> starts;
     for (uint32_t number = 0; number < settings_.areas; ++number) {
-      Area& area = areas_.emplace_back(settings_, number);
+      Area& area = areas_.emplace_back(settings_, number, watchdog_.write_terms());
       starts.push_back(start_task("swap-start", [this, &area, number] {
         return area.start(inheritance_.kept_for(number));
       }));

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace spillway::swap {
+
+// One look at the whole host.
+struct HostReading {
+  Instant now;
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t socket_bytes = 0;  // Queued in the sockets of processes that may be killed.
+  bool page_outs_wait = false;
+  // These only grow.
+  uint64_t paged_bytes = 0;        // In either direction, with success.
+  uint64_t allocation_stalls = 0;  // For want of the host's memory, not of a cgroup's.
+  uint64_t kernel_kills = 0;
+};
+
+enum class Kill : uint8_t { kNobody, kMostMemory, kMostInSockets };
+
+struct ShortageResponse {
+  Kill kill = Kill::kNobody;
+  // A kill may soon be needed, so the list of victims must be fresh.
+  bool is_short = false;
+  // As in WriteTerms.
+  uint64_t write_window = UINT64_MAX;
+  Duration write_patience = Duration::max();
+};
+
+// Decides what is done about a host that is running out of memory. It makes no system call and
+// allocates nothing. docs/swap.md states the rules, and journal/host-out-of-memory.md the reasons.
+class ShortagePolicy {
+ public:
+  // Call it several times a second.
+  ShortageResponse respond(const HostReading& host);
+
+ private:
+  bool has_starved(const HostReading& host);
+
+  HostReading previous_;
+  HostReading last_progress_;
+  Instant last_stall_ = Instant::min();
+  Instant last_short_ = Instant::min();
+  Instant last_kill_ = Instant::min();
+  Instant last_own_kill_ = Instant::min();
+};
+
+}  // namespace spillway::swap

@@ -1,0 +1,61 @@
+#include "swap/socket_queues.h"
+
+#include "base/text.h"
+#include "os/file.h"
+
+namespace spillway::swap {
+namespace {
+
+// Empty if the process or its descriptor has gone.
+std::string target_of_link(const Path& link) {
+  std::error_code gone;
+  return std::filesystem::read_symlink(link, gone);
+}
+
+}  // namespace
+
+uint64_t SocketQueues::take_bytes_of(pid_t process) {
+  const auto [entry, is_new] =
+      namespaces_.try_emplace(target_of_link(fmt::format("/proc/{}/ns/net", process)));
+  BytesBySocket& sockets = entry->second;
+  if (is_new) {
+    sockets = read_namespace_of(process);
+  }
+  if (sockets.empty()) {
+    return 0;
+  }
+  uint64_t bytes = 0;
+  for (const Path& descriptor : list_folder(fmt::format("/proc/{}/fd", process)).value_or({})) {
+    if (const auto socket = sockets.extract(target_of_link(descriptor))) {
+      bytes += socket.mapped();
+    }
+  }
+  return bytes;
+}
+
+SocketQueues::BytesBySocket SocketQueues::read_namespace_of(pid_t process) const {
+  constexpr size_t kQueuesColumn = 4;  // "UNSENT:UNREAD"
+  constexpr size_t kInodeColumn = 9;
+  constexpr int kHexadecimal = 16;
+  BytesBySocket sockets;
+  uint64_t total = 0;
+  for (const char* protocol : {"tcp", "tcp6", "udp", "udp6"}) {
+    const std::string table =
+        read_file(fmt::format("/proc/{}/net/{}", process, protocol)).value_or("");
+    for (const std::string_view line : split(table, '\n')) {
+      const std::vector<std::string_view> columns = split(line, ' ');
+      if (columns.size() <= kInodeColumn) {
+        continue;
+      }
+      for (const std::string_view queue : split(columns[kQueuesColumn], ':')) {
+        if (const uint64_t bytes = to_number(queue, kHexadecimal)) {
+          sockets[fmt::format("socket:[{}]", columns[kInodeColumn])] += bytes;
+          total += bytes;
+        }
+      }
+    }
+  }
+  return total >= least_bytes_ ? sockets : BytesBySocket();
+}
+
+}  // namespace spillway::swap
