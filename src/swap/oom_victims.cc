@@ -1,11 +1,13 @@
 #include "swap/oom_victims.h"
 
 #include <fcntl.h>
+#include <linux/oom.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 
 #include <csignal>
+#include <set>
 
 #include "base/size.h"
 #include "base/text.h"
@@ -18,8 +20,7 @@ namespace spillway::swap {
 namespace {
 
 constexpr size_t kLargestHeldOpen = 32;
-constexpr size_t kSocketOwnersHeldOpen = 16;       // Besides those.
-constexpr int64_t kAdjustmentForAllMemory = 1000;  // The scale of oom_score_adj.
+constexpr size_t kSocketOwnersHeldOpen = 16;  // Besides those.
 
 Fd open_status_of(pid_t pid) {
   return open_or_nothing(fmt::format("/proc/{}/status", pid), O_RDONLY);
@@ -50,6 +51,23 @@ uint64_t read_cgroup_usage(const Fd& file) {
                                                                   : UINT64_MAX;
 }
 
+// Most of what /proc lists are the kernel's own threads, the children of process 2.
+std::set<pid_t> list_user_processes() {
+  std::set<pid_t> processes;
+  for (const Path& entry : list_folder("/proc").value_or({})) {
+    if (const auto pid = parse_number<pid_t>(entry.filename().native())) {
+      processes.insert(*pid);
+    }
+  }
+  if (read_file("/proc/2/comm").value_or("") == "kthreadd\n") {
+    const std::string children = read_file("/proc/2/task/2/children").value_or("");
+    for (const std::string_view child : split(children, ' ')) {
+      processes.erase(static_cast<pid_t>(to_number(child)));
+    }
+  }
+  return processes;
+}
+
 }  // namespace
 
 bool OomVictims::Victim::hold_open() {
@@ -67,8 +85,7 @@ bool OomVictims::Victim::hold_open() {
       cgroup_usage = open_or_nothing(*cgroup / "memory.usage_in_bytes", O_RDONLY);
     }
   }
-  first_score = score(Kill::kMostMemory);
-  return true;
+  return score(Kill::kMostMemory) != 0;
 }
 
 // A page on its way to swap counts as swapped, though it still takes memory. Only the cgroup tells
@@ -86,20 +103,18 @@ int64_t OomVictims::Victim::score(Kill rule) const {
 }
 
 std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& on_progress) {
-  const int64_t thousandth = ::get_phys_pages() * int64_t{kPageSize} / kAdjustmentForAllMemory;
-  SocketQueues sockets(thousandth);
+  const int64_t bytes_per_point = ::get_phys_pages() * int64_t{kPageSize} / OOM_SCORE_ADJ_MAX;
+  SocketQueues sockets(bytes_per_point);
   std::vector<Victim> all;
-  for (const Path& entry : list_folder("/proc").value_or({})) {
+  for (const pid_t pid : list_user_processes()) {
     on_progress();
-    const pid_t pid = parse_number<pid_t>(entry.filename().native()).value_or(0);
-    // The kernel gives no score to its own threads, to init, or for an adjustment of -1000.
-    if (pid == 0 || to_number(read_file(entry / "oom_score").value_or("")) == 0) {
+    const std::string text = read_file(fmt::format("/proc/{}/oom_score_adj", pid)).value_or("");
+    const int64_t points = std::strtol(text.c_str(), nullptr, 10) - OOM_SCORE_ADJ_MIN;
+    if (points == 0 || pid == 1) {
       continue;
     }
-    const int64_t points =
-        std::strtol(read_file(entry / "oom_score_adj").value_or("").c_str(), nullptr, 10);
     Victim victim{.pid = pid,
-                  .adjustment = (points + kAdjustmentForAllMemory) * thousandth,
+                  .adjustment = points * bytes_per_point,
                   .socket_bytes = sockets.take_bytes_of(pid),
                   .status = open_status_of(pid)};
     victim.first_score = victim.score(Kill::kMostMemory);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <atomic>
 
 #include "base/result.h"
@@ -32,7 +30,7 @@ class OomWatchdog {
  private:
   [[noreturn]] void gather();
   void read_counters();
-  [[noreturn]] void watch(pthread_t gatherer);
+  [[noreturn]] void watch();
   HostReading read_host();
 
   Fd meminfo_;

@@ -1,5 +1,6 @@
 #include "swap/server.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -39,12 +40,20 @@ void count_own_sockets() {
   }
 }
 
+// Once there are threads, the kernel waits for every processor each time that it enlarges the
+// table.
+void enlarge_descriptor_table() {
+  constexpr int kDescriptorsInAdvance = 4000;
+  const Fd highest(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDescriptorsInAdvance));
+}
+
 class Server {
  public:
   explicit Server(const Inheritance& inheritance) : inheritance_(inheritance) {}
 
   Status prepare() {
     raise_descriptor_limit();
+    enlarge_descriptor_table();
     std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the pages.
     TRY_ASSIGN(settings_, folder::read_settings());
     TRY_ASSIGN(loop_, EventLoop::create());

@@ -23,6 +23,9 @@ constexpr Duration kWritePatienceWhenShort = kStarvationBeforeKill + 1s;
 constexpr Duration kWritePatienceAfterKill = 100ms;
 constexpr Duration kTimeToExit = 1s;
 
+// Sockets with more than this part of the memory queued are a flood. They take up to thrice that.
+constexpr uint64_t kFloodDivisor = 200;
+
 // A page-out in flight is copied a few times over, for each of the areas.
 constexpr uint64_t kWriteWindowDivisor = 64;
 constexpr uint64_t kLeastWriteWindow = 256 * kKiB;
@@ -34,7 +37,7 @@ bool is_exhausted(const HostReading& host) {
 
 // Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
 bool is_flooded(const HostReading& host) {
-  return host.socket_bytes > host.total_bytes / 100 &&
+  return host.socket_bytes > host.total_bytes / kFloodDivisor &&
          (is_exhausted(host) || host.available_bytes < host.socket_bytes / kShortageDivisor);
 }
 

@@ -121,7 +121,7 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
 
 def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),
               loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=(),
-              ports=None):
+              ports=None, cable=None):
     """Prints the guest's console as it comes, and returns the script's exit status.
 
     `modules` are loaded before the script runs; `loadable_modules` are only there for modprobe.
@@ -129,6 +129,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
     `cluster` lists options for `spillway cluster up`, or is None for no cluster.
     With a list of `ports` the guest has a network card, for which it must take the address 10.0.2.15.
     It then reaches our 127.0.0.1 as 10.0.2.2, and those ports of ours lead to its own.
+    `cable` adds a second card. It is two UDP ports, and leads to the guest that names them the other way round.
     """
     chosen = Kernel(kernel)
     devices = []
@@ -136,6 +137,9 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
         modules = [*modules, "virtio_pci", "virtio_net"]
         forwards = "".join(f",hostfwd=tcp:127.0.0.1:{port}-:{port}" for port in ports)
         devices = ["-netdev", f"user,id=net,ipv6=off{forwards}", "-device", "virtio-net-pci,netdev=net,romfile="]
+    if cable:
+        devices += ["-netdev", "socket,id=cable,localaddr=127.0.0.1:{},udp=127.0.0.1:{}".format(*cable),
+                    "-device", "virtio-net-pci,netdev=cable,romfile="]
     with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
         root, disk = Path(folder, "root"), Path(folder, "disk")
         _make_root(root, script, programs)

@@ -12,6 +12,8 @@ from harness.cluster import to_toml
 from swap.guests import HERE, run_checks
 
 FIRST_DONOR_PORT = 7470
+AGENT_PORT = 7460
+CABLE_PORTS = 7100
 FLOOD_PORT = 7000
 MEETING_PORT = 7001
 
@@ -58,12 +60,21 @@ class Donors:
             host.configure(listen=f"127.0.0.1:{port}")
             host.restart()
 
-    def run_guest(self, script, commands, kernel, transport, port=7460, other_guests=(), memory="384M",
+    def run_guest(self, script, commands, kernel, transport, number=1, other_guest=None, memory="384M",
                   **settings):
-        """Boots a host that borrows from these donors, and from the guests with those other ports."""
-        peers = ", ".join(f'{{ address = "10.0.2.2:{peer}" }}' for peer in [*self.ports, *other_guests])
-        config = to_toml({"host": f"guest{port}", "rack": f"rack{port}", "listen": f"10.0.2.15:{port}",
-                          **settings}) + f"\npeers = [{peers}]"
-        start = f"{FLOOD_PORT=} {MEETING_PORT=}\njoin_network\n{shlex.join(['start_host', self.secret, config])}\n"
+        """Boots a host that borrows from these donors, and from the guest with that other number.
+
+        Two guests have a cable of their own: qemu's user network aborts if a full connection is reset.
+        """
+        peers = [f"10.0.2.2:{port}" for port in self.ports]
+        address, cable, start = "10.0.2.15", None, f"{FLOOD_PORT=} {MEETING_PORT=}\njoin_network\n"
+        if other_guest:
+            peers.append(f"10.0.3.{other_guest}:{AGENT_PORT}")
+            address, cable = f"10.0.3.{number}", (CABLE_PORTS + number, CABLE_PORTS + other_guest)
+            start += f"join_cable {number}\n"
+        config = to_toml({"host": f"guest{number}", "rack": f"guests-rack{number}",
+                          "listen": f"{address}:{AGENT_PORT}", **settings})
+        config += "\npeers = [" + ", ".join(f'{{ address = "{peer}" }}' for peer in peers) + "]"
+        start += shlex.join(["start_host", self.secret, config]) + "\n"
         return run_checks("real_host.sh", (HERE / script).read_text() + start + commands, kernel, [transport],
-                          cluster=None, ports=[port], memory=memory, processors=2)
+                          cluster=None, ports=[], cable=cable, memory=memory, processors=2)

@@ -45,6 +45,13 @@ join_network() {
   ip link set eth0 up
 }
 
+# join_cable NUMBER
+join_cable() {
+  ip link set eth1 address "52:54:00:00:03:0$1"
+  ip address add "10.0.3.$1/24" dev eth1
+  ip link set eth1 up
+}
+
 # start_lone_host [SETTINGS]
 start_lone_host() {
   start_host 0123456789abcdef0123456789abcdef "rack = \"only\"

@@ -9,8 +9,6 @@ from swap.outside import Donors, flood_source, meeting_place
 
 pytestmark = pytest.mark.guest
 
-KNOWN_TO_FAIL = pytest.mark.xfail(run=False, reason="see docs/known-issues.md")
-
 
 @pytest.fixture
 def start_donors(cleanup, start_cluster):
@@ -19,7 +17,6 @@ def start_donors(cleanup, start_cluster):
     return lambda count: Donors(start_cluster(hosts=count, lend="512M", slab="4M", delay_us=0))
 
 
-@pytest.mark.xfail(raises=RuntimeError, reason="bug 376: the kernel can run out of victims, and panic")
 @pytest.mark.parametrize("kernel, transport", [
     ("6.12", "ublk"),
     *(pytest.param(*pair, marks=pytest.mark.repeats)
@@ -31,7 +28,7 @@ def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, tran
 @pytest.mark.repeats
 @pytest.mark.parametrize("kernel, transport", [
     pytest.param("6.12", "ublk", id="v2"),
-    pytest.param("6.1", "nbd", id="v1", marks=KNOWN_TO_FAIL)])
+    pytest.param("6.1", "nbd", id="v1")])
 def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kernel, transport):
     assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
 
@@ -47,15 +44,14 @@ def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
 
 
 @pytest.mark.repeats
-@KNOWN_TO_FAIL
 @pytest.mark.parametrize("memory", ["448M", "384M"])
 def test_two_hosts_that_lend_to_each_other_do_not_deadlock(start_donors, memory):
     """Each page-out needs the other guest: there is one donor besides, and no local disk."""
     donors = start_donors(1)
 
-    def run(port, other):
-        return donors.run_guest("shortage.sh", "lends_while_both_are_short", "6.12", "ublk", port, [other],
+    def run(number, other):
+        return donors.run_guest("shortage.sh", "lends_while_both_are_short", "6.12", "ublk", number, other,
                                 memory, lend="128M", headroom="1M", pressure_percent=0, disk_limit=0)
 
     with ThreadPoolExecutor() as guests:
-        assert list(guests.map(run, [7460, 7461], [7461, 7460])) == [0, 0]
+        assert list(guests.map(run, [1, 2], [2, 1])) == [0, 0]
