@@ -137,6 +137,7 @@ Status Agent::start_discovery() {
         roster_->send_to(swap::folder::volume_of(area), grant);
       }
     });
+    dead_page_watch_.emplace(loop_, *roster_, *swap_containers_, *swap_);
     found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
   } else {
     launcher_.emplace(loop_, config_);

@@ -6,6 +6,7 @@
 #include "agent/config.h"
 #include "agent/container_discovery.h"
 #include "agent/control_server.h"
+#include "agent/dead_page_watch.h"
 #include "agent/launcher.h"
 #include "agent/metrics_server.h"
 #include "agent/offer_keeper.h"
@@ -65,6 +66,7 @@ class Agent {
   std::optional<SwapHost> swap_;
   std::optional<Launcher> launcher_;  // This or the next, by the engine.
   std::optional<SwapContainers> swap_containers_;
+  std::optional<DeadPageWatch> dead_page_watch_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;
   std::unique_ptr<ControlServer> control_;
 };

@@ -40,6 +40,12 @@ void SwapHost::need_swap(Done done) {
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
 }
 
+void SwapHost::stop_renewing() const {
+  if (is_renewing()) {
+    (void)send_signal(renewing_.process, SIGTERM);
+  }
+}
+
 bool SwapHost::lacks_server() const {
   return is_ours() && !pid_file_owner(swap::folder::kServerPid);
 }

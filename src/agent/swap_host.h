@@ -21,6 +21,13 @@ class SwapHost {
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
+  // As swap::renew_areas().
+  void renew(Done done) { run(renewing_, {"renew"}, std::move(done)); }
+  bool is_renewing() const { return renewing_.pid != 0; }
+  void stop_renewing() const;
+
+  uint32_t areas() const { return settings_.areas; }
+
   // False while the swap is off, or is another host's.
   bool lacks_server() const;
   bool lacks_standby() const;
@@ -45,6 +52,7 @@ class SwapHost {
   const std::string program_;
   Command turning_on_;
   Command recovering_;
+  Command renewing_;
   std::unique_ptr<Timer> server_check_;
 };
 

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "swap/renewal.h"
 #include "swap/server.h"
 #include "swap/switch.h"
 
@@ -72,6 +73,9 @@ void add_swap_command(Command program) {
   add_swap_off(swap);
   swap.subcommand("recover", "If its server has died for good, start another or turn it off")
       .on_run([] { return exit_status_of(swap::recover()); });
+  swap.subcommand("renew",
+                  "Free all dead pages, by turning each area off and on. The agent runs this")
+      .on_run([] { return exit_status_of(swap::renew_areas()); });
   add_swap_on(swap);
   add_swap_serve(swap);
 }

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -17,7 +18,7 @@ constexpr size_t kMostSpareSockets = 256;
 
 struct SpareSockets {
   std::mutex mutex;
-  size_t wanted = 0;  // Of each family that is in use.
+  std::atomic<size_t> wanted = 0;  // Of each family that is in use.
   std::map<int, std::vector<Fd>> by_family;
 };
 
@@ -54,6 +55,10 @@ void start_reserving_socket_memory() {
   const std::lock_guard lock(spares.mutex);
   spares.wanted = std::clamp<size_t>(tcp_memory_limit() / 4 / kSocketReserve, 1, kMostSpareSockets);
   top_up(spares.by_family[AF_INET], AF_INET, spares.wanted);
+}
+
+uint64_t spare_socket_reserve() {
+  return spare_sockets().wanted * kSocketReserve;
 }
 
 Fd new_tcp_socket(int family) {

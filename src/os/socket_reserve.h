@@ -15,6 +15,8 @@ uint64_t tcp_memory_limit();
 // a memory cgroup that counts its sockets, which the root does not. Some are made at once, for when
 // the limit has been reached.
 void start_reserving_socket_memory();
+// How many bytes that sets aside beforehand.
+uint64_t spare_socket_reserve();
 
 // It does not block, and is closed on exec.
 Fd new_tcp_socket(int family);

@@ -22,6 +22,14 @@ void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate
   }
 }
 
+void note_whether_swept(bool works) {
+  if (works) {
+    ::unlink(folder::kUnswept.c_str());
+  } else {
+    (void)write_file(folder::kUnswept, "");
+  }
+}
+
 }  // namespace
 
 Status Area::start(Fd kept) {
@@ -43,7 +51,7 @@ void Area::start_sweeping() {
   // For tests that look for races. It is off since it wastes a processor. See journal/sweep.md.
   const bool often = ::secure_getenv("SPILLWAY_DEBUG_SWEEP_OFTEN") != nullptr;
   loop_->post([this, often, reader = sweep::new_kernel_slot_reader(device_->node())] {
-    swept_->start(reader, often ? 20ms : sweep::kSweepPeriod);
+    swept_->start(reader, often ? 20ms : sweep::kSweepPeriod, note_whether_swept);
   });
 }
 
@@ -57,7 +65,7 @@ void Area::close() {
 Status Area::serve(std::promise<Status>& serving) {
   TRY_ASSIGN(const auto borrower,
              Borrower::start(*loop_, {.agent_socket = settings_.agent_socket,
-                                      .name = fmt::format("swap-{}", number_),
+                                      .name = fmt::format("{}{}", kAreaNamePrefix, number_),
                                       .borrow_limit = settings_.borrow_limit / settings_.areas,
                                       .disk_limit = settings_.disk_limit / settings_.areas,
                                       .state_folder = folder::volume_of(number_)}));

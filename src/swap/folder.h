@@ -14,6 +14,9 @@ inline const Path kSettings = kRoot / "settings";
 inline const Path kProgram = kRoot / "spillway-swap";
 inline const Path kServerPid = kRoot / "server.pid";
 inline const Path kStandbyPid = kRoot / "standby.pid";
+inline const Path kRenewalPid = kRoot / "renewal.pid";
+// Exists if the last sweep could not read the kernel's tables.
+inline const Path kUnswept = kRoot / "unswept";
 // Holds the id of the last server to have got as far as serving every area.
 inline const Path kServing = kRoot / "serving";
 // Holds the reason why the last server did not.

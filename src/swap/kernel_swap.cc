@@ -13,7 +13,7 @@
 namespace spillway::swap {
 namespace {
 
-// Has the kernel discard each cluster as it becomes free. The C library lacks the name.
+// Has the kernel discard only clusters that become free. The C library lacks the name.
 constexpr int kSwapFlagDiscardPages = 0x40000;
 constexpr int kHighestPriority = SWAP_FLAG_PRIO_MASK;
 constexpr Duration kSwapOffPollInterval = 5ms;
@@ -56,9 +56,10 @@ size_t count_areas() {
   return std::ranges::count(read_file("/proc/swaps").value_or("\n"), '\n') - 1;
 }
 
-Status swap_on(const Path& node) {
+Status swap_on(const Path& node, Contents contents) {
   TRY_ASSIGN(const std::optional<uint64_t> used, used_bytes(node));
-  const int flags = SWAP_FLAG_PREFER | kHighestPriority | SWAP_FLAG_DISCARD | kSwapFlagDiscardPages;
+  const int flags = SWAP_FLAG_PREFER | kHighestPriority | SWAP_FLAG_DISCARD |
+                    (contents == Contents::kDiscard ? 0 : kSwapFlagDiscardPages);
   if (!used && ::swapon(node.c_str(), flags) != 0) {
     return errno_failure("turn on swap on {}", node.string());
   }

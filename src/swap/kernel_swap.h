@@ -15,8 +15,11 @@ Result<std::optional<uint64_t>> used_bytes(const Path& node);
 // How many areas are on, ours and others.
 size_t count_areas();
 
+// Whether the kernel begins by discarding all of an area.
+enum class Contents : uint8_t { kIgnore, kDiscard };
+
 // Turns an area on, ahead of any other swap that the host has. One that is on already is fine.
-Status swap_on(const Path& node);
+Status swap_on(const Path& node, Contents contents = Contents::kIgnore);
 
 // Turns areas off, which reads all their pages back. That can wait uninterruptibly for as long as
 // a donor is silent, so child processes do it. Destroying this, or the death of the calling

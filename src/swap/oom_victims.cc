@@ -70,7 +70,7 @@ std::set<pid_t> list_user_processes() {
 
 }  // namespace
 
-bool OomVictims::Victim::hold_open() {
+bool OomVictims::Victim::hold_open(const std::vector<Victim>& known) {
   Result<Fd> opened = open_pidfd(pid);
   const Result<std::string> comm = read_file(fmt::format("/proc/{}/comm", pid));
   if (!opened || !comm) {
@@ -79,11 +79,17 @@ bool OomVictims::Victim::hold_open() {
   process = *std::move(opened);
   name = printable(comm->substr(0, comm->size() - 1));
   status = open_status_of(pid);
-  if (const Result<Path> cgroup = Cgroup::path_of(pid)) {
-    cgroup_usage = open_or_nothing(*cgroup / "memory.current", O_RDONLY);
-    if (!cgroup_usage) {
-      cgroup_usage = open_or_nothing(*cgroup / "memory.usage_in_bytes", O_RDONLY);
-    }
+  // Finding a cgroup is the dearest step. A runtime moves a process before it runs another program.
+  const auto same = std::ranges::find_if(known, [this](const Victim& one) { return one.pid == pid && one.name == name; });
+  cgroup = same != known.end() ? same->cgroup : Cgroup::path_of(pid).value_or("/");
+  cgroup_usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
+  if (!cgroup_usage) {
+    cgroup_usage = open_or_nothing(cgroup / "memory.usage_in_bytes", O_RDONLY);
+  }
+  // The agent's sockets carry other hosts' pages, and are soon read.
+  static const Path own_cgroup = Cgroup::path_of(::getpid()).value_or("/");
+  if (cgroup == own_cgroup && name == "spillway") {
+    socket_bytes = 0;
   }
   return score(Kill::kMostMemory) != 0;
 }
@@ -121,6 +127,9 @@ std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& 
     victim.status.reset();
     all.push_back(std::move(victim));
   }
+  for (Victim& victim : all) {
+    victim.socket_bytes = sockets.memory_for(victim.socket_bytes);
+  }
   return all;
 }
 
@@ -133,7 +142,7 @@ void OomVictims::choose(const std::function<void()>& on_progress) {
   std::vector<Victim> victims;
   for (Victim& victim : all) {
     on_progress();
-    if (victim.hold_open()) {
+    if (victim.hold_open(victims_)) {
       victims.push_back(std::move(victim));
     }
   }

@@ -7,13 +7,14 @@
 #include <string>
 #include <vector>
 
-#include "os/fd.h"
+#include "os/file.h"
 #include "swap/shortage_policy.h"
 
 namespace spillway::swap {
 
 // The processes whose death would free the most of the host's memory. They are held open, since
-// even opening a file takes memory, and so one can be killed when the host has none. Thread-safe.
+// even opening a file takes memory, and so one can be killed when the host has none.
+// One thread may choose while another kills.
 class OomVictims {
  public:
   // Looks at every process of the host. It also logs the kills since the last call.
@@ -22,7 +23,7 @@ class OomVictims {
 
   // These two allocate nothing, in this process or in the kernel.
 
-  // What was queued in the sockets of those that are still alive, as of choose().
+  // The memory in the sockets of those that are still alive, as of choose().
   uint64_t socket_bytes();
   // Kills one, if there is any, and frees its memory without waiting for it to exit.
   void kill(Kill whom);
@@ -30,7 +31,7 @@ class OomVictims {
  private:
   struct Victim {
     // Opens the rest of its files. False if it has gone.
-    bool hold_open();
+    bool hold_open(const std::vector<Victim>& known);
     // The bytes that count against it now. Zero once it has been killed.
     int64_t score(Kill rule) const;
 
@@ -39,6 +40,7 @@ class OomVictims {
     uint64_t socket_bytes = 0;
     int64_t first_score = 0;
     std::string name;
+    Path cgroup;
     Fd status;
     Fd process;
     Fd cgroup_usage;

@@ -18,6 +18,16 @@ constexpr Duration kVictimsRenewalWhenShort = 500ms;
 // Counters that are older than this show that their reader is itself waiting for memory.
 constexpr Duration kCountersOverdue = 500ms;
 
+// Only a real-time thread may use the kernel's reserve. The areas' threads have priority 1, and may
+// be spinning in the kernel for want of memory.
+enum class WatchdogPriority : uint8_t { kOrdinary = 0, kAsAreas = 1, kAboveAreas = 2 };
+
+void set_priority(pthread_t thread, WatchdogPriority priority) {
+  const sched_param parameters{.sched_priority = static_cast<int>(priority)};
+  ::pthread_setschedparam(thread, priority == WatchdogPriority::kOrdinary ? SCHED_OTHER : SCHED_RR,
+                          &parameters);
+}
+
 [[gnu::noinline]] void make_stack_resident() {
   std::array<char, 64 * kKiB> stack{};
   ::explicit_bzero(stack.data(), stack.size());
@@ -27,8 +37,9 @@ constexpr Duration kCountersOverdue = 500ms;
 
 Status OomWatchdog::start() {
   TRY_ASSIGN(meminfo_, open_file("/proc/meminfo", O_RDONLY));
-  start_thread("oom-gatherer", [this] { gather(); }).detach();
-  start_thread(kThreadName, [this] { watch(); }).detach();
+  std::thread gatherer = start_thread("oom-gatherer", [this] { gather(); });
+  start_thread(kThreadName, [this, other = gatherer.native_handle()] { watch(other); }).detach();
+  gatherer.detach();
   return {};
 }
 
@@ -38,7 +49,6 @@ void OomWatchdog::arm() {
 }
 
 void OomWatchdog::gather() {
-  run_promptly(0);  // Not real-time, or it would take the areas' share of the kernel's reserve.
   make_stack_resident();
   is_armed_.wait(false);
   Instant chosen_at = Instant::min();
@@ -73,10 +83,9 @@ void OomWatchdog::read_counters() {
   counters_read_at_ = monotonic_now();
 }
 
-void OomWatchdog::watch() {
-  // Above the areas' threads, which may be spinning in the kernel for want of memory.
-  constexpr sched_param kPriority{.sched_priority = 2};
-  ::sched_setscheduler(0, SCHED_FIFO, &kPriority);
+void OomWatchdog::watch(pthread_t gatherer) {
+  set_priority(::pthread_self(), WatchdogPriority::kAboveAreas);
+  set_priority(gatherer, WatchdogPriority::kOrdinary);
   make_stack_resident();
   read_host();  // The kernel allocates for a descriptor's first read.
   is_armed_.wait(false);
@@ -84,7 +93,9 @@ void OomWatchdog::watch() {
     const HostReading host = read_host();
     const ShortageResponse response = policy.respond(host);
     available_bytes_ = host.available_bytes;
-    is_short_ = response.is_short;
+    if (is_short_.exchange(response.is_short) != response.is_short) {
+      set_priority(gatherer, is_short_ ? WatchdogPriority::kAsAreas : WatchdogPriority::kOrdinary);
+    }
     // First, since freeing the victim's memory can wait for a thread that waits for the device.
     write_terms_.window = response.write_window;
     write_terms_.patience = response.write_patience;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 
 #include "base/result.h"
@@ -30,7 +32,7 @@ class OomWatchdog {
  private:
   [[noreturn]] void gather();
   void read_counters();
-  [[noreturn]] void watch();
+  [[noreturn]] void watch(pthread_t gatherer);
   HostReading read_host();
 
   Fd meminfo_;

@@ -7,6 +7,9 @@
 
 namespace spillway::swap {
 
+// As a borrower, an area is called this and its number.
+constexpr std::string_view kAreaNamePrefix = "swap-";
+
 // What a host's swap is made with. It is fixed until the swap is next turned off.
 struct Settings {
   std::string host;

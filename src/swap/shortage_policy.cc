@@ -23,8 +23,8 @@ constexpr Duration kWritePatienceWhenShort = kStarvationBeforeKill + 1s;
 constexpr Duration kWritePatienceAfterKill = 100ms;
 constexpr Duration kTimeToExit = 1s;
 
-// Sockets with more than this part of the memory queued are a flood. They take up to thrice that.
-constexpr uint64_t kFloodDivisor = 200;
+// Sockets with more than this part of the memory are a flood.
+constexpr uint64_t kFloodDivisor = 100;
 
 // A page-out in flight is copied a few times over, for each of the areas.
 constexpr uint64_t kWriteWindowDivisor = 64;
@@ -33,12 +33,6 @@ constexpr uint64_t kLeastWriteWindow = 256 * kKiB;
 // A host that is swapping well has next to nothing available too, so this alone is no emergency.
 bool is_exhausted(const HostReading& host) {
   return host.available_bytes < std::min(host.total_bytes / 32, 256 * kMiB);
-}
-
-// Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
-bool is_flooded(const HostReading& host) {
-  return host.socket_bytes > host.total_bytes / kFloodDivisor &&
-         (is_exhausted(host) || host.available_bytes < host.socket_bytes / kShortageDivisor);
 }
 
 }  // namespace
@@ -79,9 +73,19 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   return response;
 }
 
+// Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
+bool ShortagePolicy::is_flooded(const HostReading& host) const {
+  return host.socket_bytes > host.total_bytes / kFloodDivisor &&
+         ((is_exhausted(host) && is_stalling(host.now)) ||
+          host.available_bytes < host.socket_bytes / kShortageDivisor);
+}
+
+bool ShortagePolicy::is_stalling(Instant now) const {
+  return now < last_stall_ + kLongestGapBetweenStalls;
+}
+
 bool ShortagePolicy::has_starved(const HostReading& host) {
-  const bool wants_memory =
-      host.page_outs_wait || host.now < last_stall_ + kLongestGapBetweenStalls;
+  const bool wants_memory = host.page_outs_wait || is_stalling(host.now);
   if (!is_exhausted(host) || !wants_memory ||
       host.paged_bytes >= last_progress_.paged_bytes + kLeastProgress) {
     last_progress_ = host;

@@ -11,7 +11,7 @@ struct HostReading {
   Instant now;
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
-  uint64_t socket_bytes = 0;  // Queued in the sockets of processes that may be killed.
+  uint64_t socket_bytes = 0;  // Taken by the sockets of processes that may be killed.
   bool page_outs_wait = false;
   // These only grow.
   uint64_t paged_bytes = 0;        // In either direction, with success.
@@ -38,6 +38,8 @@ class ShortagePolicy {
   ShortageResponse respond(const HostReading& host);
 
  private:
+  bool is_flooded(const HostReading& host) const;
+  bool is_stalling(Instant now) const;
   bool has_starved(const HostReading& host);
 
   HostReading previous_;

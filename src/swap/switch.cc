@@ -13,6 +13,7 @@
 #include "swap/full_cgroups.h"
 #include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
+#include "swap/renewal.h"
 #include "swap/server_control.h"
 
 namespace spillway::swap {
@@ -98,14 +99,17 @@ Status ensure_server(const Devices& devices) {
 }
 
 Status bring_pages_home(const Devices& devices, Stranded stranded) {
-  TRY_ASSIGN(std::vector<Path> nodes, nodes_that_are_on(devices));
-  if (nodes.empty()) {
-    return {};
-  }
   const auto unless_kept = [&](const Status& status) {
     return status || stranded == Stranded::kKeep ? status : give_up_pages(devices, status.error());
   };
+  TRY_ASSIGN(std::vector<Path> nodes, nodes_that_are_on(devices));
+  if (nodes.empty() && !is_renewing()) {
+    return {};
+  }
   TRY(unless_kept(ensure_server(devices)));
+  TRY(unless_kept(end_renewal()));
+  TRY(end_renewal());  // It may have been waiting for pages that have now been given up.
+  TRY_ASSIGN(nodes, nodes_that_are_on(devices));
   // Pages that do not fit go on to any area that the host has besides.
   if (count_areas() == nodes.size() && !folder::has(folder::kClosed)) {
     TRY(check_pages_fit_their_cgroups());
@@ -176,6 +180,7 @@ Status turn_on(const Settings& settings) {
     }
     TRY(present.is_fenced() ? fence.start_upkeep() : Status());
     TRY(upgrade_server());
+    TRY(end_renewal());
     return turn_areas_on(present);
   }
   TRY(folder::create(settings));
@@ -205,10 +210,13 @@ Status turn_off(Stranded stranded, const Path& only_of) {
 }
 
 bool has_lost_an_area() {
+  if (is_renewing()) {
+    return false;
+  }
   std::istringstream nodes(read_file(folder::kOn).value_or(""));
   for (std::string node; std::getline(nodes, node);) {
     if (const auto used = used_bytes(node); used && !*used) {
-      return true;
+      return !is_renewing();
     }
   }
   return false;

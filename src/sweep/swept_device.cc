@@ -37,9 +37,10 @@ void SweptDevice::note_held(uint64_t first_page, uint64_t pages) {
   }
 }
 
-void SweptDevice::start(std::shared_ptr<SlotReader> reader, Duration period) {
+void SweptDevice::start(std::shared_ptr<SlotReader> reader, Duration period, Listener listener) {
   CHECK(!reader_);
   reader_ = std::move(reader);
+  listener_ = std::move(listener);
   sweeping_ = true;
   period_ = period;
   if (groups_not_empty_ != 0) {
@@ -130,6 +131,7 @@ bool SweptDevice::begin_pass() {
 
 void SweptDevice::end_pass() {
   next_group_.reset();
+  listener_(!pass_failed_);
   if (!std::exchange(pass_failed_, false)) {
     failing_since_.reset();
   }

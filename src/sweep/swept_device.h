@@ -26,13 +26,17 @@ class SweptDevice final : public block::Device {
  public:
   // Whether the store under `inner` has contents for a page.
   using Holds = std::function<bool(uint64_t page)>;
+  // Told after each sweep whether the kernel's tables could be read.
+  using Listener = std::function<void(bool works)>;
 
   SweptDevice(Clock& clock, block::Device& inner, Holds holds);
 
   // For the pages that were stored before this object was made.
   void note_held(uint64_t first_page, uint64_t pages);
   // Nothing is swept before this call. The area need not be on yet.
-  void start(std::shared_ptr<SlotReader> reader, Duration period = kSweepPeriod);
+  void start(
+      std::shared_ptr<SlotReader> reader, Duration period = kSweepPeriod,
+      Listener listener = [](bool) {});
   // From now on it only passes requests on.
   void stop() { sweeping_ = false; }
 
@@ -69,6 +73,7 @@ class SweptDevice final : public block::Device {
   block::Device& inner_;
   Holds holds_;
   std::shared_ptr<SlotReader> reader_;  // Null before start().
+  Listener listener_;
   bool sweeping_ = false;
   Duration period_ = kSweepPeriod;
   std::unique_ptr<Timer> timer_;

@@ -45,12 +45,16 @@ only_the_survivors_pages_are_left() {
 
 # kill_one_of_two KIND COMMAND: the command is run just before the victim is killed.
 kill_one_of_two() {
-  local killed seconds
   start_checker survivor hold anonymous 48 contained survivor &
   local starter=$!
   start_checker victim hold "$1" 48 contained victim
   wait $starter
   $2
+  expect_victims_pages_to_leave
+}
+
+expect_victims_pages_to_leave() {
+  local killed seconds
   kill_victim
   killed=$(date +%s)
   until only_the_survivors_pages_are_left || [ $(($(date +%s) - killed)) -ge 30 ]; do
@@ -69,6 +73,41 @@ replace_server() {
   kill -9 "$(cat /run/spillway-swap/serving)"
 }
 
+# A renewal moves all of the survivor's pages, which is slow under emulation, so it has few. On one
+# processor it shares its clusters of slots with the victim.
+kill_one_of_two_without_a_sweep() {
+  mount -t tmpfs tmpfs /sys/kernel/btf
+  start_checker victim churn anonymous 24 contained victim taskset 1
+  start_checker survivor hold anonymous 19 contained survivor taskset 1
+  expect_victims_pages_to_leave
+  grep 'renewing the swap areas' /var/tmp/cluster/host0/*.log || fail "no area was renewed"
+  await "[ \$(grep -c ^/dev /proc/swaps) = $AREAS ]"
+  expect_no_kernel_warning
+}
+
+bytes_of_slots() {
+  awk 'NR > 1 {sum += $4 * 1024} END {print sum}' /proc/swaps
+}
+
+# As a runtime does: nobody reclaims the cgroup before it is removed.
+remove_cgroup_while_writes_wait() {
+  local cgroup killed
+  start_checker victim churn anonymous 24 contained victim
+  cgroup=$(find /sys/fs/cgroup -name 'memory.stat' -path '*/spillway-*')
+  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -STOP
+  sleep 1
+  kill -9 "$(awk '/PPid/ {print $2}' "/proc/$(cat /tmp/victim/pid)/status")"
+  killed=$(date +%s)
+  sleep 0.5
+  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -CONT
+  await "[ ! -e $cgroup ]"
+  until [ "$(bytes_of_slots)" -le $SLOT_CACHES ]; do
+    say "$(bytes_of_slots) bytes of slots are in use"
+    [ $(($(date +%s) - killed)) -lt 30 ] || fail "the swap cache keeps the victim's pages"
+    sleep 1
+  done
+}
+
 kill_while_writes_wait() {
   local used
   start_checker victim churn anonymous 24 contained victim
@@ -79,7 +118,7 @@ kill_while_writes_wait() {
   cat /var/tmp/cluster/host[123]/*.pid | xargs kill -CONT
   finish_checker victim 137
   sleep 6
-  used=$(awk 'NR > 1 {sum += $4 * 1024} END {print sum}' /proc/swaps)
+  used=$(bytes_of_slots)
   say "$used bytes of slots are in use"
   [ "$used" -le $((SLOT_CACHES + 256 * 1024)) ] || fail "the swap cache keeps the victim's pages"
 }

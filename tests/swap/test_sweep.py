@@ -22,6 +22,14 @@ def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
     assert run(kernel, "kill_while_writes_wait", processors=1) == 0
 
 
+def test_they_leave_as_soon_where_the_kernel_cannot_be_swept(kernel):
+    assert run(kernel, "kill_one_of_two_without_a_sweep", processors=2) == 0
+
+
+def test_pages_of_a_removed_cgroup_give_up_their_slots(kernel):
+    assert run(kernel, "remove_cgroup_while_writes_wait", processors=1) == 0
+
+
 def test_constant_sweeping_under_hard_paging_changes_no_byte(kernel):
     assert run(kernel, "page_hard_while_others_die; expect_swept 2000",
                kernel_options="SPILLWAY_DEBUG_SWEEP_OFTEN=1") == 0
