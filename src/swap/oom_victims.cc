@@ -80,7 +80,8 @@ bool OomVictims::Victim::hold_open(const std::vector<Victim>& known) {
   name = printable(comm->substr(0, comm->size() - 1));
   status = open_status_of(pid);
   // Finding a cgroup is the dearest step. A runtime moves a process before it runs another program.
-  const auto same = std::ranges::find_if(known, [this](const Victim& one) { return one.pid == pid && one.name == name; });
+  const auto same = std::ranges::find_if(
+      known, [this](const Victim& one) { return one.pid == pid && one.name == name; });
   cgroup = same != known.end() ? same->cgroup : Cgroup::path_of(pid).value_or("/");
   cgroup_usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
   if (!cgroup_usage) {
