@@ -59,7 +59,16 @@ bool SwapHost::is_ours() const {
   return present && present->agent_socket == settings_.agent_socket;
 }
 
+void SwapHost::keep_descriptors() {
+  if (is_ours() && !swap::folder::has(swap::folder::kClosed)) {
+    keeper_.keep(swap::folder::read_settings().value_or({}).areas);
+  } else {
+    keeper_.let_go();
+  }
+}
+
 void SwapHost::check_server() {
+  keep_descriptors();
   if (turning_on_.pid == 0 && is_ours() && swap_has_lost_its_server()) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
@@ -87,14 +96,16 @@ Status SwapHost::spawn(Command& command, std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), {program_, "swap"});
   TRY_ASSIGN(command.pid, spawn_independent(arguments, Fd(ends[1])));
   TRY_ASSIGN(command.process, open_pidfd(command.pid));
-  TRY_ASSIGN(command.exit_watch, loop_.watch(command.process.get(), EPOLLIN, [&command](uint32_t) {
-    int status = 0;
-    ::waitpid(command.pid, &status, 0);
-    std::array<char, PIPE_BUF> reason{"`spillway swap` died"};
-    const ssize_t got = ::read(command.output.get(), reason.data(), reason.size());
-    const std::string text = got > 0 ? std::string(reason.data(), got) : reason.data();
-    finish(command, status == 0 ? Status() : failure("{}", text));
-  }));
+  TRY_ASSIGN(command.exit_watch,
+             loop_.watch(command.process.get(), EPOLLIN, [this, &command](uint32_t) {
+               int status = 0;
+               ::waitpid(command.pid, &status, 0);
+               std::array<char, PIPE_BUF> reason{"`spillway swap` died"};
+               const ssize_t got = ::read(command.output.get(), reason.data(), reason.size());
+               const std::string text = got > 0 ? std::string(reason.data(), got) : reason.data();
+               keep_descriptors();
+               finish(command, status == 0 ? Status() : failure("{}", text));
+             }));
   return {};
 }
 

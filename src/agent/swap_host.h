@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "os/event_loop.h"
+#include "swap/descriptor_keeper.h"
 #include "swap/settings.h"
 
 namespace spillway {
@@ -43,6 +44,7 @@ class SwapHost {
 
   bool is_ours() const;
   void check_server();
+  void keep_descriptors();
   void run(Command& command, std::vector<std::string> arguments, Done done);
   Status spawn(Command& command, std::vector<std::string> arguments);
   static void finish(Command& command, const Status& status);
@@ -50,6 +52,7 @@ class SwapHost {
   EventLoop& loop_;
   const swap::Settings settings_;
   const std::string program_;
+  swap::DescriptorKeeper keeper_;
   Command turning_on_;
   Command recovering_;
   Command renewing_;

@@ -15,6 +15,8 @@ inline const Path kProgram = kRoot / "spillway-swap";
 inline const Path kServerPid = kRoot / "server.pid";
 inline const Path kStandbyPid = kRoot / "standby.pid";
 inline const Path kRenewalPid = kRoot / "renewal.pid";
+// Says which process has a DescriptorKeeper, and which descriptors that has.
+inline const Path kKept = kRoot / "kept";
 // Exists if the last sweep could not read the kernel's tables.
 inline const Path kUnswept = kRoot / "unswept";
 // Holds the id of the last server to have got as far as serving every area.

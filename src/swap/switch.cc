@@ -9,6 +9,7 @@
 #include "adviser/settings.h"
 #include "block/kernel_device.h"
 #include "os/local_socket.h"
+#include "swap/descriptor_keeper.h"
 #include "swap/folder.h"
 #include "swap/full_cgroups.h"
 #include "swap/host_tuning.h"
@@ -74,10 +75,17 @@ Status turn_areas_on(const Settings& settings) {
   return replace_file(folder::kOn, nodes);
 }
 
-// A loop device's connection ends with the last process that holds it.
-bool can_have_a_new_server(const Devices& devices) {
-  return folder::has(folder::kServing) && !folder::has(folder::kClosed) &&
-         devices.front()->transport() != block::Transport::kLoop;
+// What start_server() needs. Fails if there can be no new server.
+Result<std::vector<Fd>> descriptors_for_a_new_server(const Devices& devices) {
+  if (folder::has(folder::kServing) && !folder::has(folder::kClosed)) {
+    if (devices.front()->transport() != block::Transport::kLoop) {
+      return std::vector<Fd>();
+    }
+    if (auto kept = copy_kept_descriptors()) {
+      return kept;
+    }
+  }
+  return failure("the server and its standby have both died");
 }
 
 Status give_up_pages(const Devices& devices, const Error& reason) {
@@ -94,8 +102,8 @@ Status ensure_server(const Devices& devices) {
   if (folder::has_server()) {
     return {};
   }
-  return can_have_a_new_server(devices) ? start_server({})
-                                        : failure("the server and its standby have both died");
+  TRY_ASSIGN(std::vector<Fd> kept, descriptors_for_a_new_server(devices));
+  return start_server(std::move(kept));
 }
 
 Status bring_pages_home(const Devices& devices, Stranded stranded) {
@@ -155,9 +163,9 @@ Status recover_locked() {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(Devices devices, open_devices(settings));
   const bool is_wanted = !settings.modelled || connect_local(settings.agent_socket, 0s);
-  if (is_wanted && can_have_a_new_server(devices)) {
+  if (auto kept = descriptors_for_a_new_server(devices); kept && is_wanted) {
     spdlog::warn("the swap of {} has no server; starting one", settings.host);
-    return start_server({});
+    return start_server(*std::move(kept));
   }
   spdlog::warn("clearing the swap that {} has left", settings.host);
   devices.clear();

@@ -108,12 +108,11 @@ kill_server_and_standby() {
   kill -9 "$server" "$standby"
 }
 
-# server_and_standby_die_together STATUS: that of a program whose pages were out.
 server_and_standby_die_together() {
   say "the server and its standby die together"
   start_checker holder hold anonymous 24 paged
   kill_server_and_standby
-  finish_checker holder "$1"
+  finish_checker holder 0
 }
 
 # dead_areas_are_cleared STATUS: that of a program whose pages were out.
@@ -139,9 +138,9 @@ unreachable_pages_can_be_given_up() {
 check_server() {
   survives_kills_and_an_upgrade "$@"
   lost_pages_harm_only_their_owner
-  # Only a loop device cannot outlive both.
+  server_and_standby_die_together
+  # Only a loop device cannot outlive all three.
   if [ "$1" = loop ]; then outcome=$SIGBUS_STATUS; else outcome=0; fi
-  server_and_standby_die_together $outcome
   dead_areas_are_cleared $outcome
   expect_no_kernel_warning
 }

@@ -45,16 +45,12 @@ only_the_survivors_pages_are_left() {
 
 # kill_one_of_two KIND COMMAND: the command is run just before the victim is killed.
 kill_one_of_two() {
+  local killed seconds
   start_checker survivor hold anonymous 48 contained survivor &
   local starter=$!
   start_checker victim hold "$1" 48 contained victim
   wait $starter
   $2
-  expect_victims_pages_to_leave
-}
-
-expect_victims_pages_to_leave() {
-  local killed seconds
   kill_victim
   killed=$(date +%s)
   until only_the_survivors_pages_are_left || [ $(($(date +%s) - killed)) -ge 30 ]; do
@@ -73,15 +69,17 @@ replace_server() {
   kill -9 "$(cat /run/spillway-swap/serving)"
 }
 
-# A renewal moves all of the survivor's pages, which is slow under emulation, so it has few. On one
-# processor it shares its clusters of slots with the victim.
+# A renewal moves all of the survivor's pages, which is too slow under emulation to be timed. On one
+# processor the survivor shares its clusters of slots with the victim.
 kill_one_of_two_without_a_sweep() {
   mount -t tmpfs tmpfs /sys/kernel/btf
   start_checker victim churn anonymous 24 contained victim taskset 1
   start_checker survivor hold anonymous 19 contained survivor taskset 1
-  expect_victims_pages_to_leave
-  grep 'renewing the swap areas' /var/tmp/cluster/host0/*.log || fail "no area was renewed"
-  await "[ \$(grep -c ^/dev /proc/swaps) = $AREAS ]"
+  kill_victim
+  finish_checker victim 137
+  await "[ \$(dmesg | grep -c 'Adding .* swap') -ge $((2 * AREAS)) ] || ! sleep 1"
+  await "only_the_survivors_pages_are_left || ! sleep 1"
+  finish_checker survivor 0
   expect_no_kernel_warning
 }
 

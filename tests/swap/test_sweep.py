@@ -4,7 +4,11 @@ import pytest
 
 from swap.guests import run_checks
 
-pytestmark = [pytest.mark.guest, pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])]
+pytestmark = pytest.mark.guest
+
+on_every_kernel = pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
+on_one_kernel_unless_long = pytest.mark.parametrize(
+    "kernel", ["6.12", *(pytest.param(kernel, marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
 
 
 def run(kernel, commands, **guest):
@@ -13,23 +17,28 @@ def run(kernel, commands, **guest):
 
 
 # On one processor the two containers share nearly every cluster of slots.
+@on_every_kernel
 @pytest.mark.parametrize("kind, meanwhile", [("anonymous", "true"), ("memfd", "replace_server")])
 def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, kind, meanwhile):
     assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
 
 
+@on_every_kernel
 def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
     assert run(kernel, "kill_while_writes_wait", processors=1) == 0
 
 
-def test_they_leave_as_soon_where_the_kernel_cannot_be_swept(kernel):
+@on_one_kernel_unless_long
+def test_dead_pages_leave_where_the_kernel_cannot_be_swept(kernel):
     assert run(kernel, "kill_one_of_two_without_a_sweep", processors=2) == 0
 
 
+@on_one_kernel_unless_long
 def test_pages_of_a_removed_cgroup_give_up_their_slots(kernel):
     assert run(kernel, "remove_cgroup_while_writes_wait", processors=1) == 0
 
 
+@on_every_kernel
 def test_constant_sweeping_under_hard_paging_changes_no_byte(kernel):
     assert run(kernel, "page_hard_while_others_die; expect_swept 2000",
                kernel_options="SPILLWAY_DEBUG_SWEEP_OFTEN=1") == 0

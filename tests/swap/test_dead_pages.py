@@ -1,0 +1,33 @@
+"""A killed container's pages leave the donors on this machine's kernel, whether or not it can be swept."""
+
+import os
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.container import Container
+from harness.puppet import PUPPET, Puppet
+
+pytestmark = pytest.mark.swap
+
+
+def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup):
+    # With the agent's reclaimers on one processor too, the two share nearly every cluster of slots.
+    processor = min(os.sched_getaffinity(0))
+    for thread in os.listdir(f"/proc/{cluster[0].pid}/task"):
+        os.sched_setaffinity(int(thread), [processor])
+    containers = [cleanup.enter_context(Container(cluster[0], 32 * MIB, ["taskset", "-c", processor, PUPPET]))
+                  for _ in range(2)]
+    survivor, victim = (Puppet(container.pager) for container in containers)
+    for _ in range(96):
+        for puppet in (survivor, victim):
+            puppet.do("grow 1")
+
+    def stored():
+        return sum(area["stored_bytes"] for area in cluster[0].status()["borrowers"])
+
+    most = survivor.bytes_out() * 5 // 4 + os.cpu_count() * MIB // 2  # As docs/sweep.md says.
+    assert stored() > most
+    containers[1].pager.kill()
+    wait_until(lambda: stored() <= most, "the victim's pages have been freed", seconds=30, interval=0.2)
+    survivor.do("check")

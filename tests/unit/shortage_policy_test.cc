@@ -1,0 +1,87 @@
+#include "swap/shortage_policy.h"
+
+#include <gmock/gmock.h>
+
+#include "base/size.h"
+
+namespace spillway::swap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ShortagePolicyTest : public testing::Test {
+ protected:
+  // Gives the kills. The counters grow by the given amounts every 100 ms.
+  std::vector<Kill> run_for(Duration time, uint64_t stalls, uint64_t paged_bytes = 0) {
+    std::vector<Kill> kills;
+    for (const Instant end = host.now + time; host.now < end; host.now += 100ms) {
+      host.allocation_stalls += stalls;
+      host.paged_bytes += paged_bytes;
+      response = policy.respond(host);
+      if (response.kill != Kill::kNobody) {
+        kills.push_back(response.kill);
+      }
+    }
+    return kills;
+  }
+
+  ShortagePolicy policy;
+  HostReading host{.now = Instant(1h), .total_bytes = 256 * kGiB, .available_bytes = 20 * kMiB};
+  ShortageResponse response;
+};
+
+TEST_F(ShortagePolicyTest, PageOutsMayWaitForEverWhileTheHostHasMemory) {
+  host.available_bytes = 10 * kGiB;
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  EXPECT_EQ(response.write_patience, Duration::max());
+  EXPECT_GT(response.write_window, 100 * kMiB);
+}
+
+TEST_F(ShortagePolicyTest, AFullHostThatIsIdleOrSwapsWellLosesNobody) {
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(1min, 10, kMiB), IsEmpty());
+  EXPECT_LT(response.write_window, kMiB);
+}
+
+TEST_F(ShortagePolicyTest, ATrickleOfPagesDoesNotPutOffAKill) {
+  EXPECT_THAT(run_for(3s, 1, kPageSize), IsEmpty());
+  EXPECT_THAT(run_for(3s, 1, kPageSize), ElementsAre(Kill::kMostMemory));
+}
+
+TEST_F(ShortagePolicyTest, PageOutsFailAfterAKillAndForAWhileAfterTheShortage) {
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(3500ms, 0), ElementsAre(Kill::kMostMemory));
+  EXPECT_LT(response.write_patience, 1s);
+  host.available_bytes = 100 * kGiB;
+  EXPECT_THAT(run_for(8s, 0), IsEmpty());
+  EXPECT_LT(response.write_patience, 5s);
+  run_for(8s, 0);
+  EXPECT_EQ(response.write_patience, Duration::max());
+}
+
+TEST_F(ShortagePolicyTest, TheKernelsOwnKillIsGivenTime) {
+  run_for(2500ms, 1);
+  ++host.kernel_kills;
+  EXPECT_THAT(run_for(2500ms, 1), IsEmpty());
+}
+
+TEST_F(ShortagePolicyTest, APauseIsNoStarvation) {
+  host.page_outs_wait = true;
+  run_for(1s, 1);
+  host.now += 1min;
+  EXPECT_THAT(run_for(1s, 1), IsEmpty());
+}
+
+TEST_F(ShortagePolicyTest, AFloodIsKilledBeforeItHasTakenEverything) {
+  host.socket_bytes = 100 * kGiB;
+  host.available_bytes = 20 * kGiB;
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  host.available_bytes = 10 * kGiB;
+  EXPECT_THAT(run_for(1s, 0), ElementsAre(Kill::kMostInSockets));
+}
+
+}  // namespace
+}  // namespace spillway::swap
