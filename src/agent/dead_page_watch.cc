@@ -14,19 +14,17 @@ constexpr Duration kDeadPagesWatchedFor = 1min;  // After a container has ended.
 // Time for the kernel's discards, and for `run` and `attach` to reclaim an empty cgroup.
 constexpr Duration kDeadPagesToleratedFor = 5s;
 // A renewal moves every live page, so it must free at least this part as many.
-constexpr uint64_t kLivePagesForEachDead = 4;
+constexpr uint64_t kLivePagesForEachDead = 8;
 
 bool can_move_its_pages(const BorrowerStatus& area) {
   const VolumeStats& volume = area.volume;
   return area.responsive && !volume.waiting_for_room && volume.unreachable_bytes == 0;
 }
 
-// What a sweep would leave, less the slots that kernels before 6.15 cache.
 uint64_t bytes_of_slots_in_use() {
   struct sysinfo host {};
   ::sysinfo(&host);
-  return minus_or_zero(host.totalswap - host.freeswap,
-                       2 * adviser::kKernelCountBatch * ::get_nprocs());
+  return host.totalswap - host.freeswap;
 }
 
 }  // namespace
@@ -76,11 +74,14 @@ void DeadPageWatch::weigh(const std::vector<BorrowerStatus>& borrowers) {
   if (swap_.is_renewing() || left_bytes_ == 0) {
     return;
   }
-  const uint64_t live = live_bytes();
-  left_bytes_ = std::min(left_bytes_, minus_or_zero(stored, live));
+  const uint64_t in_use = bytes_of_slots_in_use();
+  const uint64_t live = std::min(live_bytes(), in_use);
+  left_bytes_ = std::min(left_bytes_, minus_or_zero(std::max(stored, in_use), live));
+  // A sweep frees all but the slots in use, some of which kernels before 6.15 merely cache.
+  const uint64_t cached = 2 * adviser::kKernelCountBatch * ::get_nprocs();
   const uint64_t dead = swap::folder::has(swap::folder::kUnswept)
                             ? left_bytes_
-                            : std::min(left_bytes_, minus_or_zero(bytes_of_slots_in_use(), live));
+                            : std::min(left_bytes_, minus_or_zero(in_use, live + cached));
   const Instant now = clock_.now();
   if (dead <= live / kLivePagesForEachDead) {
     too_many_since_.reset();

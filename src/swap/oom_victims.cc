@@ -14,6 +14,7 @@
 #include "container/cgroups/cgroup.h"
 #include "os/file.h"
 #include "os/pidfd.h"
+#include "os/process_identity.h"
 #include "swap/socket_queues.h"
 
 namespace spillway::swap {
@@ -70,43 +71,20 @@ std::set<pid_t> list_user_processes() {
 
 }  // namespace
 
-bool OomVictims::Victim::hold_open(const std::vector<Victim>& known) {
-  Result<Fd> opened = open_pidfd(pid);
-  const Result<std::string> comm = read_file(fmt::format("/proc/{}/comm", pid));
-  if (!opened || !comm) {
-    return false;
-  }
-  process = *std::move(opened);
-  name = printable(comm->substr(0, comm->size() - 1));
-  status = open_status_of(pid);
-  // Finding a cgroup is the dearest step. A runtime moves a process before it runs another program.
-  const auto same = std::ranges::find_if(
-      known, [this](const Victim& one) { return one.pid == pid && one.name == name; });
-  cgroup = same != known.end() ? same->cgroup : Cgroup::path_of(pid).value_or("/");
-  cgroup_usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
-  if (!cgroup_usage) {
-    cgroup_usage = open_or_nothing(cgroup / "memory.usage_in_bytes", O_RDONLY);
-  }
-  // The agent's sockets carry other hosts' pages, and are soon read.
-  static const Path own_cgroup = Cgroup::path_of(::getpid()).value_or("/");
-  if (cgroup == own_cgroup && name == "spillway") {
-    socket_bytes = 0;
-  }
-  return score(Kill::kMostMemory) != 0;
-}
-
 // A page on its way to swap counts as swapped, though it still takes memory. Only the cgroup tells
 // those from the pages that have left, which a kill does not free.
-int64_t OomVictims::Victim::score(Kill rule) const {
-  if (rule == Kill::kMostInSockets) {
-    return socket_bytes != 0 && read_footprint(status) ? static_cast<int64_t>(socket_bytes) : 0;
+int64_t OomVictims::Victim::held_bytes(Kill rule) const {
+  const bool only_sockets = rule == Kill::kMostInSockets;
+  if (only_sockets && (socket_bytes == 0 || process->is_the_agent)) {
+    return 0;  // The agent's carry other hosts' pages, and are soon read.
   }
-  const std::optional<uint64_t> footprint = read_footprint(status);
-  if (!footprint) {
+  const std::optional<uint64_t> pages = read_footprint(process->status);
+  if (!pages) {
     return 0;
   }
-  const uint64_t held = std::min(*footprint, read_cgroup_usage(cgroup_usage)) + socket_bytes;
-  return static_cast<int64_t>(held) + adjustment;
+  const uint64_t in_memory =
+      only_sockets ? 0 : std::min(*pages, read_cgroup_usage(process->cgroup_usage));
+  return static_cast<int64_t>(in_memory + socket_bytes);
 }
 
 std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& on_progress) {
@@ -120,13 +98,9 @@ std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& 
     if (points == 0 || pid == 1) {
       continue;
     }
-    Victim victim{.pid = pid,
-                  .adjustment = points * bytes_per_point,
-                  .socket_bytes = sockets.take_bytes_of(pid),
-                  .status = open_status_of(pid)};
-    victim.first_score = victim.score(Kill::kMostMemory);
-    victim.status.reset();
-    all.push_back(std::move(victim));
+    if (const std::optional<uint64_t> footprint = read_footprint(open_status_of(pid))) {
+      all.push_back({pid, points * bytes_per_point, *footprint, sockets.take_bytes_of(pid)});
+    }
   }
   for (Victim& victim : all) {
     victim.socket_bytes = sockets.memory_for(victim.socket_bytes);
@@ -134,19 +108,46 @@ std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& 
   return all;
 }
 
-void OomVictims::choose(const std::function<void()>& on_progress) {
-  std::vector<Victim> all = survey(on_progress);
-  std::ranges::sort(all, std::greater(), &Victim::first_score);
-  std::ranges::sort(std::span(all).subspan(std::min(all.size(), kLargestHeldOpen)), std::greater(),
-                    &Victim::socket_bytes);
-  all.resize(std::min(all.size(), kLargestHeldOpen + kSocketOwnersHeldOpen));
-  std::vector<Victim> victims;
-  for (Victim& victim : all) {
-    on_progress();
-    if (victim.hold_open(victims_)) {
-      victims.push_back(std::move(victim));
-    }
+// A runtime moves a process to its cgroup before that runs a program of another name.
+std::shared_ptr<const OomVictims::OpenProcess> OomVictims::hold_open(pid_t pid) const {
+  const std::string line = read_file(fmt::format("/proc/{}/comm", pid)).value_or("\n");
+  const std::string name = printable(line.substr(0, line.size() - 1));
+  const auto known = std::ranges::find(victims_, pid, &Victim::pid);
+  if (known != victims_.end() && known->process->name == name &&
+      !await_exit(known->process->pidfd, 0s)) {
+    return known->process;
   }
+  Result<Fd> pidfd = open_pidfd(pid);
+  if (!pidfd) {
+    return nullptr;
+  }
+  const Path cgroup = Cgroup::path_of(pid).value_or("/");
+  Fd usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
+  auto process = std::make_shared<const OpenProcess>(OpenProcess{
+      .name = name,
+      .started = ProcessIdentity::of(pid).started,
+      .is_the_agent = name == "spillway" && cgroup == Cgroup::path_of(::getpid()).value_or({}),
+      .pidfd = *std::move(pidfd),
+      .status = open_status_of(pid),
+      .cgroup_usage =
+          usage ? std::move(usage) : open_or_nothing(cgroup / "memory.usage_in_bytes", O_RDONLY)});
+  read_cgroup_usage(process->cgroup_usage);  // Both first reads are made here.
+  return read_footprint(process->status) ? process : nullptr;
+}
+
+void OomVictims::choose(const std::function<void()>& on_progress) {
+  std::vector<Victim> victims = survey(on_progress);
+  std::ranges::sort(victims, std::greater(), [](const Victim& victim) {
+    return victim.adjustment + static_cast<int64_t>(victim.footprint + victim.socket_bytes);
+  });
+  std::ranges::sort(std::span(victims).subspan(std::min(victims.size(), kLargestHeldOpen)),
+                    std::greater(), &Victim::socket_bytes);
+  victims.resize(std::min(victims.size(), kLargestHeldOpen + kSocketOwnersHeldOpen));
+  for (Victim& victim : victims) {
+    on_progress();
+    victim.process = hold_open(victim.pid);
+  }
+  std::erase_if(victims, [](const Victim& victim) { return !victim.process; });
   {
     const std::lock_guard lock(mutex_);
     victims_.swap(victims);
@@ -154,10 +155,10 @@ void OomVictims::choose(const std::function<void()>& on_progress) {
   for (const Victim& former : victims) {
     if (former.killed_for == Kill::kMostMemory) {
       spdlog::critical("the host was out of memory and no page could leave: killed process {} ({})",
-                       former.pid, former.name);
+                       former.pid, former.process->name);
     } else if (former.killed_for == Kill::kMostInSockets) {
       spdlog::critical("the host was out of memory: killed process {} ({}), with {} in its sockets",
-                       former.pid, former.name, format_size(former.socket_bytes));
+                       former.pid, former.process->name, format_size(former.socket_bytes));
     }
   }
 }
@@ -166,27 +167,42 @@ uint64_t OomVictims::socket_bytes() {
   const std::lock_guard lock(mutex_);
   uint64_t bytes = 0;
   for (const Victim& victim : victims_) {
-    bytes += victim.score(Kill::kMostInSockets);
+    bytes += victim.held_bytes(Kill::kMostInSockets);
   }
   return bytes;
 }
 
-void OomVictims::kill(Kill whom) {
-  const std::lock_guard lock(mutex_);
+// The youngest of those that hold at least half as much as the foremost. It loses the least work,
+// and the host had enough before it came.
+OomVictims::Victim* OomVictims::pick(Kill rule) {
+  const auto score = [rule](const Victim& victim, int64_t held) {
+    return held + (rule == Kill::kMostMemory ? victim.adjustment : 0);
+  };
+  std::array<int64_t, kLargestHeldOpen + kSocketOwnersHeldOpen> held{};
+  int64_t bar = 0;
+  for (size_t i = 0; i < victims_.size(); ++i) {
+    held[i] = victims_[i].held_bytes(rule);
+    bar = std::max(bar, held[i] != 0 ? score(victims_[i], held[i] / 2) : 0);
+  }
   Victim* chosen = nullptr;
-  int64_t highest = 0;
-  for (Victim& victim : victims_) {
-    if (const int64_t score = victim.score(whom); score > highest) {
+  for (size_t i = 0; i < victims_.size(); ++i) {
+    Victim& victim = victims_[i];
+    if (held[i] != 0 && score(victim, held[i]) >= bar &&
+        (chosen == nullptr || victim.process->started > chosen->process->started)) {
       chosen = &victim;
-      highest = score;
     }
   }
-  if (chosen != nullptr) {
+  return chosen;
+}
+
+void OomVictims::kill(Kill whom) {
+  const std::lock_guard lock(mutex_);
+  if (Victim* const chosen = pick(whom)) {
     chosen->killed_for = whom;
     // Not by send_signal(), whose error has a text.
-    ::syscall(SYS_pidfd_send_signal, chosen->process.get(), SIGKILL, nullptr, 0);
+    ::syscall(SYS_pidfd_send_signal, chosen->process->pidfd.get(), SIGKILL, nullptr, 0);
     // It is probably waiting for the swap device, which no signal interrupts.
-    ::syscall(SYS_process_mrelease, chosen->process.get(), 0);
+    ::syscall(SYS_process_mrelease, chosen->process->pidfd.get(), 0);
   }
 }
 

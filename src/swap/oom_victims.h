@@ -3,11 +3,12 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
-#include "os/file.h"
+#include "os/fd.h"
 #include "swap/shortage_policy.h"
 
 namespace spillway::swap {
@@ -29,25 +30,31 @@ class OomVictims {
   void kill(Kill whom);
 
  private:
+  struct OpenProcess {
+    std::string name;
+    uint64_t started = 0;
+    bool is_the_agent = false;
+    Fd pidfd;
+    Fd status;
+    Fd cgroup_usage;
+  };
+
   struct Victim {
-    // Opens the rest of its files. False if it has gone.
-    bool hold_open(const std::vector<Victim>& known);
-    // The bytes that count against it now. Zero once it has been killed.
-    int64_t score(Kill rule) const;
+    // What a kill would free just now, by the rule's measure. Zero once it has been killed.
+    int64_t held_bytes(Kill rule) const;
 
     pid_t pid = 0;
     int64_t adjustment = 0;  // By how much its oom_score_adj exceeds the lowest, in bytes.
+    uint64_t footprint = 0;  // This and the next are as of choose().
     uint64_t socket_bytes = 0;
-    int64_t first_score = 0;
-    std::string name;
-    Path cgroup;
-    Fd status;
-    Fd process;
-    Fd cgroup_usage;
+    std::shared_ptr<const OpenProcess> process;
     Kill killed_for = Kill::kNobody;
   };
 
   static std::vector<Victim> survey(const std::function<void()>& on_progress);
+  // Null if it has gone.
+  std::shared_ptr<const OpenProcess> hold_open(pid_t pid) const;
+  Victim* pick(Kill rule);
 
   std::mutex mutex_;  // Nothing is allocated while this is held.
   std::vector<Victim> victims_;

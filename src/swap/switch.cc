@@ -16,6 +16,7 @@
 #include "swap/kernel_swap.h"
 #include "swap/renewal.h"
 #include "swap/server_control.h"
+#include "swap/unit_limits.h"
 
 namespace spillway::swap {
 namespace {
@@ -143,7 +144,9 @@ Status turn_off_locked(Stranded stranded) {
   if (settings.is_fenced()) {
     fence.end_upkeep();  // Or a container would lose its swap before its limit is raised.
   }
+  const std::vector<adviser::Record> containers = adviser::find_records(settings.agent_socket);
   adviser::release_all(settings.agent_socket);
+  tell_systemd_of_raised_limits(containers);
   TRY(bring_pages_home(devices, stranded));
   if (settings.is_fenced()) {
     fence.lift();

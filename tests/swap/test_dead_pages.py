@@ -26,7 +26,7 @@ def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup)
     def stored():
         return sum(area["stored_bytes"] for area in cluster[0].status()["borrowers"])
 
-    most = survivor.bytes_out() * 5 // 4 + os.cpu_count() * MIB // 2  # As docs/sweep.md says.
+    most = survivor.bytes_out() * 9 // 8 + os.cpu_count() * MIB // 2  # As docs/sweep.md says.
     assert stored() > most
     containers[1].pager.kill()
     wait_until(lambda: stored() <= most, "the victim's pages have been freed", seconds=30, interval=0.2)
