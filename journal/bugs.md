@@ -80,16 +80,11 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [369](swap-engine-open-bugs.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
 | [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
 | [372](bug-372-areas-went-off-unnoticed.md) | partly fixed | Containers waited for a swap that had been turned off behind Spillway's back |
-| [360](swap-engine-open-bugs.md) | open | On a kernel that cannot be swept, dead pages stay on donors |
-| [361](swap-engine-open-bugs.md) | open | Pages that were being written when their container died stay on donors |
+| [360](renewing-areas.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
 | [362](unparking.md#torn-slabs-bug-362) | partly fixed | A restarted donor's slabs stayed parked in a full pool |
 | [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
 | [365](no-page-can-leave.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
-| [366](swap-engine-open-bugs.md) | open | A loop device dies with the server and its standby |
-| [375](host-out-of-memory.md) | open | On cgroup v1, a host that runs out of memory stalls, or loses every program |
-| [376](host-out-of-memory.md) | open | Under a flood of unread sockets, every program can be killed, and the kernel then panics |
-| [377](host-out-of-memory.md) | open | Two hosts with no local disk that lend to each other can hang |
-| [378](../docs/swap.md#turning-it-on-and-off) | open | After `swap off` by hand, a reload of systemd lowers the raised limits |
+| [366](swap-engine-open-bugs.md) | partly fixed | A loop device dies with the server and its standby |
 
 ## Fixed
 
@@ -386,3 +381,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [373](bug-373-deleted-cluster-folder.md) | A modelled cluster whose folder was deleted cannot be stopped |
 | [374](bug-374-job-outlives-run-after-swap-off.md) | After `swap off`, a job outlives the killing of its `run` |
 | [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |
+| [361](renewing-areas.md) | Pages that were being written when their container died stayed on donors |
+| [375](host-out-of-memory.md) | On cgroup v1, a host that ran out of memory stalled, or lost every program |
+| [376](host-out-of-memory.md) | Under a flood of unread sockets, every program could be killed, and the kernel then panicked |
+| [377](host-out-of-memory.md) | Two hosts with no local disk that lend to each other could hang |
+| [378](../docs/swap.md#turning-it-on-and-off) | After `swap off` by hand, a reload of systemd lowered the raised limits |

@@ -6,7 +6,7 @@ reserve further than even a real-time thread may. Every reclaimer then waits in 
 All trials ran in guests of 384 MiB with two processors, on Linux 6.12 and ublk unless said, with three donors outside. The machine
 was overloaded, so times mean little. Most rows are one run. At first about 115 MiB was available, and in the last table 48.
 
-## The watchdog
+## The first watchdog
 
 | option | |
 |---|---|
@@ -45,7 +45,7 @@ A flood that stops at the usual limit leaves memory free, but starves the server
 | `SO_RESERVE_MEM` at each connect | 15 to 30 pages in a second. Connections are made at the first page-out, when the limit has been reached. |
 | Sockets that are made and reserved in advance | Finished in 57 s, with over 200 pages in a second. |
 
-## As it stands
+## Its results
 
 | scene | result |
 |---|---|
@@ -69,8 +69,33 @@ watchdog's one page. Next to try: also kill while threads have been in global re
 Two changes rest on reasoning alone, and no trial isolates them: the server loads all its code at the start, and the agent's threads,
 but for the adviser's, have `PR_SET_IO_FLUSHER`. The reserve on v1, which needs `memory.kmem.tcp.limit_in_bytes` written, is granted, but its gain was not measured.
 
-## The flood is not beaten
+## It did not beat the flood
 
 In the first run of all the guests on a quiet machine, two of the four floods that take all memory ended in "Kernel panic: System is
 deadlocked on memory": 6.12 on the loop transport, and 7.3 on ublk. That is the OOM killer finding nobody left to kill. Why the earlier kills
-did not free enough was not looked into. The test is unchanged and still runs, but a guest that crashes or hangs in it is now an expected failure (bug 376).
+did not free enough was not looked into. That became bug 376.
+
+## The second watchdog (bugs 375 to 377)
+
+A real-time monitor in the guests printed the kernel's counters each second, and the threads' stacks. Page-cache thrashing, the guess above for 6.1, was not the cause:
+no file was being reread. These were seen instead.
+
+| seen | change |
+|---|---|
+| Behind slow links the server's heap grew by 25 MiB. On 6.1 it grew by 8 in the shortage, and then 20 MiB of writes stood still for 35 s. | An area's writes in flight are limited by what is available. So 40 MiB of heap is now set aside, not 48. |
+| The watchdog killed nobody in most of those 35 s, probably because its thread got a page now and then. That thread also reclaimed in vain, with no I/O. | It asks for no page. It goes by what is available, by stalled allocations, and by pages moved. |
+| Up to 29 of 29 MiB of programs' pages were being written, which no kill frees. | Page-outs that stand still fail: at once after a kill, and else after 4 s. |
+| An area's thread waited in `expand_files` for a grace period of RCU, while others spun. | The table of descriptors is enlarged before there are threads. |
+| Every kill fed the flood, and cgroup v1 does not count sockets. | Sockets are found in `/proc/PID/net`, and a flood's owner is killed without waiting. |
+
+With the gate and the new rules alone, the v1 scene and the flood on 7.3 ended with only the flood's owner dead, one run each. No trial isolates either.
+
+| wrong on the way | |
+|---|---|
+| A survey of victims without real-time priority | It got no memory for 15 s, and all four jobs were killed from the old list. It is real-time while the host is short. |
+| Queued bytes are a socket's memory | 2.8 MiB were queued in sockets that held 32. Each process now gets its share of the kernel's total. |
+| A flood may be killed whenever the host is exhausted | It died where nobody lacked memory. An allocation must have stalled too. |
+| The largest process is the right victim | In a small host it leads a bystander by a megabyte. Now the youngest of the largest dies, and its cgroup's use caps its size. |
+
+**What is left.** A flood that begins when the host is already exhausted starves the survey. In about half of the runs one or two jobs died first, and on 6.1 its
+owner was once found only after 22 s. These guests have a reserve of 2 MiB; a large host was not tried.

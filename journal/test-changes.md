@@ -350,3 +350,11 @@ On this machine DAMON pages out idle tmpfs pages of any cgroup, some ten a secon
 | `test_output_is_right[jvm]` | The JVM's peak is 201 to 257 MiB. CI's reference run had 257, so the limit was 214, and the job fitted: in three runs at that limit it needed 202 and paged nothing. | The limit is at most 200 MiB / 1.2, which is lower than before. Every program's own report must show page-outs too. |
 | `test_a_container_that_fits_pages_nothing_and_costs_no_thread_or_process` | It demanded that the host had paged nothing. | The kernel must show no swap for the container after each step, and the adviser no page-out. |
 | `test_swap_comes_with_the_first_container_and_borrows_nothing_yet` | A stranger's page leases a slab. | Nothing may be lent unless the kernel has written a page to swap. |
+
+## The tests of a host's shortage, and of the server's faults
+
+| change | why |
+|---|---|
+| `test_shortage.py` has no expected failures | Bugs 375 to 377 are fixed. Its scenes, sizes and limits are unchanged. |
+| Two guests that lend to each other have a cable of their own, not forwarded ports | qemu's user network aborted (`soread: Assertion 'buf_len != 0' failed`), here and once before. |
+| On a loop device, a program must survive the death of server and standby | It had to get `SIGBUS`. With the agent dead too, it still must. |

@@ -19,7 +19,7 @@ namespace spillway {
 namespace {
 
 // For the requests in flight, several times over. The kernel's reserve is far smaller than those.
-constexpr size_t kHeapInAdvance = 48 * kMiB;
+constexpr size_t kHeapInAdvance = 40 * kMiB;
 
 // All threads share one heap, which never shrinks.
 void set_heap_aside() {

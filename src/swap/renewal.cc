@@ -4,40 +4,44 @@
 #include <sys/swap.h>
 #include <sys/sysinfo.h>
 
+#include <atomic>
 #include <csignal>
+#include <span>
 #include <thread>
 
 #include "base/text.h"
 #include "os/pid_file.h"
 #include "os/swap_safety.h"
+#include "os/threads.h"
 #include "swap/folder.h"
 #include "swap/kernel_swap.h"
 
 namespace spillway::swap {
 namespace {
 
-volatile std::sig_atomic_t renewal_must_stop = 0;
+std::atomic<bool> renewal_must_stop = false;
 
 // The signal also interrupts swapoff, which then leaves the area on.
 void stop_renewal_on_signal() {
   struct sigaction action {};
-  action.sa_handler = [](int) { renewal_must_stop = 1; };
+  action.sa_handler = [](int) { renewal_must_stop = true; };
   ::sigaction(SIGTERM, &action, nullptr);
+  ::sigaction(SIGINT, &action, nullptr);
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
 }
 
 // With room to spare, since containers go on paging out meanwhile.
-bool pages_fit_without_one_area(const Settings& settings) {
+bool pages_fit_in(uint64_t bytes) {
   struct sysinfo host {};
   ::sysinfo(&host);
-  return (host.totalswap - host.freeswap) * 2 < settings.area_size() * (settings.areas - 1);
+  return (host.totalswap - host.freeswap) * 2 < bytes;
 }
 
 Status renew_area(const Path& node) {
   // Cgroup v1 refuses a page to a container that is waiting at its limit.
   constexpr int kMostRefusals = 50;
   constexpr Duration kRestAfterRefusal = 20ms;
-  for (int refusals = 0; renewal_must_stop == 0; ++refusals) {
+  for (int refusals = 0; !renewal_must_stop; ++refusals) {
     if (::swapoff(node.c_str()) == 0) {
       return swap_on(node, Contents::kDiscard);
     }
@@ -47,6 +51,29 @@ Status renew_area(const Path& node) {
     std::this_thread::sleep_for(kRestAfterRefusal);
   }
   return failure("the renewal of the swap areas was called off");
+}
+
+// Each swapoff reads only a few pages at a time, so several are quicker than one.
+Status renew_together(std::span<const std::string_view> nodes) {
+  std::vector<std::thread> threads;
+  std::vector<Status> outcomes(nodes.size());
+  std::atomic<size_t> unfinished = nodes.size();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    threads.push_back(start_thread("renew-area", [&, i] {
+      outcomes[i] = renew_area(nodes[i]);
+      --unfinished;
+    }));
+  }
+  for (; unfinished != 0; std::this_thread::sleep_for(10ms)) {
+    for (size_t i = 0; renewal_must_stop && i < threads.size(); ++i) {
+      ::pthread_kill(threads[i].native_handle(), SIGINT);
+    }
+  }
+  std::ranges::for_each(threads, &std::thread::join);
+  for (const Status& outcome : outcomes) {
+    TRY(outcome);
+  }
+  return {};
 }
 
 }  // namespace
@@ -62,14 +89,13 @@ Status renew_areas() {
   TRY_ASSIGN(const std::string nodes, read_file(folder::kOn));
   TRY_ASSIGN(const Fd claim, claim_pid_file(folder::kRenewalPid));
   lock.reset();
-  for (const std::string_view node : split(nodes, '\n')) {
-    if (!pages_fit_without_one_area(settings)) {
-      return failure("the other areas lack room for the pages of {}; raise swap_size or swap_areas",
-                     node);
-    }
-    TRY(renew_area(node));
+  const std::vector<std::string_view> all = split(nodes, '\n');
+  const size_t half = all.size() / 2;
+  if (!pages_fit_in(half * settings.area_size())) {
+    return failure("half of the areas lack room for all pages; raise swap_size or swap_areas");
   }
-  return {};
+  TRY(renew_together(std::span(all).first(half)));
+  return renew_together(std::span(all).subspan(half));
 }
 
 bool is_renewing() {

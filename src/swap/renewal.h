@@ -6,7 +6,8 @@
 // kernel then discards all of it. So dead pages go that no sweep can free. See docs/sweep.md.
 namespace spillway::swap {
 
-// Renews each area in turn. SIGTERM or the death of the parent stops it, with every area on.
+// Renews one half of the areas, and then the other. SIGTERM or the death of the parent stops it,
+// with every area on.
 Status renew_areas();
 
 // If so, an area may be off for a moment.

@@ -33,3 +33,9 @@ def test_pages_that_are_given_up_raise_sigbus(transport):
                                                ("6.1", "nbd"), ("7.x", "ublk")])
 def test_a_hundred_kills(kernel, transport):
     assert check(f"check_server {transport} 100", kernel, transport, seconds=900) == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 366")
+def test_a_loop_device_outlives_server_standby_and_agent():
+    assert check("dead_areas_are_cleared 0", "6.12", "loop") == 0
