@@ -40,9 +40,10 @@ class Clock {
   virtual std::unique_ptr<Timer> new_timer(std::function<void()> action) = 0;
 
   // Hints that polling could pay. A program is waiting on a request that has just come, and more
-  // may follow; or on one that has just been sent.
+  // may follow; or on one that has just been sent; or on none any more.
   virtual void stay_alert(Waiter /*waiter*/) {}
   virtual void expect_reply() {}
+  virtual void expect_no_reply() {}
 };
 
 }  // namespace spillway

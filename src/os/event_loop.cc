@@ -1,6 +1,7 @@
 #include "os/event_loop.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -15,6 +16,11 @@ constexpr Duration kShortestSleep = 50us;
 constexpr Duration kYield = 1ns;  // As the limit of a wait.
 constexpr Duration kLongestSleep = 1h;
 constexpr int kEventsPerTurn = 256;
+
+bool is_real_time_thread() {
+  sched_param own{};
+  return ::sched_getparam(0, &own) == 0 && own.sched_priority > 0;
+}
 
 }  // namespace
 
@@ -104,6 +110,10 @@ void EventLoop::turn(Duration max_wait) {
   if (max_wait > 0s) {
     wait(prepare_to_wait(max_wait));
   }
+  const Duration slept = slept_for_.exchange(0s);
+  if (slept > 0s && polled_in_vain_ > 0s && is_real_time_thread()) {
+    governor_.note_real_time_sleep(now(), polled_in_vain_, slept);
+  }
   // Descriptors come first: after a pause, replies that are waiting must beat their timeouts.
   bool worked = run_watches();
   worked |= run_posted();
@@ -115,6 +125,9 @@ Duration EventLoop::prepare_to_wait(Duration max_wait) {
   const Instant start = now();
   if (const auto since = std::exchange(polling_since_, std::nullopt); since && was_idle_) {
     governor_.note_empty_poll(start, start - *since);
+    polled_in_vain_ += start - *since;
+  } else {
+    polled_in_vain_ = 0s;
   }
   Instant until = start + std::min(max_wait, kLongestSleep);
   if (!timers_.empty()) {
@@ -147,7 +160,9 @@ void EventLoop::wait(Duration limit) {
   }
   std::array<pollfd, 2> sources = {{{epoll_.get(), POLLIN}, {wakeup_.get(), POLLIN}}};
   const timespec timeout{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  const Instant start = now();
   ::ppoll(sources.data(), sources.size(), &timeout, nullptr);
+  slept_for_ = sources[0].revents != 0 ? now() - start : Duration::max();
   asleep_until_ = Instant::min();
   if (sources[1].revents != 0) {
     eventfd_t ignored = 0;

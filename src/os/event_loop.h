@@ -59,6 +59,7 @@ class EventLoop final : public Clock {
   std::unique_ptr<Timer> new_timer(std::function<void()> action) override;
   void stay_alert(Waiter waiter) override { governor_.note_demand(now(), waiter); }
   void expect_reply() override { governor_.expect_reply(now()); }
+  void expect_no_reply() override { governor_.expect_no_reply(); }
 
   // Waits up to `max_wait` for something to do, and does all that is ready. It may return early
   // with nothing done: that is how it polls, when alert or when a timer is too near to sleep for.
@@ -93,7 +94,9 @@ class EventLoop final : public Clock {
   PollGovernor governor_;
   bool was_idle_ = false;                 // In the last turn.
   std::optional<Instant> polling_since_;  // Set for the length of one poll.
+  Duration polled_in_vain_{};             // Since the last work or sleep.
   std::atomic<Duration> yielded_for_{};
+  std::atomic<Duration> slept_for_{};  // The longest possible, if no descriptor ended the sleep.
   std::atomic<Instant> asleep_until_{Instant::min()};
 
   std::mutex posted_mutex_;

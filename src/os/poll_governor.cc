@@ -11,7 +11,8 @@ constexpr Duration kWorthOfCatch = 600us;
 // The same, if it would hold up only one of the program's several threads.
 constexpr Duration kWorthOfCatchIfThreaded = 300us;
 constexpr int kDemandsRemembered = 32;
-constexpr Duration kPollForReply = 60us;
+// Long enough for a donor that must first wake up.
+constexpr Duration kPollForReply = 200us;
 
 // A yield takes longer than a poll, so while nobody wants the core it is offered only now and then.
 constexpr Duration kUntakenYield = 5us;
@@ -20,6 +21,8 @@ constexpr Duration kBetweenUntakenYields = 20us;
 constexpr Duration kLongestPoll = 10us;
 // A shorter absence may be a peer on the same core taking its turn, so it counts half.
 constexpr Duration kTimeSlice = 500us;
+// An idle core would take most of this just to wake up.
+constexpr Duration kShortSleep = 80us;
 constexpr Duration kWindow = 40ms;
 constexpr Duration kTolerableAbsence = kWindow / 8;
 constexpr Duration kShortestRest = 20ms;
@@ -39,7 +42,7 @@ void PollGovernor::note_demand(Instant now, Waiter waiter) {
 }
 
 void PollGovernor::expect_reply(Instant now) {
-  poll_until_ = std::max(poll_until_, now + kPollForReply);
+  reply_by_ = now + kPollForReply;
 }
 
 void PollGovernor::note_yield(Instant now, Duration away) {
@@ -47,14 +50,24 @@ void PollGovernor::note_yield(Instant now, Duration away) {
 }
 
 void PollGovernor::note_empty_poll(Instant now, Duration took) {
-  if (took <= kLongestPoll) {
-    return;
+  if (took > kLongestPoll) {
+    note_contention(now, took < kTimeSlice ? took / 2 : took);
   }
+}
+
+void PollGovernor::note_real_time_sleep(Instant now, Duration polled, Duration slept) {
+  const bool reply_is_late = reply_by_ != Instant{};
+  if (slept < kShortSleep || reply_is_late) {
+    note_contention(now, polled);
+  }
+}
+
+void PollGovernor::note_contention(Instant now, Duration length) {
   if (now - window_start_ > kWindow) {
     window_start_ = now;
     away_ = {};
   }
-  away_ += took < kTimeSlice ? took / 2 : took;
+  away_ += length;
   if (away_ > kTolerableAbsence) {
     const bool still_scarce = now - rest_until_ < 2 * kWindow;
     rest_ = still_scarce ? std::min(2 * rest_, kLongestRest) : kShortestRest;

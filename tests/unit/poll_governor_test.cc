@@ -87,5 +87,39 @@ TEST(PollGovernorTest, RestsWhenOthersOftenWantTheCoreBriefly) {
   EXPECT_FALSE(polls_after_turns_every(100us));
 }
 
+TEST(PollGovernorTest, PollsForASleepingDonorsReplyOnlyUntilItHasCome) {
+  PollGovernor governor;
+  const Instant sent = Instant() + 1h;
+  governor.expect_reply(sent);
+  EXPECT_TRUE(governor.should_poll(sent + 120us));
+  governor.expect_no_reply();
+  EXPECT_FALSE(governor.should_poll(sent + 120us));
+}
+
+TEST(PollGovernorTest, ARealTimeThreadRestsIfWorkComesOnlyOnceItHasLeftTheCore) {
+  const auto polls_after_sleeps_of = [](Duration sleep) {
+    PollGovernor governor;
+    Instant now = Instant() + 1h;
+    for (const Instant end = now + 20ms; now < end;) {
+      governor.note_real_time_sleep(now += 200us + sleep, 200us, sleep);
+    }
+    governor.expect_reply(now);
+    return governor.should_poll(now);
+  };
+  EXPECT_TRUE(polls_after_sleeps_of(200us));
+  EXPECT_FALSE(polls_after_sleeps_of(20us));
+}
+
+TEST(PollGovernorTest, ARealTimeThreadRestsIfRepliesComeTooLateToPollFor) {
+  PollGovernor governor;
+  Instant now = Instant() + 1h;
+  for (const Instant end = now + 20ms; now < end;) {
+    governor.expect_reply(now);
+    governor.note_real_time_sleep(now += 500us, 200us, 300us);
+  }
+  governor.expect_reply(now);
+  EXPECT_FALSE(governor.should_poll(now));
+}
+
 }  // namespace
 }  // namespace spillway
