@@ -53,6 +53,7 @@ def reclaim(seconds, kept=0):
     ("P3", [], [reclaim(1, kept=32 * MIB)]),
     (None, [], [reclaim(3), fault("pause", 0, 2)]),
     ("P5", borrowing(5), lending(40)),
+    (None, [*borrowing(5), borrowing(50)[-1]], lending(50)),
     ("P5", borrowing(5), [*lending(40), fault("jump_clock", 0, 40)]),
     (None, borrowing(5), [*lending(40), fault("fill_disk", 0, 20)]),
     ("P5", swapping(40, stored=2, needed=1), []),

@@ -132,13 +132,9 @@ def recoveries(machine, harm):
 
 
 def sightings(machines):
-    """For each tenant's name, the times at which its host saw a volume of that name."""
-    seen = collections.defaultdict(list)
-    for machine in machines:
-        for status in machine.events["status"]:
-            for name, *_ in status["volumes"]:
-                seen[name].append(status["time"])
-    return {name: sorted(times) for name, times in seen.items()}
+    """For each volume, when its host last saw it. It lived until then, even while its agent was away."""
+    return {name: status["time"] for machine in machines for status in machine.events["status"]
+            for name, *_ in status["volumes"]}
 
 
 def releases(machine, seen):
@@ -148,9 +144,8 @@ def releases(machine, seen):
         time = status["asked"]
         calm = calm_since(machine.faults, time, (*SILENCES, "fill_disk", "slow_disk"))
         for name in status["tenants"]:
-            if index := bisect.bisect(seen.get(name, ()), time + SAMPLE_SECONDS):
-                held[name] = max(held.get(name, (0, 0)),
-                                 (time - max(seen[name][index - 1], calm), time))
+            if name in seen:
+                held[name] = max(held.get(name, (0, 0)), (time - max(seen[name], calm), time))
     return [(time, seconds, f"{name} still had memory") for name, (seconds, time) in held.items()]
 
 
