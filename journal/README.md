@@ -42,6 +42,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [renewing-areas](renewing-areas.md) | Freeing dead pages where no sweep can, with `swapoff` and `swapon`. |
 | [sweep](sweep.md) | Freeing the swap slots that the kernel does not discard. |
 | [swap-engine-tried](swap-engine-tried.md) | What a user who wrote none of it tried, and what broke. |
+| [swap-engine-checked](swap-engine-checked.md) | Whether the hazards, the review's cases, the audit and the soak hold the swap engine too. |
 
 ## The pager: being right
 

@@ -85,6 +85,9 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
 | [365](no-page-can-leave.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
 | [366](swap-engine-open-bugs.md) | partly fixed | A loop device dies with the server and its standby |
+| [440](swap-engine-checked.md#bugs) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
+| [442](swap-engine-checked.md#bugs) | open | Under the swap engine, a total that is lowered to the resident size is ignored |
+| [443](swap-engine-checked.md#bugs) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
 
 ## Fixed
 
@@ -386,3 +389,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [376](host-out-of-memory.md) | Under a flood of unread sockets, every program could be killed, and the kernel then panicked |
 | [377](host-out-of-memory.md) | Two hosts with no local disk that lend to each other could hang |
 | [378](../docs/swap.md#turning-it-on-and-off) | After `swap off` by hand, a reload of systemd lowered the raised limits |
+| [441](swap-engine-checked.md#bugs) | An agent whose group was not 0 could not start swap on a loop device |
