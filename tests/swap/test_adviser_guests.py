@@ -33,7 +33,7 @@ WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
     pytest.param("6.12-generic", "ublk", WITH_ZSWAP, id="v2"),
     pytest.param("6.1", "nbd", ON_VERSION_1, id="v1"),
     pytest.param("7.x", "loop", [*WITH_ZSWAP, LONG_STALL], id="7.x", marks=pytest.mark.long),
-    pytest.param("6.1", "loop", [LONG_STALL], id="6.1", marks=pytest.mark.long)])
+    pytest.param("6.1", "nbd", [LONG_STALL], id="6.1", marks=pytest.mark.long)])
 def test_a_job_that_fits_its_total_waits(kernel, transport, own_checks):
     checks = [*own_checks, *ON_EITHER_VERSION, "ends_with_its_run_after_swap_off"]
     commands = (HERE / "waiting.sh").read_text() + "".join(f"say '{check}'; {check}\n" for check in checks)
