@@ -36,6 +36,7 @@ class AdvisedContainer {
   LocalLoan loan() const;
   const Path& path() const { return cgroup_->path(); }
   ContainerStatus status() const;
+  bool has_no_room() const { return advice_.has_no_room; }
 
   // Gives the cgroup its own settings back. If that succeeds, only destroy this object.
   Status let_go();

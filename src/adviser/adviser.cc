@@ -149,6 +149,7 @@ std::vector<Path> Adviser::cgroups() const {
 
 void Adviser::publish() {
   std::vector<ContainerStatus> all;
+  readahead::ReadAhead::Containers spilling;
   for (const auto& [id, container] : containers_) {
     ContainerStatus status = container->status();
     const auto reported = reported_loans_.find(id);
@@ -156,11 +157,15 @@ void Adviser::publish() {
       reported_loans_[id] = status.loan;
       loop_.post([this, status] { on_loan_(status.id, status.name, status.loan); });
     }
+    if (status.pid != 0 && status.stats.swapped_bytes != 0) {
+      spilling[container->path()] = {status.stats.swapped_bytes, container->has_no_room()};
+    }
     if (status.pid != 0) {
       all.push_back(std::move(status));
     }
   }
   published_.store(std::move(all));
+  read_ahead_.serve(std::move(spilling));
 }
 
 }  // namespace spillway::adviser

@@ -9,6 +9,7 @@
 #include "adviser/fence.h"
 #include "base/guarded.h"
 #include "os/event_loop.h"
+#include "readahead/read_ahead.h"
 
 namespace spillway::adviser {
 
@@ -57,6 +58,7 @@ class Adviser {
   const Fence fence_;
   Instant fence_due_at_{};
   Reclaimers reclaimers_;
+  readahead::ReadAhead read_ahead_;
   Containers containers_;
   std::map<uint64_t, LocalLoan> reported_loans_;
   Instant published_at_{};

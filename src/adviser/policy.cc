@@ -54,6 +54,8 @@ Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
                 .wanted_loan = choose_loan(allowance, seen)};
   // One that is full may still fit. Only the kernel's own first page-out shows that it does not.
   const bool is_spilling = advice.is_full && usage.swapped != 0;
+  advice.has_no_room =
+      is_spilling && seen.charges.resident + headroom(allowance) * 5 / 4 > room(allowance);
   if (is_spilling || seen.charges.has_oom_waiters) {
     advice.reclaimers = count_reclaimers(allowance, seen.charges);
   }

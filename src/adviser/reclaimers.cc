@@ -37,11 +37,7 @@ bool reclaim_some(const Cgroup& cgroup) {
   return error == 0 || error == EINTR;
 }
 
-// A thread that waits for a stalled device cannot be killed. If it shared the agent's descriptors,
-// it would keep the next agent from its sockets. Paths through /proc/self/fd still lead to those.
-void prepare_thread() {
-  ::close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
-  allow_waiting_for_swap();
+void accept_interruptions() {
   sigset_t interruption;
   sigemptyset(&interruption);
   sigaddset(&interruption, kInterruption);
@@ -105,12 +101,11 @@ Reclaimers::Reclaimers(size_t threads) : shared_(std::make_shared<Shared>()) {
   struct sigaction only_interrupt {};
   only_interrupt.sa_handler = [](int) {};
   ::sigaction(kInterruption, &only_interrupt, nullptr);
-  const SignalsBlocked blocked;
   for (size_t i = 0; i < threads; ++i) {
-    start_thread("reclaimer", [shared = shared_] {
-      prepare_thread();
+    start_thread_that_may_wait_for_swap("reclaimer", [shared = shared_] {
+      accept_interruptions();
       shared->work();
-    }).detach();
+    });
   }
 }
 

@@ -14,6 +14,7 @@
 #include "base/drop_pages.h"
 #include "base/size.h"
 #include "os/file.h"
+#include "os/threads.h"
 
 namespace spillway {
 namespace {
@@ -69,6 +70,15 @@ Status never_wait_for_swap() {
 
 void allow_waiting_for_swap() {
   ::prctl(PR_SET_IO_FLUSHER, 0, 0, 0, 0);
+}
+
+void start_thread_that_may_wait_for_swap(const char* name, std::function<void()> body) {
+  const SignalsBlocked blocked;
+  start_thread(name, [body = std::move(body)] {
+    ::close_range(0, ~0U, CLOSE_RANGE_UNSHARE);
+    allow_waiting_for_swap();
+    body();
+  }).detach();
 }
 
 Status become_able_to_serve_swap() {

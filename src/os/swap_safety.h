@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/result.h"
 
 namespace spillway {
@@ -11,6 +13,10 @@ Status lock_all_memory();
 Status never_wait_for_swap();
 // Undoes that, for a thread whose job is to have the kernel swap.
 void allow_waiting_for_swap();
+// Starts such a thread, detached and with every signal blocked. While it waits for a stalled device
+// it cannot be killed, so it shares none of this process's descriptors, or it would keep the next
+// process from its sockets. Paths through /proc/self/fd still lead to those.
+void start_thread_that_may_wait_for_swap(const char* name, std::function<void()> body);
 
 // The rest of what a process needs to hold its own host's swap: its code is resident, none of its
 // allocations waits for I/O, those that its heap cannot serve may use part of the kernel's reserve,

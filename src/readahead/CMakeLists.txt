@@ -1,0 +1,1 @@
+spillway_library(readahead spillway_container)

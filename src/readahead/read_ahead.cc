@@ -1,0 +1,140 @@
+#include "readahead/read_ahead.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "container/cgroups/cgroup.h"
+#include "os/swap_safety.h"
+#include "os/threads.h"
+#include "readahead/fault_feed.h"
+#include "readahead/predictor.h"
+#include "readahead/process_memory.h"
+
+namespace spillway::readahead {
+namespace {
+
+constexpr size_t kMostFetchers = 4;
+// Minor faults wake nobody. While they show progress, they are looked for this often.
+constexpr Duration kBusyWait = 300us;
+constexpr Duration kBusyFor = 20ms;
+constexpr Duration kQuietWait = 10ms;
+constexpr Duration kMembershipKeptFor = 1s;
+
+// Hands each fault to the predictor of the container that took it, if any.
+class Dispatcher {
+ public:
+  explicit Dispatcher(Memory& memory) : memory_(memory) {}
+
+  void serve(const ReadAhead::Containers& containers) {
+    bool has_changed = std::erase_if(predictors_, [&](const auto& entry) {
+                         return !containers.contains(entry.first);
+                       }) != 0;
+    for (const auto& [cgroup, pressure] : containers) {
+      const auto [entry, is_new] = predictors_.try_emplace(cgroup, memory_);
+      entry->second.set_pressure(pressure);
+      has_changed |= is_new;
+    }
+    if (has_changed || monotonic_now() - owners_since_ > kMembershipKeptFor) {
+      owners_.clear();
+      owners_since_ = monotonic_now();
+    }
+  }
+
+  // Whether the fault was a container's.
+  bool note(const Fault& fault) {
+    const auto [owner, is_new] = owners_.try_emplace(fault.process);
+    if (is_new) {
+      owner->second = find_owner(fault.process);
+    }
+    if (owner->second != nullptr) {
+      owner->second->note(fault);
+    }
+    return owner->second != nullptr;
+  }
+
+ private:
+  Predictor* find_owner(pid_t process) {
+    for (Path cgroup = Cgroup::path_of(process).value_or("/"); cgroup.has_relative_path();
+         cgroup = cgroup.parent_path()) {
+      if (const auto found = predictors_.find(cgroup); found != predictors_.end()) {
+        return &found->second;
+      }
+    }
+    return nullptr;
+  }
+
+  Memory& memory_;
+  std::map<Path, Predictor> predictors_;
+  std::unordered_map<pid_t, Predictor*> owners_;
+  Instant owners_since_{};
+};
+
+}  // namespace
+
+struct ReadAhead::Shared {
+  std::mutex mutex;
+  std::condition_variable changed;
+  Containers containers;
+  bool stopping = false;
+  Status unreported;  // The thread has no descriptor to log to.
+
+  bool await_containers() {
+    std::unique_lock lock(mutex);
+    changed.wait(lock, [this] { return stopping || !containers.empty(); });
+    return !stopping;
+  }
+
+  bool update(Dispatcher& dispatcher) {
+    const std::lock_guard lock(mutex);
+    dispatcher.serve(containers);
+    return !stopping && !containers.empty();
+  }
+
+  Status work() {
+    run_promptly(0);
+    ProcessMemory memory(std::min(usable_cpus(), kMostFetchers));
+    while (await_containers()) {
+      TRY_ASSIGN(FaultFeed feed, FaultFeed::open());
+      Dispatcher dispatcher(memory);
+      for (Instant busy_until{}; update(dispatcher);) {
+        const Instant now = monotonic_now();
+        for (const Fault& fault : feed.take(now < busy_until ? kBusyWait : kQuietWait)) {
+          if (dispatcher.note(fault)) {
+            busy_until = now + kBusyFor;
+          }
+        }
+      }
+    }
+    return {};
+  }
+};
+
+ReadAhead::ReadAhead() : shared_(std::make_shared<Shared>()) {
+  start_thread_that_may_wait_for_swap("read-ahead", [shared = shared_] {
+    const Status outcome = shared->work();
+    const std::lock_guard lock(shared->mutex);
+    shared->unreported = outcome;
+  });
+}
+
+ReadAhead::~ReadAhead() {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->stopping = true;
+  shared_->changed.notify_one();
+}
+
+void ReadAhead::serve(Containers containers) {
+  const std::lock_guard lock(shared_->mutex);
+  if (const Status outcome = std::exchange(shared_->unreported, {}); !outcome) {
+    spdlog::warn("paging will be slower, since nothing can be read ahead: {}",
+                 outcome.error().message);
+  }
+  shared_->containers = std::move(containers);
+  if (!shared_->containers.empty()) {
+    shared_->changed.notify_one();
+  }
+}
+
+}  // namespace spillway::readahead
