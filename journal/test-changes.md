@@ -331,7 +331,7 @@ No test of the default changed. These had turned on the mechanism that is gone:
 | `write_behind_test` | `unsaved_limit_test`, with five slabs for the budget's 4.8. Where a test waited for all to be saved, slabs are now parked and brought back. |
 | Its `SavesEvenASmallLoanAtOnce` | The opposite is now wanted: `KeepsRewritesWithinItOffTheDisk`, `IsNotKeptFullByQuietSlabs`. |
 | Its `UnknownDisks.*` and `SharedDisk.*`, and `disk_gauge_test` | Deleted with the measured budget. `IsNeverPassed` holds the bound that replaces it. |
-| Its `SendsBorrowersAwayFromAFailingDiskUntilItIsMended` | **Weaker:** 31 s to notice, not 1, since an idle donor no longer writes at once. |
+| Its `SendsBorrowersAwayFromAFailingDiskUntilItIsMended` | It writes a page after the disk fails, since an idle donor no longer saves at once. The 1 s is the same. |
 | Its `ScatteredPages` | Expects the quarter that is counted for neighbours, since no part is saved before the reclaim any more. Same tolerance. |
 | `test_disks_that_were_slow_from_the_start_lose_nothing[behind]` | A limit of 40M, which is 0.8 s of those disks. |
 | Two tests of `test_donor_disks.py` | They park and bring back the slabs, where they waited for saves. |

@@ -185,7 +185,8 @@ TEST_F(UnsavedLimit, HearsReleasesBehindWritesThatWaitForASlowDisk) {
   ASSERT_TRUE(volume_.write(all_pages(), 1min));
   save_everything(cluster_, volume_);
   disk(0).rate = kDiskRate / 10;
-  for (int i = 0; stats().delayed_writes == 0; ++i) {
+  const uint64_t delayed_before = stats().delayed_writes;
+  for (int i = 0; stats().delayed_writes == delayed_before; ++i) {
     ASSERT_LT(i, 10'000);
     volume_.start_something(kPages);
     cluster_.world().run_for(1ms);
@@ -215,7 +216,9 @@ TEST_F(UnsavedLimit, SendsBorrowersAwayFromAFailingDiskUntilItIsMended) {
   ASSERT_TRUE(volume_.write(all_pages(), 1min));
   offer_elsewhere(kGiB);
   disk(0).writes_fail = true;
-  ASSERT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 1; }, 31s));
+  volume_.discard(CheckedVolume::range(kPages / 2, kTestSlabPages / 2));  // Room in a saved slab.
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(kPages / 2, 1)));
+  ASSERT_TRUE(cluster_.world().run_until([&] { return stats().disk_unfit == 1; }, 1s));
   ASSERT_TRUE(cluster_.world().run_until([&] { return stats().lent_bytes == 0; }, 1min));
   cluster_.world().run_for(10s);
   EXPECT_EQ(stats().disk_unfit, 1);
