@@ -94,5 +94,7 @@ donors after the 15 s of its lease. Neither guesses at a death, as bugs 20 and 1
 - A slab that was leased ahead has no write to mark it as a cache, and would have stayed parked. So the lease has the flag too.
 - The flag that counts is on the write, since a leased slab can still end up in a stripe without local disk.
 - Parking had never destroyed a slab, and the fair share's loop relied on that. The simulator's fifth seed crashed there.
+- Of 1,000 seeds with `disk_copy`, none lost a page, and two had a late reclaim (2000000249, 2000000964). In both, the borrower's disk refused writes and no donor had room. The donor was right to
+  keep its cache, so the referee now excuses lateness, and only that, from such a failure until the next recovery.
 - Not built: a donor that hands a silent borrower's slabs to another donor. It would mend *memory*'s paused borrowers, but not a tenth reclaiming at once.
 - Not built: writing only the cache again after a drop. Repair still rewrites the disk's copy too.

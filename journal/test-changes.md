@@ -358,3 +358,8 @@ On this machine DAMON pages out idle tmpfs pages of any cgroup, some ten a secon
 | `test_shortage.py` has no expected failures | Bugs 375 to 377 are fixed. Its scenes, sizes and limits are unchanged. |
 | Two guests that lend to each other have a cable of their own, not forwarded ports | qemu's user network aborted (`soread: Assertion 'buf_len != 0' failed`), here and once before. |
 | On a loop device, a program must survive the death of server and standby | It had to get `SIGBUS`. With the agent dead too, it still must. |
+
+## The simulator's seeds with `disk_copy`
+
+From 2,000,000,000 on, a reclaim may be late once the disk of a borrower with `disk_copy` has failed or hung, until the next recovery ([why](remote-memory.md#what-went-wrong-and-what-was-not-built)).
+It must still answer in 2 s, and lose nothing. Other seeds are judged as before.

@@ -43,6 +43,11 @@ void Referee::note_paused(const Resident& container) {
   paused_at_.emplace(&container, now());
 }
 
+void Referee::note_broken_disk(const Resident& container) {
+  const SimulatedDisk& disk = container.machine().disk();
+  caches_may_be_late_ |= container.has_disk_copy() && (disk.writes_fail || disk.is_hung());
+}
+
 void Referee::note_healed() {
   for (HostState& host : hosts_) {
     host.calm_since = std::min(host.calm_since, now());
@@ -54,6 +59,7 @@ void Referee::note_healed() {
 void Referee::note_recovered() {
   check();
   harmed_ = lying_;
+  caches_may_be_late_ = false;
   excused_.clear();
   excuse_the_unprotected();
 }
@@ -73,7 +79,7 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
   demand(host.machine.memory().used() <=
              std::max(reclaim.target + report.overdue_bytes, host.donor->stats().offer_bytes),
          "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
-  if (HostState& state = hosts_[host.index]; report.overdue_bytes != 0) {
+  if (HostState& state = hosts_[host.index]; report.overdue_bytes != 0 && !caches_may_be_late_) {
     const bool was_frozen = state.thawed_at >= reclaim.start;
     demand(host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen), "P3",
            host.options.site.host + " is late with a reclaim that its disk could have served");
