@@ -65,6 +65,7 @@ inline constexpr std::array kVolumeFigures = {
     FIGURE(leased_bytes, kGauge, "Slabs leased from donors."),
     FIGURE(metadata_bytes, kGauge, "Memory for the page table and the maps of the slabs."),
     FIGURE(donors, kGauge, "Donors that hold slabs of this volume."),
+    FIGURE(slow_donors, kGauge, "Donors that are avoided for being much slower than the others."),
     FIGURE(pages_out, kCounter, "Pages paged out."),
     FIGURE(pages_in, kCounter, "Pages paged in."),
     FIGURE(pages_lost, kCounter, "Page-ins that failed."),

@@ -333,7 +333,10 @@ std::string BorrowerStatus::condition() const {
   if (volume.degraded_bytes != 0) {
     return "repairing";
   }
-  return volume.makeshift_bytes != 0 ? "short of hosts, racks or room" : "protected";
+  if (volume.makeshift_bytes != 0) {
+    return "short of hosts, racks or room";
+  }
+  return volume.slow_donors != 0 ? "avoiding a slow donor" : "protected";
 }
 
 uint64_t disk_lock_number(const Enrolment& enrolment) {

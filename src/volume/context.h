@@ -6,6 +6,7 @@
 
 #include "env/environment.h"
 #include "protocol/handshake.h"
+#include "volume/donor_speed.h"
 #include "volume/hurry.h"
 #include "volume/options.h"
 #include "volume/page_store.h"
@@ -70,6 +71,7 @@ class Context {
   const VolumeCredential credential = state.constants().credential;
   SlabIds slab_ids{state.counters().last_slab_id};
   Racks racks{options};
+  DonorSpeed::Others speeds;
   VolumeStats totals;
   uint64_t hosts_slab_size = options.slab_size;
 

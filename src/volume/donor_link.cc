@@ -40,6 +40,7 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
   const size_t size = call_->channel().send(header, body, payload, handover);
   flush_timer_->set_soon();
   context_.totals.sent_bytes += size;
+  speed_.note_write_sent(header.kind == Kind::kWrite ? size / context_.options.page_size : 0);
   const auto read = header.kind == Kind::kRead ? members_.find(header.slab) : members_.end();
   const bool reads_disk = read != members_.end() && read->second->standing >= Standing::kParked;
   requests_.push_back({header.request, header.kind, last_sent_, ticks_, size, reply_size,
@@ -68,9 +69,13 @@ bool DonorLink::await_return() {
   return *awaited_for_ < context_.options.refusal_grace;
 }
 
+bool DonorLink::is_quiet_for(Duration time) const {
+  return !requests_.empty() && held_.empty() &&
+         context_.now() - std::max(last_heard_, requests_.front().sent_at) >= time;
+}
+
 void DonorLink::suspect(Reach reach, Duration quiet) {
-  if (suspicion_ < reach && !requests_.empty() && held_.empty() &&
-      context_.now() - std::max(last_heard_, requests_.front().sent_at) >= quiet) {
+  if (suspicion_ < reach && is_quiet_for(quiet)) {
     suspicion_ = reach;
     context_.note_change();
   }
@@ -92,6 +97,21 @@ Duration DonorLink::usual_disk_wait() const {
 Duration DonorLink::current_disk_wait() const {
   const auto oldest = std::ranges::find_if(requests_, &Request::reads_disk);
   return oldest == requests_.end() ? Duration{} : context_.now() - oldest->sent_at;
+}
+
+void DonorLink::note_speed(const Request& request) {
+  const uint64_t page_size = context_.options.page_size;
+  const bool was_slow = speed_.is_slow();
+  if (request.kind == Kind::kRead) {
+    speed_.note_read(request.sent_at, last_heard_, request.reply_size / page_size);
+  } else if (request.kind == Kind::kWrite) {
+    speed_.note_write(request.sent_at, last_heard_, request.sent_bytes / page_size);
+  }
+  if (!was_slow && speed_.is_slow()) {
+    spdlog::warn("{} is much slower than the others, and is avoided. Check that host and its link",
+                 describe());
+    note_change();
+  }
 }
 
 void DonorLink::note_disk_read(Duration took) {
@@ -173,8 +193,7 @@ bool DonorLink::is_dispensable() const {
   if (!requests_.empty() || (owes_releases_ && unused < kRememberDebts)) {
     return false;
   }
-  return unused > kRememberTrouble ||
-         (!is_distrusted() && !has_slow_disk() && (is_up() || refused_));
+  return unused > kRememberTrouble || (!is_distrusted() && !is_slow() && (is_up() || refused_));
 }
 
 void DonorLink::ping() {
@@ -202,6 +221,7 @@ void DonorLink::note_change() {
 void DonorLink::note_heard() {
   last_heard_ = context_.now();
   call_silence_ = {};
+  speed_.set_overdue(false);
   if (is_flapping()) {
     return;
   }
@@ -329,6 +349,8 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
   confirmed_at_ = std::max(confirmed_at_, request.sent_at);
   if (request.reads_disk && reply.outcome == Outcome::kOk) {
     note_disk_read(context_.now() - request.sent_at);
+  } else if (reply.outcome == Outcome::kOk) {
+    note_speed(request);
   }
   if (request.kind == Kind::kWrite && reply.outcome == Outcome::kOk) {
     failed_writes_ = 0;

@@ -36,6 +36,8 @@ class DonorLink final : private Call::Caller {
   // Whether a read with no other way should still wait for a refusal to end. The grace runs from
   // the first such read, so that a dead donor costs it once and not for each page.
   bool await_return();
+  // Whether it has owed an answer, and said nothing, for this long.
+  bool is_quiet_for(Duration time) const;
   // Lowers the reach until the donor is next heard, if it has said nothing for `quiet`.
   void suspect(Reach reach, Duration quiet);
   // It has lately broken the protocol or failed to keep a page. It gets no new slabs, and is read
@@ -47,6 +49,8 @@ class DonorLink final : private Call::Caller {
   // It has lately held up a write for its disk. Pages go elsewhere, if there is anywhere else.
   bool has_slow_disk() const { return slow_disk_until_ != Instant::min(); }
   void note_slow_disk();
+  DonorSpeed& speed() { return speed_; }
+  bool is_slow() const { return has_slow_disk() || speed_.is_slow(); }
   // How long reads of its parked slabs have lately taken, or the oldest has waited so far.
   Duration disk_wait() const;
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
@@ -112,6 +116,7 @@ class DonorLink final : private Call::Caller {
   void note_slow_progress();
   void note_answer();
   void note_hang_up();
+  void note_speed(const Request& request);
   void note_disk_read(Duration took);
   Duration usual_disk_wait() const;
   Duration current_disk_wait() const;
@@ -151,6 +156,7 @@ class DonorLink final : private Call::Caller {
   std::optional<Duration> awaited_for_;  // While refused. Counted like silence.
   Instant distrusted_until_ = Instant::min();
   Instant slow_disk_until_ = Instant::min();
+  DonorSpeed speed_{context_.env.clock, context_.speeds, address_};
   Duration mean_disk_wait_{};
   Instant last_disk_read_{};
   bool excused_ = true;  // From this tick's silence: it spoke, or has only just been asked.

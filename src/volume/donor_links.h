@@ -63,6 +63,11 @@ class DonorLinks {
     return addresses;
   }
 
+  uint64_t count_slow() const {
+    return std::ranges::count_if(links_,
+                                 [](auto& entry) { return entry.second->speed().is_slow(); });
+  }
+
   uint64_t leased_bytes() const {
     uint64_t bytes = 0;
     for (const auto& [address, link] : links_) {

@@ -337,7 +337,7 @@ void Layout::set_offer(Stripe& stripe, uint32_t pages) {
 
 // Call recount() afterwards.
 void Layout::note_disks(Stripe& stripe) {
-  if (stripe.slow != stripe.has_slow_disk()) {
+  if (stripe.slow != stripe.has_slow_donor()) {
     set_offer(stripe, 0);
     stripe.slow = !stripe.slow;
     current_ = nullptr;

@@ -167,6 +167,13 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
       (fits || (stripe.shape().is_coded() && is_possible(stripe.grade())))) {
     return Job{&stripe, Reason::kCompaction, stripe.grade(), waste};
   }
+  const auto stays_slow = [](Member& one) {
+    return one.link() && one.link()->speed().stays_slow();
+  };
+  if (stripe.slow && stripe.members_where(stays_slow) != 0 && is_possible(stripe.grade()) &&
+      (layout_.quick_room() > 0 || !placer_.has_just_found_none_quick())) {
+    return Job{&stripe, Reason::kSlowDonor, stripe.grade(), 0};
+  }
   if (stripe.grade() < Grade::kWhole && is_possible(better)) {
     return Job{&stripe, Reason::kUpgrade, better, -static_cast<int>(better)};
   }
@@ -221,7 +228,9 @@ void Mover::work(Instant now) {
     if (idle <= (job.reason == Reason::kRescue ? 0 : kMovesKeptForRescues)) {
       return;
     }
-    const uint64_t room = layout_.room(job.floor);
+    const uint64_t room =
+        std::min(layout_.room(job.floor),
+                 job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX);
     if (room <= pages_being_read_) {
       wait_for_room();
       return;
@@ -294,9 +303,14 @@ void Mover::wait_for_room() {
   if (moves_in_flight_ > 0 && job_->floor != kAnyGrade) {
     return;
   }
-  if (job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) {
+  const bool needs_quick =
+      job_->reason == Reason::kSlowDonor && layout_.quick_room() <= pages_being_read_;
+  if ((job_->floor != kAnyGrade && placer_.has_just_failed(job_->floor)) ||
+      (needs_quick && placer_.has_just_found_none_quick())) {
     begin(std::nullopt);
     choose_at_ = context_.now() + kShortestRest;
+  } else if (needs_quick) {
+    placer_.want_quick();
   } else if (job_->replaces_slabs()) {
     placer_.want_replacement(job_->floor);
   } else {

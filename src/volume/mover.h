@@ -12,9 +12,9 @@
 namespace spillway {
 
 // Empties stripes that should not stay, one at a time, by paging their live pages in and out
-// again. Repair, handing on a last copy, leaving a draining donor, coming back from disk and
-// compaction are all this one act; they differ only in how urgent they are. A stripe that is merely
-// parked first gets a chance to come back as it is.
+// again. Repair, handing on a last copy, leaving a draining or slow donor, coming back from disk
+// and compaction are all this one act; they differ only in how urgent they are. A stripe that is
+// merely parked first gets a chance to come back as it is.
 class Mover {
  public:
   Mover(Context& context, Layout& layout, PageIns& page_ins, PageOuts& page_outs, Placer& placer);
@@ -24,7 +24,15 @@ class Mover {
 
  private:
   // From least to most urgent.
-  enum class Reason { kUpgrade, kCompaction, kOffLocalDisk, kLeaving, kRepair, kRescue };
+  enum class Reason {
+    kUpgrade,
+    kSlowDonor,
+    kCompaction,
+    kOffLocalDisk,
+    kLeaving,
+    kRepair,
+    kRescue
+  };
 
   struct Job {
     Stripe* stripe;

@@ -16,8 +16,6 @@ constexpr size_t kMaxRunningReads = 64;
 // More than the clients of a device can have asked for between them.
 constexpr size_t kMaxCallerReads = 65536;
 constexpr Duration kCheckStrandedAfter = 250ms;
-// Far above a round trip and a few time slices, so that busy processors seldom set it off.
-constexpr Duration kHedgeAfter = 10ms;
 // Repair is what fills the links, and a hedge of a coded page asks for five more.
 constexpr Duration kHedgeMovesAfter = 2s;
 // Added where a hedge could only ask more disks. If they are busy, it makes them all the slower.
@@ -29,7 +27,7 @@ constexpr size_t kMaxRowsStranded = kMaxRowsGathering / 2;
 constexpr Duration kLossLogPause = 1s;
 
 Duration patience_of(PageIns::Client client) {
-  return client == PageIns::Client::kMover ? kHedgeMovesAfter : kHedgeAfter;
+  return client == PageIns::Client::kMover ? kHedgeMovesAfter : HedgeDelay::kLongest;
 }
 
 // From then on every copy is asked, whatever that costs the disks.
@@ -94,8 +92,10 @@ bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency
 }
 
 void PageIns::start(std::unique_ptr<Batch> batch) {
-  batch->check_interval = patience_of(batch->client);
-  batch->check_at = context_.now() + batch->check_interval;
+  batch->started = context_.now();
+  batch->check_interval =
+      batch->client == Client::kCaller ? hedge_delay_.get() : patience_of(batch->client);
+  batch->check_at = batch->started + batch->check_interval;
   active_.push_back(std::move(batch));
 }
 
@@ -147,14 +147,17 @@ void PageIns::step(bool members_changed) {
     }
   }
   start_queued();
-  complete_finished();
+  complete_finished(now);
 }
 
 // Time is counted in checks, so that a pause of this process does not use up the deadline.
 void PageIns::hedge(Batch& batch, Instant now) {
   const Duration patience = patience_of(batch.client);
   batch.waited += batch.check_interval;
-  batch.check_interval = batch.is_stranded() ? kCheckStrandedAfter : patience;
+  const bool is_early = batch.waited < patience;
+  const Duration usual_interval = batch.is_stranded() ? kCheckStrandedAfter : patience;
+  batch.check_interval =
+      is_early ? std::min(batch.waited, patience - batch.waited) : usual_interval;
   batch.check_at = now + batch.check_interval;
   batch.to_plan = batch.wanted;
   bool hedged = false;
@@ -165,6 +168,10 @@ void PageIns::hedge(Batch& batch, Instant now) {
       give_up(batch, i, "no copy could be reached before the deadline");
     } else if (page.asked != 0 && layout_.pages().is_current(page.number, page.write_number)) {
       const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
+      if (is_early) {
+        hedged |= pass_over_if_quiet(page, stripe);
+        continue;
+      }
       const Member& member = stripe.member(*SetBits(page.asked));
       if (batch.client != Client::kRescuer && is_up_to_disks(stripe, member) &&
           !is_long_overdue(batch.client, batch.waited)) {
@@ -181,6 +188,20 @@ void PageIns::hedge(Batch& batch, Instant now) {
     }
   }
   context_.totals.hedged_reads += hedged ? 1 : 0;
+}
+
+// Returns whether planning the page again will now ask another copy. Unlike a change of the donor's
+// reach, this has no stripe looked at, so it can be afforded many times a second.
+bool PageIns::pass_over_if_quiet(const Page& page, const Stripe& stripe) {
+  const Member& member = stripe.member(*SetBits(page.asked));
+  if (stripe.shape().is_coded() || !std::has_single_bit(page.asked) || member.link() == nullptr ||
+      member.standing >= Standing::kParked) {
+    return false;
+  }
+  if (member.link()->is_quiet_for(hedge_delay_.get() / 2)) {
+    member.link()->speed().set_overdue(true);
+  }
+  return (slow_copies(stripe, stripe.members_left() & ~page.failed) & page.asked) != 0;
 }
 
 void PageIns::plan(Batch& batch) {
@@ -453,7 +474,7 @@ void PageIns::finish_page(Batch& batch, unsigned index) {
   }
 }
 
-void PageIns::complete_finished() {
+void PageIns::complete_finished(Instant now) {
   // A completion may add batches, which must wait for the next step.
   for (size_t i = 0, end = active_.size(); i < end && !context_.closed;) {
     if (active_[i]->wanted != 0) {
@@ -463,7 +484,10 @@ void PageIns::complete_finished() {
     const Batch& batch = *idle_.emplace_back(std::move(active_[i]));
     active_.erase(active_.begin() + static_cast<ptrdiff_t>(i));
     --end;
-    caller_batches_ -= batch.client == Client::kCaller ? 1 : 0;
+    if (batch.client == Client::kCaller) {
+      --caller_batches_;
+      hedge_delay_.note(now - batch.started);
+    }
     batch.done->complete(batch.lost);
   }
 }

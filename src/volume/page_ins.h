@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "volume/erasure_code.h"
+#include "volume/hedge_delay.h"
 #include "volume/layout.h"
 
 namespace spillway {
@@ -54,6 +55,7 @@ class PageIns {
     PageMask lost;
     PageMask to_plan;
     PageMask stranded;  // Those that wait for donors which are silent or refuse.
+    Instant started;
     Instant check_at;
     Duration waited;
     Duration check_interval;
@@ -83,6 +85,7 @@ class PageIns {
   void start(std::unique_ptr<Batch> batch);
   void start_queued();
   void hedge(Batch& batch, Instant now);
+  bool pass_over_if_quiet(const Page& page, const Stripe& stripe);
   void plan(Batch& batch);
   void plan_page(Batch& batch, unsigned index);
   void note_failure(const Page& page, Client client);
@@ -101,7 +104,7 @@ class PageIns {
   void restart(Page& page, uint64_t write_number);
   void give_up(Batch& batch, unsigned index, const char* reason);
   void finish_page(Batch& batch, unsigned index);
-  void complete_finished();
+  void complete_finished(Instant now);
 
   Context& context_;
   Layout& layout_;
@@ -113,6 +116,7 @@ class PageIns {
   std::deque<std::unique_ptr<Batch>> queued_;  // Callers', until there is room among those.
   std::vector<std::unique_ptr<Batch>> idle_;
   size_t caller_batches_ = 0;
+  HedgeDelay hedge_delay_;
   uint64_t serial_ = 0;
   size_t rows_gathering_ = 0;
   bool rows_were_short_ = false;

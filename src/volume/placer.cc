@@ -80,7 +80,7 @@ void Placer::want_as_before() {
 }
 
 void Placer::want_quick() {
-  if (!floor_ && context_.now() >= quick_retry_at_) {
+  if (!floor_ && !has_just_found_none_quick()) {
     want(std::max(last_grade_, Grade::kUncoded));
     only_quick_ = true;
   }
@@ -135,7 +135,7 @@ void Placer::advance(Grade floor, bool only_quick) {
   if (!plan || !reserve_disk(*plan)) {
     plan = planner.ideal();
   }
-  if (only_quick && (!plan || plan->has_slow_disk())) {
+  if (only_quick && (!plan || plan->has_slow_donor())) {
     survey_->widen();
     if (may_settle()) {
       quick_retry_at_ = now + kQuickRetryPerProbe *

@@ -23,7 +23,7 @@ class Placer {
   void want_replacement(Grade floor);
   // For a stripe that is merely welcome: it is on donors and no worse than the last, or not at all.
   void want_as_before();
-  // For one on donors of which none has a slow disk. Any other wish takes its place.
+  // For one on donors of which none is slow. Any other wish takes its place.
   void want_quick();
   void step();
 
@@ -31,6 +31,7 @@ class Placer {
   bool is_stuck() const { return stuck_; }
   // Whether a search for this grade has failed only just now.
   bool has_just_failed(Grade floor) const;
+  bool has_just_found_none_quick() const { return context_.now() < quick_retry_at_; }
 
  private:
   void start(Grade floor, bool replacing);

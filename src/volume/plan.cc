@@ -23,7 +23,7 @@ constexpr double kOverstayPenalty = 1.0 / 16;
 // second, and a volume that fled it would have a connection for nearly every slab.
 constexpr double kStrainPenalty = 0.5;
 // One that has really held up this volume comes after all the others.
-constexpr double kSlowDiskPenalty = 1.5;
+constexpr double kSlowPenalty = 1.5;
 constexpr double kOddSizePenalty = 1.25;
 // Page-outs that would waste nearly all of a slab leave this much of its donor free, and others in
 // proportion, for the stripes that are to replace theirs.
@@ -66,7 +66,7 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
   const auto strain = static_cast<double>(std::min(offer.load.strain, kFullStrain)) / kFullStrain;
   const double bonus = bonus_for_staying(offer, history, shape);
   const bool has_just_come = bonus > 0 && offer.link->slab_count() < kMaxIncumbentSlabs;
-  const double slow = offer.link->has_slow_disk() ? kSlowDiskPenalty : 0;
+  const double slow = offer.link->is_slow() ? kSlowPenalty : 0;
   const double odd = offer.has_odd_size ? kOddSizePenalty : 0;
   return fullness_of(offer) - leased - bonus + slow + odd +
          (has_just_come ? 0 : kStrainPenalty * strain);
@@ -95,8 +95,8 @@ Grade grade_by_racks(const std::vector<Offer*>& donors, Protection shape) {
 
 }  // namespace
 
-bool Plan::has_slow_disk() const {
-  return std::ranges::any_of(donors, [](const Offer* one) { return one->link->has_slow_disk(); });
+bool Plan::has_slow_donor() const {
+  return std::ranges::any_of(donors, [](const Offer* one) { return one->link->is_slow(); });
 }
 
 uint64_t Plan::usable_size(uint64_t own) const {

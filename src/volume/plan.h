@@ -14,7 +14,7 @@ struct Plan {
   std::vector<Offer*> donors;  // One fewer than the shape's width if local disk is the last member.
 
   bool needs_disk() const { return donors.size() < shape.width(); }
-  bool has_slow_disk() const;
+  bool has_slow_donor() const;
   // Of its donors' smallest slab, or `own` if that is less.
   uint64_t usable_size(uint64_t own) const;
   // How many candidates to have asked before accepting this plan.

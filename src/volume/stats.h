@@ -20,6 +20,7 @@ struct VolumeStats {
   uint64_t leased_bytes = 0;    // Of slabs on donors.
   uint64_t metadata_bytes = 0;  // The page table and the maps of the slabs.
   uint64_t donors = 0;
+  uint64_t slow_donors = 0;
   bool waiting_for_room = false;
   Stalls stalls;  // Filled in by the borrower, not by the volume.
 

@@ -77,8 +77,8 @@ bool Stripe::is_sound() const {
   });
 }
 
-bool Stripe::has_slow_disk() const {
-  return members_where([](Member& one) { return one.link() && one.link()->has_slow_disk(); }) != 0;
+bool Stripe::has_slow_donor() const {
+  return members_where([](Member& one) { return one.link() && one.link()->is_slow(); }) != 0;
 }
 
 bool Stripe::is_degraded() const {

@@ -71,7 +71,7 @@ class Stripe {
   void record_damage();
 
   bool is_sound() const;  // Every member would take a write now.
-  bool has_slow_disk() const;
+  bool has_slow_donor() const;
   bool is_degraded() const;
   // It is not degraded, and each of its donors has answered a request from `time` or later.
   bool is_confirmed_whole(Instant time) const;
@@ -129,7 +129,7 @@ class Stripe {
 
   // For the Layout.
   uint32_t offered_pages = 0;
-  bool slow = false;     // As has_slow_disk() was at the last review.
+  bool slow = false;     // As has_slow_donor() was at the last review.
   bool exposed = false;  // It depends on one rack, though the cluster has enough.
   bool only_for_moves = false;
   unsigned idle_ticks = 0;

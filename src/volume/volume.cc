@@ -206,6 +206,7 @@ class StripedVolume final : public Volume {
       parts_->page_outs.add_to(stats, time);
       stats.leased_bytes = parts_->links.leased_bytes();
       stats.donors = donors().size();
+      stats.slow_donors = parts_->links.count_slow();
       stats.waiting_for_room = lacks_room();
     }
     return stats;
