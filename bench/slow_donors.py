@@ -43,29 +43,44 @@ def stalling(seconds: float, donor: Host) -> Iterator[None]:
         donor.resume()
 
 
-def _tc(words: str) -> None:
-    subprocess.run(["tc", *words.split()], check=True)
+def _run(words: str) -> None:
+    subprocess.run(words.split(), check=True)
+
+
+def _address_of(donor: Host) -> str:
+    return str(donor.status()["listen"]).split(":")[0]
 
 
 @contextlib.contextmanager
-def behind(netem: str, donor: Host) -> Iterator[None]:
-    """Inside a private network, sends all that the donor says through netem."""
-    address = donor.status()["listen"].split(":")[0]
-    _tc(f"qdisc add dev lo root handle 1: prio bands 2 priomap {'0 ' * 16}")
+def losing(percent: int, donor: Host) -> Iterator[None]:
+    """Only inside a private network."""
+    _run("nft add table ip loss { chain in { type filter hook input priority 0; }; }")
     try:
-        _tc(f"qdisc add dev lo parent 1:2 netem {netem}")
-        _tc(f"filter add dev lo parent 1: protocol ip u32 match ip src {address} flowid 1:2")
+        for end in ("saddr", "daddr"):
+            _run(f"nft add rule ip loss in ip {end} {_address_of(donor)} "
+                 f"numgen random mod 100 < {percent} drop")
         yield
     finally:
-        _tc("qdisc del dev lo root")
+        _run("nft delete table ip loss")
+
+
+@contextlib.contextmanager
+def sending_at(rate: str, donor: Host) -> Iterator[None]:
+    """Only inside a private network."""
+    _run("tc qdisc add dev lo root handle 1: htb")
+    try:
+        _run(f"tc class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 65536")
+        _run(f"tc filter add dev lo parent 1: u32 match ip src {_address_of(donor)} flowid 1:1")
+        yield
+    finally:
+        _run("tc qdisc del dev lo root")
 
 
 AILMENTS: dict[str, Callable[[Host], contextlib.AbstractContextManager[Any]]] = {
     "none": contextlib.nullcontext,
     **{f"stalls-{ms}ms": partial(stalling, ms / 1000) for ms in (2, 5, 20)},
-    "loss": partial(behind, "loss 2%"),
-    "delay": partial(behind, "delay 1ms"),
-    "thin-link": partial(behind, "rate 20mbit"),
+    "loss": partial(losing, 2),
+    **{f"link-{rate}": partial(sending_at, rate) for rate in ("20mbit", "200mbit")},
 }
 
 
