@@ -21,6 +21,8 @@ const std::map<std::string, Event> kEvents = {{"herd", herd},
                                               {"reclaim-tenth", reclaim_tenth},
                                               {"reclaim-500", reclaim_from_500},
                                               {"rack", rack_loss},
+                                              {"cut-rack", cut_off_rack},
+                                              {"stalls", stall_donors},
                                               {"audit", audit}};
 
 struct Options {
@@ -83,9 +85,8 @@ void add_fleet_command(Command program) {
   command.protection(options->protection);
   command.flag("--log", options->log, "Show what donors and volumes say.");
   command.rest("EVENT", options->events,
-               "herd or herd-and-rack; then any of calm, paging, disks, exposure, reclaim, "
-               "reclaim-500, reclaim-tenth and "
-               "rack; then audit.");
+               "herd or herd-and-rack; then any of calm, paging, disks, stalls, exposure, reclaim, "
+               "reclaim-500, reclaim-tenth, rack, zone and cut-rack; then audit.");
   command.on_run([options] { return run(*options); });
 }
 

@@ -43,7 +43,8 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
 }
 
 bool World::is_cut(const Machine& from, const Machine& to) const {
-  return from.is_isolated() || to.is_isolated() || cuts_.contains({&from, &to});
+  return from.is_isolated() || to.is_isolated() || cuts_.contains({&from, &to}) ||
+         (separates && separates(from, to));
 }
 
 }  // namespace spillway::sim

@@ -59,6 +59,8 @@ class World {
   bool is_cut(const Machine& from, const Machine& to) const;
 
   NetworkConditions conditions;
+  // Cuts, like cut(), all the paths for which it holds.
+  std::function<bool(const Machine& from, const Machine& to)> separates;
   // Sees, and may change, everything that is sent.
   std::function<void(const Machine& from, const Machine& to, MutableBytes bytes)> wiretap;
   // How much longer than the latency these bytes take. No delay reorders a connection.

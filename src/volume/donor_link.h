@@ -23,6 +23,8 @@ class DonorLink final : private Call::Caller {
   const Address& address() const { return address_; }
   // Empty until the donor has first answered.
   const Site& site() const { return site_; }
+  // Whether it is in the borrower's rack.
+  bool is_neighbour() const { return context_.racks.is_own_rack(site_); }
 
   // Requests are allowed only while the link is up. Each `done` is called once, later.
   bool is_up() const { return call_ && call_->is_welcome(); }

@@ -148,7 +148,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     survey_->widen();
     return;
   }
-  if (plan && !may_decide(now)) {
+  if (plan && (hopes_for_neighbour(*plan, now) || !may_decide(now))) {
     return;
   }
   if (plan) {
@@ -170,6 +170,12 @@ void Placer::advance(Grade floor, bool only_quick) {
   } else {
     fail(floor);
   }
+}
+
+bool Placer::hopes_for_neighbour(const Plan& plan, Instant now) {
+  const Duration most = layout_.room(kAnyGrade) > 0 ? kLastDonorsGrace : kShortestGrace;
+  return !plan.has_neighbour() && !plan.is_being_leased() && now < survey_->started() + most &&
+         survey_->seek_neighbours();
 }
 
 bool Placer::may_decide(Instant now) {
@@ -254,6 +260,8 @@ void Placer::remember(std::vector<Offer*>& donors) {
   const std::optional<Address> primary = last.empty() ? std::nullopt : std::optional(last.front());
   std::stable_partition(donors.begin(), donors.end(),
                         [&](Offer* one) { return one->link->address() == primary; });
+  std::stable_partition(donors.begin(), donors.end(),
+                        [](Offer* one) { return one->link->is_neighbour(); });
   last.resize(primary && survey_->is_late(*primary) ? 1 : 0);
   for (const Offer* offer : donors) {
     last.push_back(offer->link->address());

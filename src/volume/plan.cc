@@ -28,6 +28,9 @@ constexpr double kOddSizePenalty = 1.25;
 // Page-outs that would waste nearly all of a slab leave this much of its donor free, and others in
 // proportion, for the stripes that are to replace theirs.
 constexpr double kLargestReserve = 0.5;
+// One copy goes to the borrower's rack, so that reads spare the uplinks, unless that would leave a
+// donor there this much fuller than those elsewhere.
+constexpr double kMostNeighbourOverOthers = 1.4;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 6;
 
@@ -72,6 +75,30 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
          (has_just_come ? 0 : kStrainPenalty * strain);
 }
 
+// Puts the best donor of the borrower's rack before all but those that have been asked for a lease.
+void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& history,
+                        Protection shape) {
+  double sum = 0;
+  double count = 0;
+  for (const Offer* offer : offers) {
+    if (!offer->link->is_neighbour()) {
+      sum += fullness_of(*offer);
+      ++count;
+    }
+  }
+  const double most = kMostNeighbourOverOthers * sum / std::max(count, 1.0) + kIncumbentBonus;
+  const auto will_do = [&](const Offer* offer) {
+    return offer->link->is_neighbour() && !offer->link->is_slow() && !offer->has_odd_size &&
+           fullness_of(*offer) <=
+               std::min(kMaxPrimaryFullness, most + bonus_for_staying(*offer, history, shape));
+  };
+  const auto first = std::ranges::find(offers, Offer::Stage::kOpen, &Offer::stage);
+  if (const auto best = std::ranges::find_if(offers, will_do);
+      best > first && best != offers.end()) {
+    std::rotate(first, best, best + 1);
+  }
+}
+
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {
   return std::ranges::count(offers, offer.link->site().rack,
                             [](const Offer* other) { return other->link->site().rack; });
@@ -99,6 +126,10 @@ bool Plan::has_slow_donor() const {
   return std::ranges::any_of(donors, [](const Offer* one) { return one->link->is_slow(); });
 }
 
+bool Plan::has_neighbour() const {
+  return std::ranges::any_of(donors, &DonorLink::is_neighbour, &Offer::link);
+}
+
 uint64_t Plan::usable_size(uint64_t own) const {
   for (const Offer* offer : donors) {
     own = std::min(own, offer->usable_size);
@@ -106,7 +137,15 @@ uint64_t Plan::usable_size(uint64_t own) const {
   return own;
 }
 
+bool Plan::is_being_leased() const {
+  return std::ranges::any_of(donors,
+                             [](const Offer* one) { return one->stage >= Offer::Stage::kLeasing; });
+}
+
 size_t Plan::sample_worth_asking() const {
+  if (is_being_leased()) {
+    return 0;
+  }
   double most_free = 0;
   for (const Offer* offer : donors) {
     if (offer->stage >= Offer::Stage::kLeasing) {
@@ -127,6 +166,9 @@ Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Pr
       replacing_(replacing) {
   std::ranges::stable_sort(offers_, std::less(),
                            [&](const Offer* offer) { return cost_of(*offer, history, shape); });
+  if (!shape.is_coded()) {
+    prefer_a_neighbour(offers_, history, shape);
+  }
 }
 
 std::optional<Plan> Planner::ideal() const {

@@ -15,6 +15,8 @@ struct Plan {
 
   bool needs_disk() const { return donors.size() < shape.width(); }
   bool has_slow_donor() const;
+  bool has_neighbour() const;
+  bool is_being_leased() const;
   // Of its donors' smallest slab, or `own` if that is less.
   uint64_t usable_size(uint64_t own) const;
   // How many candidates to have asked before accepting this plan.

@@ -16,10 +16,24 @@ bool Racks::note(const Address& address, const Site& site) {
     is_news = is_new || std::exchange(entry->second, site.rack) != site.rack;
   }
   const size_t before = count_;
-  if (is_news) {
+  if (is_news && is_own_rack(site) != (std::ranges::count(neighbours_, address) > 0)) {
+    refresh();
+  } else if (is_news) {
     recount();
   }
   return count_ != before;
+}
+
+void Racks::refresh() {
+  own_rack_ = Name::from(options_.site.rack).escaped();
+  neighbours_.clear();
+  for (const Candidate& candidate : *options_.candidates) {
+    const auto heard = heard_.find(candidate.address);
+    if (heard != heard_.end() ? heard->second == own_rack_ : candidate.rack == options_.site.rack) {
+      neighbours_.push_back(candidate.address);
+    }
+  }
+  recount();
 }
 
 void Racks::recount() {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "volume/options.h"
 
@@ -14,12 +15,12 @@ namespace spillway {
 class Racks {
  public:
   // `options` must outlive it.
-  explicit Racks(const VolumeOptions& options) : options_(options) { recount(); }
+  explicit Racks(const VolumeOptions& options) : options_(options) { refresh(); }
 
   // A host has said where it is. Returns whether count() has changed.
   bool note(const Address& address, const Site& site);
-  // Call it when the candidates have changed.
-  void recount();
+  // Call it when the candidates have changed, or the borrower's site.
+  void refresh();
 
   // How many racks to spread a stripe over: from one to its width.
   size_t count() const { return count_; }
@@ -28,11 +29,17 @@ class Racks {
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }
+  bool is_own_rack(const Site& donor) const { return donor.rack == own_rack_; }
+  // The candidates that are known to be in the borrower's rack. One may be its own host.
+  const std::vector<Address>& neighbours() const { return neighbours_; }
 
  private:
+  void recount();
   size_t needed() const;
 
   const VolumeOptions& options_;
+  std::string own_rack_;  // As a donor there would name it.
+  std::vector<Address> neighbours_;
   std::set<Address> own_addresses_;
   std::map<Address, std::string> heard_;  // The rack that each host named last.
   size_t count_ = 1;

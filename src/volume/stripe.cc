@@ -53,15 +53,17 @@ MemberMask Stripe::holders_of_live_pages() const {
   return holders;
 }
 
-// Only a donor that gets many reads stays awake, so they go to the one that holds most. Ties go to
-// the first member, which placement keeps on the same donor from stripe to stripe.
+// Reads stay within the rack if they can. Only a donor that gets many reads stays awake, so
+// otherwise they go to the one that holds most. Ties go to the first member, which placement keeps
+// on the same donor from stripe to stripe.
 unsigned Stripe::best_to_read(MemberMask among) const {
   const auto cost = [this](unsigned i) {
     const Member& member = *members_[i];
     const DonorLink* link = member.link();
     const auto slabs = static_cast<int64_t>(link != nullptr ? link->slab_count() : 0);
     return std::tuple(member.reach(), member.damaged || (link != nullptr && link->is_distrusted()),
-                      link == nullptr || member.standing == Standing::kParked, -slabs, i);
+                      link == nullptr || member.standing == Standing::kParked,
+                      link == nullptr || !link->is_neighbour(), -slabs, i);
   };
   unsigned best = *SetBits(among);
   for (const unsigned i : SetBits(among & ~bit(best))) {

@@ -12,6 +12,8 @@ namespace {
 using Stage = Offer::Stage;
 
 constexpr size_t kExtraProbes = 2;
+constexpr size_t kNeighboursAtOnce = 2;
+constexpr size_t kMostNeighbours = 8;
 constexpr size_t kMaxAwaited = 24;
 constexpr int kDrawsForNewRack = 8;
 // How many times larger or smaller than the volume's own a donor's slabs may be. A stripe has as
@@ -58,7 +60,36 @@ Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, s
       add_offer(address);
     }
   }
+  const size_t known = std::ranges::count_if(offers_, &DonorLink::is_neighbour, &Offer::link);
   probe(width_ + kExtraProbes - offers_.size());
+  probe_neighbours(minus_or_zero(kNeighboursAtOnce, known));
+}
+
+bool Survey::seek_neighbours() {
+  const auto may_yet_answer = [this](const auto& offer) {
+    return offer->stage < Stage::kOpen && offer->link->silence() == 0s &&
+           std::ranges::count(context_.racks.neighbours(), offer->link->address()) > 0;
+  };
+  return std::ranges::any_of(offers_, may_yet_answer) || probe_neighbours(kNeighboursAtOnce);
+}
+
+// A code is read from most of its members, so one in this rack would save little.
+bool Survey::probe_neighbours(size_t count) {
+  if (max_probes_ == 0 || context_.options.protection.is_coded()) {
+    return false;
+  }
+  std::vector<Address> left = context_.racks.neighbours();
+  std::erase_if(left, [this](const Address& one) {
+    return probed_.contains(one) || context_.racks.is_own(one);
+  });
+  count = std::min({count, left.size(), kMostNeighbours - neighbours_drawn_});
+  for (size_t i = 0; i < count; ++i) {
+    std::swap(left[i], left[i + context_.env.random.below(left.size() - i)]);
+    add_offer(left[i]);
+    context_.wake();
+  }
+  neighbours_drawn_ += count;
+  return count > 0;
 }
 
 size_t Survey::rack_count() const {

@@ -35,13 +35,16 @@ struct Offer {
 // those that it is told to.
 class Survey {
  public:
-  // Starts with the last stripe's donors and a few others.
+  // Starts with the last stripe's donors and a few others. For copies, two are neighbours.
   Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes);
 
   // Call it in every step of the volume.
   void update();
   // The sample will not do so far: asks more candidates, if it is time to.
   void widen();
+  // Asks more hosts of the borrower's rack, if those asked so far have answered. False if there are
+  // no more worth asking or waiting for.
+  bool seek_neighbours();
   bool is_exhausted() const;
   size_t sample_size() const { return drawn_.size(); }
 
@@ -60,6 +63,7 @@ class Survey {
 
  private:
   void probe(size_t count);
+  bool probe_neighbours(size_t count);
   const Candidate& draw();
   void add_offer(const Address& address);
   void update(const std::shared_ptr<Offer>& offer);
@@ -74,6 +78,7 @@ class Survey {
   size_t width_;
 
   std::set<size_t> drawn_;
+  size_t neighbours_drawn_ = 0;
   std::set<Address> probed_;
   std::set<std::string> probed_racks_;
 

@@ -122,7 +122,7 @@ class StripedVolume final : public Volume {
   void set_candidates(Candidates candidates) override {
     CHECK(candidates != nullptr);
     context_.options.candidates = std::move(candidates);
-    context_.racks.recount();
+    context_.racks.refresh();
     if (parts_ && !parts_->layout.empty()) {
       context_.note_change();
     }
