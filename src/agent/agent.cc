@@ -91,6 +91,12 @@ Status Agent::find_rack() {
                      sizeof(Name));
     }
   }
+  if (!site.zone.empty() && (site.rack.size() + site.zone.size() >= sizeof(Name) ||
+                             site.zone.find('\0') != std::string::npos)) {
+    return failure(
+        "the names of a rack and its zone can have at most {} bytes together, and no zero byte",
+        sizeof(Name) - 1);
+  }
   return {};
 }
 

@@ -70,6 +70,7 @@ void read_identity(SettingsReader& in, AgentConfig& config) {
   config.donor.site.host = own_host_name();
   in.text("host", config.donor.site.host);
   in.text("rack", config.donor.site.rack);
+  in.text("zone", config.donor.site.zone);
   read_parsed<Address>(in, "listen", config.donor.listen);
   read_parsed<Address>(in, "metrics", config.metrics);
   in.path("socket", config.socket);

@@ -293,7 +293,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
       volume_->set_limits({std::min(terms->borrow_limit, options_.borrow_limit),
                            terms->read_deadline, terms->refusal_grace});
       set_disk_limit(terms->system.disk_limit);
-      volume_->set_host(std::move(terms->system.site.host), terms->slab_size);
+      volume_->set_host(terms->system.site, terms->slab_size);
       volume_->set_secrets(std::move(terms->secrets));
       volume_->set_candidates(share(std::move(terms->candidates)));
       if (std::exchange(orphaned_, false)) {

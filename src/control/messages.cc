@@ -141,6 +141,7 @@ void describe(Holding& holding, auto&& field) {
 void describe(Site& site, auto&& field) {
   field("host", site.host);
   field("rack", site.rack);
+  field("zone", site.zone);
 }
 
 void describe(HostStatus& status, auto&& field) {

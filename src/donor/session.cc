@@ -139,8 +139,7 @@ Status Session::admit(const Hello& hello) {
 }
 
 void Session::welcome() {
-  const Site& site = ledger_.options().site;
-  const Welcome welcome{Name::from(site.host), Name::from(site.rack)};
+  const Welcome welcome = Welcome::from(ledger_.options().site);
   std::vector<std::byte> body(bytes_of(welcome).begin(), bytes_of(welcome).end());
   if (is_owner()) {
     for (const auto& [id, slab] : tenant_->slabs) {

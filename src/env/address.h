@@ -31,6 +31,9 @@ struct Address {
 struct Site {
   std::string host;
   std::string rack;
+  std::string zone;  // Racks that fail together. Empty if it is not known.
+
+  bool operator==(const Site&) const = default;
 };
 
 }  // namespace spillway

@@ -97,7 +97,7 @@ Status Call::take_welcome(Bytes body) {
     return failure("it sent a malformed welcome");
   }
   welcome_ = true;
-  return caller_.on_welcome({welcome->host.escaped(), welcome->rack.escaped()}, slabs);
+  return caller_.on_welcome(welcome->site(), slabs);
 }
 
 }  // namespace spillway

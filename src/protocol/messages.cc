@@ -5,6 +5,14 @@
 #include "protocol/crypto.h"
 
 namespace spillway {
+namespace {
+
+Name after_first_zero(const Name& name) {
+  const auto* const zero = std::ranges::find(name.text, '\0');
+  return zero == name.text.end() ? Name() : Name::from({zero + 1, name.text.end()});
+}
+
+}  // namespace
 
 Name Name::from(std::string_view source) {
   Name name;
@@ -30,8 +38,7 @@ VolumeId Name::id_part() const {
 }
 
 Name Name::host_part() const {
-  const auto zero = std::ranges::find(text, '\0');
-  return zero == text.end() ? Name() : from({zero + 1, text.end()});
+  return after_first_zero(*this);
 }
 
 std::string Name::printable() const {
@@ -49,6 +56,14 @@ std::string Name::escaped() const {
                        : fmt::format("\\x{:02x}", static_cast<unsigned char>(letter));
   }
   return result;
+}
+
+Welcome Welcome::from(const Site& site) {
+  return {Name::from(site.host), Name::from(site.rack + '\0' + site.zone)};
+}
+
+Site Welcome::site() const {
+  return {host.escaped(), rack.escaped(), after_first_zero(rack).escaped()};
 }
 
 }  // namespace spillway

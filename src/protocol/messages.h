@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "env/address.h"
 #include "env/disk.h"
 
 namespace spillway {
@@ -111,7 +112,11 @@ struct Name {
 
 struct Welcome {
   Name host;
-  Name rack;
+  Name rack;  // The zone follows its zero byte, where those who know of no zones do not look.
+
+  static Welcome from(const Site& site);
+  // With escaped names.
+  Site site() const;
 };
 
 struct SlabReport {

@@ -204,7 +204,7 @@ Plan Planner::makeshift() const {
   return Plan{shape, grade, std::move(donors)};
 }
 
-// Up to `count` of the best, on distinct hosts.
+// Up to `count` of the best, on distinct hosts, and no more in another zone than a stripe can lose.
 std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count,
                                   size_t per_rack) const {
   std::vector<Offer*> picked;
@@ -213,8 +213,12 @@ std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count
     const auto same_host = [offer](const Offer* other) {
       return other->link->site().host == offer->link->site().host;
     };
-    if (picked.size() < count && offer->load.slab_size <= bytes_left &&
-        count_in_rack(picked, *offer) < per_rack && std::ranges::none_of(picked, same_host)) {
+    const auto same_zone = [offer](const Offer* other) {
+      return offer->link->shares_another_zone_with(*other->link);
+    };
+    if (picked.size() < count && std::ranges::count_if(picked, same_zone) < shape_.spare &&
+        offer->load.slab_size <= bytes_left && count_in_rack(picked, *offer) < per_rack &&
+        std::ranges::none_of(picked, same_host)) {
       picked.push_back(offer);
       bytes_left -= offer->load.slab_size;
     }

@@ -9,7 +9,7 @@ namespace spillway {
 
 bool Racks::note(const Address& address, const Site& site) {
   bool is_news = false;
-  if (site.host == Name::from(options_.site.host).escaped()) {
+  if (site.host == own_.host) {
     is_news = own_addresses_.insert(address).second;
   } else {
     const auto [entry, is_new] = heard_.try_emplace(address, site.rack);
@@ -25,11 +25,11 @@ bool Racks::note(const Address& address, const Site& site) {
 }
 
 void Racks::refresh() {
-  own_rack_ = Name::from(options_.site.rack).escaped();
+  own_ = Welcome::from(options_.site).site();
   neighbours_.clear();
   for (const Candidate& candidate : *options_.candidates) {
     const auto heard = heard_.find(candidate.address);
-    if (heard != heard_.end() ? heard->second == own_rack_ : candidate.rack == options_.site.rack) {
+    if (heard != heard_.end() ? heard->second == own_.rack : candidate.rack == options_.site.rack) {
       neighbours_.push_back(candidate.address);
     }
   }

@@ -29,7 +29,13 @@ class Racks {
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }
-  bool is_own_rack(const Site& donor) const { return donor.rack == own_rack_; }
+  bool is_own_rack(const Site& donor) const { return donor.rack == own_.rack; }
+  // Whether the borrower could outlive a zone that has both these donors. Its own zone takes it
+  // along. A borrower or a donor that names no zone is protected only by racks.
+  bool share_another_zone(const Site& one, const Site& other) const {
+    return !own_.zone.empty() && !one.zone.empty() && one.zone == other.zone &&
+           one.zone != own_.zone;
+  }
   // The candidates that are known to be in the borrower's rack. One may be its own host.
   const std::vector<Address>& neighbours() const { return neighbours_; }
 
@@ -38,7 +44,7 @@ class Racks {
   size_t needed() const;
 
   const VolumeOptions& options_;
-  std::string own_rack_;  // As a donor there would name it.
+  Site own_;  // As a donor there would name it.
   std::vector<Address> neighbours_;
   std::set<Address> own_addresses_;
   std::map<Address, std::string> heard_;  // The rack that each host named last.

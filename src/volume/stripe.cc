@@ -11,6 +11,16 @@ namespace {
 // How far past the last write to look for a run of free rows, in lengths of that run.
 constexpr uint32_t kRunSearch = 8;
 
+// The borrower's own disk is lost only with the borrower.
+bool could_be_lost_at_once(const Stripe& stripe, const auto& fail_together) {
+  return stripe.members_where([&](const Member& member) {
+    const DonorLink* link = member.link();
+    return link != nullptr && !stripe.is_enough(stripe.members_where([&](const Member& other) {
+      return other.link() == nullptr || !fail_together(*link, *other.link());
+    }));
+  }) != 0;
+}
+
 }  // namespace
 
 Stripe::Stripe(StripeRecord record, Members members)
@@ -93,14 +103,14 @@ bool Stripe::is_confirmed_whole(Instant time) const {
   });
 }
 
-// The borrower's own disk is lost only with the borrower.
 bool Stripe::depends_on_one_rack() const {
-  return std::ranges::any_of(members_, [this](const auto& member) {
-    const DonorLink* link = member->link();
-    return link != nullptr && !is_enough(members_where([link](const Member& other) {
-             return other.link() == nullptr || other.link()->site().rack != link->site().rack;
-           }));
+  return could_be_lost_at_once(*this, [](const DonorLink& one, const DonorLink& other) {
+    return one.site().rack == other.site().rack;
   });
+}
+
+bool Stripe::depends_on_another_zone() const {
+  return could_be_lost_at_once(*this, std::mem_fn(&DonorLink::shares_another_zone_with));
 }
 
 bool Stripe::is_enough(MemberMask members) const {

@@ -76,6 +76,7 @@ class Stripe {
   // It is not degraded, and each of its donors has answered a request from `time` or later.
   bool is_confirmed_whole(Instant time) const;
   bool depends_on_one_rack() const;
+  bool depends_on_another_zone() const;      // Than the borrower's.
   bool is_enough(MemberMask members) const;  // To read every page.
 
   uint32_t rows() const { return rows_; }
@@ -130,7 +131,7 @@ class Stripe {
   // For the Layout.
   uint32_t offered_pages = 0;
   bool slow = false;     // As has_slow_donor() was at the last review.
-  bool exposed = false;  // It depends on one rack, though the cluster has enough.
+  bool exposed = false;  // It depends on one rack, though there are enough, or on another zone.
   bool only_for_moves = false;
   unsigned idle_ticks = 0;
   // For UrgentWrites.

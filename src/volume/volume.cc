@@ -134,8 +134,11 @@ class StripedVolume final : public Volume {
     context_.options.secrets = std::move(secrets);
   }
 
-  void set_host(std::string name, uint64_t slab_size) override {
-    context_.options.site.host = std::move(name);
+  void set_host(const Site& site, uint64_t slab_size) override {
+    if (std::exchange(context_.options.site, site) != site) {
+      context_.racks.refresh();
+      context_.note_change();
+    }
     context_.hosts_slab_size = slab_size;
   }
 

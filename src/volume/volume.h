@@ -36,7 +36,7 @@ class Volume : public PageStore {
   virtual void set_candidates(Candidates candidates) = 0;
   virtual void set_secrets(ClusterSecrets secrets) = 0;
   // What the borrower's agent now calls its host, and lends. The volume's own slab size stays.
-  virtual void set_host(std::string name, uint64_t slab_size) = 0;
+  virtual void set_host(const Site& site, uint64_t slab_size) = 0;
   // Lets an agent share its host's repair bandwidth among the volumes that are degraded.
   virtual void set_repair_rate(uint64_t bytes_per_second) = 0;
   // As in VolumeOptions. They apply to the page-ins that are already waiting too.

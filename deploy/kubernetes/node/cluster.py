@@ -13,6 +13,7 @@ SETTINGS = Path("/config/settings/agent.toml")
 SECRET = Path("/config/secret/secret")
 ACCOUNT = Path("/var/run/secrets/kubernetes.io/serviceaccount")
 RACK_LABEL = "spillway.rack"
+ZONE_LABEL = "spillway.zone"
 PORT = 7460
 METRICS_PORT = 7461
 API_PATIENCE_SECONDS = 30
@@ -22,7 +23,7 @@ def _address(ip, port):
     return f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}"
 
 
-def _rack(node):
+def _site(node):
     server = _address(os.environ["KUBERNETES_SERVICE_HOST"], os.environ["KUBERNETES_SERVICE_PORT"])
     request = urllib.request.Request(
         f"https://{server}/api/v1/nodes/{node}",
@@ -35,13 +36,14 @@ def _rack(node):
         raise Failure(f"cannot ask the API server for the labels of {node}: {error}") from error
     if not labels.get(RACK_LABEL):
         raise Failure(f"name the node's rack: kubectl label node {node} {RACK_LABEL}=RACK")
-    return labels[RACK_LABEL]
+    return {key: labels[label] for key, label in (("rack", RACK_LABEL), ("zone", ZONE_LABEL))
+            if labels.get(label)}
 
 
 def settings():
     """The agent's settings, but for its peers and its secret file, in TOML."""
     node, ip = os.environ["NODE_NAME"], os.environ["NODE_IP"]
-    own = {"host": node, "rack": _rack(node), "listen": _address(ip, PORT),
+    own = {"host": node, **_site(node), "listen": _address(ip, PORT),
            "metrics": _address(ip, METRICS_PORT)}
     return "".join(f'{key} = "{value}"\n' for key, value in own.items()) + SETTINGS.read_text()
 
