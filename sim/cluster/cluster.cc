@@ -18,6 +18,9 @@ Cluster::Cluster(World& world, const Options& options)
   for (size_t i = 0; i < options.hosts; ++i) {
     Host& host = hosts_.emplace_back(Host{i, i % options.racks, add_machine(i), options.donor});
     host.options.site = {fmt::format("host{}", i), fmt::format("rack{}", host.rack)};
+    if (options.zones != 0) {
+      host.options.site.zone = fmt::format("zone{}", host.rack % options.zones);
+    }
     host.options.listen = host.machine.address(kPort);
     host.options.secrets = {kSecret};
     start_agent(host);

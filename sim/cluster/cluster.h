@@ -42,6 +42,7 @@ class Cluster {
     size_t racks;  // Host i is in rack i mod racks.
     int64_t max_drift_ppm = 0;
     DonorOptions donor;  // The site, address and secret are filled in.
+    size_t zones = 0;    // Rack i is in zone i mod this, if there are any.
   };
 
   Cluster(World& world, const Options& options);

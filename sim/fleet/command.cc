@@ -21,6 +21,7 @@ const std::map<std::string, Event> kEvents = {{"herd", herd},
                                               {"reclaim-tenth", reclaim_tenth},
                                               {"reclaim-500", reclaim_from_500},
                                               {"rack", rack_loss},
+                                              {"zone", zone_loss},
                                               {"cut-rack", cut_off_rack},
                                               {"stalls", stall_donors},
                                               {"audit", audit}};
@@ -67,6 +68,7 @@ void add_fleet_command(Command program) {
   command.number("--seed", options->fleet.seed, "It replays the run.");
   command.number("--hosts", options->fleet.hosts, "2400 by default.");
   command.number("--racks", options->fleet.racks, "60 by default.");
+  command.number("--zones", options->fleet.zones, "None by default.");
   command.number("--containers", options->fleet.containers, "Spilling at once; 3000 by default.");
   command.size("--spill", options->fleet.spill, "The mean for a container; 6.7 GB by default.");
   command.number("--copyset", options->fleet.copyset, "Keep each volume within so many hosts.");

@@ -39,7 +39,7 @@ Cluster::Options cluster_for(const FleetOptions& options) {
   donor.parking_window = scaled_down(donor.parking_window);
   donor.unsaved_limit = scaled_down(options.unsaved_limit);
   donor.has_disk = scaled_down(options.donor_disk_rate) != 0;
-  return {options.hosts, options.racks, kMaxDriftPpm, donor};
+  return {options.hosts, options.racks, kMaxDriftPpm, donor, options.zones};
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ struct FleetOptions {
   uint32_t seed = 1;
   uint32_t hosts = 2400;
   uint32_t racks = 60;
+  uint32_t zones = 0;              // Rack i is in zone i mod this. Zero if hosts are told of none.
   uint32_t containers = 3000;      // That are spilling at any time.
   uint64_t spill = 6'700'000'000;  // The mean for one container, in real bytes.
   Protection protection;

@@ -155,14 +155,11 @@ Candidates one_stripe_with(Fleet& fleet, const Host& donor, const Host& borrower
   return list;
 }
 
-}  // namespace
-
-Figures rack_loss(Fleet& fleet) {
+Figures cut_power(Fleet& fleet, const std::function<bool(size_t rack)>& is_hit) {
   Cluster& cluster = fleet.cluster();
-  const size_t rack = cluster.random_host().rack;
   std::vector<Host*> victims;
   for (Host& host : cluster.hosts()) {
-    if (host.rack == rack) {
+    if (is_hit(host.rack)) {
       victims.push_back(&host);
     }
   }
@@ -177,6 +174,18 @@ Figures rack_loss(Fleet& fleet) {
     cluster.start_agent(*host);
   }
   return figures;
+}
+
+}  // namespace
+
+Figures rack_loss(Fleet& fleet) {
+  return cut_power(fleet,
+                   [hit = fleet.cluster().random_host().rack](size_t rack) { return rack == hit; });
+}
+
+Figures zone_loss(Fleet& fleet) {
+  const size_t zones = fleet.options().zones != 0 ? fleet.options().zones : 10;
+  return cut_power(fleet, [zones](size_t rack) { return rack % zones == 0; });
 }
 
 Figures herd(Fleet& fleet) {

@@ -24,6 +24,8 @@ Figures reclaim_from_500(Fleet& fleet);
 Figures reclaim_tenth(Fleet& fleet);
 // A rack loses power, stays silent until all is repaired, and then comes back empty.
 Figures rack_loss(Fleet& fleet);
+// The same for a zone. In a fleet without zones, it is every tenth rack.
+Figures zone_loss(Fleet& fleet);
 
 // Reads every page back, and counts all that has gone wrong since the start. It comes last.
 Figures audit(Fleet& fleet);

@@ -11,7 +11,7 @@ using Seconds = std::chrono::duration<double>;
 // To read another copy costs nothing, so little proof is asked for. To write elsewhere costs a new
 // stripe. All members get the same writes, so a short memory shows what they have suffered alike.
 constexpr ServiceTime::Rules kReadRules{1024, 2, 10ms, 10s};
-constexpr ServiceTime::Rules kWriteRules{8, 3, 250ms, 20ms};
+constexpr ServiceTime::Rules kWriteRules{8, 3, 250ms, 40ms};
 constexpr double kForgivenShareOfTime = 1.0 / 16;
 // So many pages take about as long as a round trip.
 constexpr double kPagesPerRoundTrip = 16;

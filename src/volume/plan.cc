@@ -30,7 +30,7 @@ constexpr double kOddSizePenalty = 1.25;
 constexpr double kLargestReserve = 0.5;
 // One copy goes to the borrower's rack, so that reads spare the uplinks, unless that would leave a
 // donor there this much fuller than those elsewhere.
-constexpr double kMostNeighbourOverOthers = 1.4;
+constexpr double kMostNeighbourOverOthers = 1.6;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 6;
 
@@ -86,11 +86,11 @@ void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& his
       ++count;
     }
   }
-  const double most = kMostNeighbourOverOthers * sum / std::max(count, 1.0) + kIncumbentBonus;
+  const double most = kMostNeighbourOverOthers * sum / std::max(count, 1.0);
   const auto will_do = [&](const Offer* offer) {
+    const double anyway = kIncumbentBonus + bonus_for_staying(*offer, history, shape);
     return offer->link->is_neighbour() && !offer->link->is_slow() && !offer->has_odd_size &&
-           fullness_of(*offer) <=
-               std::min(kMaxPrimaryFullness, most + bonus_for_staying(*offer, history, shape));
+           fullness_of(*offer) <= std::min(kMaxPrimaryFullness, std::max(most, anyway));
   };
   const auto first = std::ranges::find(offers, Offer::Stage::kOpen, &Offer::stage);
   if (const auto best = std::ranges::find_if(offers, will_do);

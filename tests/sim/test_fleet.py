@@ -68,6 +68,20 @@ def test_hosts_that_page_at_the_engines_rates():
     assert figures["rack"]["seconds_until_whole"] < 30
 
 
+def test_reads_stay_within_their_racks():
+    figures = simulate("--hosts=80", "--racks=5", "--containers=100", "--spill=2G", *ENGINES,
+                       events="herd paging cut-rack")
+    assert figures["herd"]["balance"]["most_over_share"] < 2
+    assert figures["paging"]["uplinks_used"] < 0.25
+    assert figures["cut-rack"]["pages_read"] >= 0.99 * figures["cut-rack"]["pages_asked_for"] > 0
+
+
+@pytest.mark.parametrize("protection", ["2", "4+2"])
+def test_a_lost_zone_takes_no_page_of_the_survivors(protection):
+    assert_intact(simulate(*SMALL, "--zones=2", f"--protection={protection}",
+                           events="herd zone calm audit"))
+
+
 @pytest.mark.long
 def test_a_code_is_repaired_in_time_when_a_tenth_of_the_donors_reclaim():
     figures = simulate("--hosts=100", "--racks=10", "--containers=125", "--protection=4+2",

@@ -71,7 +71,7 @@ VolumeOptions TestCluster::volume_options(std::string_view protection) const {
     candidates->push_back({machines_[i].address(kPort), site_of(i).rack});
   }
   return {.name = "volume",
-          .site = {"borrower", "rack0"},
+          .site = {"borrower", "rack0", site_of(0).zone},
           .secrets = {kSecret},
           .candidates = candidates,
           .protection = *Protection::parse(protection),
@@ -80,7 +80,9 @@ VolumeOptions TestCluster::volume_options(std::string_view protection) const {
 }
 
 Site TestCluster::site_of(size_t i) const {
-  return {fmt::format("host{}", i), fmt::format("rack{}", i % shape_.racks)};
+  const size_t rack = i % shape_.racks;
+  return {fmt::format("host{}", i), fmt::format("rack{}", rack),
+          shape_.zones == 0 ? "" : fmt::format("zone{}", rack % shape_.zones)};
 }
 
 uint64_t TestCluster::total(uint64_t DonorStats::*field) const {

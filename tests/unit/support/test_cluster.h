@@ -18,6 +18,7 @@ constexpr uint64_t kTestSlabSize = kTestSlabPages * kTestPageSize;
 struct ClusterShape {
   size_t donors = 4;
   size_t racks = 4;
+  size_t zones = 0;  // Rack i is in zone i mod this, if there are any.
   uint64_t slabs_each = 64;
   uint64_t seed = 1;
   uint64_t slab_size = kTestSlabSize;
