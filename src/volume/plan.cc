@@ -76,6 +76,7 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
 }
 
 // Puts the best donor of the borrower's rack before all but those that have been asked for a lease.
+// The other extra ones go last, or a herd would crowd them just because everybody asks them.
 void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& history,
                         Protection shape) {
   double sum = 0;
@@ -90,13 +91,15 @@ void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& his
   const auto will_do = [&](const Offer* offer) {
     const double anyway = kIncumbentBonus + bonus_for_staying(*offer, history, shape);
     return offer->link->is_neighbour() && !offer->link->is_slow() && !offer->has_odd_size &&
+           offer->checks_load() &&
            fullness_of(*offer) <= std::min(kMaxPrimaryFullness, std::max(most, anyway));
   };
-  const auto first = std::ranges::find(offers, Offer::Stage::kOpen, &Offer::stage);
-  if (const auto best = std::ranges::find_if(offers, will_do);
-      best > first && best != offers.end()) {
-    std::rotate(first, best, best + 1);
-  }
+  const auto found = std::ranges::find_if(offers, will_do);
+  const Offer* const best = found != offers.end() ? *found : nullptr;
+  std::ranges::stable_sort(offers, std::less(), [best](const Offer* offer) {
+    const bool is_open = offer->stage < Offer::Stage::kLeasing;
+    return std::tuple(is_open, offer != best, is_open && offer->is_extra);
+  });
 }
 
 size_t count_in_rack(const std::vector<Offer*>& offers, const Offer& offer) {

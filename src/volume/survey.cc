@@ -46,6 +46,10 @@ bool is_usable_size(uint64_t size, const Context& context) {
 
 }  // namespace
 
+bool Offer::checks_load() const {
+  return times_outdated < kMaxTimesOutdated;
+}
+
 Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes)
     : context_(context),
       links_(links),
@@ -86,6 +90,7 @@ bool Survey::probe_neighbours(size_t count) {
   for (size_t i = 0; i < count; ++i) {
     std::swap(left[i], left[i + context_.env.random.below(left.size() - i)]);
     add_offer(left[i]);
+    offers_.back()->is_extra = true;
     context_.wake();
   }
   neighbours_drawn_ += count;
@@ -145,6 +150,9 @@ const Candidate& Survey::draw() {
 void Survey::add_offer(const Address& address) {
   if (probed_.insert(address).second) {
     offers_.push_back(std::make_shared<Offer>(Offer{links_.open(address)}));
+  }
+  for (const auto& offer : offers_) {
+    offer->is_extra &= offer->link->address() != address;
   }
 }
 
@@ -218,13 +226,13 @@ void Survey::lease(Offer& offer) {
   }
   const uint64_t size = offer.load.slab_size;
   const uint64_t max_lent =
-      offer.times_outdated == kMaxTimesOutdated
+      !offer.checks_load()
           ? UINT64_MAX
           : offer.load.lent + offer.load.lent / kSlackFraction + kSlackSlabs * size;
   const std::weak_ptr weak = *std::ranges::find(offers_, &offer, &std::shared_ptr<Offer>::get);
   const auto done = [&context = context_, weak](Outcome outcome, const Load& load) {
     const auto asked = weak.lock();
-    if (asked && outcome == Outcome::kOutdated && asked->times_outdated < kMaxTimesOutdated) {
+    if (asked && outcome == Outcome::kOutdated && asked->checks_load()) {
       asked->stage = Stage::kOpen;
       asked->load = load;
       ++asked->times_outdated;

@@ -26,9 +26,13 @@ struct Offer {
   Load load{};                // From kOpen on.
   bool has_odd_size = false;  // Its slabs are not of the size that the volume began with.
   uint64_t usable_size = 0;   // Of a slab of its, which is never more than that.
+  bool is_extra = false;      // It was asked only for being a neighbour, and not by chance.
   unsigned times_outdated = 0;
   Instant leasing_since{};
   std::unique_ptr<Member> member;
+
+  // Whether it would still refuse a lease if others have filled it since it gave its load.
+  bool checks_load() const;
 };
 
 // Asks a growing random sample of the candidates how full they are right now, and leases from
