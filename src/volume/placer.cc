@@ -172,21 +172,27 @@ void Placer::advance(Grade floor, bool only_quick) {
   }
 }
 
+// A code's last free row is kept for compaction.
+bool Placer::can_writes_go_on() const {
+  const Protection shape = context_.options.protection;
+  return layout_.room(kAnyGrade) > (shape.is_coded() ? shape.data : 0);
+}
+
 bool Placer::hopes_for_neighbour(const Plan& plan, Instant now) {
-  const Duration most = layout_.room(kAnyGrade) > 0 ? kLastDonorsGrace : kShortestGrace;
+  const Duration most = can_writes_go_on() ? kLastDonorsGrace : kShortestGrace;
   return !plan.has_neighbour() && !plan.is_being_leased() && now < survey_->started() + most &&
          survey_->seek_neighbours();
 }
 
 bool Placer::may_decide(Instant now) {
+  const Duration grace = std::clamp(now - survey_->started(), kShortestGrace, kCrowdPatience);
+  decide_at_ = std::min(decide_at_, now + grace);
   // The last stripe's donors answer last, behind this volume's own writes. Passing them over for
   // that would scatter it across the fleet, so they are waited for as long as no write is.
-  if (layout_.room(kAnyGrade) > 0 && now < survey_->started() + kLastDonorsGrace &&
+  if (can_writes_go_on() && now < survey_->started() + kLastDonorsGrace &&
       survey_->awaits_last_donors()) {
     return false;
   }
-  const Duration grace = std::clamp(now - survey_->started(), kShortestGrace, kCrowdPatience);
-  decide_at_ = std::min(decide_at_, now + grace);
   return now >= decide_at_ || survey_->count_awaited(kCrowdPatience) == 0;
 }
 

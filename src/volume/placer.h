@@ -36,6 +36,7 @@ class Placer {
  private:
   void start(Grade floor, bool replacing);
   void advance(Grade floor, bool only_quick);
+  bool can_writes_go_on() const;
   bool hopes_for_neighbour(const Plan& plan, Instant now);
   bool may_decide(Instant now);
   bool may_settle() const;

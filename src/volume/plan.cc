@@ -30,7 +30,8 @@ constexpr double kOddSizePenalty = 1.25;
 constexpr double kLargestReserve = 0.5;
 // One copy goes to the borrower's rack, so that reads spare the uplinks, unless that would leave a
 // donor there this much fuller than those elsewhere.
-constexpr double kMostNeighbourOverOthers = 1.6;
+constexpr double kMostNeighbourOverOthers = 1.3;
+constexpr double kMostIncumbentOverOthers = 1.5;
 // Leases once asked for stay in the plan.
 constexpr double kLeasedBonus = 6;
 
@@ -76,20 +77,21 @@ double cost_of(const Offer& offer, const PlacementHistory& history, Protection s
 }
 
 // Puts the best donor of the borrower's rack before all but those that have been asked for a lease.
-// The other extra ones go last, or a herd would crowd them just because everybody asks them.
+// Other neighbours may go last, or a herd would crowd them just because it asks them first.
 void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& history,
                         Protection shape) {
-  double sum = 0;
-  double count = 0;
-  for (const Offer* offer : offers) {
-    if (!offer->link->is_neighbour()) {
-      sum += fullness_of(*offer);
-      ++count;
-    }
+  std::vector<Offer*> far = offers;
+  std::erase_if(far, [](const Offer* offer) { return offer->link->is_neighbour(); });
+  double usual = 0;
+  double of_others = 0;  // The part of that which other volumes have.
+  for (const Offer* offer : far) {
+    usual += fullness_of(*offer) / static_cast<double>(far.size());
+    of_others += (fullness_of(*offer) - own_part_of(*offer)) / static_cast<double>(far.size());
   }
-  const double most = kMostNeighbourOverOthers * sum / std::max(count, 1.0);
   const auto will_do = [&](const Offer* offer) {
-    const double anyway = kIncumbentBonus + bonus_for_staying(*offer, history, shape);
+    const double bonus = bonus_for_staying(*offer, history, shape);
+    const double most = usual * (bonus > 0 ? kMostIncumbentOverOthers : kMostNeighbourOverOthers);
+    const double anyway = kIncumbentBonus + bonus - of_others;  // An idle pool needs no balance.
     return offer->link->is_neighbour() && !offer->link->is_slow() && !offer->has_odd_size &&
            offer->checks_load() &&
            fullness_of(*offer) <= std::min(kMaxPrimaryFullness, std::max(most, anyway));
@@ -98,7 +100,8 @@ void prefer_a_neighbour(std::vector<Offer*>& offers, const PlacementHistory& his
   const Offer* const best = found != offers.end() ? *found : nullptr;
   std::ranges::stable_sort(offers, std::less(), [best](const Offer* offer) {
     const bool is_open = offer->stage < Offer::Stage::kLeasing;
-    return std::tuple(is_open, offer != best, is_open && offer->is_extra);
+    const bool is_crowded = offer->link->is_neighbour() && !offer->checks_load();
+    return std::tuple(is_open, offer != best, is_open && (offer->is_extra || is_crowded));
   });
 }
 

@@ -72,9 +72,11 @@ Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, s
 bool Survey::seek_neighbours() {
   const auto may_yet_answer = [this](const auto& offer) {
     return offer->stage < Stage::kOpen && offer->link->silence() == 0s &&
+           (!offer->link->is_up() || offer->link->reach() == Reach::kGood) &&
            std::ranges::count(context_.racks.neighbours(), offer->link->address()) > 0;
   };
-  return std::ranges::any_of(offers_, may_yet_answer) || probe_neighbours(kNeighboursAtOnce);
+  return !context_.options.protection.is_coded() &&
+         (std::ranges::any_of(offers_, may_yet_answer) || probe_neighbours(kNeighboursAtOnce));
 }
 
 // A code is read from most of its members, so one in this rack would save little.
