@@ -21,7 +21,7 @@ constexpr size_t kMovesKeptForRescues = 4;
 
 // Compaction starts when holes are this large a part of the live pages, beyond the open stripes.
 // A pager soon refills its holes, so those that it can are left alone for a while.
-constexpr double kTolerableWaste = 0.35;
+constexpr double kTolerableWaste = 0.28;
 constexpr uint64_t kOpenStripes = 2;
 constexpr Duration kRefillTime = 3s;
 
