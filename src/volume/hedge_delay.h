@@ -26,7 +26,7 @@ class HedgeDelay {
  private:
   static constexpr int kReadsRemembered = 32;
 
-  Duration mean_{};
+  Duration mean_ = kLongest;  // Nothing is asked twice on a guess.
   Duration deviation_{};
 };
 

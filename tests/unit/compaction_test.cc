@@ -12,7 +12,7 @@ class ScatteredDiscards : public testing::TestWithParam<std::tuple<const char*, 
 INSTANTIATE_TEST_SUITE_P(Compaction, ScatteredDiscards,
                          testing::Combine(testing::Values("2", "4+2"), testing::Bool()));
 
-// The slack is that of docs/volume.md: 35% of the live pages, and four stripes.
+// The slack is that of docs/volume.md: 28% of the live pages, and four stripes.
 TEST_P(ScatteredDiscards, LeaveDonorsWithWhatTheRestNeedsAndTheStatedSlack) {
   constexpr uint32_t kPages = 512 * kTestSlabPages;
   const auto [protection, is_busy] = GetParam();
@@ -39,7 +39,7 @@ TEST_P(ScatteredDiscards, LeaveDonorsWithWhatTheRestNeedsAndTheStatedSlack) {
   }
   const Protection shape = *Protection::parse(protection);
   const uint64_t needed = volume.stored_bytes() * shape.width() / shape.data;
-  EXPECT_LE(cluster.lent_bytes(), needed * 135 / 100 + 4 * kTestSlabSize * shape.width());
+  EXPECT_LE(cluster.lent_bytes(), needed * 128 / 100 + 4 * kTestSlabSize * shape.width());
   EXPECT_TRUE(volume.read_all());
 }
 
