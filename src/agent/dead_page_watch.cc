@@ -4,6 +4,7 @@
 #include <sys/sysinfo.h>
 
 #include "adviser/usage.h"
+#include "os/memory_gauge.h"
 #include "swap/folder.h"
 
 namespace spillway {
@@ -67,14 +68,15 @@ void DeadPageWatch::weigh(const std::vector<BorrowerStatus>& borrowers) {
       ++sound_areas;
     }
   }
-  if (sound_areas != swap_.areas()) {
+  // A container that is under its limit keeps the pages that come back.
+  const uint64_t in_use = bytes_of_slots_in_use();
+  if (sound_areas != swap_.areas() || read_memory({}).value_or({}).available < 2 * in_use) {
     too_many_since_.reset();
     return swap_.stop_renewing();
   }
   if (swap_.is_renewing() || left_bytes_ == 0) {
     return;
   }
-  const uint64_t in_use = bytes_of_slots_in_use();
   const uint64_t live = std::min(live_bytes(), in_use);
   left_bytes_ = std::min(left_bytes_, minus_or_zero(std::max(stored, in_use), live));
   // A sweep frees all but the slots in use, some of which kernels before 6.15 merely cache.
