@@ -93,6 +93,7 @@ Status Area::serve(std::promise<Status>& serving) {
     }
   }
   formatted.close();
+  gate.fail_writes();
   swept.stop();
   spdlog::info("closing swap area {}, where sweeps have freed {} pages", number_,
                swept.swept_pages());

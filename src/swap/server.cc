@@ -6,6 +6,7 @@
 #include <csignal>
 #include <deque>
 
+#include "block/locked_buffer.h"
 #include "container/cgroups/cgroup.h"
 #include "os/limits.h"
 #include "os/log.h"
@@ -60,6 +61,7 @@ class Server {
     TRY_ASSIGN(signals_, SignalWatch::start(*loop_, {SIGINT, SIGTERM, SIGHUP},
                                             std::bind_front(&Server::obey, this)));
     TRY(lock_all_memory());
+    TRY(block::reserve_locked_buffers(settings_.areas));
     privileged_ = become_able_to_serve_swap();
     if (settings_.modelled) {
       return {};

@@ -1,11 +1,11 @@
 #include "swap/standby.h"
 
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <thread>
 
-#include "block/locked_buffer.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "swap/folder.h"
@@ -75,6 +75,9 @@ void Standby::check_readiness() {
 }
 
 void give_way_to(pid_t predecessor) {
+  // It has inherited real-time priority, and is about to clear a hundred megabytes.
+  constexpr sched_param kOrdinary{};
+  ::sched_setscheduler(0, SCHED_OTHER, &kOrdinary);
   while (::getppid() == predecessor &&
          read_file(folder::kServing).value_or("") != fmt::format("{}\n", predecessor)) {
     std::this_thread::sleep_for(kReadinessCheckInterval);
@@ -87,8 +90,6 @@ Status stand_by_for(pid_t predecessor) {
     return {};
   }
   TRY(process);
-  TRY_ASSIGN(const Settings settings, folder::read_settings());
-  TRY(block::reserve_locked_buffers(settings.areas));
   // The standby that this one replaces may hold the file for another moment.
   Result<Fd> claim = claim_pid_file(folder::kStandbyPid);
   while (!await_exit(*process, claim ? 1h : kReadinessCheckInterval)) {
