@@ -43,6 +43,8 @@ PATTERNS = {
     "write 4K x96": "--rw=randwrite --bs=4k --iodepth=96",
     "write 64K x96": "--rw=randwrite --bs=64k --iodepth=96",
     "write 128K x16": "--rw=randwrite --bs=128k --iodepth=16",
+    "read 128K, 2 x64": "--rw=randread --bs=128k --iodepth=64 --numjobs=2 --group_reporting",
+    "write 128K, 2 x64": "--rw=randwrite --bs=128k --iodepth=64 --numjobs=2 --group_reporting",
 }
 
 
@@ -56,8 +58,8 @@ class Figures(NamedTuple):
 
 
 class Device(NamedTuple):
-    node: str
-    server: int
+    nodes: list[str]
+    servers: list[int]
     donors: list[int]
 
 
@@ -67,8 +69,9 @@ def processor_ms(pids: list[int]) -> float:
 
 
 def fio(device: Device, options: str) -> Figures:
-    server_ms, donors_ms = processor_ms([device.server]), processor_ms(device.donors)
-    report = run_for_json(["fio", f"--filename={device.node}", "--direct=1", "--ioengine=libaio",
+    server_ms, donors_ms = processor_ms(device.servers), processor_ms(device.donors)
+    report = run_for_json(["fio", f"--filename={':'.join(device.nodes)}",
+                           "--file_service_type=random", "--direct=1", "--ioengine=libaio",
                            "--lat_percentiles=1", "--norandommap", "--randrepeat=0",
                            "--output-format=json", *options.split()])
     first, *others = (max(job["read"], job["write"], key=itemgetter("io_bytes"))
@@ -76,36 +79,40 @@ def fio(device: Device, options: str) -> Figures:
     waits = first["lat_ns"]["percentile"]
     return Figures(waits["50.000000"] / 1000, waits["99.000000"] / 1000, first["bw_bytes"] / MIB,
                    sum(other["bw_bytes"] for other in others) / MIB,
-                   100 * (processor_ms([device.server]) - server_ms) / first["runtime"],
+                   100 * (processor_ms(device.servers) - server_ms) / first["runtime"],
                    100 * (processor_ms(device.donors) - donors_ms) / first["runtime"])
 
 
 @contextlib.contextmanager
-def filled_device(server: str, delay_us: int, has_disks: bool) -> Iterator[Device]:
+def filled_device(server: str, options: argparse.Namespace) -> Iterator[Device]:
     """Each server has donors of its own, from the same build."""
     words = shlex.split(server)
     build = next(Path(word).parent for word in words if Path(word).name == BENCH_TOOL.name)
-    with (Cluster(hosts=3, lend="4G", delay_us=delay_us, park_limit="1T" if has_disks else 0,
-                  program=build / "spillway") as cluster,
-          tempfile.TemporaryDirectory() as folder):
-        command = [*words, f"--folder={folder}", f"--size={SIZE}", f"--agent={cluster[0].socket}"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-            try:
-                assert process.stdout
-                node = process.stdout.readline().strip()
-                if not node:
-                    raise RuntimeError(f"{server} did not start")
-                device = Device(node, process.pid, [host.pid for host in cluster.hosts[1:]])
-                fio(device, "--name=fill --rw=write --bs=128k --iodepth=16")
-                yield device
-            finally:
-                process.terminate()
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(Cluster(
+            hosts=1 + 2 * options.areas, lend="4G", delay_us=options.delay_us,
+            park_limit=0 if options.no_disks else "1T", program=build / "spillway"))
+        device = Device([], [], [host.pid for host in cluster.hosts[1:]])
+        for _ in range(options.areas):
+            folder = stack.enter_context(tempfile.TemporaryDirectory())
+            process = stack.enter_context(subprocess.Popen(
+                [*words, f"--folder={folder}", f"--size={SIZE}", f"--agent={cluster[0].socket}"],
+                stdout=subprocess.PIPE, text=True))
+            stack.callback(process.terminate)
+            assert process.stdout
+            if not (node := process.stdout.readline().strip()):
+                raise RuntimeError(f"{server} did not start")
+            device.nodes.append(node)
+            device.servers.append(process.pid)
+        fio(device, "--name=fill --rw=write --bs=128k --iodepth=16")
+        yield device
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--delay-us", type=int, default=10)
     parser.add_argument("--milliseconds", type=int, default=400, help="for each run")
+    parser.add_argument("--areas", type=int, default=1, help="devices, over which requests spread")
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--only", action="append", choices=PATTERNS, help="a pattern to run")
     parser.add_argument("--no-disks", action="store_true", help="donors do not write through")
@@ -116,8 +123,7 @@ def main() -> None:
     print(f"Raw TCP: {raw['p50_us']:.1f} µs for 4K, {raw['stream_bytes_per_second'] / MIB:.0f} MiB/s")
     rows = []
     with contextlib.ExitStack() as stack:
-        devices = [stack.enter_context(filled_device(one, options.delay_us, not options.no_disks))
-                   for one in options.servers]
+        devices = [stack.enter_context(filled_device(one, options)) for one in options.servers]
         for pattern in options.only or PATTERNS:
             job = f"--time_based --runtime={options.milliseconds}ms --name=timed {PATTERNS[pattern]}"
             rounds = [[fio(device, job) for device in devices] for _ in range(options.repeats)]
