@@ -1,3 +1,3 @@
 find_library(GCRYPT gcrypt REQUIRED)
-find_library(CRYPTO crypto REQUIRED)
-spillway_library(protocol spillway_env ${GCRYPT} ${CRYPTO})
+find_library(STATIC_OPENSSL libcrypto.a REQUIRED)
+spillway_library(protocol spillway_env ${GCRYPT} ${STATIC_OPENSSL})
