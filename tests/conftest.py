@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import os
 import platform
 import re
@@ -11,12 +12,19 @@ from harness.checks import assert_no_crash, give_up
 OLDEST_KERNEL = (6, 11)
 
 
+def spread_by_file(guests):
+    """Gives each a place from 0 to 1, so that one file's guests with many processors do not all run at once."""
+    files = [list(group) for _, group in itertools.groupby(guests, lambda item: item.path)]
+    return {item: i / len(file) for file in files for i, item in enumerate(file)}
+
+
 @pytest.hookimpl(tryfirst=True)  # Before -m chooses.
 def pytest_collection_modifyitems(items):
     for item in items:
         if "machine_can_page" in item.fixturenames:
             item.add_marker("pager")
-    items.sort(key=lambda item: not item.get_closest_marker("lengthy"))
+    places = spread_by_file([item for item in items if item.get_closest_marker("guest")])
+    items.sort(key=lambda item: (not item.get_closest_marker("lengthy"), places.get(item, 0)))
 
 
 @pytest.fixture

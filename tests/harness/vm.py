@@ -22,6 +22,7 @@ from .program import SPILLWAY
 from .puppet import PROGRAMS
 
 INIT = Path(__file__).with_name("vm_init.sh")
+FOLDER = os.environ.get("SPILLWAY_TEST_GUEST_FOLDER", "/var/tmp")  # For the guests' disks.
 # Without RDRAND the kernel seeds its generator, and so patches itself, in the middle of a test.
 PROCESSOR = "Westmere,+rdrand"
 # With kernel.sched_autogroup_enabled, cores are shared out by session. All guests together would
@@ -140,7 +141,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
     if cable:
         devices += ["-netdev", "socket,id=cable,localaddr=127.0.0.1:{},udp=127.0.0.1:{}".format(*cable),
                     "-device", "virtio-net-pci,netdev=cable,romfile="]
-    with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir="/var/tmp") as folder:
+    with tempfile.TemporaryDirectory(prefix="spillway-vm-", dir=FOLDER) as folder:
         root, disk = Path(folder, "root"), Path(folder, "disk")
         _make_root(root, script, programs)
         chosen.install_modules(loadable_modules, root)

@@ -281,6 +281,7 @@ def test_a_modelled_host_that_looks_for_containers_has_swap_before_it_finds_one(
     wait_until((machine_swap.FOLDER / "on").exists, "its swap is on")
 
 
+@pytest.mark.alone
 def test_a_local_loan_spares_paging_and_comes_back_in_time(cluster, run):
     reconfigure(cluster[0], lend_locally="256M", loan_return_rate="1G")
     container = run()

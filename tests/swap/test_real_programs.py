@@ -41,6 +41,8 @@ def test_output_is_right(cluster, name):
     run_over_limit(cluster, name, overrun=1.2)
 
 
-@pytest.mark.parametrize("name, fault", zip(["sort", "pandas", "sqlite", "matmul", "redis"], FAULTS))
+@pytest.mark.parametrize("name, fault", [
+    pytest.param(name, fault, marks=pytest.mark.repeats if name in ("sqlite", "matmul") else ())
+    for name, fault in zip(["sort", "pandas", "sqlite", "matmul", "redis"], FAULTS)])
 def test_output_is_right_despite(cluster, name, fault):
     run_over_limit(cluster, name, overrun=2, fault=fault)
