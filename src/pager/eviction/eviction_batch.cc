@@ -187,7 +187,7 @@ void EvictionBatch::refuse_late_moves() {
 // only for lack of kernel memory.
 bool EvictionBatch::look_at_staging() {
   moved_ = {};
-  return injected_.view.scan(staging_, [&](Range run, Residence residence) {
+  return injected_.view.scan_unmarked(staging_, [&](Range run, Residence residence) {
     // Once it is unregistered, any read maps the zero page. To miss one that moved is no loss.
     if (registered_ || residence != Residence::kZeroPage) {
       moved_ |= PageSet::within(staging_.start, run);
@@ -263,7 +263,7 @@ void EvictionBatch::read_staging() {
 bool EvictionBatch::read(const PageSet& pages, std::byte* into) const {
   while (!injected_.read(pages.runs(staging_.start), into)) {
     PageSet missing = pages;
-    const bool seen = injected_.view.scan(
+    const bool seen = injected_.view.scan_unmarked(
         staging_, [&](Range run, Residence) { missing -= PageSet::within(staging_.start, run); });
     if (space_.process().gone() || (seen && !missing.empty())) {
       return false;

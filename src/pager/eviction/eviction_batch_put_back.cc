@@ -41,7 +41,7 @@ void EvictionBatch::put_back_claimed_pages() {
         faults.allow_writes(to);  // A move is refused where there is a marker.
         reference_check_->move(std::array{Helper::Move{from, address}});
         const auto note = [&](Range, Residence what) { back &= what == Residence::kZeroPage; };
-        while (!injected_.view.scan(from, note) && !space_.process().gone()) {
+        while (!injected_.view.scan_unmarked(from, note) && !space_.process().gone()) {
         }
       } else {
         std::array<std::byte, kPageSize> latest;

@@ -158,7 +158,7 @@ std::optional<RemotePin> ReferenceCheck::pin(Range range) const {
 PageSet ReferenceCheck::look() const {
   while (true) {
     PageSet pages;
-    const bool seen = injected_.view.scan(staging_, [&](Range run, Residence residence) {
+    const bool seen = injected_.view.scan_unmarked(staging_, [&](Range run, Residence residence) {
       pages |= residence == Residence::kZeroPage ? PageSet() : PageSet::within(staging_.start, run);
     });
     if (seen) {

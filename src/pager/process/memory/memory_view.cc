@@ -199,6 +199,12 @@ bool MemoryView::scan(Range range, const std::function<void(Range, Residence)>& 
   });
 }
 
+bool MemoryView::scan_unmarked(Range range,
+                               const std::function<void(Range, Residence)>& found) const {
+  return scan_pages(pagemap_, {.range = range},
+                    [&](const PageRun& run) { found(run.range, residence(run)); });
+}
+
 bool MemoryView::find_markers(Range range, const std::function<void(Range)>& found) const {
   const PageScan markers{.range = range,
                          .inverted = PageRun::kUnprotected,

@@ -56,6 +56,10 @@ class MemoryView {
   // Reports the runs of mapped pages in order. False if the memory could not be looked at.
   bool scan(Range range, const std::function<void(Range, Residence)>& found) const;
 
+  // The same for a range that has no markers, such as a staging area. Unless it is registered for
+  // write-protection, scan() can take a page that is migrating for a marker, as on Linux 7.3.11.
+  bool scan_unmarked(Range range, const std::function<void(Range, Residence)>& found) const;
+
   // The same for the markers that write-protect missing pages.
   bool find_markers(Range range, const std::function<void(Range)>& found) const;
 
