@@ -15,7 +15,8 @@ STARTED_WITH = HOME / "started-with"  # The version and settings of the last suc
 STARTING = HOME / "starting"  # While it exists, the node may be running anything.
 SHORTCUT = "/usr/local/bin/spillway"
 PACKAGED_PROGRAM = "/usr/bin/spillway"
-UNIT = "/etc/systemd/system/spillway.service"
+UNIT = Path("/etc/systemd/system/spillway.service")
+UNITS = [UNIT, UNIT.with_name("spillway-ramfs.service")]
 CONFIG = "/etc/spillway/agent.toml"
 SECRET = "/etc/spillway/secret"
 HEADING = "# Written by Spillway's DaemonSet. Edit its ConfigMap, not this file.\n"
@@ -65,7 +66,9 @@ def _start(version, settings):
     host.write(STARTING, "")
     host.link(CURRENT, version.name)
     host.write(CONFIG, f'{HEADING}{_peers_line()}secret_file = "{SECRET}"\n{settings}')
-    host.write(UNIT, host.read(version / "spillway.service"))
+    for unit in UNITS:
+        if (text := host.read(version / unit.name)) is not None:  # An earlier version may lack one.
+            host.write(unit, text)
     host.run("systemctl", "daemon-reload")
     host.run("systemctl", "enable", "spillway")
     host.restart("spillway")
@@ -127,6 +130,6 @@ def uninstall():
         host.run("systemctl", "disable", "--now", "spillway")
     if host.path(SHORTCUT).is_symlink():
         host.remove(SHORTCUT)
-    host.remove(UNIT, CONFIG, SECRET)
+    host.remove(*UNITS, CONFIG, SECRET)
     host.run("systemctl", "daemon-reload")
     shutil.rmtree(host.path(HOME), ignore_errors=True)
