@@ -1,0 +1,28 @@
+# The schedule of the tests
+
+`.ci/run` took 34 minutes on 32 cores, as six targets in a row, most of which left most cores idle. The aims are 20 minutes, and 10 for `make test`.
+
+## What may not run side by side
+
+| | why |
+|---|---|
+| The machine's swap, and the pager | The pager uses `MADV_PAGEOUT`, which ignores swappiness. So a cgroup with a swappiness of 0, which was the first idea, is not enough. |
+| The machine's swap, and files in tmpfs | This machine's DAMON pages out unmapped pages that have been idle for a minute. It spares anonymous memory. |
+| A test with a deadline, and any other user of the disk | Donors write through, and some of those tests throttle the disk. So they stay in one lane, and guests beside them have their disks in `/dev/shm`. |
+
+Turning swap on also gives the machine 64 KiB huge pages. Tests that run beside it opt out of those, by `scripts/only-advised-huge-pages`.
+
+## The schedule
+
+After one build, `scripts/run-tests ci` has three phases. Each cell has cores of its own, of 32.
+
+| | | |
+|---|---|---|
+| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, seven at a time |
+| 24: the pager, and lint | 8: sanitized tests, fuzzing, the soak | |
+| 12: tests with deadlines | 20: the pager's guests, eight at a time | |
+
+Planted bugs and repeats are in the stage that their other marks give them. Guests are dealt out evenly from all files; before, the eight with four busy processors ran at once.
+`make test` is the first phase without repeats, and then the deadlines that do not use the pager. The run ends with each stage's start and end, from which to adjust the shares.
+
+No test left CI. Two pairings of a real program with a fault on swap became repeats, and the swap engine's test of a loan's 2 s now runs alone.
