@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "container/process_memory.h"
 #include "container/range.h"
 #include "os/fd.h"
 
@@ -88,15 +89,5 @@ class MemoryView {
 
 // The mappings that have MADV_WIPEONFORK or MADV_DONTFORK, in order.
 std::vector<Range> ranges_not_inherited(pid_t thread);
-
-// Waits for the pager, like any other access, where a page is paged out.
-Status read_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);
-// The same for several ranges, which arrive one after another.
-Status gather_memory(pid_t thread, std::span<const Range> ranges, std::byte* into);
-Status write_memory(pid_t thread, uintptr_t address, std::span<const std::byte> from);
-// Fails instead.
-Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);
-// Overwrites pages that are present, whatever their protection. It waits for no pager either.
-Status zero_memory(pid_t thread, Range pages);
 
 }  // namespace spillway
