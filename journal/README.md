@@ -119,6 +119,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [judging-the-pager](judging-the-pager.md) | Proving that a test's pages were out. |
 | [stalls](stalls.md) | Waits that never ended, and how the next is noticed. |
 | [unexplained-failures](unexplained-failures.md) | Hunting failures that were seen once or twice. |
+| [test-schedule](test-schedule.md) | Which tests may run side by side, and on which cores. |
 | [small-machines](small-machines.md) | What `make test` takes on two cores, and on a fresh Debian. |
 | [simulation](simulation.md) | Simulating faults, and knowing that the checks can fail. |
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |

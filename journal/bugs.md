@@ -384,6 +384,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [373](bug-373-deleted-cluster-folder.md) | A modelled cluster whose folder was deleted cannot be stopped |
 | [374](bug-374-job-outlives-run-after-swap-off.md) | After `swap off`, a job outlives the killing of its `run` |
 | [379](bug-379-stopping-donor-counted-as-wrong-secret.md) | A donor that stopped in mid-handshake counted as one with another secret |
+| [385](bug-385-migrating-page-taken-for-a-marker.md) | On Linux 7.3.11 the pager lost a page that was migrating |
 | [361](renewing-areas.md) | Pages that were being written when their container died stayed on donors |
 | [375](host-out-of-memory.md) | On cgroup v1, a host that ran out of memory stalled, or lost every program |
 | [376](host-out-of-memory.md) | Under a flood of unread sockets, every program could be killed, and the kernel then panicked |
