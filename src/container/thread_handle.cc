@@ -6,8 +6,8 @@
 
 #include <cstring>
 
+#include "container/process_memory.h"
 #include "os/descriptors.h"
-#include "pager/process/memory/memory_view.h"
 
 namespace spillway {
 
