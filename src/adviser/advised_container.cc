@@ -84,7 +84,13 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
 Allowance AdvisedContainer::allowance() const {
   return {.limit = record_.sizes.resident_for(record_.configured),
           .loan = granted_ + excess_,
-          .total = std::min(record_.sizes.total_for(record_.configured), Cgroup::kUnlimited)};
+          .total = std::min(record_.sizes.total_for(record_.configured), Cgroup::kUnlimited),
+          .withheld = withheld_};
+}
+
+TierUser AdvisedContainer::tier_user() const {
+  const Usage& usage = seen_.usage;
+  return {.limit = allowance().limit, .swapped = usage.swapped, .evictable = usage.evictable, .compressed = usage.compressed, .is_charged_by_kernel = cgroup_->version() == 2, .unpaid = withheld_ == 0 ? 0 : minus_or_zero(cgroup_->limit().value_or(0), allowance().resident())};
 }
 
 bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {

@@ -6,12 +6,14 @@
 #include "adviser/page_in_watch.h"
 #include "adviser/reclaimers.h"
 #include "adviser/settings.h"
+#include "adviser/tier_policy.h"
 
 namespace spillway::adviser {
 
 struct HostOptions {
   bool compressed_tier = false;
   bool lends_locally = false;
+  Path host_settings;  // The ledger of what turning swap on has changed.
 };
 
 // One container in the adviser's care: it reads the cgroup, asks the policy, and does as advised.
@@ -34,6 +36,9 @@ class AdvisedContainer {
   // The most that it may hold of a local loan from now on.
   void grant(uint64_t bytes);
   LocalLoan loan() const;
+  TierUser tier_user() const;
+  // Takes this much off its limit from the next look on. See Allowance.
+  void withhold(uint64_t bytes) { withheld_ = bytes; }
   const Path& path() const { return cgroup_->path(); }
   ContainerStatus status() const;
   bool has_no_room() const { return advice_.has_no_room; }
@@ -74,6 +79,7 @@ class AdvisedContainer {
   FallocateWatch fallocate_;
   PageInWatch page_ins_;
   uint64_t granted_ = 0;
+  uint64_t withheld_ = 0;
   uint64_t excess_ = 0;         // What it may hold past its limit, so that a system call can end.
   std::future<void> lowering_;  // Valid while a reclaimer writes a limit.
   Observation seen_;

@@ -25,9 +25,10 @@ bool swap_is_nearly_full() {
 Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
                  LoanListener on_loan)
     : loop_(loop),
-      options_(options),
+      options_(std::move(options)),
       on_loan_(std::move(on_loan)),
       fence_(agent_socket),
+      tier_(options_.host_settings, options_.compressed_tier),
       reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
   post([this, agent_socket] {
     for (const Record& record : find_records(agent_socket)) {
@@ -96,6 +97,7 @@ void Adviser::work() {
 }
 
 Status Adviser::take_on(Record record) {
+  TRY(has_record(record.cgroup) ? Status() : tier_.check_accounting(record.cgroup));
   TRY_ASSIGN(auto container, AdvisedContainer::take_on(std::move(record), options_, reclaimers_));
   if (container->look(monotonic_now(), swap_is_nearly_full())) {
     const ContainerStatus status = container->status();
@@ -132,11 +134,27 @@ Instant Adviser::look_at_those_due() {
       ++each;
     }
   }
+  steer_tier(now);
   if (now - published_at_ >= kPublishInterval) {
     published_at_ = now;
     publish();
   }
   return reclaimers_.supervise() ? std::min(next, now + 1ms) : next;
+}
+
+void Adviser::steer_tier(Instant now) {
+  if (!tier_.is_due(now)) {
+    return;
+  }
+  std::vector<TierUser> users;
+  for (const auto& [id, container] : containers_) {
+    users.push_back(container->tier_user());
+  }
+  tier_.steer(now, users);
+  for (auto user = users.begin(); const auto& [id, container] : containers_) {
+    container->withhold(user->is_charged_by_kernel ? 0 : user->compressed);
+    ++user;
+  }
 }
 
 std::vector<Path> Adviser::cgroups() const {

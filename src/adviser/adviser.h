@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "adviser/advised_container.h"
+#include "adviser/compressed_tier.h"
 #include "adviser/fence.h"
 #include "base/guarded.h"
 #include "os/event_loop.h"
@@ -49,6 +50,7 @@ class Adviser {
   Status take_on(Record record);
   Containers::iterator drop(Containers::iterator container);
   Instant look_at_those_due();
+  void steer_tier(Instant now);
   void publish();
   std::vector<Path> cgroups() const;
 
@@ -57,6 +59,7 @@ class Adviser {
   const LoanListener on_loan_;
   const Fence fence_;
   Instant fence_due_at_{};
+  CompressedTier tier_;
   Reclaimers reclaimers_;
   readahead::ReadAhead read_ahead_;
   Containers containers_;

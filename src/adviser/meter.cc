@@ -56,6 +56,7 @@ Usage Meter::usage() const {
       .evictable = parts.unlocked + parts.page_cache,
       .writeback = parts.writeback,
       .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
+      .compressed = parts.compressed,
       .paged_in = parts.swapped_in,
       .major_faults = parts.major_faults};
 }

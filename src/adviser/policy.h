@@ -13,8 +13,11 @@ struct Allowance {
   uint64_t limit = 0;  // To keep resident.
   uint64_t loan = 0;   // The same, on top of that.
   uint64_t total = 0;
+  uint64_t withheld = 0;  // Of the limit, for compressed pages that the kernel charges to nobody.
 
-  uint64_t resident() const { return round_down(std::min(limit + loan, total), kPageSize); }
+  uint64_t resident() const {
+    return round_down(std::min(limit + loan, total) - std::min(withheld, limit / 2), kPageSize);
+  }
   // On cgroup v2 the kernel slows the container down from here on, so as not to kill it further up.
   uint64_t throttle_from() const;
 };

@@ -4,6 +4,7 @@
 
 #include "adviser/growth_brake.h"
 #include "adviser/meter.h"
+#include "adviser/tier_policy.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
 
@@ -12,8 +13,6 @@ namespace {
 
 constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
-constexpr const char* kZswapSwitch = "/sys/module/zswap/parameters/enabled";
-constexpr uint64_t kCompressedShareDivisor = 8;
 
 std::string format_limit(int cgroup_version, uint64_t bytes) {
   if (bytes >= Cgroup::kUnlimited && cgroup_version == 2) {
@@ -31,12 +30,6 @@ std::string read_setting(const Path& file) {
 }
 
 Status check_surroundings(const Cgroup& cgroup) {
-  if (cgroup.version() == 1 && read_setting(kZswapSwitch) == "Y") {
-    return failure(
-        "zswap is on, and cgroup v1 charges its memory to nobody, so a container would hold more "
-        "than its limit; write N to {}",
-        kZswapSwitch);
-  }
   for (Path above = cgroup.path().parent_path(); true; above = above.parent_path()) {
     const std::string most = read_setting(above / kSwapMax);
     if (most == "0") {
@@ -72,7 +65,7 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
        limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
       {kSwapMax, limit(backstop)},
       {"memory.swap.high", limit(terms.swap_quota)},
-      {"memory.zswap.max", limit(terms.compressed_tier ? resident / kCompressedShareDivisor : 0)}};
+      {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }
 
 Settings read_settings(const Cgroup& cgroup) {

@@ -14,8 +14,7 @@ constexpr const char* kSwapMax = "memory.swap.max";
 // The last word of the first line, which suits memory.oom_control too. Empty if there is no file.
 std::string read_setting(const Path& file);
 
-// Fails, with the remedy, if something outside the cgroup keeps it from swapping, or would let it
-// keep pages on this host beyond its limit.
+// Fails, with the remedy, if something outside the cgroup keeps it from swapping.
 Status check_surroundings(const Cgroup& cgroup);
 
 // Where a limit stands at which the kernel kills: cgroup v2's memory.max, or a container's part of

@@ -266,7 +266,7 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
     read_parsed<Cpus>(in, "pager_cpus", config.pager_cpus);
     in.flag("trust_io_uring", config.trust_io_uring);
     in.flag("partial_cores", config.partial_cores);
-    in.flag("compressed_tier", config.compressed_tier);
+    in.flag("compressed_tier", config.swap.compressed_tier);
     read_serf(in, config);
     read_link_model(in, config.terms.system.links);
   }));

@@ -44,8 +44,6 @@ struct AgentConfig {
   // journal/what-the-kernel-does-not-tell.md.
   bool trust_io_uring = false;
   bool partial_cores = false;
-  // Under the swap engine: whether a container's pages may stay in the host's zswap, if that is on.
-  bool compressed_tier = true;
 };
 
 // Reads the file, and the secrets that it names. An error gives the line and the setting.

@@ -4,6 +4,7 @@
 
 #include "adviser/admission.h"
 #include "agent/launcher.h"
+#include "swap/folder.h"
 
 namespace spillway {
 
@@ -14,7 +15,7 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       swap_(swap),
       loans_(loans),
       tell_areas_(std::move(tell_areas)),
-      adviser_(loop, config.socket, {config.compressed_tier, config.terms.lends_locally},
+      adviser_(loop, config.socket, {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings},
                std::bind_front(&SwapContainers::note_loan, this)) {}
 
 Result<adviser::Record> SwapContainers::draft(AttachRequest request) const {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "adviser/compressed_tier.h"
 #include "os/kernel_settings.h"
 #include "swap/folder.h"
 
@@ -37,6 +38,9 @@ void allow_huge_pages(uint64_t size) {
 
 void tune_host(const Settings& settings) {
   allow_huge_pages(settings.huge_page_size);
+  if (settings.compressed_tier) {
+    adviser::CompressedTier::claim_zswap(KernelSettings(folder::kHostSettings));
+  }
 }
 
 void restore_host() {

@@ -11,7 +11,7 @@ constexpr int kSettingsVersion = 1;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, size,
                                                 borrow_limit, disk_limit, transport, modelled,
-                                                page_whole_host, huge_page_size)
+                                                page_whole_host, huge_page_size, compressed_tier)
 
 std::string Settings::to_string() const {
   nlohmann::json json = *this;

@@ -28,6 +28,7 @@ struct Settings {
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
   uint64_t huge_page_size = 64 * kKiB;  // Given to the whole host. Zero changes nothing.
+  bool compressed_tier = false;
 
   bool is_fenced() const { return !modelled && !page_whole_host; }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
