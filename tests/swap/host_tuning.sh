@@ -46,3 +46,16 @@ recovery_restores_the_host() {
   await "spillway swap recover && [ ! -e /run/spillway-swap/settings ]"
   expect_huge_pages never never
 }
+
+# With `compressed_tier = true`, on cgroup v2.
+the_tier_is_charged() {
+  local fill="yes \"\$(seq 300)\" | head -c 340000000"
+  spillway run --memory 256M -- sh -c "$fill >/dev/shm/text; md5sum </dev/shm/text >/tmp/sum
+    cat /sys/fs/cgroup/\$(cut -d : -f 3 /proc/self/cgroup)/memory.zswap.current >/tmp/charged; rm /dev/shm/text"
+  say "the tier took $(cat /tmp/charged) bytes"
+  [ "$(cat /tmp/charged)" -gt 8000000 ] || fail "that is too little"
+  [ "$(cat /tmp/charged)" -lt 90000000 ] || fail "that is too much"
+  [ "$(sh -c "$fill" | md5sum)" = "$(cat /tmp/sum)" ] || fail "the bytes are wrong"
+  spillway swap off
+  grep -q N /sys/module/zswap/parameters/enabled || fail "zswap was left on"
+}
