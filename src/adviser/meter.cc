@@ -55,8 +55,8 @@ Usage Meter::usage() const {
                              : minus_or_zero(std::min(before.swap, after.swap), parts.swap_cache),
       .evictable = parts.unlocked + parts.page_cache,
       .writeback = parts.writeback,
-      .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
       .compressed = parts.compressed,
+      .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
       .paged_in = parts.swapped_in,
       .major_faults = parts.major_faults};
 }
