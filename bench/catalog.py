@@ -3,12 +3,24 @@
 import fcntl
 import hashlib
 import os
+import shutil
 import subprocess
 from dataclasses import dataclass
+from pathlib import Path
 
 from harness import ROOT
 
 BINARIES = ROOT / "build" / "workloads"
+SPARK = Path(os.environ.get("ENGINES_CACHE", "/var/cache/spillway-engines"), "spark")
+
+
+def _install_spark():
+    if (SPARK / "bin" / "spark-submit").exists():
+        return
+    if not shutil.which("micromamba"):
+        raise SystemExit("Spark comes from conda-forge: install micromamba, or name other programs")
+    subprocess.run(["micromamba", "create", "--yes", "--quiet", "--prefix", SPARK,
+                    "--channel", "conda-forge", "python=3.11", "pyspark=4.1"], check=True)
 
 
 @dataclass(frozen=True)
@@ -18,13 +30,16 @@ class Workload:
     threads: int = 1  # Or processes: how many it keeps busy.
     source: str = None  # If it is compiled: Go, or C++ that links the library of its name.
     spills_by_itself: bool = False  # If told to by SPILL_LIMIT and SPILL_DIRECTORY.
+    needs_spark: bool = False  # Or the Arrow that comes with it.
 
     @property
     def folder(self):
         return ROOT / "bench" / ("engines" if self.kind.endswith("engine") else "workloads")
 
     def command(self, seed, percent):
-        """Compiles the program first if it needs that, so that no run pays for it."""
+        """First compiles the program or installs Spark, so that no run pays for that."""
+        if self.needs_spark:
+            _install_spark()
         program = self._compile() if self.source else self.folder / self.name
         return [str(program), str(seed), str(percent)]
 
@@ -81,7 +96,13 @@ ENGINES = {engine.name: engine for engine in [
     Workload("faiss", "held-out-engine", threads=8),
     Workload("rocksdb", "held-out-engine", threads=8, source="rocksdb.cc"),
     Workload("postgres", "shared-memory-engine", threads=8),
+    Workload("spark", "data-engine", threads=7, needs_spark=True),
+    Workload("spark-tmpfs", "data-engine", threads=7, needs_spark=True),
+    Workload("arrow-shm", "data-engine", threads=4, needs_spark=True),
+    Workload("mp-shm", "data-engine", threads=6),
 ]}
 PROGRAMS = ENGINES | WORKLOADS
-DEFAULT_KINDS = ("engine", "gentle", "hard", "forking")
-KINDS = ("engine", "held-out-engine", "shared-memory-engine", "gentle", "hard", "forking", "held-out")
+DEFAULT_KINDS = ("engine", "gentle", "hard", "forking",
+                 *(["data-engine"] if shutil.which("micromamba") else []))
+KINDS = ("engine", "data-engine", "held-out-engine", "shared-memory-engine", "gentle", "hard",
+         "forking", "held-out")

@@ -16,13 +16,14 @@ from harness import GIB, SPILLWAY, Cluster, machine_swap, wait_until
 from harness.cgroup import Cgroup
 from harness.container import Container
 
-from .reference import Reference
-from .swap import swapping_to
+from .reference import Reference, run_reference
+from .swap import charging_zswap, swapping_to
 
 TOTAL_OVER_LIMIT = 8  # As the agent gives by default.
 HOSTS = 8  # Enough racks for 4+2 with one to spare, beside the borrower's.
 LEAST_SWAP_BYTES = 4 * GIB
 CUT_OFF = "cut off"  # It was still running when the benchmark's patience ended.
+TUNED_HOST = "no limit, huge pages"
 
 
 def on_cores(cores):
@@ -130,8 +131,18 @@ def run_with_local_loan(trial, engine=None):
                                 options=[*total, *trial.options]), engine=engine)
 
 
-def _run_in_limit(trial, environment=None):
+def run_on_tuned_host(trial):
+    """With enough memory, while the swap engine has the host's huge pages set as it wants them."""
+    trial = replace(trial, settings=trial.settings | {"engine": "swap"})
+    with machine_swap.reserved(), trial.start_cluster() as cluster:
+        cluster[0].command("run", "--memory", trial.limit, "--", "true")  # Turns swap on.
+        run = run_reference([*on_cores(trial.cores), *trial.command])
+    return trial.verdict(0, run.output) | {"seconds": run.seconds, "peak_bytes": run.peak_bytes}
+
+
+def _run_in_limit(trial, environment=None, has_zswap=False):
     with (Cgroup.create(trial.limit, may_swap=True) as cgroup,
+          charging_zswap(cgroup, trial.limit) if has_zswap else contextlib.nullcontext(),
           tempfile.TemporaryFile("w+") as log):
         start = time.monotonic()
         job = subprocess.Popen(cgroup.wrap([*on_cores(trial.cores), *trial.command]), text=True,
@@ -151,7 +162,7 @@ def run_swap(trial, rival):
     # A page keeps its place in swap after it is read back, so all of the job may need one.
     size = max(LEAST_SWAP_BYTES, (trial.reference.peak_bytes // GIB + 2) * GIB)
     with swapping_to(rival, size, trial.start_cluster):
-        return _run_in_limit(trial)
+        return _run_in_limit(trial, has_zswap=rival == "zswap")
 
 
 def run_own_spilling(trial, share):

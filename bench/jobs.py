@@ -22,8 +22,8 @@ from harness import ROOT
 from . import report
 from .builds import named_build
 from .catalog import DEFAULT_KINDS, KINDS, PROGRAMS
-from .contenders import (Trial, on_cores, run_own_spilling, run_spillway, run_swap,
-                         run_with_local_loan)
+from .contenders import (TUNED_HOST, Trial, on_cores, run_on_tuned_host, run_own_spilling,
+                         run_spillway, run_swap, run_with_local_loan)
 from .reference import Reference, run_reference
 from .swap import RIVALS
 
@@ -90,6 +90,8 @@ def contenders_for(workload, options):
     """Maps each name to a function that runs a trial."""
     ours = partial(run_spillway, engine=options.engine)
     contenders = {} if options.no_spillway else {"spillway": ours}
+    if contenders and options.engine == "swap" and not options.reuse:
+        contenders[TUNED_HOST] = run_on_tuned_host
     for name, program in options.against:
         contenders[name] = partial(run_spillway, program=program)
     if options.kill_donor:

@@ -12,7 +12,7 @@ from harness import GIB, MIB
 
 from . import slowdown
 from .catalog import KINDS
-from .contenders import CUT_OFF
+from .contenders import CUT_OFF, TUNED_HOST
 from .table import print_table
 
 
@@ -163,6 +163,22 @@ def _print_slowdowns(programs):
                  for kind, group in _by_kind(programs).items()])
 
 
+def _print_against_tuned_host(programs):
+    """What huge pages give a job that has enough memory is no gain of paging's."""
+    def figures(program):
+        peak = statistics.median(run["peak_bytes"] for run in program["runs"][TUNED_HOST])
+        ours, tuned = (slowdown.of_program(program, name) for name in ("spillway", TUNED_HOST))
+        return ours, ours / tuned, peak / program["peak_bytes"]
+
+    rows = {program["name"]: figures(program) for program in _paged(programs, "spillway")
+            if slowdown.finished(program, TUNED_HOST)}
+    if rows:
+        rows["geomean"] = [_geomean(column) for column in zip(*rows.values())]
+        print_table(["spillway over enough memory", "without huge pages", "with them",
+                     "their peak over the other's"],
+                    [[name, *(f"{value:.2f}" for value in row)] for name, row in rows.items()])
+
+
 def show(results, plot_path=None):
     programs = results["programs"]
     names = slowdown.contenders(programs)
@@ -173,6 +189,7 @@ def show(results, plot_path=None):
         if name != "spillway":
             _print_comparison(programs, name)
     _print_slowdowns(programs)
+    _print_against_tuned_host(programs)
     print("\nA program's figure is the median of its runs that finished. CPU times are shares of"
           "\nthe job's own when unconstrained.")
     if {"disk", "own-spill"} & set(names):

@@ -3,11 +3,14 @@
 import contextlib
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 from harness import Device, machine_swap, wait_until
+from harness.cgroup import V2
 
 ZSWAP_SWITCH = Path("/sys/module/zswap/parameters/enabled")
+CHARGE_SECONDS = 0.005
 NBDKIT_PORT = "10899"
 HIGHEST_PRIORITY = 32767
 
@@ -89,3 +92,22 @@ def swapping_to(rival, size, start_cluster):
         _run("swapon", "--priority", HIGHEST_PRIORITY, area)
         stack.callback(_run, "swapoff", area)
         yield
+
+
+@contextlib.contextmanager
+def charging_zswap(cgroup, limit):
+    """Cgroup v1 charges zswap's pool to nobody, so there this keeps taking it off the limit."""
+    done = threading.Event()
+
+    def charge():
+        while not V2 and not done.wait(CHARGE_SECONDS):
+            with contextlib.suppress(OSError):  # The kernel could not reclaim that much yet.
+                cgroup.limit_file.write_text(str(max(0, limit - machine_swap.meminfo()["Zswap"])))
+
+    charger = threading.Thread(target=charge)
+    charger.start()
+    try:
+        yield
+    finally:
+        done.set()
+        charger.join()

@@ -90,7 +90,14 @@ Allowance AdvisedContainer::allowance() const {
 
 TierUser AdvisedContainer::tier_user() const {
   const Usage& usage = seen_.usage;
-  return {.limit = allowance().limit, .swapped = usage.swapped, .evictable = usage.evictable, .compressed = usage.compressed, .is_charged_by_kernel = cgroup_->version() == 2, .unpaid = withheld_ == 0 ? 0 : minus_or_zero(cgroup_->limit().value_or(0), allowance().resident())};
+  return {.limit = allowance().limit,
+          .swapped = usage.swapped,
+          .evictable = usage.evictable,
+          .compressed = usage.compressed,
+          .is_charged_by_kernel = cgroup_->version() == 2,
+          .unpaid = withheld_ == 0
+                        ? 0
+                        : minus_or_zero(cgroup_->limit().value_or(0), allowance().resident())};
 }
 
 bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {

@@ -48,7 +48,8 @@ void share_out(uint64_t pool_size, uint64_t all_swapped, std::span<TierUser> use
 
 }  // namespace
 
-// The shrinker came with Linux 6.8. Before 6.18 the allocator may be zbud, which saves at most half.
+// The shrinker came with Linux 6.8. Before 6.18 the allocator may be zbud, which saves at most
+// half.
 void CompressedTier::claim_zswap(const KernelSettings& ledger) {
   if (!read_kernel_setting(kZswap / "shrinker_enabled").empty() && ledger.set(kZswapPercent, "0")) {
     (void)ledger.set(kZswap / "zpool", "zsmalloc");

@@ -20,7 +20,8 @@ class CompressedTier {
   CompressedTier(const CompressedTier&) = delete;
   ~CompressedTier() { enter(TierState::kClosed, 0); }
 
-  // Fails, with the remedy, if a zswap that is not ours would keep pages beyond a container's limit.
+  // Fails, with the remedy, if a zswap that is not ours would keep pages beyond a container's
+  // limit.
   Status check_accounting(const Path& cgroup) const;
 
   bool is_due(Instant now) const { return now >= due_at_; }

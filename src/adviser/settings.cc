@@ -60,12 +60,11 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
             {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }
   // Any resident page may have a copy in swap, which counts there, so swap needs room for all.
-  return {
-      {kThrottleFile,
-       limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
-      {kSwapMax, limit(backstop)},
-      {"memory.swap.high", limit(terms.swap_quota)},
-      {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
+  return {{kThrottleFile,
+           limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
+          {kSwapMax, limit(backstop)},
+          {"memory.swap.high", limit(terms.swap_quota)},
+          {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }
 
 Settings read_settings(const Cgroup& cgroup) {

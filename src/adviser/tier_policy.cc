@@ -48,8 +48,7 @@ TierState TierPolicy::decide(const PoolReading& pool, std::span<const TierUser> 
     unpaid += user.unpaid;
   }
   const bool pays = pool.written_to_device >= closed_until_written_;
-  return pays && used < room && unpaid <= kMostUnpaid ? TierState::kOpen
-                                                                        : TierState::kClosed;
+  return pays && used < room && unpaid <= kMostUnpaid ? TierState::kOpen : TierState::kClosed;
 }
 
 // The pages that left the pool meanwhile are taken to have been of its average size.

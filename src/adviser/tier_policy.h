@@ -25,9 +25,9 @@ struct PoolReading {
 // A container, in bytes.
 struct TierUser {
   uint64_t limit = 0;
-  uint64_t swapped = 0;     // To zswap or to the device.
-  uint64_t evictable = 0;   // See Usage.
-  uint64_t compressed = 0;  // Its part of the pool's size.
+  uint64_t swapped = 0;              // To zswap or to the device.
+  uint64_t evictable = 0;            // See Usage.
+  uint64_t compressed = 0;           // Its part of the pool's size.
   bool is_charged_by_kernel = true;  // For that part. Not so on cgroup v1.
   uint64_t unpaid = 0;  // There, how far its limit has yet to come down to make up for it.
 };

@@ -26,7 +26,7 @@ struct Usage {
   uint64_t swapped = 0;    // And not resident.
   uint64_t evictable = 0;  // Resident, and neither locked nor the kernel's own.
   uint64_t writeback = 0;
-  uint64_t compressed = 0;  // Cgroup v2 only: what its pages in zswap take.
+  uint64_t compressed = 0;       // Cgroup v2 only: what its pages in zswap take.
   uint64_t unmapped_shared = 0;  // At least this much of its resident memfds and tmpfs files.
   // Since the cgroup was made:
   uint64_t paged_in = 0;

@@ -15,8 +15,10 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       swap_(swap),
       loans_(loans),
       tell_areas_(std::move(tell_areas)),
-      adviser_(loop, config.socket, {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings},
-               std::bind_front(&SwapContainers::note_loan, this)) {}
+      adviser_(
+          loop, config.socket,
+          {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings},
+          std::bind_front(&SwapContainers::note_loan, this)) {}
 
 Result<adviser::Record> SwapContainers::draft(AttachRequest request) const {
   if (request.supervisor == Supervisor::kNone) {

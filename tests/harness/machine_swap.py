@@ -38,9 +38,14 @@ def turn_off():
         time.sleep(1)
 
 
+def meminfo():
+    """In bytes."""
+    return {line.split(":")[0]: int(line.split()[1]) * 1024
+            for line in Path("/proc/meminfo").read_text().splitlines()}
+
+
 def _free_share():
-    sizes = {line.split(":")[0]: int(line.split()[1])
-             for line in Path("/proc/meminfo").read_text().splitlines()}
+    sizes = meminfo()
     return sizes["MemFree"] / sizes["MemTotal"]
 
 

@@ -8,6 +8,7 @@ import pytest
 from harness import MIB, spillway, wait_until
 from harness.cgroup import V2
 from harness.container import Container
+from harness.machine_swap import meminfo
 from harness.puppet import Puppet
 from swap.guests import run_checks
 
@@ -31,10 +32,6 @@ for verb, *numbers in map(str.split, sys.stdin):
 """
 
 
-def meminfo(name):
-    return int(Path("/proc/meminfo").read_text().partition(f"\n{name}:")[2].split()[0]) * 1024
-
-
 def zswap_settings():
     return {file.name: file.read_text() for file in ZSWAP.iterdir()}
 
@@ -55,9 +52,9 @@ def job(start_cluster):
 @pytest.mark.swap
 def test_pages_that_shrink_stay_inside_the_limit_and_make_way_for_locked_ones(job):
     job.do("grow 400 1000")
-    assert meminfo("Zswapped") >= 32 * MIB
+    assert meminfo()["Zswapped"] >= 32 * MIB
     if not V2:
-        wait_until(lambda: int(job.cgroup.limit_file.read_text()) + meminfo("Zswap") <= LIMIT,
+        wait_until(lambda: int(job.cgroup.limit_file.read_text()) + meminfo()["Zswap"] <= LIMIT,
                    "the pool has been taken off the limit")
     job.do("check", "lock 232", "check")
 
