@@ -91,7 +91,7 @@ Allowance AdvisedContainer::allowance() const {
 TierUser AdvisedContainer::tier_user() const {
   const Usage& usage = seen_.usage;
   return {.limit = allowance().limit,
-          .swapped = usage.swapped,
+          .swapped = process_ == 0 ? 0 : usage.swapped,
           .evictable = usage.evictable,
           .compressed = usage.compressed,
           .is_charged_by_kernel = cgroup_->version() == 2,

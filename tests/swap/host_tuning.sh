@@ -47,15 +47,18 @@ recovery_restores_the_host() {
   expect_huge_pages never never
 }
 
-# With `compressed_tier = true`, on cgroup v2.
+# With `compressed_tier = true`, on cgroup v2. The start of the file is the first to leave.
 the_tier_is_charged() {
-  local fill="yes \"\$(seq 300)\" | head -c 340000000"
-  spillway run --memory 256M -- sh -c "$fill >/dev/shm/text; md5sum </dev/shm/text >/tmp/sum
-    cat /sys/fs/cgroup/\$(cut -d : -f 3 /proc/self/cgroup)/memory.zswap.current >/tmp/charged; rm /dev/shm/text"
+  yes "$(seq 300)" | head -c 4000000 >/tmp/part
+  # shellcheck disable=SC2016
+  spillway run --memory 256M -- sh -ec '
+    for _ in $(seq 85); do cat /tmp/part; done >/dev/shm/text
+    cat "/sys/fs/cgroup/$(cut -d : -f 3 /proc/self/cgroup)/memory.zswap.current" >/tmp/charged
+    for part in 0 5 10 15 20; do dd if=/dev/shm/text bs=4000000 skip=$part count=1 status=none | cmp - /tmp/part; done
+    rm /dev/shm/text' || fail "the bytes are wrong"
   say "the tier took $(cat /tmp/charged) bytes"
   [ "$(cat /tmp/charged)" -gt 8000000 ] || fail "that is too little"
   [ "$(cat /tmp/charged)" -lt 90000000 ] || fail "that is too much"
-  [ "$(sh -c "$fill" | md5sum)" = "$(cat /tmp/sum)" ] || fail "the bytes are wrong"
   spillway swap off
   grep -q N /sys/module/zswap/parameters/enabled || fail "zswap was left on"
 }
