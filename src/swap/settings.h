@@ -28,6 +28,9 @@ struct Settings {
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
   uint64_t huge_page_size = 64 * kKiB;  // Given to the whole host. Zero changes nothing.
+  // Keeps pages that shrink well in zswap, inside their container's limit. Without read-ahead that
+  // took DuckDB from 1.54 to 1.29. Off because with it six engines gained nothing: 1.50 against
+  // 1.51. Try it where donors are far away. See journal/compressed-tier.md.
   bool compressed_tier = false;
 
   bool is_fenced() const { return !modelled && !page_whole_host; }

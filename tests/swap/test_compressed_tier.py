@@ -50,6 +50,7 @@ def job(start_cluster):
 
 
 @pytest.mark.swap
+@pytest.mark.long
 def test_pages_that_shrink_stay_inside_the_limit_and_make_way_for_locked_ones(job):
     job.do("grow 400 1000")
     assert meminfo()["Zswapped"] >= 32 * MIB

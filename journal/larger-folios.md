@@ -1,0 +1,20 @@
+# Larger folios
+
+Under the swap engine the top kernel symbol in a job's threads was the TLB shootdown, which reclaim seems to make for each dirty folio. In
+[the first timings](swap-first-timings.md), 64 KiB huge pages were the only clear gain: 1.60 against 1.92 to 2.13.
+
+## Who gets them
+
+| option | |
+|---|---|
+| For a cgroup | The kernel has no such setting. |
+| `madvise` for the host, and `MADV_HUGEPAGE` from the adviser | `process_madvise` does not take that advice for another process. |
+| The same, through the C library's tunable | Reaches only its own `malloc`, changes the container's environment, and brings 2 MiB pages too. |
+| For the host, only while a container spills | The first pages to leave were allocated long before. Not measured. |
+| For the host, while swap is on | **Chosen,** unless the operator has forbidden huge pages or has set that size. |
+
+So programs that have not opted in get them too. One that touches a page in every 64 KiB would take sixteen times its memory, as it would take more
+still on the many hosts that have 2 MiB pages `always`. Real programs did not grow: over 18 runs of six engines, the peak in memory and swap was 0.93 to 1.06
+of the unconstrained peak without huge pages, with a median of 1.00.
+
+What each setting was is written to the swap's ramfs before it is changed. Every way of turning swap off ends in one function, which restores them.
