@@ -18,6 +18,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | | |
 |---|---|
 | [swap-first-timings](swap-first-timings.md) | The swap engine against the pager, and three settings, each alone. |
+| [larger-folios](larger-folios.md) | Why the whole host gets 64 KiB huge pages while swap is on, and what that costs. |
+| [compressed-tier](compressed-tier.md) | How zswap is sized and charged, and why it is off by default. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the correctness fixes cost the engines. |
 | [engines](engines.md) | Before those fixes: engines at the size of a real job, against each target. |
 | [speed](speed.md) | Before that: small programs against the first version, and against each aim. |
