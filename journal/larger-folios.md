@@ -11,10 +11,16 @@ Under the swap engine the top kernel symbol in a job's threads was the TLB shoot
 | `madvise` for the host, and `MADV_HUGEPAGE` from the adviser | `process_madvise` does not take that advice for another process. |
 | The same, through the C library's tunable | Reaches only its own `malloc`, changes the container's environment, and brings 2 MiB pages too. |
 | For the host, only while a container spills | The first pages to leave were allocated long before. Not measured. |
-| For the host, while swap is on | **Chosen,** unless the operator has forbidden huge pages or has set that size. |
+| For the host, while swap is on | **Chosen,** as an option, unless the operator has forbidden huge pages or has set that size. |
 
 So programs that have not opted in get them too. One that touches a page in every 64 KiB would take sixteen times its memory, as it would take more
 still on the many hosts that have 2 MiB pages `always`. Real programs did not grow: over 18 runs of six engines, the peak in memory and swap was 0.93 to 1.06
 of the unconstrained peak without huge pages, with a median of 1.00.
+
+It was on by default at first. Then a program that peaks at 8.7 MiB, touching one page in sixteen, was killed past a total of 64 MiB (bug 464), and a neighbour that
+had not opted in grew to its limit. A default must not kill what fits, so it is **off by default.**
+
+Shared memory had them too, by `shmem_enabled = within_size`. A loop over it then paged in 63 to 71 MB/s with 7,900 major faults, against 300 MB/s and 300 (bug 465).
+The guess is that `MADV_WILLNEED` reads one page of each large entry. That setting is now left alone.
 
 What each setting was is written to the swap's ramfs before it is changed. Every way of turning swap off ends in one function, which restores them.

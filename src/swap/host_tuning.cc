@@ -20,17 +20,15 @@ void tune(const Path& file, std::string_view value) {
 
 // The kernel has no such setting for a cgroup, and lets no process choose for another. So it is the
 // host's, and is left alone where an operator has forbidden huge pages, or has set this size.
+// Shared memory gets none, because they defeat read-ahead there.
 void allow_huge_pages(uint64_t size) {
   const Path all_sizes = "/sys/kernel/mm/transparent_hugepage";
   if (size == 0 || read_kernel_setting(all_sizes / "enabled") == "never") {
     return;
   }
-  const Path this_size = all_sizes / fmt::format("hugepages-{}kB", size / kKiB);
-  for (const auto& [file, value] :
-       {std::pair{"enabled", "always"}, {"shmem_enabled", "within_size"}}) {
-    if (read_kernel_setting(this_size / file) == "never") {
-      tune(this_size / file, value);
-    }
+  const Path this_size = all_sizes / fmt::format("hugepages-{}kB/enabled", size / kKiB);
+  if (read_kernel_setting(this_size) == "never") {
+    tune(this_size, "always");
   }
 }
 

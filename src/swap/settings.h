@@ -27,7 +27,10 @@ struct Settings {
   // because system services would then wait for donors too; turn it on for a host that is given
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
-  uint64_t huge_page_size = 64 * kKiB;  // Given to the whole host. Zero changes nothing.
+  // Gives the whole host huge pages of this size, which are cheaper to page out. Off because any
+  // program that touches its memory sparsely then takes more, and can be killed for it. Set it to
+  // 64 KiB on a host that has no such program. journal/larger-folios.md has the gain.
+  uint64_t huge_page_size = 0;
   // Keeps pages that shrink well in zswap, inside their container's limit. Without read-ahead that
   // took DuckDB from 1.54 to 1.29. Off because with it six engines gained nothing: 1.50 against
   // 1.51. Try it where donors are far away. See journal/compressed-tier.md.

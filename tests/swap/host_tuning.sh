@@ -4,39 +4,37 @@ HUGE=/sys/kernel/mm/transparent_hugepage
 SIZE=$HUGE/hugepages-64kB
 contained() { spillway run --memory 16M -- "$@"; }
 
-# expect_huge_pages PRIVATE SHARED
 expect_huge_pages() {
   grep -qF "[$1]" $SIZE/enabled || fail "private memory has $(cat $SIZE/enabled), not $1"
-  grep -qF "[$2]" $SIZE/shmem_enabled || fail "shared memory has $(cat $SIZE/shmem_enabled), not $2"
 }
 
 huge_pages_leave_whole_until_swap_is_off() {
   echo madvise >$HUGE/enabled
   start_checker holder hold anonymous 32 contained
-  expect_huge_pages always within_size
+  expect_huge_pages always
   [ "$(cat $SIZE/stats/swpout)" -gt 0 ] || fail "no huge page was paged out in one piece"
   spillway doctor | grep -q "64kB/enabled is always .* then never" || fail "doctor does not show it"
   finish_checker holder 0
   spillway swap off
-  expect_huge_pages never never
+  expect_huge_pages never
 }
 
 the_operators_choices_stay() {
   echo never >$HUGE/enabled
   contained true
-  expect_huge_pages never never
+  expect_huge_pages never
   spillway swap off
   echo madvise | tee $HUGE/enabled >$SIZE/enabled
   contained true
-  expect_huge_pages madvise within_size
+  expect_huge_pages madvise
   spillway swap off
-  expect_huge_pages madvise never
+  expect_huge_pages madvise
   echo never >$SIZE/enabled
 }
 
 recovery_restores_the_host() {
   contained true
-  expect_huge_pages always within_size
+  expect_huge_pages always
   for signal in STOP KILL; do
     for file in /var/tmp/cluster/host0/agent.pid /run/spillway-swap/standby.pid /run/spillway-swap/server.pid; do
       await "[ -s $file ]"
@@ -44,7 +42,7 @@ recovery_restores_the_host() {
     done
   done
   await "spillway swap recover && [ ! -e /run/spillway-swap/settings ]"
-  expect_huge_pages never never
+  expect_huge_pages never
 }
 
 # With `compressed_tier = true`, on cgroup v2. The start of the file is the first to leave.
