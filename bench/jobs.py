@@ -90,7 +90,7 @@ def contenders_for(workload, options):
     """Maps each name to a function that runs a trial."""
     ours = partial(run_spillway, engine=options.engine)
     contenders = {} if options.no_spillway else {"spillway": ours}
-    if contenders and options.engine == "swap" and not options.reuse:
+    if contenders and options.set.get("huge_page_size") and not options.reuse:
         contenders[TUNED_HOST] = run_on_tuned_host
     for name, program in options.against:
         contenders[name] = partial(run_spillway, program=program)
