@@ -73,7 +73,7 @@ do so together once a month. A disk fails once in a hundred years, and has under
 | through | only its donor is frozen | | both holders crash within a repair, and neither comes back with its disk current | at most 0.5 |
 | memory | a tenth reclaim at once; or silent borrowers hold more than the disk writes in 1.6 s | 12; and up to 3,500, as disks get slower | two holders crash and a third reclaims or crashes, within a repair | 0.001 |
 | bounded | the disk is slow while a borrower is silent | up to 35 | both holders crash within a repair | 0.5 |
-| disk copy | the borrower knows that its disk has failed, and cannot move the cache in time | under 1 | that disk dies unnoticed, and one of ten donors reclaims in the minutes before the scrubber gets there | 0.3 |
+| disk copy | the borrower knows that its disk has failed, and the cache can be neither parked nor moved in time | under 1 | that disk dies unnoticed, and one of ten donors reclaims in the minutes before the scrubber gets there | 0.3 |
 | | | | a sector is unreadable when the cache has gone, at 10⁻¹⁷ to 10⁻¹⁶ a bit | 0.6 to 6 |
 
 ## The choice
@@ -94,7 +94,7 @@ donors after the 15 s of its lease. Neither guesses at a death, as bugs 20 and 1
 - A slab that was leased ahead has no write to mark it as a cache, and would have stayed parked. So the lease has the flag too.
 - The flag that counts is on the write, since a leased slab can still end up in a stripe without local disk.
 - Parking had never destroyed a slab, and the fair share's loop relied on that. The simulator's fifth seed crashed there.
-- Of 1,000 seeds with `disk_copy`, none lost a page, and two had a late reclaim (2000000249, 2000000964). In both, the borrower's disk refused writes and no donor had room. The donor was right to
-  keep its cache, so the referee now excuses lateness, and only that, from such a failure until the next recovery.
+- Of 1,000 seeds with `disk_copy`, none lost a page, and two had a late reclaim (2000000249, 2000000964). In both, the borrower's disk refused writes and no donor had room. Such a cache is now
+  parked. The referee excuses lateness only if the donor's own disk is bad or slow too.
 - Not built: a donor that hands a silent borrower's slabs to another donor. It would mend *memory*'s paused borrowers, but not a tenth reclaiming at once.
 - Not built: writing only the cache again after a drop. Repair still rewrites the disk's copy too.

@@ -361,5 +361,5 @@ On this machine DAMON pages out idle tmpfs pages of any cgroup, some ten a secon
 
 ## The simulator's seeds with `disk_copy`
 
-From 2,000,000,000 on, a reclaim may be late once the disk of a borrower with `disk_copy` has failed or hung, until the next recovery ([why](remote-memory.md#what-went-wrong-and-what-was-not-built)).
+From 2,000,000,000 on, a reclaim may be late once the disk of a borrower with `disk_copy` has failed or hung, if the donor is frozen or its own disk is full, slow or faulty too ([why](remote-memory.md#what-went-wrong-and-what-was-not-built)).
 It must still answer in 2 s, and lose nothing. Other seeds are judged as before.

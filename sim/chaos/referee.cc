@@ -79,8 +79,12 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
   demand(host.machine.memory().used() <=
              std::max(reclaim.target + report.overdue_bytes, host.donor->stats().offer_bytes),
          "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
-  if (HostState& state = hosts_[host.index]; report.overdue_bytes != 0 && !caches_may_be_late_) {
-    const bool was_frozen = state.thawed_at >= reclaim.start;
+  HostState& state = hosts_[host.index];
+  const bool was_frozen = state.thawed_at >= reclaim.start;
+  const SimulatedDisk& disk = host.machine.disk();
+  const bool could_park_caches =
+      !was_frozen && !reclaim.may_be_late && disk.limit == UINT64_MAX && disk.rate >= kGiB;
+  if (report.overdue_bytes != 0 && (!caches_may_be_late_ || could_park_caches)) {
     demand(host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen), "P3",
            host.options.site.host + " is late with a reclaim that its disk could have served");
     state.late_target = reclaim.target;

@@ -161,6 +161,18 @@ void Ledger::make_cache(Slab& slab) {
   slab.written_end = slab.size;  // Nothing follows its writes.
 }
 
+void Ledger::end_cache_if_last_copy(Slab& slab) {
+  if (!slab.is_cache || slab.may_leave_memory() || !options_.has_disk) {
+    return;
+  }
+  slab.disk = reserve_disk(slab.tenant, slab.id);
+  if (slab.disk) {
+    slab.is_cache = false;
+    const Extent all{0, slab.written_end};
+    saver_.note_write(slab, {&all, 1});
+  }
+}
+
 void Ledger::set_standing(Slab& slab, Standing standing) {
   if (std::exchange(slab.standing, standing) != standing && slab.tenant.owner != nullptr) {
     slab.tenant.owner->notify({slab.id, standing});

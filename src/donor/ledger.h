@@ -65,6 +65,8 @@ class Ledger {
 
   // Takes a blank slab's disk away. From now on it is dropped where another would be parked.
   void make_cache(Slab& slab);
+  // As when its borrower's disk has failed. It is then all unsaved, and can be parked like others.
+  void end_cache_if_last_copy(Slab& slab);
   void set_standing(Slab& slab, Standing standing);
   // Destroys the slab. That is the volume's own wish, so it gets no notice.
   void release(Slab& slab);

@@ -173,6 +173,7 @@ void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now)
   for (auto next = slabs.begin(); next != slabs.end() && needed > 0; ++next) {
     const size_t alike = (next < first_full ? first_full : slabs.end()) - next;
     std::iter_swap(next, next + static_cast<ptrdiff_t>(ledger_.env().random.below(alike)));
+    ledger_.end_cache_if_last_copy(**next);
     if (ledger_.can_park(**next)) {
       recall(**next, now);
       ledger_.park(**next);

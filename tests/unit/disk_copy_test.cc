@@ -94,7 +94,7 @@ TEST_P(DiskCopy, FallsBackToCopiesThatDonorsKeepWhenTheDiskIsFull) {
   EXPECT_TRUE(volume_.read_all());
 }
 
-TEST_P(DiskCopy, IsLateRatherThanDropACacheWhoseDiskCopyIsKnownToBeOutOfReach) {
+TEST_P(DiskCopy, ParksOrIsLateRatherThanDropACacheWhoseDiskCopyIsKnownToBeOutOfReach) {
   ASSERT_TRUE(volume_.write(CheckedVolume::range(0, 8)));
   reclaim_everywhere();
   offer_again();
@@ -106,7 +106,7 @@ TEST_P(DiskCopy, IsLateRatherThanDropACacheWhoseDiskCopyIsKnownToBeOutOfReach) {
   volume_.machine().disk().set_hung(true);
   ASSERT_TRUE(volume_.start_write(CheckedVolume::range(8, 1)));
   cluster_.world().run_for(5s);
-  EXPECT_EQ(reclaim_everywhere(), kTestSlabSize);
+  EXPECT_EQ(reclaim_everywhere(), GetParam() ? 0 : kTestSlabSize);
   volume_.machine().disk().reads_fail = true;
   volume_.machine().disk().writes_fail = true;
   volume_.machine().disk().set_hung(false);
