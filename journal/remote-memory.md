@@ -98,3 +98,4 @@ donors after the 15 s of its lease. Neither guesses at a death, as bugs 20 and 1
   parked. The referee excuses lateness only if the donor's own disk is bad or slow too.
 - Not built: a donor that hands a silent borrower's slabs to another donor. It would mend *memory*'s paused borrowers, but not a tenth reclaiming at once.
 - Not built: writing only the cache again after a drop. Repair still rewrites the disk's copy too.
+- Not built: saving unsaved pages when an agent stops in order. A tester who restarted all donors at once under `unsaved_limit` lost pages, visibly.
