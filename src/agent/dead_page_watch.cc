@@ -22,6 +22,11 @@ bool can_move_its_pages(const BorrowerStatus& area) {
   return area.responsive && !volume.waiting_for_room && volume.unreachable_bytes == 0;
 }
 
+// On cgroup v2 the limit holds up only a container's own threads, and not swapoff.
+bool is_far_past_its_limit(const ContainerStatus& container) {
+  return container.stats.overdrawn_bytes > std::max(container.stats.limit_bytes / 8, 32 * kMiB);
+}
+
 uint64_t bytes_of_slots_in_use() {
   struct sysinfo host {};
   ::sysinfo(&host);
@@ -70,7 +75,8 @@ void DeadPageWatch::weigh(const std::vector<BorrowerStatus>& borrowers) {
   }
   // A container that is under its limit keeps the pages that come back.
   const uint64_t in_use = bytes_of_slots_in_use();
-  if (sound_areas != swap_.areas() || read_memory({}).value_or({}).available < 2 * in_use) {
+  if (sound_areas != swap_.areas() || read_memory({}).value_or({}).available < 2 * in_use ||
+      std::ranges::any_of(containers_.list(), is_far_past_its_limit)) {
     too_many_since_.reset();
     return swap_.stop_renewing();
   }
