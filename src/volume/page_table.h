@@ -26,6 +26,16 @@ class PageTable {
     return PageEntry{*place, columns_[column_of(*place)][row_of(*place)].seal};
   }
 
+  // Whoever asks is about to read the page, so its record, which is seldom in the cache, is
+  // fetched.
+  bool holds(PageNumber page) const {
+    const std::optional<Place> place = index_.find(page);
+    if (place) {
+      __builtin_prefetch(&columns_[column_of(*place)][row_of(*place)]);
+    }
+    return place.has_value();
+  }
+
   // Whether the page still holds that very write.
   bool is_current(PageNumber page, uint64_t write_number) const {
     const std::optional<PageEntry> entry = find(page);

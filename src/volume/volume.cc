@@ -90,7 +90,7 @@ class StripedVolume final : public Volume {
   }
 
   bool holds(PageNumber page) const override {
-    return parts_->layout.pages().find(page).has_value();
+    return parts_->layout.pages().holds(page);
   }
 
   void for_each_page(const std::function<void(PageNumber)>& visit) const override {
