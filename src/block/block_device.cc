@@ -285,9 +285,6 @@ void BlockDevice::on_completion(Piece& piece, PageMask lost) {
     pacer_.note_write_ended();
   } else {
     pacer_.note_read_ended();
-    if (!pacer_.has_reads()) {
-      clock_.expect_no_reply();
-    }
     store_.note_wait(monotonic_now() - piece.created);
   }
   if (lost != 0 || job.abandoned) {

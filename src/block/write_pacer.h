@@ -20,7 +20,6 @@ class WritePacer {
     last_read_ = now;
   }
   void note_read_ended() { --reads_; }
-  bool has_reads() const { return reads_ != 0; }
   void note_write_begun() { ++writes_; }
   void note_write_ended() { --writes_; }
   void note_slice_ended(Instant now, bool store_is_full) {

@@ -446,9 +446,12 @@ std::span<const iovec> Session::extents_within(Slab& slab, std::span<const Exten
 
 void Session::reply(const Header& request, Outcome outcome, Bytes body,
                     std::span<const iovec> payload, Handover handover) {
-  channel_.send(
-      {.kind = Kind::kReply, .outcome = outcome, .request = request.request, .slab = request.slab},
-      body, payload, handover);
+  channel_.send({.kind = Kind::kReply,
+                 .outcome = outcome,
+                 .flags = static_cast<uint16_t>(request.flags & kFlagUntagged),
+                 .request = request.request,
+                 .slab = request.slab},
+                body, payload, handover);
 }
 
 }  // namespace spillway

@@ -21,6 +21,11 @@ size_t size_of(std::span<const iovec> parts) {
                          [](size_t sum, const iovec& part) { return sum + part.iov_len; });
 }
 
+bool needs_tag(const Header& header) {
+  return header.payload_size > 0 &&
+         (header.kind != Kind::kReply || (header.flags & kFlagUntagged) == 0);
+}
+
 // Calls `visit` with each piece of `parts` that lies in the `size` bytes from `start`.
 template <typename Visit>
 void for_each_piece(std::span<const iovec> parts, size_t start, size_t size, Visit visit) {
@@ -68,7 +73,7 @@ void Channel::secure(const SessionKeys& keys) {
 
 size_t Channel::send(Header header, Bytes body, std::span<const iovec> payload, Handover handover) {
   header.payload_size = size_of(payload);
-  if (tagger_ && header.payload_size > 0) {
+  if (tagger_ && needs_tag(header)) {
     const PayloadTagger::Tag tag = tagger_->tag(payloads_sent_++, payload);
     tagged_body_.assign(body.begin(), body.end());
     tagged_body_.insert(tagged_body_.end(), tag.begin(), tag.end());
@@ -245,9 +250,7 @@ Status Channel::finish_part() {
       begin(Part::kPayload);
       return header.payload_size > 0 ? begin_payload() : Status();
     case Part::kPayload:
-      if (header.payload_size > 0) {
-        check_payload();
-      }
+      check_payload();
       begin(Part::kHeader);
       return receiver_.on_frame(header, body_);
   }
@@ -255,7 +258,7 @@ Status Channel::finish_part() {
 }
 
 Status Channel::begin_payload() {
-  if (tag_checker_) {
+  if (tag_checker_ && needs_tag(incoming_.header)) {
     if (body_.size() < sizeof incoming_tag_) {
       return failure("it sent a payload without a tag");
     }
@@ -267,7 +270,7 @@ Status Channel::begin_payload() {
 
 // Where it has come to rest, so that the check covers all of the way there.
 void Channel::check_payload() {
-  if (!tag_checker_) {
+  if (!tag_checker_ || !needs_tag(incoming_.header)) {
     return;
   }
   const uint64_t number = payloads_received_++;

@@ -90,6 +90,10 @@ constexpr uint16_t kFlagUnpark = 1024;  // On a keep: bring this parked slab bac
 // On a write: the borrower's own disk holds every page of this slab. On a lease: it may come to.
 constexpr uint16_t kFlagDiskCopy = 16384;
 
+// On a read: the volume checks the pages' seals, and asks again without this flag before it blames
+// anybody. On the reply: the payload has no tag. A donor that does not know the flag sends one.
+constexpr uint16_t kFlagUntagged = 2048;
+
 constexpr size_t kMaxExtents = 64;
 constexpr size_t kMaxPayloadSize = kMaxExtents * kPageSize;
 constexpr size_t kMaxSlabsPerTenant = 65536;

@@ -42,7 +42,8 @@ void DiskMember::end_wait(std::unique_ptr<DiskSlab> disk) {
   standing = disk_ ? Standing::kLent : Standing::kGone;
 }
 
-void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Done done) {
+void DiskMember::read(std::span<const Extent> extents, Urgency /*urgency*/, Tagging /*tagging*/,
+                      Done done) {
   note_request();
   disk_->read(extents, [this, done = std::move(done)](const Result<Buffer>& data) {
     note_answer();

@@ -21,7 +21,7 @@ class DiskMember final : public Member {
   // Null if that slab was not found.
   void end_wait(std::unique_ptr<DiskSlab> disk);
 
-  void read(std::span<const Extent> extents, Urgency urgency, Done done) override;
+  void read(std::span<const Extent> extents, Urgency urgency, Tagging tagging, Done done) override;
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
              Precedence precedence, Done done) override;
   bool can_ask() const override { return disk_ != nullptr; }

@@ -43,8 +43,8 @@ void DonorLink::request(Header header, Bytes body, std::span<const iovec> payloa
   speed_.note_write_sent(header.kind == Kind::kWrite ? size / context_.options.page_size : 0);
   const auto read = header.kind == Kind::kRead ? members_.find(header.slab) : members_.end();
   const bool reads_disk = read != members_.end() && read->second->standing >= Standing::kParked;
-  requests_.push_back({header.request, header.kind, last_sent_, ticks_, size, reply_size,
-                       reads_disk, std::move(done)});
+  requests_.push_back({header.request, header.kind, header.flags, last_sent_, ticks_, size,
+                       reply_size, reads_disk, std::move(done)});
 }
 
 void DonorLink::ask_load(Header header, Bytes body, LoadDone done) {
@@ -362,6 +362,7 @@ void DonorLink::finish(const Header& reply, Bytes contents) {
     }
     failed_reads_ = 0;
   }
+  payload_is_untagged_ = (request.flags & reply.flags & kFlagUntagged) != 0;
   request.done(reply.outcome, contents);
 }
 

@@ -62,6 +62,13 @@ class DonorLink final : private Call::Caller {
   void condemn();
   // The pages of a read or a write have changed on their way. It hangs up, and calls again.
   void note_garbled(Kind kind);
+  // For a read's `done`, if a page fails its seal. True if the payload had no tag, so that the
+  // donor may be innocent. All reads have tags from then on.
+  bool doubt_payload() {
+    has_doubted_a_payload_ |= payload_is_untagged_;
+    return payload_is_untagged_;
+  }
+  bool needs_tags() const { return has_doubted_a_payload_ || failed_reads_ != 0; }
 
   // Whether the donor has answered a request sent at `time` or later, and so has reported all that
   // it knew then. If not, this sends one.
@@ -93,6 +100,7 @@ class DonorLink final : private Call::Caller {
   struct Request {
     uint32_t id;
     Kind kind;
+    uint16_t flags;
     Instant sent_at;
     uint64_t sent_in_tick;
     size_t sent_bytes;
@@ -155,6 +163,8 @@ class DonorLink final : private Call::Caller {
   DelayLine held_;
   Buffer payload_;
   size_t payload_size_ = 0;
+  bool payload_is_untagged_ = false;  // Of the request that was finished last.
+  bool has_doubted_a_payload_ = false;
 
   Reach suspicion_ = Reach::kGood;
   bool refused_ = false;

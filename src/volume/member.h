@@ -23,6 +23,10 @@ enum class Reach : uint8_t {
 // Where a donor's disk holds writes up, those that restore protection go first.
 enum class Precedence : uint8_t { kOrdinary, kRepair };
 
+// Whether a read must tell bytes that changed on their way from those that its holder has spoilt.
+// That takes a tag, and so another pass over them at both ends.
+enum class Tagging : uint8_t { kTagged, kUntagged };
+
 // What a donor has been told of a slab that it has recalled.
 enum class RecallAnswer : uint8_t { kNone, kSpare, kLastCopy };
 
@@ -39,7 +43,8 @@ class Member {
   virtual ~Member() = default;
 
   // Allowed only while can_ask().
-  virtual void read(std::span<const Extent> extents, Urgency urgency, Done done) = 0;
+  virtual void read(std::span<const Extent> extents, Urgency urgency, Tagging tagging,
+                    Done done) = 0;
   virtual void write(std::span<const Extent> extents, std::span<const iovec> data,
                      Handover handover, Precedence precedence, Done done) = 0;
   virtual bool can_ask() const = 0;

@@ -76,6 +76,7 @@ bool PageIns::submit(std::span<const PageNumber> pages, std::byte* data, Urgency
   }
   batch.data = data;
   batch.urgency = urgency;
+  batch.tagging = client == Client::kCaller ? Tagging::kUntagged : Tagging::kTagged;
   batch.client = client;
   batch.done = &done;
   batch.wanted = batch.to_plan = low_bits(pages.size());
@@ -212,7 +213,7 @@ void PageIns::plan(Batch& batch) {
   for (const Request& request : std::span(requests_).first(request_count_)) {
     const Asked asked{&batch, ++serial_, request.member_index, request.pages, request.sharers};
     request.member->read(
-        request.extents, batch.urgency,
+        request.extents, batch.urgency, batch.tagging,
         [this, asked](Outcome outcome, Bytes data) { on_answer(asked, outcome, data); });
   }
 }
@@ -260,6 +261,7 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
       page.asked |= bit(member);
       add_request(stripe, member, index, location.cell.row, page.is_asked_alone);
     }
+    batch.tagging = page.row ? Tagging::kTagged : batch.tagging;
   }
 }
 
@@ -408,9 +410,9 @@ void PageIns::take_copy(Batch& batch, unsigned index, unsigned member_index,
   } else if (sealer_.unseal(page.number, entry.seal, copy, plain)) {
     stripe.note_read(cell);
     finish_page(batch, index);
-  } else {
+  } else if (Member& member = stripe.member(member_index);
+             member.link() == nullptr || !member.link()->doubt_payload()) {
     page.failed |= bit(member_index);
-    Member& member = stripe.member(member_index);
     context_.totals.pages_damaged += member.may_be_stale ? 0 : 1;
     blame(context_, member, page.number);
   }
@@ -487,6 +489,9 @@ void PageIns::complete_finished(Instant now) {
     if (batch.client == Client::kCaller) {
       --caller_batches_;
       hedge_delay_.note(now - batch.started);
+    }
+    if (caller_batches_ == 0) {
+      context_.env.clock.expect_no_reply();
     }
     batch.done->complete(batch.lost);
   }

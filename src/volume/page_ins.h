@@ -49,6 +49,7 @@ class PageIns {
     std::array<Page, kMaxBatchPages> pages;
     std::byte* data;
     Urgency urgency;
+    Tagging tagging;  // For a caller, seals are check enough unless a row is decoded.
     Client client;
     Completion* done;
     PageMask wanted;

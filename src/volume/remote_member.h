@@ -23,8 +23,10 @@ class RemoteMember final : public Member {
   }
   ~RemoteMember() override { link_->release(*this); }
 
-  void read(std::span<const Extent> extents, Urgency urgency, Done done) override {
-    const uint16_t flags = urgency == Urgency::kDemand ? kFlagDemand : 0;
+  void read(std::span<const Extent> extents, Urgency urgency, Tagging tagging, Done done) override {
+    const bool is_untagged = tagging == Tagging::kUntagged && !link_->needs_tags();
+    const uint16_t flags =
+        (urgency == Urgency::kDemand ? kFlagDemand : 0) | (is_untagged ? kFlagUntagged : 0);
     link_->request({.kind = Kind::kRead, .flags = flags, .slab = slab()}, std::as_bytes(extents),
                    {}, total_size(extents), std::move(done));
   }

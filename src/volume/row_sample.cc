@@ -51,7 +51,7 @@ void RowSample::ask(Member& member, unsigned index, std::span<const Extent> exte
     }
     context_.wake();
   };
-  member.read(extents, Urgency::kReadAhead, done);
+  member.read(extents, Urgency::kReadAhead, Tagging::kTagged, done);
 }
 
 bool RowSample::is_awaited() const {

@@ -92,6 +92,27 @@ TEST_F(BadLink, AReadThatWasAlteredIsAskedAgain) {
   EXPECT_EQ(volume_.stats().pages_damaged + volume_.stats().pages_repaired, 0);
 }
 
+TEST_F(BadLink, ReadsHaveTagsOnlyAfterASealHasFailed) {
+  size_t tagged = 0;
+  size_t untagged = 0;
+  world_.wiretap = [&](const sim::Machine&, const sim::Machine&, MutableBytes bytes) {
+    for_each_frame(bytes, [&](const Header& header, MutableBytes frame) {
+      if (header.kind == Kind::kReply && header.payload_size > 0) {
+        frame.back() ^= tagged + untagged == 2 ? std::byte{1} : std::byte{};
+        ++(header.body_size > 0 ? tagged : untagged);
+      }
+    });
+  };
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(volume_.start_read(CheckedVolume::range(0, 1)));
+    world_.run_for(1ms);
+  }
+  world_.wiretap = nullptr;
+  EXPECT_EQ(untagged, 3);
+  EXPECT_EQ(tagged, 1);
+  EXPECT_EQ(volume_.stats().pages_damaged, 0);
+}
+
 TEST_F(BadLink, ThatAltersEveryPageIsRepairedAround) {
   garble(1h, &cluster_.machine(bad_));
   EXPECT_TRUE(volume_.write(CheckedVolume::range(kAll.size(), 8)));
