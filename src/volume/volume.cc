@@ -89,9 +89,7 @@ class StripedVolume final : public Volume {
     }
   }
 
-  bool holds(PageNumber page) const override {
-    return parts_->layout.pages().holds(page);
-  }
+  bool holds(PageNumber page) const override { return parts_->layout.pages().holds(page); }
 
   void for_each_page(const std::function<void(PageNumber)>& visit) const override {
     parts_->layout.pages().for_each_page(visit);
