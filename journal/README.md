@@ -38,6 +38,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
 | [loop-over-fuse](loop-over-fuse.md) | A block device that outlives its server, without ublk or NBD. |
 | [block-speed](block-speed.md) | What a request to a kernel device costs, and what each change gained. |
+| [swap-data-path](swap-data-path.md) | From a swap request to a donor and back: the roofline, each lever alone, and why there are four areas. |
 | [adviser](adviser.md) | How the swap engine holds a limit and a total, with no OOM kill and no limit left lowered. |
 | [no-page-can-leave](no-page-can-leave.md) | Why `memory.max` stands at the total, and why cgroup v1 freezes a container when swap is full. |
 | [reclaim-ahead](reclaim-ahead.md) | How much the adviser keeps free, with how many threads, and what that has and has not gained. |

@@ -42,3 +42,21 @@ Payloads are left unsigned. Signing them would cost ten times the seal, at both 
 could no longer receive straight into the slab, since it would have to check first. All it would add
 is that a copy altered in flight is noticed when written rather than when read. TLS was not tried,
 for the same reasons.
+
+## Payloads' tags
+
+Payloads got a Poly1305-AES tag with [bug 19](bug-19-bits-flipped-in-flight.md). Under the swap engine it was the top cost of
+large transfers: a quarter of the server's thread, and about half of a donor's. For 128 KiB in the cache, best of 200, on an EPYC with AVX-512:
+
+| | µs | |
+|---|---|---|
+| libgcrypt's Poly1305 | 34.9 | 1.10 has no vector code for it on x86-64. |
+| GMAC | 20.1 | A new protocol, and far too slow under qemu. |
+| OCB's hash of associated data | 14.2 | A new protocol. |
+| **OpenSSL's Poly1305** | **11.8** | The same bytes. |
+| CRC-64 | 2.8 | Anybody on the path could spoil every copy unnoticed. |
+
+We first called it through `EVP_MAC`. The shared library added 3.3 MiB to each process, which now and then took a pager past its promised
+size, and the swap server locked all of it. Dropping its pages after the start won back only half. So the one routine is linked from
+`libcrypto.a`. That is not a public interface: another OpenSSL may fail to link, and its fixes need a rebuild. A unit test holds the
+result against libgcrypt's. Look again when Debian's libgcrypt has vector code for it.
