@@ -24,6 +24,8 @@ fact dead. It renews when that has for 5 s been over an eighth of the live pages
 | Guests of one processor without BTF, 40 MB live, on an overloaded machine | **Missed the 30 s, 3 of 3:** one area took 15 s. Donors and server shared that processor. |
 | Two processors, 8 MB live, 6.12 | 25 s. That is too close for a test, so the guests' is not timed. `test_dead_pages.py` has the 30 s, on the machine's own kernel. |
 | The development machine, 511 MiB live and 158 dead, with a first threshold of a quarter | No renewal, though that is a little over it. Probably the containers' counts added up to more than the slots in use, which now cap them. |
+| The same with 516 MiB live, one area at a time | Some 50 MB/s, and unfinished 22 s after the kill. So half of the areas now go at once, which was not timed at that size. |
+| `test_dead_pages.py`, 68 MiB live and 64 dead | Done in 17 s with its setting up, 3 of 3; 23 s one area at a time. |
 
 ## What is left of 360
 

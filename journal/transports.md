@@ -49,6 +49,26 @@ still fail on a crowded machine.
 A second hundred kills, at a load of 60 to 85, had no wrong byte, and longest waits of 1.90 s on ublk and 1.37 s on NBD. The loop device's was cut off from
 outside during its last check. The clearing of the heap was then put after the takeover too, unmeasured by itself, and the loop device's hundred had 1.78 s.
 
+## A hundred kills on 6.1 and 7.3
+
+The same test, with guests of three processors on three cores. No byte was wrong in the three runs that ended.
+
+| | cores shared with | pages in meanwhile | longest waits | |
+|---|---|---|---|---|
+| 6.1, cgroup v1, NBD | a second guest, and at the worst moment a third | 68,461 | 4.63, 4.29, 4.12 s | **failed** |
+| 7.3, cgroup v2, ublk | the same | | | stopped after some 90 kills, to free the cores |
+| 6.1, after the change below | no guest of ours | 110,007 | 1.33, 1.32, 1.28 s | passed |
+| 7.3, after it | a build, at first | 109,000 | 3.11, 2.54, 2.09, 2.09, 2.04 s | **failed** (bug 410) |
+
+A new standby used to clear its 108 MiB at the real-time priority that it had inherited, ahead of programs and, in these guests, of donors. It now does so at
+ordinary priority. The table of descriptors is also enlarged in advance. Neither change was measured by itself, and the second run on 6.1 had less load too.
+
+An NBD takeover on 6.12 took 0.5 to 0.65 s in four kills: 0.15 to 0.25 for the exit, about 0.2 to revive, and about 0.2 to reconnect. The kernel's timer of 1.1 s runs
+meanwhile, and is what the longest waits show. No setting shortens it.
+
+**Bug 410.** On 7.3 the upgrade's takeover took 0.4 s, and one wait of 2.09 s lay between two kills. Three waits so close to 2 s suggest the longest sleep of
+the `memory.high` throttle, which a limit of 16 MiB reaches at under 3 MiB more. That is not confirmed: the guest that was to show it ran out of time.
+
 ## What is left
 
 - Linux 6.12 has a narrow race if a server is killed while its command to end a ublk recovery is under way: the device could
