@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include "adviser/aging.h"
 #include "adviser/pod_limit.h"
 #include "base/text.h"
 #include "container/supervision/kill_notice.h"
@@ -130,6 +131,9 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
     kill(advice_.verdict);
   }
   is_being_killed_ = is_being_killed_ && cgroup_->signal_all(SIGKILL);
+  if (is_time_to_start_aging(record_.stats) && !std::exchange(has_started_aging_, true)) {
+    reclaimers_.run(cgroup_, mark_pages_unused);
+  }
   reclaimers_.assign(cgroup_, is_being_killed_ || brake_.is_frozen() ? 0 : advice_.reclaimers);
   // On a common beat, so that quiet containers share one wake-up.
   next_look_ = now - now.time_since_epoch() % advice_.next_look + advice_.next_look;

@@ -86,6 +86,7 @@ class AdvisedContainer {
   Advice advice_;
   pid_t process_ = 0;
   bool is_being_killed_ = false;
+  bool has_started_aging_ = false;
   Instant next_look_{};
   Instant usage_read_at_{};
   Instant saved_at_{};

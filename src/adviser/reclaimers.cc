@@ -56,7 +56,7 @@ struct Reclaimers::Shared {
   std::condition_variable changed;
   std::map<CgroupPointer, unsigned> assigned;
   std::map<pthread_t, Turn> turns;
-  std::deque<std::packaged_task<void()>> limit_writes;
+  std::deque<std::packaged_task<void()>> tasks;
   bool stopping = false;
 
   // Of those that have fewer threads than they were assigned, the one with the fewest.
@@ -76,11 +76,11 @@ struct Reclaimers::Shared {
 
   void work() {
     for (std::unique_lock lock(mutex); !stopping;) {
-      if (!limit_writes.empty()) {
-        std::packaged_task<void()> write = std::move(limit_writes.front());
-        limit_writes.pop_front();
+      if (!tasks.empty()) {
+        std::packaged_task<void()> task = std::move(tasks.front());
+        tasks.pop_front();
         lock.unlock();
-        write();
+        task();
         lock.lock();
       } else if (const CgroupPointer cgroup = neediest()) {
         turns[::pthread_self()] = {cgroup, monotonic_now()};
@@ -146,14 +146,19 @@ bool Reclaimers::supervise() {
   return !shared_->turns.empty();
 }
 
-std::future<void> Reclaimers::lower_limit(CgroupPointer cgroup, std::string file, uint64_t bytes) {
+std::future<void> Reclaimers::run(CgroupPointer cgroup, std::function<void(const Cgroup&)> task) {
   const std::lock_guard lock(shared_->mutex);
   in_use_.insert(cgroup);
-  shared_->limit_writes.emplace_back([cgroup = std::move(cgroup), file = std::move(file), bytes] {
-    write_once(cgroup->folder() / file, std::to_string(bytes));
-  });
+  shared_->tasks.emplace_back(
+      [cgroup = std::move(cgroup), task = std::move(task)] { task(*cgroup); });
   shared_->changed.notify_one();
-  return shared_->limit_writes.back().get_future();
+  return shared_->tasks.back().get_future();
+}
+
+std::future<void> Reclaimers::lower_limit(CgroupPointer cgroup, std::string file, uint64_t bytes) {
+  return run(std::move(cgroup), [file = std::move(file), bytes](const Cgroup& lowered) {
+    write_once(lowered.folder() / file, std::to_string(bytes));
+  });
 }
 
 }  // namespace spillway::adviser

@@ -25,6 +25,9 @@ class Reclaimers {
   // Stops the threads that are no longer wanted. While it returns true, call it every millisecond.
   bool supervise();
 
+  // Has one of the threads do this first. It must use none of the process's descriptors.
+  std::future<void> run(std::shared_ptr<const Cgroup> cgroup,
+                        std::function<void(const Cgroup&)> task);
   // Writes a limit that the kernel may first have to reclaim for, and may refuse.
   std::future<void> lower_limit(std::shared_ptr<const Cgroup> cgroup, std::string file,
                                 uint64_t bytes);

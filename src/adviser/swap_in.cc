@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "base/text.h"
+#include "adviser/mappings.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
@@ -15,29 +15,6 @@ namespace {
 
 constexpr size_t kPagesAtOnce = 1024;
 constexpr uint64_t kSwappedBit = uint64_t{1} << 62;  // Of an entry in /proc/PID/pagemap.
-
-struct SwappedMapping {
-  Range range;
-  bool is_shared = false;
-  uint64_t offset = 0;  // In its file.
-};
-
-std::vector<SwappedMapping> mappings_with_swap(pid_t thread) {
-  const std::string smaps = read_file(proc_path(thread, "smaps")).value_or("");
-  std::vector<SwappedMapping> found;
-  SwappedMapping mapping;
-  for (const std::string_view line : split(smaps, '\n')) {
-    const std::vector<std::string_view> words = split(line, ' ');
-    if (const size_t dash = words.at(0).find('-'); dash != std::string_view::npos) {
-      mapping = {.range = {to_number(line, 16), to_number(line.substr(dash + 1), 16)},
-                 .is_shared = words.at(1).ends_with('s'),
-                 .offset = to_number(words.at(2), 16)};
-    } else if (words[0] == "Swap:" && words.at(1) != "0") {
-      found.push_back(mapping);
-    }
-  }
-  return found;
-}
 
 void touch_swapped_pages(const Fd& pagemap, const Fd& memory, uintptr_t first, size_t pages) {
   std::array<uint64_t, kPagesAtOnce> entries{};
@@ -62,7 +39,7 @@ bool swap_in(pid_t process) {
   if (!handle) {
     return false;
   }
-  const std::vector<SwappedMapping> mappings = mappings_with_swap(thread);
+  const std::vector<Mapping> mappings = mappings_with(thread, "Swap:");
   std::vector<char> scratch(kPagesAtOnce * kPageSize);
   for (const auto& [range, is_shared, offset] : mappings) {
     const Path file = proc_path(thread, fmt::format("map_files/{:x}-{:x}", range.start, range.end));

@@ -1,4 +1,4 @@
-"""Reading ahead, and paging out behind scans, on the real kernel. Only counts are checked."""
+"""Reading ahead, paging out behind scans and aging, on the real kernel. Only counts are checked."""
 
 import sys
 
@@ -38,3 +38,30 @@ def test_a_loop_is_read_ahead_and_keeps_much_of_its_memory(cluster, kind):
     # The kernel alone reads everything in every pass.
     assert PASSES * (SIZE - LIMIT) / 2 < paged_in < PASSES * SIZE * 0.85
     assert faults < PASSES * SIZE / KERNEL_READ_AHEAD / 2
+
+
+# It prints how many faults its first pages take, which it used again on the way to its limit.
+OLD_BUT_USED = f"""
+import mmap, resource, time, zlib
+def fill(mib):
+    memory = mmap.mmap(-1, mib * {MIB}, flags=mmap.MAP_PRIVATE)
+    for _ in range(mib):
+        memory.write(b"x" * {MIB})
+        time.sleep(0.005)
+    return memory
+used, unused = fill(20), fill(140)
+time.sleep(1)
+zlib.crc32(used)
+rest = fill(70)
+before = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+zlib.crc32(used)
+print(resource.getrusage(resource.RUSAGE_SELF).ru_minflt - before)
+"""
+
+
+def test_the_first_pages_to_leave_are_the_unused_and_not_the_oldest(cluster):
+    with Container(cluster[0], LIMIT, [sys.executable, "-c", OLD_BUT_USED]) as container:
+        outcome = container.finish(seconds=120)
+    assert outcome.status == 0 and outcome.report["paged_out_bytes"] > 20 * MIB, outcome.log
+    print(f"{int(outcome.output)} pages came in")
+    assert int(outcome.output) * PAGE < 10 * MIB
