@@ -12,6 +12,8 @@ constexpr uint64_t kShortestEpochPages = 4 * kMiB / kPageSize;
 constexpr uint64_t kLongestEpochPages = 256 * kMiB / kPageSize;
 constexpr uint64_t kEpochsToSettle = 2;
 constexpr uint64_t kTicksPerEpoch = 8;
+// Even a sample of evictions costs time, so none is tried before swap has turned over this often.
+constexpr uint64_t kTurnoversOfALoop = 4;
 
 uint64_t key_of(pid_t process, uint64_t region) {
   constexpr unsigned kRegionNumberBits = 40;
@@ -95,7 +97,7 @@ bool Predictor::note_use(const Region& region, const Fault& fault) {
   for (Prediction* const each : region.predictions) {
     if ((each->unseen[chunk] & page) != 0) {
       each->unseen[chunk] &= ~page;
-      each->rule->note_outcome(std::min(pages, minus_or_zero(each->pages, each->used)), pages);
+      each->rule->note_use(pages, minus_or_zero(each->pages, each->used));
       each->used += pages;
       was_fetched |= each->is_fetched;
     }
@@ -211,9 +213,10 @@ void Predictor::catch_up_with_clock() {
 
 void Predictor::settle(const Prediction& prediction) {
   std::erase(find(prediction.process, prediction.region)->predictions, &prediction);
-  prediction.rule->note_outcome(minus_or_zero(prediction.pages, prediction.used), /*used=*/0);
-  const bool was_mostly_used = prediction.used > prediction.range.pages() / 2;
-  if (pressure_.is_full && prediction.is_fetched && was_mostly_used) {
+  prediction.rule->note_end(prediction.used, minus_or_zero(prediction.pages, prediction.used));
+  const bool was_scanned = prediction.is_fetched && prediction.used > prediction.range.pages() / 5;
+  const bool may_loop = clock_ * kPageSize > pressure_.swapped_bytes * kTurnoversOfALoop;
+  if (pressure_.is_full && may_loop && was_scanned) {
     evictor_.offer(prediction.process, prediction.range, clock_);
   }
 }

@@ -19,15 +19,20 @@ class Rule {
   Standing standing() const;
 
   void note_prediction(uint64_t pages);
-  // Uses are sampled, so `used` can be more than `pages`.
-  void note_outcome(uint64_t pages, uint64_t used);
+  // Uses are sampled, so they can come to more than the prediction has left.
+  void note_use(uint64_t used, uint64_t left);
+  void note_end(uint64_t used, uint64_t left);
   void note_time(double epochs);
 
  private:
+  void score(uint64_t pages, uint64_t used);
   void allow_trials(double pages);
 
   double block_pages_;
-  double open_ = 0;  // Predicted, with no outcome yet.
+  // Of the predictions that have not ended:
+  uint64_t open_used_ = 0;
+  uint64_t open_unused_ = 0;
+  // Of the latest pages to have been used or given up:
   double settled_ = 0;
   double used_ = 0;
   double trial_allowance_;

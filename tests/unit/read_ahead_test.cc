@@ -150,6 +150,13 @@ TEST_F(ReadAheadTest, NorDoManyScansAtOnce) {
   expect_few_faults_and_little_waste(100);
 }
 
+TEST_F(ReadAheadTest, NorDoesOneThatUsesOnlyTwoPagesInFive) {
+  for (size_t page = 0; page < kUsed; page += 2 + random_() % 2) {
+    process_.use(page);
+  }
+  expect_few_faults_and_little_waste(100);
+}
+
 TEST_F(ReadAheadTest, RegionsThatAreUsedWholeInAnyOrderComeWhole) {
   std::vector<size_t> pages(kRegionBytes / kPageSize);
   std::vector<size_t> regions(2 * kUsed / pages.size());
