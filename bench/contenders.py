@@ -96,11 +96,18 @@ def _swap_engine_usage(host):
     return {"pager_cpu_seconds": cpu_seconds(machine_swap.server_pid()) + cpu_seconds(host.pid)}
 
 
+def _turn_swap_on(host):
+    """A real host has it on from the start. A modelled one waits for its first container."""
+    host.command("run", "--memory", GIB, "--", "true")
+
+
 def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
     swaps = engine == "swap"
     trial = replace(trial, settings={"engine": engine} | trial.settings)
     with (machine_swap.reserved() if swaps else contextlib.nullcontext(),
           trial.start_cluster(program) as cluster):
+        if swaps:
+            _turn_swap_on(cluster[0])
         idle = {host: agent_usage(host) for host in cluster.hosts[1:]}
         start = time.monotonic()
         with Container(cluster[0], trial.limit, trial.command, trial.protection,
@@ -135,7 +142,7 @@ def run_on_tuned_host(trial):
     """With enough memory, while the swap engine has the host's huge pages set as it wants them."""
     trial = replace(trial, settings=trial.settings | {"engine": "swap"})
     with machine_swap.reserved(), trial.start_cluster() as cluster:
-        cluster[0].command("run", "--memory", trial.limit, "--", "true")  # Turns swap on.
+        _turn_swap_on(cluster[0])
         run = run_reference([*on_cores(trial.cores), *trial.command])
     return trial.verdict(0, run.output) | {"seconds": run.seconds, "peak_bytes": run.peak_bytes}
 
