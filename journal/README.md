@@ -91,6 +91,8 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [protection](protection.md) | Why two copies are the default. |
 | [sealing](sealing.md) | The cipher for pages, and the signature on frames. |
 | [placement-and-recalls](placement-and-recalls.md) | Choosing donors, and who lets go of a slab first. |
+| [racks-and-zones](racks-and-zones.md) | Reading within the rack, and a failure domain above it. |
+| [slow-donors](slow-donors.md) | Timing donors, and going round one that stalls. |
 | [slow-disks](slow-disks.md) | Writing less behind, and going round a slow disk. |
 | [one-slow-disk](one-slow-disk.md) | Parked reads and repairs that stayed with the slowest disk. |
 | [unparking](unparking.md) | Bringing parked slabs back in place, so that writes need no new room. |

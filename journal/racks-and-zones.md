@@ -22,7 +22,8 @@ The first rule took a neighbour unless it was 1.4 times as full as the others, n
   Putting the extra ones last made that 2.1, since neighbours were still the first to reach that third try. With those last too it is 1.3.
 - A host's four primaries could gather on one small donor: 2.26 times its share. A volume's own slabs are now excused only while the pool is nearly idle.
 
-A search now calls up to two more donors. What that costs a herd on few cores is not known.
+A search now calls up to two more donors. What that costs a herd on few cores is not settled. On two cores of a busy machine, the real herd at 90% failed
+both before and after: 1.10 and 1.22 times the share, 66 and 38 s to fill, and 5% and 83% of the pages on local disk.
 
 ## Zones
 
