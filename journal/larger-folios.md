@@ -3,6 +3,20 @@
 Under the swap engine the top kernel symbol in a job's threads was the TLB shootdown, which reclaim seems to make for each dirty folio. In
 [the first timings](swap-first-timings.md), 64 KiB huge pages were the only clear gain: 1.60 against 1.92 to 2.13.
 
+## With read-ahead
+
+The same kind of machine (Linux 6.18, cgroup v1, loop transport), 20% over, engines at 30% of their size, seed 8831, in turns. Each figure is against one
+unconstrained run without huge pages. All 27 outputs were right.
+
+| | DuckDB | Polars | H2 | geometric mean of medians |
+|---|---|---|---|---|
+| paged, without them | 1.53 1.30 1.40 | 1.57 1.36 1.23 | 1.54 1.92 2.26 | **1.54** |
+| paged, with 64 KiB | 1.40 1.36 1.33 | 1.25 1.15 1.00 | 1.33 1.59 1.73 | **1.35** |
+| enough memory, with 64 KiB | 0.98 0.82 0.85 | 0.79 0.86 0.70 | 0.85 0.88 0.86 | 0.83 |
+
+Against enough memory with the same pages, the slowdown is **1.63.** So the job ends sooner, but the gain is the huge pages' own: paging costs about as many
+seconds as before, and more pages go out. The guess that they make paging cheaper is not borne out here. Other sizes were not timed.
+
 ## Who gets them
 
 | option | |

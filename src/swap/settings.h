@@ -27,7 +27,7 @@ struct Settings {
   // because system services would then wait for donors too; turn it on for a host that is given
   // over to one job. See journal/swap-fence.md.
   bool page_whole_host = false;
-  // Gives the whole host huge pages of this size, which are cheaper to page out. Off because any
+  // Gives the whole host huge pages of this size, which saved jobs 12% in time. Off because any
   // program that touches its memory sparsely then takes more, and can be killed for it. Set it to
   // 64 KiB on a host that has no such program. journal/larger-folios.md has the gain.
   uint64_t huge_page_size = 0;
