@@ -8,6 +8,8 @@ namespace spillway::adviser {
 namespace {
 
 constexpr const char* kPodAttribute = "trusted.spillway.pod";
+// A pod is never given no limit at all, which could not be told from its owner's lifting it.
+constexpr uint64_t kHighestPodLimit = Cgroup::kUnlimited - kPageSize;
 
 // The attribute's value. The members mean what those of a Record do.
 struct PodLimits {
@@ -39,7 +41,8 @@ void fit_pod_limit(const Path& pod) {
   ::getxattr(pod.c_str(), kPodAttribute, &kept, sizeof kept);
   const bool is_ours = *limit == kept.imposed || *limit == kept.imposed_before;
   const uint64_t configured = is_ours ? kept.configured : *limit;
-  const PodLimits wanted{configured, configured + room_for_totals(pod), *limit};
+  const uint64_t raised = std::min(configured + room_for_totals(pod), kHighestPodLimit);
+  const PodLimits wanted{configured, raised, *limit};
   if (wanted.imposed != *limit &&
       ::setxattr(pod.c_str(), kPodAttribute, &wanted, sizeof wanted, 0) == 0 &&
       (wanted.imposed > *limit ||

@@ -77,10 +77,10 @@ reads_its_limit_under_the_hook() {
   ends_with 0
 }
 
-# Bug 364. As under Kubernetes, the pod's limit is its container's, and its sandbox takes some of it.
-waits_in_a_pod() {
-  pod=$top/pod cgroup=$top/pod/container
-  mkdir "$pod" "$pod/sandbox" "$cgroup" /tmp/bundle
+# start_pod NAME: as under Kubernetes, its limit is its container's, and its sandbox takes some of it.
+start_pod() {
+  pod=$top/$1 cgroup=$top/$1/container
+  mkdir -p "$pod/sandbox" "$cgroup" /tmp/bundle
   [ "$limit_file" != memory.max ] || echo +memory >"$pod/cgroup.subtree_control"
   echo 16M | tee "$pod/$limit_file" >"$cgroup/$limit_file"
   sh -c "$enter" "$pod/sandbox" dd if=/dev/zero of=/dev/shm/sandbox bs=1M count=2
@@ -91,6 +91,27 @@ END
   spillway attach --cgroup "$cgroup" --bundle /tmp/bundle --total 96M 3>&- &
   attach=$!
   await "is_listed a/b/c"
+}
+
+pod_has_its_own_limit() { [ "$(cat "$pod/$limit_file")" = $((16 * MIB)) ]; }
+
+# Bug 462, on version 2.
+gives_a_pod_its_limit_back() {
+  start_pod resized
+  echo max >"$cgroup/memory.max"
+  await 'grep -q -E "max|[0-9]{12}" "$pod/memory.max"'
+  echo 16M >"$cgroup/memory.max"
+  await "is_held_to 16"
+  spillway swap off
+  pod_has_its_own_limit || fail "the pod's limit is $(cat "$pod/$limit_file")"
+  rm /dev/shm/sandbox
+  ends_with 0
+  wait $attach
+}
+
+# Bug 364.
+waits_in_a_pod() {
+  start_pod pod
   hog_swap
   send "grow 36"
   await waits_or_has_ended
@@ -99,8 +120,7 @@ END
   ends_with 0
   wait $attach
   await "rmdir $cgroup"
-  cgroup=$pod
-  await "has_limit 16"
+  await pod_has_its_own_limit
 }
 
 # Bug 365. All of its growth is in one read(), which cannot be frozen.

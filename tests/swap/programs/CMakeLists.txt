@@ -11,5 +11,8 @@ target_link_libraries(file_disk PRIVATE spillway_block)
 add_executable(page_checker page_checker.cc)
 target_link_libraries(page_checker PRIVATE program_kit)
 
+add_executable(sparse_writer sparse_writer.cc)
+target_link_libraries(sparse_writer PRIVATE program_kit)
+
 add_executable(unread_sockets unread_sockets.cc)
 target_link_libraries(unread_sockets PRIVATE program_kit)

@@ -1,0 +1,52 @@
+# shellcheck shell=dash disable=SC2016,SC2154
+# Bugs that are still open. test_open_bugs.py runs one of these after adviser.sh and waiting.sh.
+
+# Any other failure has the status 1.
+bug_shows() {
+  echo "the bug shows: $*"
+  echo "script ended with status 3"
+  reboot -n -f
+}
+
+renewal_holds_the_limit() {
+  start_run --memory 16M
+  perform "grow 32"
+  signal_agent STOP
+  spillway swap renew
+  [ "$(cat "$cgroup/memory.current")" -le $((20 * MIB)) ] || bug_shows "it has $(cat "$cgroup/memory.current") resident"
+  signal_agent CONT
+  ends_with 0
+}
+
+limit_can_be_raised_far_past_the_total() {
+  start_run --memory 16M --total 32M
+  echo 256M >"$cgroup/$limit_file" || bug_shows "the kernel refuses the limit"
+  ends_with 0
+}
+
+frozen_job_can_be_killed_without_an_agent() {
+  start_run --memory 16M --borrow-limit 8M --disk-limit 4M
+  send "grow 32"
+  await stop_agent_if_job_is_frozen
+  kill -KILL "$(cat "$cgroup/cgroup.procs")"
+  sleep 3
+  ! grep -q . "$cgroup/cgroup.procs" || bug_shows "it lives"
+  signal_agent CONT
+  ends_with 137
+}
+
+pod_has_its_limit_back_when_the_agent_missed_the_end() {
+  start_pod pod
+  signal_agent KILL
+  ends_with 0
+  await "rmdir $cgroup"
+  spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log &
+  await "spillway status >/dev/null"
+  sleep 3
+  pod_has_its_own_limit || bug_shows "the pod's limit is $(cat "$pod/$limit_file")"
+}
+
+sparse_job_fits_as_it_does_without_swap() {
+  echo madvise >/sys/kernel/mm/transparent_hugepage/enabled
+  spillway run --memory 16M --total 24M -- sparse_writer || bug_shows "it has ended with $?"
+}

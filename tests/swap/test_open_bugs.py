@@ -1,0 +1,27 @@
+"""Open bugs in how the swap engine holds limits. See open_bugs.sh, and journal/limits-checked.md."""
+
+import pytest
+
+from harness.checks import KnownFailure, known_failure_if
+from swap.guests import HERE, run_checks
+
+pytestmark = [pytest.mark.guest, pytest.mark.long]
+
+BUG_SHOWS = 3
+
+
+def bug(number, kernel, check):
+    return pytest.param(kernel, check, id=check, marks=pytest.mark.xfail(raises=KnownFailure, reason=f"bug {number}"))
+
+
+@pytest.mark.parametrize("kernel, check", [
+    bug(460, "6.12", "renewal_holds_the_limit"),
+    bug(461, "6.1", "limit_can_be_raised_far_past_the_total"),
+    bug(462, "6.12", "pod_has_its_limit_back_when_the_agent_missed_the_end"),
+    bug(463, "6.1", "frozen_job_can_be_killed_without_an_agent"),
+    bug(464, "6.12", "sparse_job_fits_as_it_does_without_swap")])
+def test_an_open_bug(kernel, check):
+    commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "open_bugs.sh")) + check
+    status = run_checks("adviser.sh", commands, kernel, ["nbd"], cluster=["--set", 'engine = "swap"'])
+    known_failure_if(status == BUG_SHOWS)
+    assert status == 0
