@@ -131,6 +131,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 | [independent-check](independent-check.md) | What clients got while hosts failed, held against each promise. |
 | [promise-checks](promise-checks.md) | Every run of `make promises`, and what it found broken. |
 | [attacks](attacks.md) | Which fixes testers tried to break, and what they found. |
+| [limits-checked](limits-checked.md) | What a user of the manual found in waiting, renewal, huge pages and read-ahead. |
 | [stricter-referee](stricter-referee.md) | What the simulator no longer excuses. |
 | [test-changes](test-changes.md) | Whether each test that changed beside a fix is as strict as before. |
 | [separate-machines](separate-machines.md) | The same on 24 virtual machines, and scaling to 128. |

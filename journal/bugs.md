@@ -89,6 +89,10 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [442](swap-engine-checked.md#bugs) | open | Under the swap engine, a total that is lowered to the resident size is ignored |
 | [443](swap-engine-checked.md#bugs) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
 | [410](transports.md#a-hundred-kills-on-61-and-73) | open | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server |
+| [460](limits-checked.md#bugs) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
+| [461](limits-checked.md#bugs) | open | On cgroup v1, a limit cannot be raised far past the total |
+| [462](limits-checked.md#bugs) | partly fixed | A pod's limit stayed raised |
+| [463](limits-checked.md#bugs) | open | On cgroup v1, a frozen container cannot be killed while the agent is away |
 
 ## Fixed
 
@@ -392,3 +396,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [377](host-out-of-memory.md) | Two hosts with no local disk that lend to each other could hang |
 | [378](../docs/swap.md#turning-it-on-and-off) | After `swap off` by hand, a reload of systemd lowered the raised limits |
 | [441](swap-engine-checked.md#bugs) | An agent whose group was not 0 could not start swap on a loop device |
+| [464](limits-checked.md#bugs) | The huge pages that the host got by default could get a sparse program killed |
+| [465](limits-checked.md#bugs) | Shared memory was given huge pages, and then hardly read ahead |
+| [466](limits-checked.md#bugs) | `swap off` did not raise a limit that had just changed, and the job was killed |

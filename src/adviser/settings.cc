@@ -1,9 +1,11 @@
 #include "adviser/settings.h"
 
+#include <csignal>
 #include <thread>
 
 #include "adviser/growth_brake.h"
 #include "adviser/meter.h"
+#include "adviser/pod_limit.h"
 #include "adviser/tier_policy.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
@@ -116,19 +118,31 @@ void release_all(const Path& agent_socket) {
     }
   }
   std::this_thread::sleep_for(released.empty() ? 0s : kTimeToNotice);
+  std::map<Path, bool> pod_needs_room;
   for (auto& [cgroup, record] : released) {
+    const uint64_t owners_limit = record.configured;
     const Result<Meter> meter = Meter::open(cgroup);
     if (record.sizes.total != 0 ||
         (meter && (meter->charges().swap != 0 || meter->usage().needed > record.configured))) {
       record.configured = record.sizes.total_for(record.configured);
+      // Any lower limit is raised: the adviser's last look may have set one that is in no record.
+      record.imposed = std::min(cgroup.limit().value_or(Cgroup::kUnlimited), record.configured);
       const char* other_limit = cgroup.version() == 1 ? kMemoryAndSwapLimit : kThrottleFile;
       record.original[other_limit] = format_limit(cgroup.version(), Cgroup::kUnlimited);
     }
     restore(cgroup, record);
+    if (!record.pod.empty()) {
+      pod_needs_room[cgroup.path().parent_path()] |= record.configured != owners_limit;
+    }
     GrowthBrake(cgroup, record.may_be_frozen).release();
     if (has_lost_its_run(cgroup, record)) {
       cgroup.signal_all(SIGKILL);
       (void)cgroup.remove();
+    }
+  }
+  for (const auto& [pod, needs_room] : pod_needs_room) {
+    if (!needs_room) {
+      fit_pod_limit(pod);
     }
   }
 }

@@ -45,8 +45,3 @@ pod_has_its_limit_back_when_the_agent_missed_the_end() {
   sleep 3
   pod_has_its_own_limit || bug_shows "the pod's limit is $(cat "$pod/$limit_file")"
 }
-
-sparse_job_fits_as_it_does_without_swap() {
-  echo madvise >/sys/kernel/mm/transparent_hugepage/enabled
-  spillway run --memory 16M --total 24M -- sparse_writer || bug_shows "it has ended with $?"
-}

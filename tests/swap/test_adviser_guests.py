@@ -24,7 +24,8 @@ ON_EITHER_VERSION = ["makes_one_fallocate_larger_than_its_limit", "holds_the_lim
                      "waits_in_a_pod", "shows_a_stalled_page_in"]
 ON_VERSION_1 = ["finishes_a_call_when_swap_is_full", "calls_wait_when_swap_is_full"]
 ON_VERSION_2 = ["reads_its_limit_and_follows_its_owner", "reads_its_limit_under_the_hook",
-                "waits_for_full_swap_without_an_agent", "gives_a_pod_its_limit_back"]
+                "waits_for_full_swap_without_an_agent", "gives_a_pod_its_limit_back",
+                "swap_off_raises_a_limit_that_has_just_changed"]
 LONG_STALL = "waits_for_a_stalled_device_without_an_agent"
 WITH_ZSWAP = ["echo Y >/sys/module/zswap/parameters/enabled", *ON_VERSION_2]
 

@@ -77,9 +77,10 @@ reads_its_limit_under_the_hook() {
   ends_with 0
 }
 
-# start_pod NAME: as under Kubernetes, its limit is its container's, and its sandbox takes some of it.
+# start_pod NAME OPTIONS...: as under Kubernetes, its limit is its container's, and its sandbox takes some of it.
 start_pod() {
   pod=$top/$1 cgroup=$top/$1/container
+  shift
   mkdir -p "$pod/sandbox" "$cgroup" /tmp/bundle
   [ "$limit_file" != memory.max ] || echo +memory >"$pod/cgroup.subtree_control"
   echo 16M | tee "$pod/$limit_file" >"$cgroup/$limit_file"
@@ -88,7 +89,7 @@ start_pod() {
 {"annotations": {"@container-type": "container", "@sandbox-namespace": "a", "@sandbox-name": "b", "@container-name": "c"}}
 END
   start_puppet sh -c "$enter" "$cgroup"
-  spillway attach --cgroup "$cgroup" --bundle /tmp/bundle --total 96M 3>&- &
+  spillway attach --cgroup "$cgroup" --bundle /tmp/bundle "$@" 3>&- &
   attach=$!
   await "is_listed a/b/c"
 }
@@ -111,7 +112,7 @@ gives_a_pod_its_limit_back() {
 
 # Bug 364.
 waits_in_a_pod() {
-  start_pod pod
+  start_pod pod --total 96M
   hog_swap
   send "grow 36"
   await waits_or_has_ended
@@ -171,6 +172,17 @@ shows_a_stalled_page_in() {
   await waits_or_has_ended
   await 'is_listed "waiting for swap"'
   signal_server CONT
+  ends_with 0
+}
+
+# Bug 466. No record tells of this limit, as when the adviser writes one just as it is told to let go.
+swap_off_raises_a_limit_that_has_just_changed() {
+  start_run --memory 16M --total 48M
+  signal_agent STOP
+  echo 14M >"$cgroup/$limit_file"
+  spillway swap off
+  signal_agent CONT
+  has_limit 48 || fail "its limit is $(cat "$cgroup/$limit_file")"
   ends_with 0
 }
 
