@@ -18,12 +18,18 @@ None of this has been run at 2,400 hosts yet. By arithmetic three copies take ab
 
 The first rule took a neighbour unless it was 1.4 times as full as the others, not counting the volume's own slabs.
 
-- 750 volumes that started at once in one rack gave a donor there 5.4 times its share. Every volume asks two neighbours, and after two refusals a lease is unconditional.
+- 750 volumes that started at once in one rack gave a donor there 5.4 times its share. Every volume asked two neighbours, and after two refusals a lease is unconditional.
   Putting the extra ones last made that 2.1, since neighbours were still the first to reach that third try. With those last too it is 1.3.
 - A host's four primaries could gather on one small donor: 2.26 times its share. A volume's own slabs are now excused only while the pool is nearly idle.
 
-A search now calls up to two more donors. What that costs a herd on few cores is not settled. On two cores of a busy machine, the real herd at 90% failed
-both before and after: 1.10 and 1.22 times the share, 66 and 38 s to fill, and 5% and 83% of the pages on local disk.
+At first a search called two neighbours more than before. A herd on few cores mostly waits for handshakes, so now one neighbour takes another donor's place.
+On two cores of a busy machine, the real herd at 90% put pages on local disk in all three cases, which fails its test. Single runs:
+
+| | over the share | seconds to fill | on local disk |
+|---|---|---|---|
+| no regard for racks | 1.10 | 66 | 4.8% |
+| two more calls | 1.22 | 38 | 83% |
+| one in another's place | 1.10 | 48 | 1.5% |
 
 ## Zones
 

@@ -64,9 +64,11 @@ Survey::Survey(Context& context, DonorLinks& links, PlacementHistory& history, s
       add_offer(address);
     }
   }
-  const size_t known = std::ranges::count_if(offers_, &DonorLink::is_neighbour, &Offer::link);
-  probe(width_ + kExtraProbes - offers_.size());
-  probe_neighbours(minus_or_zero(kNeighboursAtOnce, known));
+  // A neighbour takes the place of another, since handshakes are what a herd waits for.
+  probe(minus_or_zero(width_ + kExtraProbes - 1, offers_.size()));
+  if (!probe_neighbours(1)) {
+    probe(1);
+  }
 }
 
 bool Survey::seek_neighbours() {

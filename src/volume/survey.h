@@ -39,7 +39,7 @@ struct Offer {
 // those that it is told to.
 class Survey {
  public:
-  // Starts with the last stripe's donors and a few others. For copies, two are neighbours.
+  // Starts with the last stripe's donors and a few others. For copies, one is a neighbour.
   Survey(Context& context, DonorLinks& links, PlacementHistory& history, size_t max_probes);
 
   // Call it in every step of the volume.
@@ -50,7 +50,7 @@ class Survey {
   // no more worth asking or waiting for.
   bool seek_neighbours();
   bool is_exhausted() const;
-  size_t sample_size() const { return drawn_.size(); }
+  size_t sample_size() const { return drawn_.size() + neighbours_drawn_; }
 
   // The donors that have room and are answering.
   std::vector<Offer*> usable() const;
