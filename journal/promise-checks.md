@@ -623,3 +623,19 @@ was at its limit. Cgroups with no limit had a few pages there too. So the checke
   One planted error was dated before its promise was on trial, and so was missed. The long tables of calls run on swap in three parts, with the same programs and limits.
 - **Not the same on swap.** The borrowers' own agent never comes back with an empty disk, and a "paused borrower" is a paused `run`. `beyond` and `lost_programs` lose pages on purpose, so they are left to guests.
   These have programs but no form for swap: `nested_containers`, `hostile_container`, `pager_costs`, `paused_pager`, `rejected`, `swamped_links`, `loan_and_restart` and `loan_without_a_runtime_folder`.
+
+## Before the swap engine became the default, by someone who wrote none of the code
+
+New are ten scenarios for slow donors, own racks, zones and spared disks, and 13 more for the swap engine, which include the three storms. These runs tried them, and the seven that had never run on swap.
+Most had bouts of 15 or 20 s, not 40. [Other checks](swap-engine-checked.md) of that day have their own page.
+
+| commit, seed | scenarios | cores, load | result |
+|---|---|---|---|
+| 2f0ac45, 4402 | `reclaim_then_loss`, `swap_spike` | 1, 50 | Held |
+| 1a9b3bf, 4403 | On swap: `waits_across_pauses`, `old_disks`, `rare_calls_amid_faults_1` | 12, 45 | Held. The second part was stopped, to free the swap. |
+| 1ad45c2, 4404 | `cached_without_disks`, `unparking`, `unsaved_reclaim_then_loss` | 1, 42 | Held |
+| c1715fb, 4406 | `slow_donor`, `own_rack`, `zones`, `loss_beside_a_slow_donor` | 1, 68 to 80 | **F24:** reads were slowed under 1.5 times, but stalls of 2 ms never showed in `slow_donors`. **`zones` lost 10 MiB:** see below. |
+| fe6bee2, 4406 | `zones`; `disk_copy_losses`, which was stopped after 230 s | 1, 70 to 95 | Nothing lost. **B3 and F5, on time:** reclaim commands took up to 7.7 s where agents counted 0.16 s, and programs were silent for up to 25 s. |
+| 4d97429, 4407 | On swap: `rare_calls_amid_faults_2` and `_3`, `damage`, `crowded`, `figures`, `next_jobs` | 12, 17 to 46 | Held, G10 and G16 too |
+
+**`zones` was wrong at first.** It killed every donor of the borrower's own zone, in two racks, and spared the borrower. Only other zones are promised, so it was replaced, and the fault model now says that part of one's own zone is not covered.

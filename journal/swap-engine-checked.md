@@ -43,7 +43,8 @@ All three now take `--engine`, with the same faults, limits and verdicts. A mach
 | The audit on swap, 71c158e, seed 4401 | Did not start: bug 441 |
 | The same on f7b39be: four episodes, two programs | **P5 broken** (360, before areas were renewed). Of 660,651 pages none was wrong. `puppet` moved 60 MB/s, and took 130 s of the 180 allowed. |
 | `tests/machines`, 2f0ac45: three hosts in one guest (6.12, v2, ublk), with a tiny load. The server was killed twice and paused, and two agents were killed. | The program and both devices were right, and the areas were left with 72 KiB. **P5 was reported, wrongly:** areas whose agent was away for 38 s were taken for dead. The verdict now counts from a volume's last sighting. |
-| The pager's soak and one trial of its audit, on one shared core | **Both failed on time:** two runs of `model` passed 180 s, and five reclaims took up to 2.2 s. They need more than that core. |
+| The soak on swap, 1ad45c2, seed 4405: a minute in such a guest, with one hazard under 8 MiB | Passed: two runs, two killed donors and 278 pauses, none of them the server's. |
+| The pager's soak and one trial of its audit, on one shared core | **Both failed on time:** two runs of `model` passed 180 s, and five reclaims took up to 2.2 s. Both then passed on more cores. |
 
 ## Bugs
 
@@ -52,4 +53,4 @@ All three now take `--engine`, with the same faults, limits and verdicts. A mach
 | 440 | Eight threads that fill 64 MiB under a limit of 16 got `SIGSEGV` in their first second: 3 of 17 runs, then 3 of 54. Beside those 54, none of 55 did with `GLIBC_TUNABLES=glibc.pthread.rseq=0`. So it is probably the kernel's own write to a thread's rseq area: on cgroup v1 that cannot wait once reclaim has given up. Under 128 MiB none of 97 died. **Open.** |
 | 441 | An agent whose group was not 0 could not open its own FUSE file, and so had no swap. Fixed: `LoopDeviceOfAnotherGroup`. |
 | 442 | As [bug 60](bug-60-total-lowered-to-the-resident-size.md): a total that is lowered to exactly the resident size goes unnoticed. With 64 MiB, a container grew to 200. **Open.** |
-| 443 | `fio` with a polling io_uring, and 192 buffered writes of 1 MiB in flight, had not ended after 60 s under 128 MiB. Whether it hangs or crawls is not known. **Open.** |
+| 443 | `fio` with a polling io_uring, and 192 buffered writes of 1 MiB in flight, had not ended after 60 s under 128 MiB. A quarter of that size had not ended after 90 s in a guest with 6.1. Whether it hangs or crawls is not known. **Open.** |

@@ -363,3 +363,34 @@ On this machine DAMON pages out idle tmpfs pages of any cgroup, some ten a secon
 
 From 2,000,000,000 on, a reclaim may be late once the disk of a borrower with `disk_copy` has failed or hung, if the donor is frozen or its own disk is full, slow or faulty too ([why](remote-memory.md#what-went-wrong-and-what-was-not-built)).
 It must still answer in 2 s, and lose nothing. Other seeds are judged as before.
+
+## A reading of all changes since 71c158e
+
+Someone who wrote no product code read every change to an existing file in `tests/` and `sim/`, and to what CI runs. No seed has changed, and no test that CI ran has left it, but for those of the deleted budget of unsaved pages.
+
+| change | verdict |
+|---|---|
+| Earlier, and unread until now: the flood's expected failure (376) | **Was weaker:** it accepted any crash or hang, which is all that the test is for. It is gone again, and so are the three cases that never ran. |
+| Likewise: the file scan's `raises`, the `check` that came back, G6 in `swap_off_and_on`, and the tables of calls in three parts | As strict, or stricter. The file scan still has no bound on how much is paged. |
+| `memory.high` for `memory.max` in three checks on v2 | **Weaker, as the product is:** the limit is now a throttle. Without a stall the peak is checked as before. |
+| The JVM's limit; page-outs in each program's own report | Stricter. |
+| A container that fits: its own swap, for the host's page-outs | As strict on the container. |
+| "Borrows nothing yet", unless a page was written to swap | **Weaker** on a machine with DAMON, where one stranger's page excuses any amount. As strict elsewhere. |
+| The full coded pool, four pages smaller | Stricter: it must pass, and reads all back. |
+| `unsaved_limit` for writing behind | As strict, for a setting that now leaves the measuring to the operator. Two tests had loosened, the 1 s of a failing disk and the held writes of `HearsReleases...`, and were put back. Nothing replaces the deleted tests of unknown and shared disks, since nothing does that any more. |
+| Late reclaims in the seeds with `disk_copy` | Those seeds are new, but this was **loosened after two of them failed,** and then narrowed to donors that cannot park either. Any donor's disk under 1 GiB/s still counts as that. The default's seeds are judged as before. |
+| The simulated fleet's rates, zones and disks | Its defaults are the old ones. A late reclaim now counts until the memory is back, which is stricter. |
+| Compaction's slack of 28%, for 35%; a loop device that must outlive server and standby | Stricter. |
+| The cable between two guests | The same scene, sizes and verdict. |
+| The long stall on 6.1 uses NBD, not a loop device; `host_tuning.sh` no longer expects huge shared pages | They follow what the product supports. Both tests are of the same day. |
+| The mark `pager`, its guests, and the new schedule | Every test that is not `long` is in one of CI's stages. Two real programs with faults left `make test` for `repeats`, which CI runs. Tests with deadlines now have guests beside them, on other cores. |
+| The pager's guests on 7.x | The same scenes, and stricter verdicts on short discards, but on a kernel that lacks the flaw. On 6.12 only the refusal is tested. `attach_and_let_go` needs `--trust-io-uring` there, as a user would. |
+| The package's and Kubernetes' tests name their engine | The same checks. So Podman, Docker and Kubernetes are **tested only with the pager,** and not with the default engine. |
+
+That reader's own changes were read by another:
+
+| change | verdict |
+|---|---|
+| The audit and the soak take `--engine`, and the soak's lanes are threads | The audit keeps its limits and verdicts. Of the soak, only the constants were read. |
+| `tests/machines` counts P5 from a volume's last sighting, not from the last before each sample | As strict, since names now include the volume's id. The old check [raised a false alarm](swap-engine-checked.md). |
+| The new scenario `zones` spares the borrower's own zone | It had demanded more than is promised, and lost pages. Three zones are still lost in turn. |
