@@ -381,6 +381,12 @@ LocalLoan AdvisedContainer::loan() const {
           .used = std::min(record_.loan, minus_or_zero(seen_.charges.resident, allowance().limit))};
 }
 
+readahead::Pressure AdvisedContainer::pressure() const {
+  return {.swapped_bytes = record_.stats.swapped_bytes,
+          .is_full = advice_.has_no_room,
+          .soft_limit = cgroup_->version() == 2 ? allowance().throttle_from() : 0};
+}
+
 ContainerStatus AdvisedContainer::status() const {
   return {id_, process_, record_.name, record_.cgroup, record_.pod, record_.stats, loan()};
 }

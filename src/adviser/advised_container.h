@@ -7,6 +7,7 @@
 #include "adviser/reclaimers.h"
 #include "adviser/settings.h"
 #include "adviser/tier_policy.h"
+#include "readahead/pressure.h"
 
 namespace spillway::adviser {
 
@@ -41,7 +42,7 @@ class AdvisedContainer {
   void withhold(uint64_t bytes) { withheld_ = bytes; }
   const Path& path() const { return cgroup_->path(); }
   ContainerStatus status() const;
-  bool has_no_room() const { return advice_.has_no_room; }
+  readahead::Pressure pressure() const;
 
   // Gives the cgroup its own settings back. If that succeeds, only destroy this object.
   Status let_go();

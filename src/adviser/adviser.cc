@@ -176,7 +176,7 @@ void Adviser::publish() {
       loop_.post([this, status] { on_loan_(status.id, status.name, status.loan); });
     }
     if (status.pid != 0 && status.stats.swapped_bytes != 0) {
-      spilling[container->path()] = {status.stats.swapped_bytes, container->has_no_room()};
+      spilling[container->path()] = container->pressure();
     }
     if (status.pid != 0) {
       all.push_back(std::move(status));

@@ -8,6 +8,9 @@ namespace spillway::readahead {
 struct Pressure {
   uint64_t swapped_bytes = 0;
   bool is_full = false;  // For each page that comes in, another has to leave.
+  // Cgroup v2's `memory.high`. The kernel holds only the container's own threads to that, so
+  // whoever fetches for it has to. Zero where the limit is a hard one.
+  uint64_t soft_limit = 0;
 };
 
 }  // namespace spillway::readahead

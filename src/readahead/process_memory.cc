@@ -4,14 +4,12 @@
 #include <sys/mman.h>
 #include <sys/uio.h>
 
-#include <condition_variable>
-#include <map>
-#include <mutex>
+#include <atomic>
 
 #include "base/bits.h"
+#include "base/text.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
-#include "os/swap_safety.h"
 
 namespace spillway::readahead {
 namespace {
@@ -20,8 +18,6 @@ namespace {
 constexpr uint64_t kFetchedAtOnce = 256 * kKiB;
 // A program is taken to go through its memory at about 1 GiB/s, to put the fetches in order.
 constexpr Duration kTimeToUseAPage = 4us;
-// Advice that is this late is dropped. So the queue stays short while the device is stalled.
-constexpr Duration kAdviceStaleAfter = 200ms;
 
 // Of an entry in /proc/PID/pagemap.
 constexpr uint64_t kIsPresent = bit(63);
@@ -32,73 +28,46 @@ off_t pagemap_offset(uintptr_t address) {
   return static_cast<off_t>(address / kPageSize * sizeof(uint64_t));
 }
 
-}  // namespace
-
-class ProcessMemory::Queue {
- public:
-  explicit Queue(int advice) : advice_(advice) {}
-
-  void add(Instant due, pid_t process, Range range) {
-    {
-      const std::lock_guard lock(mutex_);
-      drop_stale();
-      requests_.emplace(due, Request{process, range});
-    }
-    changed_.notify_one();
-  }
-
-  void stop() {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-    changed_.notify_all();
-  }
-
-  void work() {
-    for (std::unique_lock lock(mutex_); !stopping_;) {
-      drop_stale();
-      if (requests_.empty()) {
-        changed_.wait(lock);
-        continue;
-      }
-      const Request request = requests_.extract(requests_.begin()).mapped();
-      lock.unlock();
-      if (const Result<Fd> process = open_pidfd(request.process)) {
-        const iovec range{reinterpret_cast<void*>(request.range.start), request.range.bytes()};
-        ::process_madvise(process->get(), &range, 1, advice_, 0);
-      }
-      lock.lock();
-    }
-  }
-
- private:
-  struct Request {
-    pid_t process;
-    Range range;
-  };
-
-  void drop_stale() {
-    requests_.erase(requests_.begin(), requests_.lower_bound(monotonic_now() - kAdviceStaleAfter));
-  }
-
-  const int advice_;
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::multimap<Instant, Request> requests_;
-  bool stopping_ = false;
-};
-
-ProcessMemory::ProcessMemory(size_t threads)
-    : fetches_(std::make_shared<Queue>(MADV_WILLNEED)),
-      evictions_(std::make_shared<Queue>(MADV_PAGEOUT)) {
-  for (size_t i = 0; i < threads; ++i) {
-    start_thread_that_may_wait_for_swap("fetcher", [queue = fetches_] { queue->work(); });
-    start_thread_that_may_wait_for_swap("evictor", [queue = evictions_] { queue->work(); });
+void advise(pid_t process, Range range, int advice) {
+  if (const Result<Fd> handle = open_pidfd(process)) {
+    const iovec pages{reinterpret_cast<void*>(range.start), range.bytes()};
+    ::process_madvise(handle->get(), &pages, 1, advice, 0);
   }
 }
 
-ProcessMemory::~ProcessMemory() {
-  fetches_->stop();
-  evictions_->stop();
+}  // namespace
+
+// What the queue's threads share for one cgroup.
+struct ProcessMemory::Fetcher {
+  explicit Fetcher(Path path) : cgroup(std::move(path)) {}
+
+  const Path cgroup;
+  std::atomic<uint64_t> soft_limit = 0;
+  std::atomic<uint64_t> bytes_being_fetched = 0;
+
+  bool has_room() const {
+    return soft_limit == 0 ||
+           to_number(read_file(cgroup / "memory.current").value_or("")) + bytes_being_fetched <=
+               soft_limit;
+  }
+
+  void fetch(pid_t process, Range range) {
+    bytes_being_fetched += range.bytes();
+    if (has_room() ||
+        (write_file(cgroup / "memory.reclaim", std::to_string(range.bytes())) && has_room())) {
+      advise(process, range, MADV_WILLNEED);
+    }
+    bytes_being_fetched -= range.bytes();
+  }
+};
+
+ProcessMemory::ProcessMemory(Path cgroup, AdviceQueue& fetches, AdviceQueue& evictions)
+    : fetcher_(std::make_shared<Fetcher>(std::move(cgroup))),
+      fetches_(fetches),
+      evictions_(evictions) {}
+
+void ProcessMemory::set_soft_limit(uint64_t bytes) {
+  fetcher_->soft_limit = bytes;
 }
 
 // The page table does not show which shared memory is in swap. So near a shared page, every one
@@ -123,13 +92,14 @@ void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
   const Instant now = monotonic_now();
   for (uintptr_t start = range.start; start < range.end; start += kFetchedAtOnce) {
     const Range between{std::min(start, fault), std::max(start, fault)};
-    fetches_->add(now + static_cast<int64_t>(between.pages()) * kTimeToUseAPage, process,
-                  range & Range{start, start + kFetchedAtOnce});
+    fetches_.add(now + static_cast<int64_t>(between.pages()) * kTimeToUseAPage,
+                 std::bind_front(&Fetcher::fetch, fetcher_, process,
+                                 range & Range{start, start + kFetchedAtOnce}));
   }
 }
 
 void ProcessMemory::evict(pid_t process, Range range) {
-  evictions_->add(monotonic_now(), process, range);
+  evictions_.add(monotonic_now(), std::bind_front(advise, process, range, MADV_PAGEOUT));
 }
 
 }  // namespace spillway::readahead

@@ -2,17 +2,20 @@
 
 #include <memory>
 
+#include "os/file.h"
+#include "readahead/advice_queue.h"
 #include "readahead/memory.h"
 
 namespace spillway::readahead {
 
-// The real thing: /proc/PID/pagemap, and a few threads that call process_madvise. Those may wait
-// for the swap device for ever, and nobody waits for them. Calls must not overlap.
+// That of one cgroup's processes, through /proc/PID/pagemap and process_madvise. Calls must not
+// overlap, and the queues must outlive this object.
 class ProcessMemory : public Memory {
  public:
-  explicit ProcessMemory(size_t threads);
-  ProcessMemory(const ProcessMemory&) = delete;
-  ~ProcessMemory() override;
+  ProcessMemory(Path cgroup, AdviceQueue& fetches, AdviceQueue& evictions);
+
+  // See Pressure.
+  void set_soft_limit(uint64_t bytes);
 
   // It waits while the process changes its mappings.
   RegionPages swapped_pages(const Fault& near, uintptr_t region_start) override;
@@ -20,9 +23,11 @@ class ProcessMemory : public Memory {
   void evict(pid_t process, Range range) override;
 
  private:
-  class Queue;
-  const std::shared_ptr<Queue> fetches_;
-  const std::shared_ptr<Queue> evictions_;
+  struct Fetcher;
+
+  const std::shared_ptr<Fetcher> fetcher_;
+  AdviceQueue& fetches_;
+  AdviceQueue& evictions_;
 };
 
 }  // namespace spillway::readahead

@@ -25,15 +25,17 @@ constexpr Duration kMembershipKeptFor = 1s;
 // Hands each fault to the predictor of the container that took it, if any.
 class Dispatcher {
  public:
-  explicit Dispatcher(Memory& memory) : memory_(memory) {}
+  Dispatcher(AdviceQueue& fetches, AdviceQueue& evictions)
+      : fetches_(fetches), evictions_(evictions) {}
 
   void serve(const ReadAhead::Containers& containers) {
-    bool has_changed = std::erase_if(predictors_, [&](const auto& entry) {
+    bool has_changed = std::erase_if(served_, [&](const auto& entry) {
                          return !containers.contains(entry.first);
                        }) != 0;
     for (const auto& [cgroup, pressure] : containers) {
-      const auto [entry, is_new] = predictors_.try_emplace(cgroup, memory_);
-      entry->second.set_pressure(pressure);
+      const auto [entry, is_new] = served_.try_emplace(cgroup, cgroup, fetches_, evictions_);
+      entry->second.memory.set_soft_limit(pressure.soft_limit);
+      entry->second.predictor.set_pressure(pressure);
       has_changed |= is_new;
     }
     if (has_changed || monotonic_now() - owners_since_ > kMembershipKeptFor) {
@@ -55,18 +57,27 @@ class Dispatcher {
   }
 
  private:
+  struct Served {
+    Served(const Path& cgroup, AdviceQueue& fetches, AdviceQueue& evictions)
+        : memory(cgroup, fetches, evictions) {}
+
+    ProcessMemory memory;
+    Predictor predictor{memory};
+  };
+
   Predictor* find_owner(pid_t process) {
     for (Path cgroup = Cgroup::path_of(process).value_or("/"); cgroup.has_relative_path();
          cgroup = cgroup.parent_path()) {
-      if (const auto found = predictors_.find(cgroup); found != predictors_.end()) {
-        return &found->second;
+      if (const auto found = served_.find(cgroup); found != served_.end()) {
+        return &found->second.predictor;
       }
     }
     return nullptr;
   }
 
-  Memory& memory_;
-  std::map<Path, Predictor> predictors_;
+  AdviceQueue& fetches_;
+  AdviceQueue& evictions_;
+  std::map<Path, Served> served_;
   std::unordered_map<pid_t, Predictor*> owners_;
   Instant owners_since_{};
 };
@@ -94,10 +105,12 @@ struct ReadAhead::Shared {
 
   Status work() {
     run_promptly(0);
-    ProcessMemory memory(std::min(usable_cpus(), kMostFetchers));
+    const size_t threads = std::min(usable_cpus(), kMostFetchers);
+    AdviceQueue fetches("fetcher", threads);
+    AdviceQueue evictions("evictor", threads);
     while (await_containers()) {
       TRY_ASSIGN(FaultFeed feed, FaultFeed::open());
-      Dispatcher dispatcher(memory);
+      Dispatcher dispatcher(fetches, evictions);
       for (Instant busy_until{}; update(dispatcher);) {
         const Instant now = monotonic_now();
         for (const Fault& fault : feed.take(now < busy_until ? kBusyWait : kQuietWait)) {
