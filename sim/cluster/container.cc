@@ -32,14 +32,15 @@ Container::Container(Machine& machine, VolumeOptions options, uint32_t page_coun
       options_(std::move(options)),
       state_(lifetime == Lifetime::kRevivable ? std::make_unique<HeapStateStore>() : nullptr) {
   options_.on_donors_changed = [this] { donors_ = volume_->donors(); };
-  open_volume();
+  CHECK(open_volume());
 }
 
-void Container::open_volume() {
+Status Container::open_volume() {
   Environment env = machine_.environment();
   env.state = state_.get();
-  volume_ = *Volume::create(env, options_);
+  TRY_ASSIGN(volume_, Volume::create(env, options_));
   credential_ = volume_->credential();
+  return {};
 }
 
 bool Container::page_out(Pages pages, std::function<void()> done) {
@@ -84,7 +85,11 @@ void Container::kill_and_revive() {
       }
     }
   }
-  open_volume();
+  if (const Status revived = open_volume(); !revived) {
+    spdlog::error("{} cannot be revived: {}", name_, revived.error().message);
+    record_.forgotten_pages += page_count();
+    return kill();
+  }
   ++record_.revivals;
   for (const PageNumber page : page_range(0, page_count())) {
     if (!volume_->holds(page)) {

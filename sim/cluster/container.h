@@ -73,7 +73,7 @@ class Container {
     std::function<void()> done;
   };
 
-  void open_volume();
+  Status open_volume();
   bool start(Pages pages, uint32_t version, std::function<void()> done);
   void finish(Operation& operation, PageMask lost);
   void stamp(PageNumber page, uint32_t version, MutableBytes contents) const;
