@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -70,7 +71,14 @@ def test_it_reads_nothing_forges_nothing_and_gets_no_key_to_other_donors(
     assert cluster[1].lent_bytes() >= len(data)
 
     assert_same(device.read(), data)
-    assert device.status()["pages_damaged"] > 0
+    cluster[1].pause()  # Reads go to the quicker copy, which may never be the enemy's otherwise.
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(device.read)
+        try:
+            wait_until(lambda: device.status()["pages_damaged"] > 0, "a forged page is noticed")
+        finally:
+            cluster[1].resume()
+        assert_same(reading.result(), data)
 
 
 def test_a_token_that_it_has_seen_for_another_donor_is_of_no_use(cluster, secret, start_device):

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 
 #include <cstring>
 #include <future>
@@ -123,7 +124,10 @@ class LoopDeviceOfAnotherGroup : public LoopDeviceTest {
   static constexpr gid_t kGroup = 61000;
 
   LoopDeviceOfAnotherGroup() { std::ignore = ::setgid(kGroup); }
-  ~LoopDeviceOfAnotherGroup() override { std::ignore = ::setgid(usual_group_); }
+  ~LoopDeviceOfAnotherGroup() override {
+    std::ignore = ::setgid(usual_group_);
+    ::prctl(PR_SET_DUMPABLE, 1);  // A change of group clears that, and later tests need it.
+  }
 
   const gid_t usual_group_ = ::getgid();
 };
