@@ -22,7 +22,8 @@ After one build, `scripts/run-tests ci` has three phases. Each cell has cores of
 | 24: the pager, and lint | 8: sanitized tests, fuzzing, the soak | |
 | 12: tests with deadlines | 20: the pager's guests, eight at a time | |
 
-Planted bugs and repeats are in the stage that their other marks give them. Guests are dealt out evenly from all files; before, the eight with four busy processors ran at once.
+The pager's repeats run by themselves after the second, as they did before: in the first whole run, `sort` on a full pool shared the disk with all of that phase, and passed its 240 s.
+Other repeats and planted bugs are in the stage that their other marks give them. Guests are dealt out evenly from all files; before, the eight with four busy processors ran at once.
 `make test` is the first phase without repeats, and then the deadlines that do not use the pager. The run ends with each stage's start and end, from which to adjust the shares.
 
 No test left CI. Two pairings of a real program with a fault on swap became repeats, and the swap engine's test of a loan's 2 s now runs alone.
