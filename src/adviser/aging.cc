@@ -1,9 +1,7 @@
 #include "adviser/aging.h"
 
-#include <sys/mman.h>
-#include <sys/uio.h>
-
 #include "adviser/mappings.h"
+#include "container/advice.h"
 #include "os/pidfd.h"
 
 namespace spillway::adviser {
@@ -21,9 +19,7 @@ void mark_process(pid_t process) {
   for (const Mapping& mapping : mappings_with(process, "Anonymous:")) {
     for (uintptr_t start = round_down(mapping.range.start, kMarkedAtOnce);
          start < mapping.range.end; start += kMarkedAtOnce) {
-      const Range piece = mapping.range & Range{start, start + kMarkedAtOnce};
-      const iovec pages{reinterpret_cast<void*>(piece.start), piece.bytes()};
-      ::process_madvise(handle->get(), &pages, 1, MADV_COLD, 0);
+      advise(*handle, mapping.range & Range{start, start + kMarkedAtOnce}, MADV_COLD);
     }
   }
 }

@@ -1,12 +1,11 @@
 #include "adviser/swap_in.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/uio.h>
 
 #include <array>
 
 #include "adviser/mappings.h"
+#include "container/advice.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
@@ -46,8 +45,7 @@ bool swap_in(pid_t process) {
     const Fd shared = is_shared ? open_or_nothing(file, O_RDONLY | O_NOATIME) : Fd();
     for (uintptr_t first = range.start; first < range.end; first += scratch.size()) {
       const size_t bytes = std::min(scratch.size(), range.end - first);
-      const iovec piece{reinterpret_cast<void*>(first), bytes};
-      ::process_madvise(handle->get(), &piece, 1, MADV_WILLNEED, 0);
+      advise(*handle, {first, first + bytes}, MADV_WILLNEED);
       if (shared) {
         read_at(shared, scratch.data(), bytes, static_cast<off_t>(offset + first - range.start));
       } else {

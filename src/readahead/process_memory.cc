@@ -1,13 +1,12 @@
 #include "readahead/process_memory.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/uio.h>
 
 #include <atomic>
 
 #include "base/bits.h"
 #include "base/text.h"
+#include "container/advice.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
 
@@ -28,10 +27,9 @@ off_t pagemap_offset(uintptr_t address) {
   return static_cast<off_t>(address / kPageSize * sizeof(uint64_t));
 }
 
-void advise(pid_t process, Range range, int advice) {
+void advise_process(pid_t process, Range range, int advice) {
   if (const Result<Fd> handle = open_pidfd(process)) {
-    const iovec pages{reinterpret_cast<void*>(range.start), range.bytes()};
-    ::process_madvise(handle->get(), &pages, 1, advice, 0);
+    advise(*handle, range, advice);
   }
 }
 
@@ -55,7 +53,7 @@ struct ProcessMemory::Fetcher {
     bytes_being_fetched += range.bytes();
     if (has_room() ||
         (write_file(cgroup / "memory.reclaim", std::to_string(range.bytes())) && has_room())) {
-      advise(process, range, MADV_WILLNEED);
+      advise_process(process, range, MADV_WILLNEED);
     }
     bytes_being_fetched -= range.bytes();
   }
@@ -99,7 +97,7 @@ void ProcessMemory::fetch(pid_t process, Range range, uintptr_t fault) {
 }
 
 void ProcessMemory::evict(pid_t process, Range range) {
-  evictions_.add(monotonic_now(), std::bind_front(advise, process, range, MADV_PAGEOUT));
+  evictions_.add(monotonic_now(), std::bind_front(advise_process, process, range, MADV_PAGEOUT));
 }
 
 }  // namespace spillway::readahead
