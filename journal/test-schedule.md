@@ -10,8 +10,6 @@
 | The machine's swap, and files in tmpfs | This machine's DAMON pages out unmapped pages that have been idle for a minute. It spares anonymous memory. |
 | A test with a deadline, and any other user of the disk | Donors write through, and some of those tests throttle the disk. So they stay in one lane, and guests beside them have their disks in `/dev/shm`. |
 
-Turning swap on also gives the machine 64 KiB huge pages. Tests that run beside it opt out of those, by `scripts/only-advised-huge-pages`.
-
 ## The schedule
 
 After one build, `scripts/run-tests ci` has three phases. Each cell has cores of its own, of 32.
