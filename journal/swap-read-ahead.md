@@ -44,11 +44,35 @@ So compare within a row; [the manual](../docs/speed.md) has the product's figure
 - **Counting a sparse scan's unused pages against its stake.** XGBoost's scan uses two pages in five, and was missed in three runs of seven. The table is from before that was mended.
 - **`MADV_COLD` behind scans,** in place of `MADV_PAGEOUT`: loops paged in no less. The pages go to the young end of the inactive list.
 - **Always sampling evictions.** Polars had 1.09 and 1.13 without it, and 1.25 and 1.40 with it. Perhaps that is because `MADV_PAGEOUT` holds the lock on the mappings while it writes. Sampling now starts late.
+- **Trusting the kernel to hold the limit.** On cgroup v2 it throttles only the container's own threads, so fetching took a container of 16 MiB to 24. A fetcher now makes room first, or gives up.
 - Eight reclaimers or fetchers, a headroom of 1/40 and `vm.page-cluster = 0` showed no gain.
+
+## Without huge pages
+
+They became [a setting that is off](larger-folios.md). These runs have none, have all the changes above, and leave out turning swap on.
+
+| | Polars | DuckDB | XGBoost | H2 | memcached | `matmul` | `graph` |
+|---|---|---|---|---|---|---|---|
+| four areas, the default | 1.54, 1.41 | 1.09, 1.27 | 1.52, 1.43 | 2.28, 1.98 | 2.04 | 5.19 | 4.00 |
+| two | 1.34, 1.37 | 1.13, 1.28 | 1.39, 1.25 | 2.66, 2.47 | 1.90 | 5.07 | 4.28 |
+| one | 1.39, 1.38 | 1.48, 1.20 | 1.36, 1.24 | 3.05, 3.08 | 1.89 | 5.72 | 4.16 |
+| `disk_copy` | 1.35 | 1.24 | 1.37 | 2.20 | 2.11 | | |
+
+Server and agent then take two or three times the processor time under Polars and H2. The kernel shoots down the TLB for each dirty folio, and that interrupts the job too.
+So a throwaway joined a job's fully resident 2 MiB regions with `MADV_COLLAPSE`, which changes no host setting and adds no memory:
+
+| | Polars | DuckDB | XGBoost | H2 | memcached | `matmul` | `graph` |
+|---|---|---|---|---|---|---|---|
+| without | 1.86 | 1.32 | 1.37 | 1.46 | 2.12 | | 2.92 |
+| while it grows, until the first page-out | **1.14** | 1.43 | 1.25 | **1.27** | **4.76** | | |
+| from then on, and again after page-ins | 1.17 | 1.39 | 1.29 | 1.47 | | 5.53 | 3.35 |
+
+The machine's processors waited 28 s for their host during Polars's runs. Server and agent fell from 37 s to 13 there, and from 23 to 3 under H2. But one hot page keeps 2 MiB
+resident, which ruins memcached. **It was not built:** it needs a way to tell beforehand which memory is used densely.
 
 ## What is left
 
 - **Read-ahead still raises page-ins** by half or more. A fetched page that goes unused is not mapped, so no advice can drop it.
 - **`matmul` is bound by requests,** not bytes. Its passes use every other page, so what is in swap has holes, and a read is three pages on average. The slots are in order.
-- **`graph` spends most of its loss in its own code,** probably because its 2 MiB pages come back as small ones. `MADV_COLLAPSE` is untried.
+- **`graph` spends most of its loss in its own code,** probably because its 2 MiB pages come back as small ones.
 - **Lone misses** (memcached, `hashjoin`) need a shorter trip.
