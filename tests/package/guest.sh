@@ -269,15 +269,32 @@ stopping_turns_swap_off() {
   end_all
 }
 
-# Their FUSE mounts are the agent's own, and end with the last process that it started.
+has_another_server_than() { [ "$(swap_server)" != "$1" ] && kill -0 "$(swap_server)"; }
+
+# kill_server_and_standby [ANOTHER PROCESS]
+kill_server_and_standby() {
+  local server
+  server=$(swap_server)
+  kill -STOP "$@" "$server"
+  kill -KILL "$@" "$(cat /run/spillway-swap/standby.pid)" "$server"
+  eventually "there is a new server" has_another_server_than "$server"
+}
+
+# The agent keeps them alive. Their FUSE mounts are its own, and end with the last process that it started.
 dead_loop_devices_are_cleared() {
   switch_to_swap loop
   systemctl restart spillway
-  local server
-  server=$(swap_server)
-  kill -STOP "$server"
-  kill -KILL "$(cat /run/spillway-swap/standby.pid)" "$server"
-  eventually "the dead areas are off" has_areas loop 0
+  start_service kept
+  tell kept grow 96
+  kill_server_and_standby
+  all_are_intact
+  end_all
+  kill_server_and_standby "$(systemctl show --value --property MainPID spillway)"
+  eventually "only the new areas are on" has_areas loop 4
+  start_service afterwards
+  tell afterwards grow 96
+  all_are_intact
+  end_all
 }
 
 removal_turns_swap_off() {
