@@ -639,3 +639,22 @@ Most had bouts of 15 or 20 s, not 40. [Other checks](swap-engine-checked.md) of 
 | 4d97429, 4407 | On swap: `rare_calls_amid_faults_2` and `_3`, `damage`, `crowded`, `figures`, `next_jobs` | 12, 17 to 46 | Held, G10 and G16 too |
 
 **`zones` was wrong at first.** It killed every donor of the borrower's own zone, in two racks, and spared the borrower. Only other zones are promised, so it was replaced, and the fault model now says that part of one's own zone is not covered.
+
+### 42bb7f7, seed 440108, both engines side by side
+
+24 scenarios ran on the swap, one at a time on 12 cores. All 139 others ran five at a time on ten. The load was 14 to 152, and guests had the other cores. Every scenario that began finished, and the judge caught all its
+planted errors. **No read was wrong, and no page lost within the model.** F24 to F27 held.
+
+| on | held | broken | by |
+|---|---|---|---|
+| The swap | 44 | **B5** | **New, bug 444.** 30 s after three of four containers had died, donors held 428 MiB where 286 were allowed. A renewal had begun after 5 s, with only 68 MiB live, at a load of about 90. |
+| | | | 30 s after the last they held 20 MiB. That had fallen and was rising again, so it is probably other programs' pages, which this machine's DAMON sends to any area. |
+| The rest | 75 | B3 | Two commands took 3.87 s (`swap_storm`) and 2.13 s (`losses`), where their agents counted 0.55 and 0.03 |
+| | | B3, L2 | Three of the pager's loans took 3.0 to 5.3 s (58, 272) |
+| | | B3, S1 | A donor with no disk, and a paused borrower, as before |
+| | | B5 | A host that reboots or never returns (57) |
+| | | F5 | The pager's programs were silent for up to 20 s in `disturb` and `losses`, at loads near 150 |
+| | | B7, G3, G5 | The pager's known exceptions |
+
+**Not run on the swap,** for lack of time: `calls`, `rare_calls`, `late_calls`, `rare_calls_amid_faults_1`, `old_disks`, `disk_copy_losses`, `figures`, `late_loans`, `stopped_jobs_loan`, `found_containers`,
+`hooked_containers`, `next_jobs`, `signals`, `waits_across_pauses` and `rejected`. Of those, `disk_copy_losses` and `rejected` have never run there. Nothing after 42bb7f7 was checked.
