@@ -624,7 +624,7 @@ was at its limit. Cgroups with no limit had a few pages there too. So the checke
 - **Not the same on swap.** The borrowers' own agent never comes back with an empty disk, and a "paused borrower" is a paused `run`. `beyond` and `lost_programs` lose pages on purpose, so they are left to guests.
   These have programs but no form for swap: `nested_containers`, `hostile_container`, `pager_costs`, `paused_pager`, `rejected`, `swamped_links`, `loan_and_restart` and `loan_without_a_runtime_folder`.
 
-## Before the swap engine became the default, by someone who wrote none of the code
+## With read-ahead, racks and zones, by someone who wrote none of the code
 
 New are ten scenarios for slow donors, own racks, zones and spared disks, and 13 more for the swap engine, which include the three storms. These runs tried them, and the seven that had never run on swap.
 Most had bouts of 15 or 20 s, not 40. [Other checks](swap-engine-checked.md) of that day have their own page.

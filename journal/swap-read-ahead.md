@@ -70,6 +70,11 @@ So a throwaway joined a job's fully resident 2 MiB regions with `MADV_COLLAPSE`,
 The machine's processors waited 28 s for their host during Polars's runs. Server and agent fell from 37 s to 13 there, and from 23 to 3 under H2. But one hot page keeps 2 MiB
 resident, which ruins memcached. **It was not built:** it needs a way to tell beforehand which memory is used densely.
 
+## Against the last release
+
+[The manual's table](../docs/speed.md#the-swap-engine) is of 42bb7f7 and bca17be, with seed 660913. In the first pair the machine's processors waited 132 and 262 s for their host.
+The JVMs' peaks vary, and with them how far over they really are: Lucene paged in 1, 179 and 21 MiB, and H2 2,044, 486 and 1,497.
+
 ## What is left
 
 - **Read-ahead still raises page-ins** by half or more. A fetched page that goes unused is not mapped, so no advice can drop it.

@@ -385,7 +385,7 @@ Someone who wrote no product code read every change to an existing file in `test
 | The long stall on 6.1 uses NBD, not a loop device; `host_tuning.sh` no longer expects huge shared pages | They follow what the product supports. Both tests are of the same day. |
 | The mark `pager`, its guests, and the new schedule | Every test that is not `long` is in one of CI's stages. Two real programs with faults left `make test` for `repeats`, which CI runs. Tests with deadlines now have guests beside them, on other cores. |
 | The pager's guests on 7.x | The same scenes, and stricter verdicts on short discards, but on a kernel that lacks the flaw. On 6.12 only the refusal is tested. `attach_and_let_go` needs `--trust-io-uring` there, as a user would. |
-| The package's and Kubernetes' tests name their engine | The same checks. So Podman, Docker and Kubernetes are **tested only with the pager,** and not with the default engine. |
+| The package's and Kubernetes' tests name their engine | The same checks. So Podman, Docker and Kubernetes are **tested only with the pager,** and not with swap. |
 | `waits_in_a_pod` shares its setup | The same sizes, total and last check. |
 | The hostile donor: the honest one is paused for a second read | Changed after a failure, but as strict: the first read is kept, a forged page must still be noticed, and the second read must be right too. |
 | A refused revival in the simulator breaks P1, where it aborted | As strict. The referee checks ended containers too, and forgives none of this. |

@@ -59,6 +59,7 @@ The same test, with guests of three processors on three cores. No byte was wrong
 | 7.3, cgroup v2, ublk | the same | | | stopped after some 90 kills, to free the cores |
 | 6.1, after the change below | no guest of ours | 110,007 | 1.33, 1.32, 1.28 s | passed |
 | 7.3, after it | a build, at first | 109,000 | 3.11, 2.54, 2.09, 2.09, 2.04 s | **failed** (bug 410) |
+| 7.3, once [read-ahead kept within `memory.high`](swap-read-ahead.md#what-failed) | a promise check | 186,827 | 1.30, 1.29, 1.27 s | passed |
 
 A new standby used to clear its 108 MiB at the real-time priority that it had inherited, ahead of programs and, in these guests, of donors. It now does so at
 ordinary priority. The table of descriptors is also enlarged in advance. Neither change was measured by itself, and the second run on 6.1 had less load too.
