@@ -139,7 +139,9 @@ Duration EventLoop::prepare_to_wait(Duration max_wait) {
   if (const Duration away = yielded_for_.exchange(0s); away > 0s) {
     governor_.note_yield(start, away);
   }
-  if (governor_.should_poll(start)) {
+  // On a host's only processor, a poller keeps everybody else from running.
+  static const bool has_other_processors = std::thread::hardware_concurrency() > 1;
+  if (has_other_processors && governor_.should_poll(start)) {
     polling_since_ = start;
     return was_idle_ && governor_.should_yield(start) ? kYield : 0s;
   }

@@ -63,13 +63,13 @@ Predictor::Region& Predictor::find_or_add(pid_t process, uint64_t region) {
   return *find(process, region);
 }
 
-void Predictor::note(const Fault& fault) {
+bool Predictor::note(const Fault& fault) {
   // Elsewhere, a minor fault is the first use of new memory.
   const uint64_t number = fault.address / kRegionBytes;
   Region* const region =
       fault.is_major ? &find_or_add(fault.process, number) : find(fault.process, number);
   if (region == nullptr) {
-    return;
+    return false;
   }
   const bool was_fetched = note_use(*region, fault);
   const auto chunk = static_cast<uint32_t>(bit(fault.address % kRegionBytes / kChunkBytes));
@@ -86,6 +86,7 @@ void Predictor::note(const Fault& fault) {
     ++clock_;
   }
   catch_up_with_clock();
+  return fault.is_major || was_fetched;
 }
 
 // Whether the page had been read ahead.

@@ -26,7 +26,8 @@ class Predictor {
   explicit Predictor(Memory& memory);
 
   void set_pressure(Pressure pressure);
-  void note(const Fault& fault);
+  // Returns whether the page had come from swap.
+  bool note(const Fault& fault);
 
  private:
   static constexpr std::array<size_t, 4> kBlockChunks{2, 8, 32, 128};

@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kMostFetchers = 4;
 // Minor faults wake nobody. While they show progress, they are looked for this often.
 constexpr Duration kBusyWait = 300us;
+constexpr int kWaitOverLook = 5;  // At least, so that a slow processor is not kept busy looking.
 constexpr Duration kBusyFor = 20ms;
 constexpr Duration kQuietWait = 10ms;
 constexpr Duration kMembershipKeptFor = 1s;
@@ -44,16 +45,13 @@ class Dispatcher {
     }
   }
 
-  // Whether the fault was a container's.
+  // Whether the fault was on a container's page that had come from swap.
   bool note(const Fault& fault) {
     const auto [owner, is_new] = owners_.try_emplace(fault.process);
     if (is_new) {
       owner->second = find_owner(fault.process);
     }
-    if (owner->second != nullptr) {
-      owner->second->note(fault);
-    }
-    return owner->second != nullptr;
+    return owner->second != nullptr && owner->second->note(fault);
   }
 
  private:
@@ -111,9 +109,13 @@ struct ReadAhead::Shared {
     while (await_containers()) {
       TRY_ASSIGN(FaultFeed feed, FaultFeed::open());
       Dispatcher dispatcher(fetches, evictions);
+      Duration cpu_time = thread_cpu_time();
       for (Instant busy_until{}; update(dispatcher);) {
         const Instant now = monotonic_now();
-        for (const Fault& fault : feed.take(now < busy_until ? kBusyWait : kQuietWait)) {
+        const Duration before_last_look = std::exchange(cpu_time, thread_cpu_time());
+        const Duration busy_wait =
+            std::clamp((cpu_time - before_last_look) * kWaitOverLook, kBusyWait, kQuietWait);
+        for (const Fault& fault : feed.take(now < busy_until ? busy_wait : kQuietWait)) {
           if (dispatcher.note(fault)) {
             busy_until = now + kBusyFor;
           }
