@@ -25,3 +25,10 @@ Other repeats and planted bugs are in the stage that their other marks give them
 `make test` is the first phase without repeats, and then the deadlines that do not use the pager. The run ends with each stage's start and end, from which to adjust the shares.
 
 No test left CI. Two pairings of a real program with a fault on swap became repeats, and the swap engine's test of a loan's 2 s now runs alone.
+
+## Guests of one processor
+
+Beside the machine's swap, the sweep's timed test failed once in twelve: its pages had left in 18 s, but sweeps had freed 1,031 of them, where it demands 2,000. Others took up to 232 s of their 240.
+Making its two containers begin in turns, so that they surely share clusters, was tried and dropped: a second reader did not approve, and two runs of six then missed the 30 s.
+The logs of two of those three failures were read, and in both the donors had left requests unanswered for seconds. So the test is unchanged, and three likely causes were removed, none measured alone:
+guests' disks are in memory, read-ahead no longer looks every 300 µs at a container that only grows, and nothing polls on a host's only processor.
