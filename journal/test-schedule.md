@@ -32,3 +32,7 @@ Beside the machine's swap, the sweep's timed test failed once in twelve: its pag
 Making its two containers begin in turns, so that they surely share clusters, was tried and dropped: a second reader did not approve, and two runs of six then missed the 30 s.
 The logs of two of those three failures were read, and in both the donors had left requests unanswered for seconds. So the test is unchanged, and three likely causes were removed, none measured alone:
 guests' disks are in memory, read-ahead no longer looks every 300 µs at a container that only grows, and nothing polls on a host's only processor.
+
+**That did not cure it** (bug 380). In the next whole run three guests failed, and it was stopped. On 7.3 the survivor's pages were on local disk, after donors had again left requests unanswered. On 6.12 a renewal began
+before the victim's slots were free, and 44 s passed. The third was not identified. The real-time server probably starves the donors, now that a burst is no longer held by `memory.max`.
+To try next: a request is not overdue while earlier ones are being answered at a fair rate; no renewal while the slots in use are still falling.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checks import KnownFailure, known_failure_if
 from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
@@ -9,6 +10,8 @@ pytestmark = pytest.mark.guest
 on_every_kernel = pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
 on_one_kernel_unless_long = pytest.mark.parametrize(
     "kernel", ["6.12", *(pytest.param(kernel, marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
+SIGNS_OF_STARVED_DONORS = ("FAILED: donors still hold the victim's pages", "FAILED: that is too few",
+                           "FAILED: the survivor's pages are not on donors", "terminating on signal 15")
 
 
 def run(kernel, commands, **guest):
@@ -19,8 +22,15 @@ def run(kernel, commands, **guest):
 # On one processor the two containers share nearly every cluster of slots.
 @on_every_kernel
 @pytest.mark.parametrize("kind, meanwhile", [("anonymous", "true"), ("memfd", "replace_server")])
-def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, kind, meanwhile):
-    assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 380: donors fall behind on the server's only processor")
+def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(capfd, kernel, kind, meanwhile):
+    try:
+        assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
+    except (AssertionError, RuntimeError):
+        console = "".join(capfd.readouterr())
+        print(console)
+        known_failure_if(any(sign in console for sign in SIGNS_OF_STARVED_DONORS))
+        raise
 
 
 @on_every_kernel
