@@ -403,4 +403,7 @@ That reader's own changes were read by another:
 ## The sweep's timed test is an expected failure
 
 **This is weaker:** CI no longer holds the 30 s on swept kernels, until [bug 380](test-schedule.md#guests-of-one-processor) is mended. The six cases still run, with the same scene and limits. Lateness, pages on local disk, too few swept
-and a guest that runs out of time are excused; a wrong byte, a crash or a kernel warning is not, but a run that ends early never gets to those checks.
+and a guest that runs out of time are excused. On crowded cores five of the six then failed so.
+
+A second reader found that it excuses more. A run that ends early never checks the survivor's bytes or the kernel's warnings. Any hang counts as running out of time. "Not on donors" would match lost pages too,
+and a sweep that frees nothing after a change of server would pass. A printed `Oops` was excused as well, and no longer is.

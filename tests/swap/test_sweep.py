@@ -29,7 +29,7 @@ def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(capfd, ker
     except (AssertionError, RuntimeError):
         console = "".join(capfd.readouterr())
         print(console)
-        known_failure_if(any(sign in console for sign in SIGNS_OF_STARVED_DONORS))
+        known_failure_if("Oops" not in console and any(sign in console for sign in SIGNS_OF_STARVED_DONORS))
         raise
 
 
