@@ -88,6 +88,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [440](swap-engine-checked.md#bugs) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
 | [442](swap-engine-checked.md#bugs) | open | Under the swap engine, a total that is lowered to the resident size is ignored |
 | [443](swap-engine-checked.md#bugs) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
+| [381](test-changes.md#a-shortage-under-a-small-flood-is-an-expected-failure-on-v2) | open | A guest that was short of memory under a small flood had not recovered after 225 s |
 | [380](test-schedule.md#guests-of-one-processor) | open | In guests of one processor, donors fall behind, and dead pages can stay over 30 s. Probably a regression since 71c158e |
 | [444](promise-checks.md#42bb7f7-seed-440108-both-engines-side-by-side) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
 | [410](transports.md#a-hundred-kills-on-61-and-73) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |

@@ -407,3 +407,8 @@ and a guest that runs out of time are excused. On crowded cores five of the six 
 
 A second reader found that it excuses more. A run that ends early never checks the survivor's bytes or the kernel's warnings. Any hang counts as running out of time. "Not on donors" would match lost pages too,
 and a sweep that frees nothing after a change of server would pass. A printed `Oops` was excused as well, and no longer is.
+
+## A shortage under a small flood is an expected failure on v2
+
+**This is weaker, and has had no second reader.** `test_a_shortage_under_a_flood_within_the_usual_limit_ends[v2]` passed five times and then ran out of its 240 s, on a crowded machine, with no line after
+"the host has begun to swap" at 15 s. The cause is not known (bug 381). The case still runs unchanged; a hang or crash of its guest is excused, and a wrong verdict is not.
