@@ -16,17 +16,10 @@ constexpr Duration kSwapOffCheckInterval = 20ms;
 
 // swapoff waits for every page that is being written, so in a full pool it would wait for ever.
 // The kernel keeps a page in memory if its write fails.
-void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate& gate) {
-  if (pages.lacks_room() && !folder::has(folder::kOn)) {
+void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate& gate,
+                                      FolderMarks& marks) {
+  if (pages.lacks_room() && marks.is_being_turned_off()) {
     gate.fail_writes();
-  }
-}
-
-void note_whether_swept(bool works) {
-  if (works) {
-    ::unlink(folder::kUnswept.c_str());
-  } else {
-    (void)write_file(folder::kUnswept, "");
   }
 }
 
@@ -51,7 +44,8 @@ void Area::start_sweeping() {
   // For tests that look for races. It is off since it wastes a processor. See journal/sweep.md.
   const bool often = ::secure_getenv("SPILLWAY_DEBUG_SWEEP_OFTEN") != nullptr;
   loop_->post([this, often, reader = sweep::new_kernel_slot_reader(device_->node())] {
-    swept_->start(reader, often ? 20ms : sweep::kSweepPeriod, note_whether_swept);
+    swept_->start(reader, often ? 20ms : sweep::kSweepPeriod,
+                  std::bind_front(&FolderMarks::note_whether_swept, &marks_));
   });
 }
 
@@ -84,7 +78,7 @@ Status Area::serve(std::promise<Status>& serving) {
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
   const auto swap_off_check =
-      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate); });
+      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, marks_); });
   while (!is_closing_) {
     loop_->turn(Duration::max());
     gate.advance();

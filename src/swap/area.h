@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "block/kernel_device.h"
+#include "swap/folder_marks.h"
 #include "swap/settings.h"
 #include "swap/write_gate.h"
 #include "sweep/swept_device.h"
@@ -15,8 +16,8 @@ namespace spillway::swap {
 // the process exits, which leaves the device and the volume for the next server.
 class Area {
  public:
-  Area(Settings settings, uint32_t number, WriteTerms& write_terms)
-      : settings_(std::move(settings)), number_(number), write_terms_(write_terms) {}
+  Area(Settings settings, uint32_t number, WriteTerms& write_terms, FolderMarks& marks)
+      : settings_(std::move(settings)), number_(number), write_terms_(write_terms), marks_(marks) {}
 
   // Revives or creates the volume, and returns once the kernel's requests reach it. `kept` is as
   // for KernelDevice::open().
@@ -31,6 +32,7 @@ class Area {
   const Settings settings_;
   const uint32_t number_;
   WriteTerms& write_terms_;
+  FolderMarks& marks_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
   sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.

@@ -17,7 +17,7 @@ inline const Path kStandbyPid = kRoot / "standby.pid";
 inline const Path kRenewalPid = kRoot / "renewal.pid";
 // Says which process has a DescriptorKeeper, and which descriptors that has.
 inline const Path kKept = kRoot / "kept";
-// Exists if the last sweep could not read the kernel's tables.
+// Exists if sweeps cannot read the kernel's tables.
 inline const Path kUnswept = kRoot / "unswept";
 // Holds the id of the last server to have got as far as serving every area.
 inline const Path kServing = kRoot / "serving";

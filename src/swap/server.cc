@@ -101,9 +101,10 @@ class Server {
 
  private:
   Status start_areas() {
+    marks_.emplace(*loop_);
     std::vector<std::future<Status>> starts;
     for (uint32_t number = 0; number < settings_.areas; ++number) {
-      Area& area = areas_.emplace_back(settings_, number, watchdog_.write_terms());
+      Area& area = areas_.emplace_back(settings_, number, watchdog_.write_terms(), *marks_);
       starts.push_back(start_task("swap-start", [this, &area, number] {
         return area.start(inheritance_.kept_for(number));
       }));
@@ -136,6 +137,7 @@ class Server {
   OomWatchdog watchdog_;
   std::optional<Standby> standby_;
   Fd pid_file_;
+  std::optional<FolderMarks> marks_;
   std::deque<Area> areas_;
 };
 

@@ -126,3 +126,17 @@ lends_while_both_are_short() {
   overcommit await "! spillway status --json | grep -q '^  .lent_bytes.: 0'"
   meet_other_guest
 }
+
+# Whoever holds such a lock may be waiting for swap, so no page must wait for the lock.
+pages_while_folders_are_locked() {
+  local holders=
+  start_paging
+  for folder in /run /run/spillway-swap /var/tmp/host; do
+    hold_folder $folder &
+    holders="$holders $!"
+  done
+  sleep 7 # Each area has been swept by then.
+  await_progress
+  echo "$holders" | xargs kill || fail "a lock was not held"
+  finish_paging
+}

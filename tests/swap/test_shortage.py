@@ -27,8 +27,7 @@ def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, tran
 
 @pytest.mark.repeats
 @pytest.mark.parametrize("kernel, transport", [
-    pytest.param("6.12", "ublk", id="v2",
-                 marks=pytest.mark.xfail(raises=RuntimeError, reason="bug 381: it can stall for minutes")),
+    pytest.param("6.12", "ublk", id="v2"),
     pytest.param("6.1", "nbd", id="v1")])
 def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kernel, transport):
     assert start_donors(3).run_guest("shortage.sh", "overcommit flood 40", kernel, transport) == 0
@@ -37,6 +36,10 @@ def test_a_shortage_under_a_flood_within_the_usual_limit_ends(start_donors, kern
 @pytest.mark.repeats
 def test_pages_move_while_sockets_are_at_their_limit(start_donors):
     assert start_donors(3).run_guest("shortage.sh", "pages_while_sockets_are_at_their_limit", "6.12", "ublk") == 0
+
+
+def test_pages_move_while_others_hold_the_locks_of_its_folders(start_donors):
+    assert start_donors(3).run_guest("shortage.sh", "pages_while_folders_are_locked", "6.12", "ublk") == 0
 
 
 def test_silent_donors_kill_nobody_and_an_eater_only_itself(start_donors):
