@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include "os/poll_pacer.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
 
@@ -85,7 +86,9 @@ void Adviser::grant(uint64_t id, uint64_t loan_bytes) {
 void Adviser::work() {
   run_promptly(0);
   allow_waiting_for_swap();
+  PollPacer pacer;
   for (Instant next_look{}; !stopping_; next_look = look_at_those_due()) {
+    next_look = std::max(next_look, monotonic_now() + pacer.least_rest());
     std::unique_lock lock(mutex_);
     posted_.wait_until(lock, next_look, [this] { return !tasks_.empty(); });
     const auto tasks = std::exchange(tasks_, {});

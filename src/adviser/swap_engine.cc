@@ -50,8 +50,9 @@ std::string summary_of(const ContainerStats& stats, Duration wall) {
 // A page that was being written when its process ended stays in the swap cache, and so keeps its
 // slot and its room on donors, until it is reclaimed. Nothing else reclaims an empty cgroup.
 void drop_dead_swap_cache(const Cgroup& cgroup) {
-  constexpr Duration kPatience = 10s;
-  const Instant deadline = monotonic_now() + kPatience;
+  constexpr Duration kPatience = 10s;  // In which no write ends.
+  Instant deadline = monotonic_now() + kPatience;
+  uint64_t least_writeback = UINT64_MAX;
   const uint64_t uncertainty = kKernelCountBatch * ::get_nprocs();
   while (cgroup.is_empty() && monotonic_now() < deadline) {
     const MemoryBreakdown memory = cgroup.breakdown();
@@ -64,6 +65,10 @@ void drop_dead_swap_cache(const Cgroup& cgroup) {
       const char* file = cgroup.version() == 1 ? "memory.force_empty" : "memory.reclaim";
       (void)write_file(cgroup.folder() / file, std::to_string(cgroup.usage()));
       return;
+    }
+    if (memory.writeback < least_writeback) {
+      least_writeback = memory.writeback;
+      deadline = monotonic_now() + kPatience;
     }
     std::this_thread::sleep_for(20ms);
   }

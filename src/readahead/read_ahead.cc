@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "container/cgroups/cgroup.h"
+#include "os/poll_pacer.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
 #include "readahead/fault_feed.h"
@@ -110,12 +111,14 @@ struct ReadAhead::Shared {
       TRY_ASSIGN(FaultFeed feed, FaultFeed::open());
       Dispatcher dispatcher(fetches, evictions);
       Duration cpu_time = thread_cpu_time();
+      PollPacer pacer;
       for (Instant busy_until{}; update(dispatcher);) {
         const Instant now = monotonic_now();
         const Duration before_last_look = std::exchange(cpu_time, thread_cpu_time());
         const Duration busy_wait =
             std::clamp((cpu_time - before_last_look) * kWaitOverLook, kBusyWait, kQuietWait);
-        for (const Fault& fault : feed.take(now < busy_until ? busy_wait : kQuietWait)) {
+        const Duration wait = now < busy_until ? busy_wait : kQuietWait;
+        for (const Fault& fault : feed.take(std::max(wait, pacer.least_rest()))) {
           if (dispatcher.note(fault)) {
             busy_until = now + kBusyFor;
           }

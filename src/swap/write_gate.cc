@@ -6,6 +6,7 @@ namespace spillway::swap {
 namespace {
 
 constexpr Duration kPatienceCheckInterval = 20ms;
+constexpr Duration kTermsCheckInterval = 80ms;  // While writes may take any time.
 // Long enough for the writes that the kernel has queued behind ours.
 constexpr Duration kFailingLasts = 500ms;
 
@@ -57,7 +58,8 @@ void WriteGate::advance() {
     terms_.areas_writing += is_writing_ ? 1 : -1;
   }
   if (is_writing_ && !patience_check_->is_set()) {
-    patience_check_->set(now + kPatienceCheckInterval);
+    const bool is_endless = terms_.patience.load() == Duration::max();
+    patience_check_->set(now + (is_endless ? kTermsCheckInterval : kPatienceCheckInterval));
   }
 }
 

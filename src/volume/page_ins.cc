@@ -6,6 +6,7 @@
 
 #include "base/bits.h"
 #include "volume/donor_link.h"
+#include "volume/recheck.h"
 #include "volume/slow_copies.h"
 
 namespace spillway {
@@ -156,7 +157,10 @@ void PageIns::hedge(Batch& batch, Instant now) {
   const Duration patience = patience_of(batch.client);
   batch.waited += batch.check_interval;
   const bool is_early = batch.waited < patience;
-  const Duration usual_interval = batch.is_stranded() ? kCheckStrandedAfter : patience;
+  const bool is_hedged = batch.waited > 3 * patience;
+  const Duration usual_interval = batch.is_stranded()
+                                      ? kCheckStrandedAfter
+                                      : recheck_interval(is_hedged ? batch.waited : 0s, patience);
   batch.check_interval =
       is_early ? std::min(batch.waited, patience - batch.waited) : usual_interval;
   batch.check_at = now + batch.check_interval;
@@ -183,7 +187,7 @@ void PageIns::hedge(Batch& batch, Instant now) {
         link->suspect(Reach::kSlow, patience / 2);
       }
       // A donor that is working through a queue gets longer than one that says nothing.
-      if ((link != nullptr && link->reach() != Reach::kGood) || batch.waited > 3 * patience) {
+      if ((link != nullptr && link->reach() != Reach::kGood) || is_hedged) {
         hedged |= !std::exchange(page.widened, true) && stripe.shape().spare > 0;
       }
     }

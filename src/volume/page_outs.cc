@@ -4,6 +4,7 @@
 
 #include "base/bits.h"
 #include "volume/donor_link.h"
+#include "volume/recheck.h"
 
 namespace spillway {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kRerouteAfter = 30ms;
 // it gets as long as a donor does before that counts as silent.
 constexpr Duration kRerouteMovesAfter = 3s;
 // When a late write still beats its replacement, the delay is on this host's side, and more
-// replacements would only feed it. So for a while, writes get twice as long as that one took.
+// replacements would only feed it. So for as long as writes stay late, they get twice as long as
+// the slowest has lately taken.
 constexpr Duration kLongestPatience = 4s;
 constexpr unsigned kMaxDoublings = 8;
 constexpr Duration kCongestionTime = 1s;
@@ -309,7 +311,8 @@ void PageOuts::watch(Attempt& attempt, Instant now) {
     }
     reroute(attempt);
   } else {
-    context_.wake_by(late ? now + kRecheck : attempt.sent_at + attempt.patience);
+    context_.wake_by(late ? now + recheck_interval(now - attempt.sent_at, kRecheck)
+                          : attempt.sent_at + attempt.patience);
   }
 }
 
@@ -333,9 +336,11 @@ Duration PageOuts::patience_for(const Batch& batch) const {
   return std::clamp<Duration>(kRerouteAfter * bit(doublings), least, kLongestPatience);
 }
 
-void PageOuts::note_needless_reroute(const Attempt& attempt) {
+void PageOuts::note_congestion(const Attempt& attempt) {
   const Instant now = context_.now();
-  congested_patience_ = std::clamp(2 * (now - attempt.sent_at), kRerouteAfter, kLongestPatience);
+  const Duration earlier = now < congested_until_ ? congested_patience_ * 7 / 8 : kRerouteAfter;
+  congested_patience_ =
+      std::clamp(std::max(earlier, 2 * (now - attempt.sent_at)), kRerouteAfter, kLongestPatience);
   congested_until_ = now + kCongestionTime + congested_patience_;
 }
 
@@ -355,8 +360,11 @@ void PageOuts::end(Attempt& attempt) {
   if (attempt.failed || attempt.stripe.members_where(is_lost) != 0) {
     reroute(attempt);
   } else if (batch != nullptr) {
-    if (attempt.rerouted && (batch->unsaved & attempt.pages) != 0) {
-      note_needless_reroute(attempt);
+    const bool is_still_congested = !batch->is_move && !attempt.stripe.slow &&
+                                    context_.now() < congested_until_ &&
+                                    context_.now() > attempt.sent_at + kRerouteAfter;
+    if ((attempt.rerouted || is_still_congested) && (batch->unsaved & attempt.pages) != 0) {
+      note_congestion(attempt);
     }
     size_t nth = 0;
     for (const unsigned i : SetBits(attempt.pages)) {

@@ -119,7 +119,7 @@ class PageOuts {
   void watch(Attempt& attempt, Instant now);
   bool is_too_slow_for_hurry(const Attempt& attempt);
   Duration patience_for(const Batch& batch) const;
-  void note_needless_reroute(const Attempt& attempt);
+  void note_congestion(const Attempt& attempt);
   void reroute(Attempt& attempt);
   void end(Attempt& attempt);
   void complete_saved();

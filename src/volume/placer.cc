@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "volume/recheck.h"
+
 namespace spillway {
 namespace {
 
@@ -105,7 +107,9 @@ void Placer::step() {
   if (!survey_) {
     start(*floor, replacing);
   }
-  context_.wake_by(context_.now() + kPoll);
+  const Instant now = context_.now();
+  const bool is_hurried = context_.hurry.role == Hurry::Role::kOwing;
+  context_.wake_by(now + (is_hurried ? kPoll : recheck_interval(now - survey_->started(), kPoll)));
   advance(*floor, only_quick);
 }
 

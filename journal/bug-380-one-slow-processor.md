@@ -1,0 +1,48 @@
+# Bug 380: donors fell behind on a host with one slow processor
+
+Status: partly fixed. Found by: the sweep's timed test.
+
+**The problem.** [The sweep's timed test](test-schedule.md#guests-of-one-processor) runs server, donors and containers on one emulated processor. It had come to take up to 240 s,
+sent pages to local disk, and sometimes missed its 30 s. Each thread's time and wake-ups were read from `/proc`, and showed two causes.
+
+## Waiting took the processor
+
+| seen while 96 MiB were filled | change |
+|---|---|
+| The areas' real-time threads woke 67,000 times on 7.3, and all four agents' loops 1,800. A search for a stripe looked every 5 ms, a late write or read every 10, and the watchdog's gate every 20. So the later the donors were, the less time they got. | A look comes after half as long as has been waited, up to 250 ms. The gate looks every 80 ms unless the host is short. |
+| 397 to 503 writes were sent a second time. The longer patience after a needless repeat lapsed within a second, or was overwritten by a shorter one. | It lasts while writes stay late, unless their donors are known to be slow, and falls by eighths. |
+| On 6.1 the adviser took 15% of the processor, and read-ahead 6%, both ahead of the donors. | On a host's only processor they rest twenty times as long as a look took. |
+
+| one run each, on a busy machine | filled after, s | wake-ups of the areas | repeated writes | the adviser, s |
+|---|---|---|---|---|
+| 6.1, before | 124 | 128,000 | 503 | 17.6 |
+| 6.1, all but the gate and read-ahead | 77 | 71,000 | 41 | 4.6 |
+| 7.3, before | 84 | 67,000 | 397 | 3.7 |
+| 7.3, after, with a memfd as the victim | 66 | 12,000 | 56 | 2.4 |
+
+The changes were not timed one by one. On 6.1, seven in ten of the remaining wake-ups are by a descriptor, probably NBD's socket, for each page of a write.
+
+## A renewal that nobody needed
+
+A new server's first sweep only starts the search for the kernel's tables. That counted as "cannot be swept" until the next, 5 s later, so a container that ended
+just then had all areas renewed: 28 s in place of 7 to 13. Now only a lasting failure counts. Two more changes rest on reasoning alone: the agent waits 15 s, not 5, while the
+ended container's cgroup is still there to be emptied, and on 6.1 it counts the survivors' unmapped swap cache as theirs.
+
+## Wrong guesses
+
+- "A request should not be overdue while earlier ones are being answered." None of these runs had an overdue one, so that rule is unchanged.
+- Keeping the longer patience for slow donors too made a volume stay with a slow disk, which a unit test caught.
+- A lower nice value for the renewal was dropped: the run of 28 s had it, and its check got no turn for 25.
+
+## Result
+
+With those changes 24 of 26 runs passed. Both failures began a renewal, which starves the test's own check:
+
+| failure | change |
+|---|---|
+| 31 s: the victim died with writes in flight, and after 15 s had 6 MiB of swap cache left. Why is not known. | `run` waits while writes still end, and the agent's 15 s begin after them. |
+| 43 s: the server lacked `CAP_SYSLOG`, so each area traced for its tables, and one had not found them after 30 s. | One search serves all areas, and a search counts as failed only after two minutes. |
+
+Then **25 runs in a row passed,** of all six cases, on a busy machine: in 58 to 102 s, with the pages gone after 5 to 19 s. That does not rule out one failure in ten.
+
+**What is left.** In four of the seven runs on 7.3, and in no other, one donor was called silent, on and off for up to 23 s, and in two of them copies went to local disk. The cause was not looked for.
