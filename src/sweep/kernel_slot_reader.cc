@@ -17,14 +17,12 @@ using FoundTables = Result<std::unique_ptr<SlotReader>>;
 struct KernelAccess {
   SwapLayout layout;
   std::shared_ptr<KernelMemory> memory;
-  std::vector<uint64_t> addresses;
 };
 
 Result<KernelAccess> open_kernel() {
   KernelAccess kernel;
   TRY_ASSIGN(kernel.layout, running_swap_layout());
   TRY_ASSIGN(kernel.memory, KernelMemory::open());
-  TRY_ASSIGN(kernel.addresses, find_area_addresses(kernel.layout, *kernel.memory));
   return kernel;
 }
 
@@ -37,7 +35,18 @@ FoundTables find_tables(const Path& node) {
     return failure("{} is not a block device", node.string());
   }
   TRY_ASSIGN(const KernelAccess kernel, open_kernel());
-  return AreaTables::find(kernel.layout, kernel.memory, kernel.addresses, status.st_rdev);
+  // One search finds every area. By tracing it can take many seconds on a busy host.
+  static std::mutex one_at_a_time;
+  static std::vector<uint64_t> addresses;
+  const std::lock_guard lock(one_at_a_time);
+  const auto find = [&] {
+    return AreaTables::find(kernel.layout, kernel.memory, addresses, status.st_rdev);
+  };
+  if (FoundTables known = find()) {
+    return known;
+  }
+  TRY_ASSIGN(addresses, find_area_addresses(kernel.layout, *kernel.memory));
+  return find();
 }
 
 class KernelSlotReader final : public SlotReader {
@@ -122,7 +131,8 @@ class KernelSlotReader final : public SlotReader {
 }  // namespace
 
 Status can_sweep() {
-  TRY(open_kernel());
+  TRY_ASSIGN(const KernelAccess kernel, open_kernel());
+  TRY(find_area_addresses(kernel.layout, *kernel.memory));
   return {};
 }
 

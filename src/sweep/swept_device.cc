@@ -15,6 +15,8 @@ constexpr uint64_t kStepReadings = 16;
 constexpr uint64_t kStepDiscardedPages = 512;
 // An error that is expected to pass is logged once every pass for so long has met one.
 constexpr Duration kQuietFailing = 30s;
+constexpr Duration kHopelessFailing = 2min;  // From then on the listener is told too.
+constexpr Duration kRestWhileSearching = 250ms;
 
 }  // namespace
 
@@ -91,7 +93,6 @@ SlotSet SweptDevice::slots_in_flight(uint64_t group, bool writes_only) const {
 
 void SweptDevice::step() {
   if (!next_group_ && !begin_pass()) {
-    end_pass();
     return;
   }
   uint64_t& group = *next_group_;
@@ -107,7 +108,7 @@ void SweptDevice::step() {
   if (own_discards_ != 0) {
     timer_->cancel();  // The last of them sets it.
   } else if (group == groups_.size()) {
-    end_pass();
+    end_pass(period_);
   } else {
     timer_->set(clock_.now());
   }
@@ -118,9 +119,11 @@ bool SweptDevice::begin_pass() {
   if (!in_use) {
     report(in_use.error());
     needs_pass_ = true;
+    end_pass(in_use.error().code == EAGAIN ? std::min(period_, kRestWhileSearching) : period_);
     return false;
   }
   if (std::exchange(slots_in_use_, *in_use) == *in_use && !needs_pass_) {
+    end_pass(period_);
     return false;
   }
   needs_pass_ = false;
@@ -129,14 +132,14 @@ bool SweptDevice::begin_pass() {
   return true;
 }
 
-void SweptDevice::end_pass() {
+void SweptDevice::end_pass(Duration rest) {
   next_group_.reset();
-  listener_(!pass_failed_);
   if (!std::exchange(pass_failed_, false)) {
     failing_since_.reset();
+    listener_(true);
   }
   if (sweeping_ && groups_not_empty_ != 0) {
-    timer_->set(clock_.now() + period_);
+    timer_->set(clock_.now() + rest);
   } else {
     timer_->cancel();
   }
@@ -215,7 +218,12 @@ void SweptDevice::discard(uint64_t group, const SlotSet& slots) {
 void SweptDevice::report(const Error& error) {
   pass_failed_ = true;
   failing_since_ = failing_since_.value_or(clock_.now());
-  const bool lasts = error.code != EAGAIN || clock_.now() - *failing_since_ >= kQuietFailing;
+  const Duration failing_for = clock_.now() - *failing_since_;
+  const bool should_pass = error.code == EAGAIN || error.code == ENODEV;  // Off, for a renewal.
+  if (!should_pass || failing_for >= kHopelessFailing) {
+    listener_(false);
+  }
+  const bool lasts = error.code != EAGAIN || failing_for >= kQuietFailing;
   if (lasts && std::exchange(last_reported_, error.message) != error.message) {
     spdlog::warn("cannot sweep, so dead pages may stay on donors: {}", error.message);
   }

@@ -26,7 +26,7 @@ class SweptDevice final : public block::Device {
  public:
   // Whether the store under `inner` has contents for a page.
   using Holds = std::function<bool(uint64_t page)>;
-  // Told after each sweep whether the kernel's tables could be read.
+  // Told whether the kernel's tables could be read, but not of a failure that should soon pass.
   using Listener = std::function<void(bool works)>;
 
   SweptDevice(Clock& clock, block::Device& inner, Holds holds);
@@ -63,7 +63,7 @@ class SweptDevice final : public block::Device {
 
   void step();
   bool begin_pass();
-  void end_pass();
+  void end_pass(Duration rest);
   std::optional<SlotSet> read_free_slots(uint64_t group);
   void sweep_group(uint64_t group);
   void discard(uint64_t group, const SlotSet& slots);

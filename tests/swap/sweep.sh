@@ -43,6 +43,13 @@ only_the_survivors_pages_are_left() {
   [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
 }
 
+# A page of 2 MiB gets a cluster of slots to itself, which the kernel discards with no need of a sweep.
+forbid_pages_as_large_as_a_cluster() {
+  local huge=/sys/kernel/mm/transparent_hugepage
+  [ ! -d $huge/hugepages-2048kB ] || huge=$huge/hugepages-2048kB
+  echo never >$huge/enabled
+}
+
 # kill_one_of_two KIND COMMAND: the command is run just before the victim is killed.
 kill_one_of_two() {
   local killed seconds

@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
 from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
@@ -10,8 +9,6 @@ pytestmark = pytest.mark.guest
 on_every_kernel = pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
 on_one_kernel_unless_long = pytest.mark.parametrize(
     "kernel", ["6.12", *(pytest.param(kernel, marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
-SIGNS_OF_STARVED_DONORS = ("FAILED: donors still hold the victim's pages", "FAILED: that is too few",
-                           "FAILED: the survivor's pages are not on donors", "terminating on signal 15")
 
 
 def run(kernel, commands, **guest):
@@ -22,15 +19,19 @@ def run(kernel, commands, **guest):
 # On one processor the two containers share nearly every cluster of slots.
 @on_every_kernel
 @pytest.mark.parametrize("kind, meanwhile", [("anonymous", "true"), ("memfd", "replace_server")])
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 380: donors fall behind on the server's only processor")
-def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(capfd, kernel, kind, meanwhile):
-    try:
-        assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 2000", processors=1) == 0
-    except (AssertionError, RuntimeError):
-        console = "".join(capfd.readouterr())
-        print(console)
-        known_failure_if("Oops" not in console and any(sign in console for sign in SIGNS_OF_STARVED_DONORS))
-        raise
+def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, kind, meanwhile):
+    scene = f"forbid_pages_as_large_as_a_cluster; kill_one_of_two {kind} {meanwhile}; expect_swept 2000"
+    assert run(kernel, scene, processors=1) == 0
+
+
+# How many of them the kernel discards, and how many it leaves to a sweep, is a matter of chance.
+@pytest.mark.repeats
+@pytest.mark.parametrize("kernel, kind, meanwhile", [
+    *((kernel, "anonymous", "true") for kernel in ("6.1", "6.12", "7.x")),
+    ("6.12", "memfd", "replace_server"),
+    *(pytest.param(kernel, "memfd", "replace_server", marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
+def test_so_do_its_huge_pages(kernel, kind, meanwhile):
+    assert run(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 0", processors=1) == 0
 
 
 @on_every_kernel
@@ -40,7 +41,8 @@ def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
 
 @on_one_kernel_unless_long
 def test_dead_pages_leave_where_the_kernel_cannot_be_swept(kernel):
-    assert run(kernel, "kill_one_of_two_without_a_sweep", processors=2) == 0
+    # It counts lines of the kernel's log, which NBD floods.
+    assert run(kernel, "kill_one_of_two_without_a_sweep", processors=2, kernel_options="log_buf_len=16M") == 0
 
 
 @on_one_kernel_unless_long

@@ -258,5 +258,18 @@ TEST_F(SweptDeviceTest, NoOrderOfEventsLosesAPageInUseOrKeepsAFreedOne) {
   EXPECT_EQ(disk.held, kernel->used);
 }
 
+TEST_F(SweptDeviceTest, AnAreaThatIsStillBeingLookedForDoesNotCountAsUnswept) {
+  SteppedClock own_clock;
+  SweptDevice revived(own_clock, disk, [](uint64_t) { return true; });
+  revived.note_held(1, 1);
+  kernel->area = Error{EAGAIN, "still searching"};
+  bool has_failed = false;
+  revived.start(kernel, kSweepPeriod, [&](bool works) { has_failed |= !works; });
+  own_clock.run_for(1min);
+  EXPECT_FALSE(has_failed);
+  own_clock.run_for(2min);
+  EXPECT_TRUE(has_failed);
+}
+
 }  // namespace
 }  // namespace spillway::sweep
