@@ -17,6 +17,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .emulator import qemu_command
 from .kernels import KERNELS, Kernel
 from .program import SPILLWAY
 from .puppet import PROGRAMS
@@ -102,13 +103,14 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
          initrd=None, devices=()):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
     qemu = [
-        "timeout", "--foreground", str(seconds), *OWN_SESSION, "qemu-system-x86_64",
+        "timeout", "--foreground", str(seconds), *OWN_SESSION, *qemu_command(),
         "-accel", "tcg,thread=multi", "-cpu", processor, "-m", memory,
         "-smp", str(processors or min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
         "-serial", "stdio", "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
         "-device", "nvme,drive=disk,serial=root", *devices,
-        "-append", "console=ttyS0 quiet panic=-1 mitigations=off "
+        # A starved guest would call its clock unstable, and go over to one that is slow to read.
+        "-append", "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable "
                    f"root=/dev/nvme0n1 rootwait rw init={init} {kernel_options}"]
     for _ in range(MOST_BOOTS):
         console = _boot(qemu)
