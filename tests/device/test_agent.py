@@ -73,6 +73,7 @@ def test_cluster_down_stops_paused_and_restarted_agents(cluster):
     assert [process.state(host.pid) for host in cluster.hosts] == [None] * len(cluster.hosts)
 
 
+@pytest.mark.alone
 def test_a_round_trip_takes_the_delay_and_many_share_it(start_cluster):
     delay_us = 20000
     cluster = start_cluster(hosts=3, slab="4M", delay_us=delay_us)

@@ -64,10 +64,15 @@ holds_the_limit_and_the_total() {
   ends_with 137
 }
 
+# Version 2 pages from 61 MiB. The puppet has up to 1.8 MiB before it grows here, and the kernel charges up
+# to 256 KiB ahead for each processor, so there 58 is the most that fits.
 pages_nothing_of_one_that_fits() {
   start_run --memory 64M
-  perform "grow 59" check write
-  is_listed " fits" || fail "it has pages in swap"
+  if [ $limit_file = memory.max ]; then perform "grow 58"; else perform "grow 59"; fi
+  perform check write
+  is_held_to 64 || fail "it has not all of its room"
+  is_listed " fits" || fail "it is not said to fit"
+  grep -q "^Swap: *0 " "/proc/$(pidof puppet)/smaps_rollup" || fail "it fits, but has pages in swap"
   ends_with 0
 }
 

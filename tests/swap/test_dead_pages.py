@@ -11,6 +11,7 @@ from harness.puppet import PUPPET, Puppet
 pytestmark = pytest.mark.swap
 
 
+@pytest.mark.alone
 def test_a_killed_containers_pages_are_freed_within_30_seconds(cluster, cleanup):
     # With the agent's reclaimers on one processor too, the two share nearly every cluster of slots.
     processor = min(os.sched_getaffinity(0))

@@ -12,11 +12,13 @@ def check(commands, kernel, transport, **options):
     return run_checks("server_faults.sh", commands, kernel, [transport], cluster=settings, **options)
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("transport", MODULES)
 def test_programs_survive_all_but_the_loss_of_their_own_pages(transport):
     assert check(f"check_server {transport} 6", "6.12", transport) == 0
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("kernel, transport", [("6.1", "nbd"), ("7.x", "ublk")])
 def test_kills_and_an_upgrade_on_other_kernels(kernel, transport):
     assert check(f"survives_kills_and_an_upgrade {transport} 2", kernel, transport) == 0

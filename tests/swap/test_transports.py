@@ -18,6 +18,7 @@ def test_the_best_transport_is_loaded_and_chosen(kernel, transports, node):
     assert run_checks("transports.sh", f"best_transport_is {node}", kernel, transports, cluster=None) == 0
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("kernel, transport, seconds_without_server", [
     *(("6.12", transport, 3) for transport in MODULES),
     *(pytest.param(kernel, transport, KERNELS_OWN_TIMEOUT + 5, marks=pytest.mark.long)
