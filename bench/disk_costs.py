@@ -24,7 +24,6 @@ DESIGNS: dict[str, dict[str, Any]] = {
     "memory-2": {"unsaved_limit": "1G"},
     "memory-3": {"unsaved_limit": "1G", "protection": "3"},
     "memory-4+2": {"unsaved_limit": "1G", "protection": "4+2"},
-    "disk-copy": {"disk_copy": True},
 }
 SLOW = 125_000_000
 DISKS = ("fast", "slow-donors", "all-slow", "none")

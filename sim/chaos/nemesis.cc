@@ -352,7 +352,6 @@ void Nemesis::break_container_disk() {
     spdlog::info("FAULT the disk of {} fills, fails or hangs", container->name());
     SimulatedDisk& disk = container->machine().disk();
     random_.chance(0.3) ? disk.set_hung(true) : break_disk(disk);
-    referee_.note_broken_disk(*container);
   }
 }
 

@@ -43,11 +43,6 @@ void Referee::note_paused(const Resident& container) {
   paused_at_.emplace(&container, now());
 }
 
-void Referee::note_broken_disk(const Resident& container) {
-  const SimulatedDisk& disk = container.machine().disk();
-  caches_may_be_late_ |= container.has_disk_copy() && (disk.writes_fail || disk.is_hung());
-}
-
 void Referee::note_healed() {
   for (HostState& host : hosts_) {
     host.calm_since = std::min(host.calm_since, now());
@@ -59,7 +54,6 @@ void Referee::note_healed() {
 void Referee::note_recovered() {
   check();
   harmed_ = lying_;
-  caches_may_be_late_ = false;
   excused_.clear();
   excuse_the_unprotected();
 }
@@ -81,10 +75,7 @@ void Referee::finish(const Reclaim& reclaim, const ReclaimReport& report) {
          "P3", host.options.site.host + " said that it had reclaimed, but still has the memory");
   HostState& state = hosts_[host.index];
   const bool was_frozen = state.thawed_at >= reclaim.start;
-  const SimulatedDisk& disk = host.machine.disk();
-  const bool could_park_caches =
-      !was_frozen && !reclaim.may_be_late && disk.limit == UINT64_MAX && disk.rate >= kGiB;
-  if (report.overdue_bytes != 0 && (!caches_may_be_late_ || could_park_caches)) {
+  if (report.overdue_bytes != 0) {
     demand(host.options.unsaved_limit != 0 && (reclaim.may_be_late || was_frozen), "P3",
            host.options.site.host + " is late with a reclaim that its disk could have served");
     state.late_target = reclaim.target;

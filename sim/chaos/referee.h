@@ -25,7 +25,6 @@ class Referee {
   void note_thawed(const Host& host) { hosts_[host.index].thawed_at = now(); }
   void note_paused(const Resident& container);
   void note_launched() { excuse_the_unprotected(); }
-  void note_broken_disk(const Resident& container);
   void note_healed();
   // Every volume is whole again, so earlier faults no longer count.
   void note_recovered();
@@ -79,8 +78,6 @@ class Referee {
   Instant now() const { return cluster_.world().now(); }
 
   Cluster& cluster_;
-  // A disk with copies has failed or hung since the last recovery. Their caches may be last copies.
-  bool caches_may_be_late_ = false;
   std::vector<HostState> hosts_;
   std::list<Reclaim> reclaims_;
   ReclaimReport reclaimed_;

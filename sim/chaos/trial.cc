@@ -35,10 +35,7 @@ T one_of(Random& random, std::initializer_list<T> choices) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed)
-      : world_(seed),
-        cluster_(world_, draw_cluster()),
-        has_disk_copies_(seed >= kFirstSeedWithDiskCopies) {
+  explicit Trial(uint64_t seed) : world_(seed), cluster_(world_, draw_cluster()) {
     if (seed >= kFirstSeedWithRevivals) {
       revival_chance_ = one_of(random_, {0.01, 0.05, 0.3});
     }
@@ -106,7 +103,6 @@ class Trial {
     options.repair_rate = one_of(random_, {options.repair_rate, 8 * slab_pages_ * page_size_});
     options.read_deadline = random_.chance(0.05) ? kShortDeadline : options.read_deadline;
     options.candidates = random_.chance(0.5) ? hosts_without_racks() : nullptr;
-    options.disk_copy = has_disk_copies_;
     const auto lifetime =
         revival_chance_ > 0 ? Container::Lifetime::kRevivable : Container::Lifetime::kProcess;
     Resident& container = cluster_.launch(host, options, kSlabsOfPages * slab_pages_, lifetime);
@@ -176,9 +172,7 @@ class Trial {
     const auto is_back = [this](const Resident& one) {
       const VolumeStats stats = stats_of(one);
       return cluster_.hosts().size() <= one.protection().width() ||
-             !referee_.has_enough_racks(one) ||
-             (has_disk_copies_ && !one.protection().is_coded() ? stats.makeshift_bytes
-                                                               : stats.disk_bytes) == 0;
+             !referee_.has_enough_racks(one) || stats.disk_bytes == 0;
     };
     const Duration limit = kRecoveryTime + (anyone_was_lied_to() ? kDistrust : 0s);
     referee_.demand(wait_for_all(is_back, limit), "P4",
@@ -406,7 +400,6 @@ class Trial {
   Referee referee_{cluster_};
   Nemesis nemesis_{cluster_, referee_};
 
-  const bool has_disk_copies_;
   double revival_chance_ = 0;  // Before each burst of work, while the last may still be in flight.
   uint64_t fingerprint_ = 0;
   uint64_t bouts_within_model_ = 0;  // Each container's bouts count apart.

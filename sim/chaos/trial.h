@@ -9,8 +9,6 @@ namespace spillway::sim {
 
 // From this seed on, volumes are also killed and revived, in the midst of the other faults.
 constexpr uint64_t kFirstSeedWithRevivals = 1'000'000'000;
-// And from this one on, those with copies also keep one of them on their own disks.
-constexpr uint64_t kFirstSeedWithDiskCopies = 2'000'000'000;
 
 struct Verdict {
   std::optional<std::string> violation;

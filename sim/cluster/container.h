@@ -36,7 +36,6 @@ class Container {
   Machine& machine() const { return machine_; }
   const std::string& name() const { return name_; }
   Protection protection() const { return protection_; }
-  bool has_disk_copy() const { return options_.disk_copy && !protection_.is_coded(); }
   uint32_t page_count() const { return versions_.size(); }
   const Record& record() const { return record_; }
 

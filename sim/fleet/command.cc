@@ -81,7 +81,6 @@ void add_fleet_command(Command program) {
                "1G by default; 0 for no disks.");
   command.size("--borrower-disk-rate", options->fleet.borrower_disk_rate, "1G by default.");
   command.size("--unsaved-limit", options->fleet.unsaved_limit, "As the agent's setting.");
-  command.flag("--disk-copy", options->fleet.disk_copy, "As the agent's setting.");
   command.flag("--release-spares", options->fleet.releases_spares,
                "Give a recalled slab up at once, if its stripe still has a member to spare.");
   command.protection(options->protection);

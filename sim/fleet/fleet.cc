@@ -98,7 +98,6 @@ Resident& Fleet::open_volume(Host& host, VolumeOptions volume, uint32_t page_cou
 VolumeOptions Fleet::volume_options() const {
   VolumeOptions volume{.protection = options_.protection, .page_size = kStampSize};
   volume.repair_rate = scaled_down(volume.repair_rate);
-  volume.disk_copy = options_.disk_copy;
   volume.releases_spares = options_.releases_spares;
   return volume;
 }

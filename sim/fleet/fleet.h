@@ -30,7 +30,6 @@ struct FleetOptions {
   uint64_t borrower_disk_rate = kGiB;
   // As in DonorOptions, in real bytes, and in VolumeOptions.
   uint64_t unsaved_limit = 0;
-  bool disk_copy = false;
   bool releases_spares = false;
 };
 

@@ -143,9 +143,7 @@ Figures reclaim(Fleet& fleet, const std::vector<Host*>& hosts,
 // This donor, and as few others as a stripe needs: so it has a member of every stripe.
 Candidates one_stripe_with(Fleet& fleet, const Host& donor, const Host& borrower) {
   const FleetOptions& options = fleet.options();
-  const bool has_disk_copy = options.disk_copy && !options.protection.is_coded();
-  const size_t count =
-      std::min(options.protection.width() - (has_disk_copy ? 1 : 0), options.racks - 1);
+  const size_t count = std::min(options.protection.width(), options.racks - 1);
   auto list = std::make_shared<std::vector<Candidate>>(1, candidate_for(donor));
   for (std::set<size_t> racks = {donor.rack, borrower.rack}; list->size() < count;) {
     if (const Host& other = fleet.cluster().random_host(); racks.insert(other.rack).second) {

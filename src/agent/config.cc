@@ -177,9 +177,12 @@ void read_borrowing(SettingsReader& in, Terms& terms) {
   in.path("disk_directory", terms.system.disk_directory);
   in.size("disk_limit", terms.system.disk_limit);
   read_parsed<Protection>(in, "protection", terms.protection);
-  in.flag("disk_copy", terms.disk_copy);
-  if (terms.disk_copy && (terms.protection.is_coded() || terms.system.disk_limit == 0)) {
-    in.reject("disk_copy", "it needs a `protection` of 2 or 3 copies, and a `disk_limit` above 0");
+  bool disk_copy = false;
+  in.flag("disk_copy", disk_copy);
+  if (disk_copy) {
+    in.reject("disk_copy",
+              "it could lose pages when a single donor reclaims or fails. Remove it; donors then "
+              "hold every copy");
   }
   in.parsed("engine", [&](std::string_view name) -> Status {
     TRY_ASSIGN(terms.engine, parse_engine(name));

@@ -189,7 +189,6 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
                          .slab_size = terms.slab_size,
                          .borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
                          .repair_rate = terms.repair_rate,
-                         .disk_copy = terms.disk_copy,
                          .repair_after = terms.repair_after,
                          .read_deadline = terms.read_deadline,
                          .refusal_grace = terms.refusal_grace,

@@ -195,7 +195,6 @@ void describe(Terms& terms, auto&& field) {
   field("slab_size", terms.slab_size);
   field("borrow_limit", terms.borrow_limit);
   field("repair_rate", terms.repair_rate);
-  field("disk_copy", terms.disk_copy);
   field("repair_after_ns", terms.repair_after);
   field("read_deadline_ns", terms.read_deadline);
   field("refusal_grace_ns", terms.refusal_grace);

@@ -142,7 +142,6 @@ struct Terms {
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t borrow_limit = INT64_MAX;
   uint64_t repair_rate = VolumeOptions().repair_rate;  // For the whole host.
-  bool disk_copy = false;
   Duration repair_after = VolumeOptions().repair_after;
   Duration read_deadline = VolumeOptions().read_deadline;
   Duration refusal_grace = VolumeOptions().refusal_grace;

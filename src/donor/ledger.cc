@@ -22,11 +22,6 @@ struct SlabLabel {
   Name name;
 };
 
-// A volume that keeps its own copies must leave nothing here, not even a slab that it leased ahead.
-bool needs_no_parking(const Slab& slab) {
-  return slab.is_cache || (slab.tenant.has_disk_copy && slab.written_end == 0);
-}
-
 }  // namespace
 
 Ledger::Ledger(const Environment& env, DonorOptions options,
@@ -152,27 +147,6 @@ std::unique_ptr<DiskSlab> Ledger::reserve_disk(const Tenant& tenant, SlabId id) 
   return nullptr;
 }
 
-void Ledger::make_cache(Slab& slab) {
-  if (slab.disk) {
-    parked_reads_.forget(slab);
-    std::exchange(slab.disk, nullptr)->erase();
-  }
-  slab.is_cache = true;
-  slab.written_end = slab.size;  // Nothing follows its writes.
-}
-
-void Ledger::end_cache_if_last_copy(Slab& slab) {
-  if (!slab.is_cache || slab.may_leave_memory() || !options_.has_disk) {
-    return;
-  }
-  slab.disk = reserve_disk(slab.tenant, slab.id);
-  if (slab.disk) {
-    slab.is_cache = false;
-    const Extent all{0, slab.written_end};
-    saver_.note_write(slab, {&all, 1});
-  }
-}
-
 void Ledger::set_standing(Slab& slab, Standing standing) {
   if (std::exchange(slab.standing, standing) != standing && slab.tenant.owner != nullptr) {
     slab.tenant.owner->notify({slab.id, standing});
@@ -206,15 +180,12 @@ void Ledger::drop_all(Tenant& tenant) {
 }
 
 void Ledger::find_disk_for(Slab& slab) {
-  if (!slab.disk && !needs_no_parking(slab)) {
+  if (!slab.disk) {
     slab.disk = reserve_disk(slab.tenant, slab.id);
   }
 }
 
 bool Ledger::can_park(const Slab& slab) const {
-  if (needs_no_parking(slab)) {
-    return slab.may_leave_memory();
-  }
   const uint64_t window = std::max(options_.parking_window, kMaxParkingSlabs * options_.slab_size);
   return slab.disk && (slab.unsaved_bytes == 0 ||
                        (env_.clock.now() >= disk_retry_at_ && parking_bytes_ < window));
@@ -222,9 +193,6 @@ bool Ledger::can_park(const Slab& slab) const {
 
 void Ledger::park(Slab& slab) {
   CHECK(slab.is_writable());
-  if (needs_no_parking(slab)) {
-    return seize(slab);
-  }
   slab.parking = true;
   parking_bytes_ += options_.slab_size;
   continue_parking(slab);
@@ -249,7 +217,7 @@ void Ledger::continue_parking(Slab& slab) {
 
 void Ledger::seize(Slab& slab) {
   CHECK(slab.may_leave_memory());
-  if (slab.disk && !needs_no_parking(slab)) {
+  if (slab.disk) {
     leave_on_disk(slab);
   } else {
     set_standing(slab, Standing::kGone);

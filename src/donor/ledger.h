@@ -63,10 +63,6 @@ class Ledger {
   void reserve(uint64_t bytes, std::set<Origin> origins_at_share);
   Outcome lease(Tenant& tenant, SlabId id, const LeaseTerms& terms);
 
-  // Takes a blank slab's disk away. From now on it is dropped where another would be parked.
-  void make_cache(Slab& slab);
-  // As when its borrower's disk has failed. It is then all unsaved, and can be parked like others.
-  void end_cache_if_last_copy(Slab& slab);
   void set_standing(Slab& slab, Standing standing);
   // Destroys the slab. That is the volume's own wish, so it gets no notice.
   void release(Slab& slab);
@@ -80,14 +76,13 @@ class Ledger {
   // reboot the memory must be free, and the pages must be kept in case that was no reboot.
   void find_disk_for(Slab& slab);
   // A slab that is all saved can always be parked; others, unless the disk fails or is busy enough.
-  // A cache can, unless its volume has said that it is the last copy.
   bool can_park(const Slab& slab) const;
   // Saves the rest of a writable slab and frees its memory, at once if there is no rest. If the
-  // disk fails, the slab stays as it was. A cache is destroyed instead.
+  // disk fails, the slab stays as it was.
   void park(Slab& slab);
   void stop_parking(Slab& slab);
-  // Frees the memory of a slab with nothing unsaved. If it has no disk it is blank or a cache, and
-  // is destroyed.
+  // Frees the memory of a slab with nothing unsaved. If it has no disk it is blank, and is
+  // destroyed.
   void seize(Slab& slab);
   // Lends a parked slab again. The memory must hold what the disk does.
   void return_to_memory(Slab& slab, std::unique_ptr<MemorySlab> memory);

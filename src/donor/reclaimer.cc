@@ -173,7 +173,6 @@ void Reclaimer::park_some(std::vector<Slab*> slabs, size_t& needed, Instant now)
   for (auto next = slabs.begin(); next != slabs.end() && needed > 0; ++next) {
     const size_t alike = (next < first_full ? first_full : slabs.end()) - next;
     std::iter_swap(next, next + static_cast<ptrdiff_t>(ledger_.env().random.below(alike)));
-    ledger_.end_cache_if_last_copy(**next);
     if (ledger_.can_park(**next)) {
       recall(**next, now);
       ledger_.park(**next);
@@ -188,7 +187,7 @@ void Reclaimer::park_ahead(const std::vector<Slab*>& awaited, Instant now) {
     const uint64_t lent = ledger_.stats().lent_bytes;
     const uint64_t excess = minus_or_zero(lent, requests_.back().target);
     if (ledger_.parking_bytes() < std::min(excess, ledger_.options().parking_window) &&
-        now >= slab->recalled_at + kHeadStart && !slab->is_cache && ledger_.can_park(*slab)) {
+        now >= slab->recalled_at + kHeadStart && ledger_.can_park(*slab)) {
       ledger_.park(*slab);
     }
   }

@@ -18,8 +18,6 @@ namespace spillway {
 //      pages out of recalled slabs and release them. With no others to recall, an idle disk starts
 //      on slabs whose answer may yet come.
 //
-// A cache is dropped where another slab is parked, unless its volume says that it is a last copy.
-//
 // A donor that writes through has nothing to save first. If another's disk cannot save in time what
 // is unsaved, or there is none, the reclaim is late: it reports so at the deadline, and goes on
 // until the rest has been saved or moved.

@@ -316,7 +316,6 @@ Status Session::lease(const Header& request, Bytes body) {
   if (!terms || tenant_->find(request.slab) != nullptr) {
     return failure("it sent a malformed lease, or one for a slab that it already has");
   }
-  tenant_->has_disk_copy |= (request.flags & kFlagDiskCopy) != 0;
   const Outcome outcome = ledger_.lease(*tenant_, request.slab, *terms);
   ++(outcome == Outcome::kOk ? ledger_.stats().leases_granted : ledger_.stats().leases_refused);
   reply(request, outcome, bytes_of(load()));

@@ -21,10 +21,9 @@ struct Slab {
   SlabId id;
   uint64_t size;  // The donor's slab size, unless it has been kept from before a restart.
   std::unique_ptr<MemorySlab> memory;  // None once parked.
-  std::unique_ptr<DiskSlab> disk;      // None for a cache, or on a donor that has no disk.
+  std::unique_ptr<DiskSlab> disk;      // None on a donor that has no disk.
   Standing standing = Standing::kLent;
-  bool parking = false;   // Its memory goes as soon as all of it is saved.
-  bool is_cache = false;  // Its borrower has all its pages on its own disk.
+  bool parking = false;  // Its memory goes as soon as all of it is saved.
   uint64_t reads = 0;
 
   std::shared_ptr<void> while_in_memory = std::make_shared<bool>();
@@ -50,8 +49,7 @@ struct Slab {
   // For the Unparker: the disk has failed to read it, and is not asked again before this.
   Instant unreadable_until{};
 
-  // Whether its pages are also somewhere else, as far as anybody has said.
-  bool may_leave_memory() const { return is_cache ? !kept || spare : unsaved_bytes == 0; }
+  bool may_leave_memory() const { return unsaved_bytes == 0; }
   bool is_writable() const { return memory && !parking; }
 };
 

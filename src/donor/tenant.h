@@ -39,7 +39,6 @@ struct Tenant {
   size_t sessions = 0;
   Duration silence{};  // How long since the owner last spoke, not counting the donor's own pauses.
   bool expired = false;
-  bool has_disk_copy = false;  // Of some pages at least: see Slab::is_cache.
   Rumour rumour = Rumour::kNone;
   uint32_t report_id = 0;          // Of the last witness.
   bool is_death_attested = false;  // That witness was its own host, after a reboot.

@@ -17,20 +17,13 @@ WriteToMemory::WriteToMemory(Ledger& ledger, std::function<void()> on_fitness_ch
 std::optional<Outcome> WriteToMemory::submit(Writer& writer, Tenant& tenant, const Header& request,
                                              std::span<const Extent> extents) {
   Slab* const slab = tenant.find(request.slab);
-  if (slab != nullptr && slab->is_writable() && ledger_.disk_is_fit()) {
-    if ((request.flags & kFlagDiskCopy) != 0 && slab->written_end == 0 && !holds_write_to(*slab)) {
-      ledger_.make_cache(*slab);
+  if (slab != nullptr && slab->is_writable() && ledger_.disk_is_fit() &&
+      may_stay_unsaved(*slab, extents)) {
+    ledger_.saver().note_write(*slab, extents);
+    if (is_near_limit()) {
+      saving_timer_->set_no_later_than(slab->written_at + kQuietCheck);
     }
-    if (slab->is_cache) {
-      return Outcome::kOk;
-    }
-    if (may_stay_unsaved(*slab, extents)) {
-      ledger_.saver().note_write(*slab, extents);
-      if (is_near_limit()) {
-        saving_timer_->set_no_later_than(slab->written_at + kQuietCheck);
-      }
-      return Outcome::kOk;
-    }
+    return Outcome::kOk;
   }
   return through_.submit(writer, tenant, request, extents);
 }

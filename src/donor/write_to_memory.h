@@ -7,7 +7,6 @@ namespace spillway {
 // Acknowledges from memory the writes that need not wait for this donor's disk, and has the rest
 // written through. A write need not wait if:
 //
-//   - its borrower has the same pages on its own disk, so that the slab here is only a cache;
 //   - it keeps what is unsaved within DonorOptions::unsaved_limit; or
 //   - this donor has no disk.
 //

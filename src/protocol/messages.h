@@ -87,8 +87,7 @@ constexpr uint16_t kFlagListHost = 256;  // Lists the volumes of that host.
 constexpr uint16_t kFlagForget = 512;    // Deletes that volume's slabs, and lists what it deleted.
 
 constexpr uint16_t kFlagUnpark = 1024;  // On a keep: bring this parked slab back to memory.
-// On a write: the borrower's own disk holds every page of this slab. On a lease: it may come to.
-constexpr uint16_t kFlagDiskCopy = 16384;
+// 16384 is taken: see docs/wire-format.md.
 
 // On a read: the volume checks the pages' seals, and asks again without this flag before it blames
 // anybody. On the reply: the payload has no tag. A donor that does not know the flag sends one.

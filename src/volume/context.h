@@ -78,6 +78,7 @@ class Context {
   bool changed = false;
   bool donors_changed = false;
   bool disk_failed = false;
+  bool disk_is_suspect = false;     // It has failed a request since the Scrubber last tried it.
   bool is_pool_full = false;        // No new stripe can be had, on donors or on local disk.
   bool disk_is_loading = false;     // The slabs that an earlier process has left.
   bool keeps_disk_slabs = false;    // The volume is being destroyed, and may be revived.

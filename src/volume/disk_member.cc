@@ -111,6 +111,7 @@ Outcome DiskMember::report(const Error& error) const {
     spdlog::warn("{}: local disk failed: {}. Check the file system of the agent's `disk_directory`",
                  context_.options.name, error.message);
   }
+  context_.disk_is_suspect = true;
   return Outcome::kDiskError;
 }
 

@@ -67,7 +67,6 @@ class Member {
   bool damaged = false;  // It has returned a bad page or failed a request, or is torn.
   // It has been torn, or may have been, so a bad page there is not its holder's fault.
   bool may_be_stale = false;
-  bool is_cache = false;  // Its donor may drop it: see VolumeOptions::disk_copy.
 
   Instant standing_since{};
   RecallAnswer answer = RecallAnswer::kNone;

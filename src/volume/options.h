@@ -35,13 +35,6 @@ struct VolumeOptions {
   uint64_t slab_size = kDefaultSlabSize;
   uint64_t borrow_limit = INT64_MAX;  // Of slabs on donors. The rest goes to local disk.
   uint64_t repair_rate = 1 * kGiB;    // Bytes of pages a second, at most.
-  // One of the copies goes to this host's disk, and donors hold the others as a cache: they never
-  // write it to their disks, and drop it on a reclaim or when the lease runs out. That halves the
-  // bytes to disks, over the network and in donors' memory. Off, because page-outs then go at the
-  // pace of this one disk, and pages are lost if it fails around a reclaim. Turn it on where this
-  // host's disk is good and donors' are slow or missing. A code ignores it. See
-  // journal/remote-memory.md.
-  bool disk_copy = false;
   // Releases a recalled slab at once if its stripe can then still lose another member, so that a
   // donor with unsaved pages need not save them. Off, and only the simulator sets it: a reclaim
   // then uses up one of the two losses that such a stripe is meant to survive, and is still late

@@ -135,10 +135,7 @@ void Placer::advance(Grade floor, bool only_quick) {
   const Instant now = context_.now();
   const Planner planner(survey_->usable(), history_, context_.options.protection,
                         survey_->rack_count(), max_bytes_, replacing_);
-  std::optional<Plan> plan = context_.options.disk_copy ? planner.with_disk_copy() : std::nullopt;
-  if (!plan || !reserve_disk(*plan)) {
-    plan = planner.ideal();
-  }
+  std::optional<Plan> plan = planner.ideal();
   if (only_quick && (!plan || plan->has_slow_donor())) {
     survey_->widen();
     if (may_settle()) {

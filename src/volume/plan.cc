@@ -185,14 +185,6 @@ std::optional<Plan> Planner::ideal() const {
   return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
-std::optional<Plan> Planner::with_disk_copy() const {
-  std::vector<Offer*> donors = pick_of_one_size(shape_.spare, fair_share(shape_));
-  if (shape_.is_coded() || donors.size() < shape_.spare) {
-    return std::nullopt;
-  }
-  return Plan{shape_, Grade::kWhole, std::move(donors)};
-}
-
 Plan Planner::makeshift() const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {

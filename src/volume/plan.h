@@ -32,9 +32,6 @@ class Planner {
 
   // The protection that was asked for, spread as evenly as the cluster's racks allow.
   std::optional<Plan> ideal() const;
-  // Copies, of which local disk holds one by choice. It shares no donor's fate, so racks matter
-  // only among the others.
-  std::optional<Plan> with_disk_copy() const;
   // The best that is left. It keeps the pages safe from the loss of a rack, with the disk's help,
   // unless the cluster has too few racks.
   Plan makeshift() const;

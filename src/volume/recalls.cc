@@ -45,17 +45,16 @@ void Recalls::answer(Stripe& stripe, Member& recalled, Instant now) {
     return;
   }
   const auto is_staying = [](const Member& member) {
-    return member.standing != Standing::kRecalled && !member.is_gone() && !member.damaged &&
-           member.reach() < Reach::kSilent;
+    return member.link() != nullptr && member.standing != Standing::kRecalled &&
+           !member.is_gone() && !member.damaged && member.reach() < Reach::kSilent;
   };
   const bool others_stay = stripe.is_enough(stripe.members_where(is_staying));
   if (others_stay && recalled.answer == RecallAnswer::kSpare) {
     return;
   }
   const Instant since = std::max(recalled.standing_since, now - kFreshness);
-  const MemberMask confirmed = stripe.members_where([&](const Member& member) {
-    return is_staying(member) && (member.link() == nullptr || member.link()->confirm(since));
-  });
+  const MemberMask confirmed = stripe.members_where(
+      [&](const Member& member) { return is_staying(member) && member.link()->confirm(since); });
   if (context_.options.releases_spares) {
     const auto has_one_to_spare = [&](MemberMask members) {
       return members != 0 && stripe.is_enough(members & (members - 1));

@@ -16,10 +16,9 @@ class RemoteMember final : public Member {
   }
   // Asks for the lease. The member is of no use unless `done` reports kOk.
   RemoteMember(std::shared_ptr<DonorLink> link, SlabIds::Held id, const LeaseTerms& terms,
-               uint16_t flags, DonorLink::LoadDone done)
+               DonorLink::LoadDone done)
       : RemoteMember(std::move(link), std::move(id), terms.slab_size) {
-    link_->ask_load({.kind = Kind::kLease, .flags = flags, .slab = slab()}, bytes_of(terms),
-                    std::move(done));
+    link_->ask_load({.kind = Kind::kLease, .slab = slab()}, bytes_of(terms), std::move(done));
   }
   ~RemoteMember() override { link_->release(*this); }
 
@@ -32,8 +31,7 @@ class RemoteMember final : public Member {
   }
   void write(std::span<const Extent> extents, std::span<const iovec> data, Handover handover,
              Precedence precedence, Done done) override {
-    const uint16_t flags =
-        (precedence == Precedence::kRepair ? kFlagRepair : 0) | (is_cache ? kFlagDiskCopy : 0);
+    const uint16_t flags = precedence == Precedence::kRepair ? kFlagRepair : 0;
     link_->request({.kind = Kind::kWrite, .flags = flags, .slab = slab()}, std::as_bytes(extents),
                    data, 0, std::move(done), handover);
   }

@@ -41,6 +41,9 @@ void Scrubber::step() {
   if (next_sample_at_ == Instant::max()) {
     next_sample_at_ = now + kFirstSampleAfter;
   }
+  if (std::exchange(context_.disk_is_suspect, false) && sample_local_disk()) {
+    return;
+  }
   if (now >= next_sample_at_) {
     const auto samples = static_cast<int64_t>(layout_.pages().size() / kRowsPerSample + 1);
     next_sample_at_ =
@@ -50,6 +53,20 @@ void Scrubber::step() {
     }
   }
   context_.wake_by(next_sample_at_);
+}
+
+// A sample that fails makes the disk suspect again, so this goes on until one can be read.
+bool Scrubber::sample_local_disk() {
+  const auto is_counted_on = [](const Member& member) {
+    return member.link() == nullptr && member.can_ask() && !member.damaged;
+  };
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    if (!sample_ && stripe.live_pages() > 0 && stripe.members_where(is_counted_on) != 0) {
+      uint32_t cursor = 0;
+      sample_.emplace(context_, layout_, stripe, cursor, /*most_rows=*/1);
+    }
+  });
+  return sample_.has_value();
 }
 
 // The one at the cursor if it has pages left, or else the next, going round.

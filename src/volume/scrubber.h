@@ -8,6 +8,7 @@ namespace spillway {
 
 // Reads every copy of every page, slowly and over and over, so that damage is found and repaired
 // while the other copies are still there. It leaves alone the stripes that are not sound.
+// Once local disk has failed a request, it tries the other slabs there without delay.
 class Scrubber {
  public:
   Scrubber(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
@@ -16,6 +17,7 @@ class Scrubber {
   void step();
 
  private:
+  bool sample_local_disk();
   Stripe* find_stripe(Instant now);
   void act_on(const RowSample::Flaw& flaw);
 

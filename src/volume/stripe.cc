@@ -36,10 +36,9 @@ Stripe::Stripe(StripeRecord record, Members members)
   for (const unsigned i : SetBits(record_.damaged_members() & low_bits(members_.size()))) {
     members_[i]->damaged = members_[i]->may_be_stale = true;
   }
-  // Local disk has a part in a stripe of so high a grade only by choice.
-  const MemberMask local = members_where([](const Member& one) { return one.link() == nullptr; });
-  for (const auto& member : members_) {
-    member->is_cache = local != 0 && grade_ > Grade::kPartlyLocal;
+  // A record that was made with `disk_copy` calls such a stripe whole. Its pages must move too.
+  if (members_where([](const Member& one) { return one.link() == nullptr; }) != 0) {
+    grade_ = std::min(grade_, Grade::kPartlyLocal);
   }
   for_each_page([this](Cell cell, PageNumber) {
     free_rows_ -= taken_[cell.row] ? 0 : 1;

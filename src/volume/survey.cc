@@ -249,9 +249,8 @@ void Survey::lease(Offer& offer) {
   };
   offer.stage = Stage::kLeasing;
   offer.leasing_since = context_.now();
-  offer.member = std::make_unique<RemoteMember>(
-      offer.link, context_.slab_ids.take_next(), LeaseTerms{size, max_lent},
-      context_.options.disk_copy ? kFlagDiskCopy : 0, done);
+  offer.member = std::make_unique<RemoteMember>(offer.link, context_.slab_ids.take_next(),
+                                                LeaseTerms{size, max_lent}, done);
 }
 
 std::vector<Offer*> Survey::usable() const {

@@ -1,6 +1,34 @@
+import subprocess
+
 import pytest
 
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(hosts=5, lend="256M", slab="4M")
+
+
+@pytest.fixture
+def freezable_disk(cleanup, cluster):
+    """Takes a host, and restarts it on a file system of its own. Gives a call that hangs that."""
+
+    def give(host):
+        image, mount = host.directory / "image", host.directory / "mount"
+        mount.mkdir()
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image, "256M"], check=True,
+                       stdout=subprocess.DEVNULL)
+        subprocess.run(["mount", "-o", "loop", image, mount], check=True)
+        cleanup.callback(subprocess.run, ["umount", "-l", mount])
+        host.configure(disk_directory=str(mount), shared_disk=False)
+        host.restart()
+
+        def freeze():
+            # This thaws it when its input closes, even if the test itself is killed.
+            cleanup.enter_context(subprocess.Popen(
+                ["sh", "-c", 'read _; fsfreeze -u "$0"', mount], stdin=subprocess.PIPE,
+                start_new_session=True))
+            subprocess.run(["fsfreeze", "-f", mount], check=True)
+
+        return freeze
+
+    return give

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from time import monotonic as now, sleep
 
 from . import scenarios
-from .rig import M, Device, Host, Program, during, together, until
+from .rig import M, Device, Program, during, together, until
 from .scenarios import PROTECTIONS, load
 
 MATES_AND_FOUR_RACKS = [0, 0, 0] + [1, 2, 3, 4] * 2
@@ -129,33 +129,11 @@ def zones(rig):
         rig.settle()
 
 
-def cached_without_disks(rig):
-    """With `disk_copy`, donors that have no disks all reclaim from a paused borrower. Then one dies."""
-    rig.trying("F27")
-    _, donors = rig.cluster([0, 1, 2, 3], disk_copy=True, park_limit=0)
-    disk = Device(rig, 64 * M).do("fill").begin("mix")
-    with disk.paused():
-        together(Host.reclaim, donors)
-    rig.settle()
-    rig.holders(disk)[0].restart(empty_disk=True)
-    rig.settle()
-    rig.finish()
-
-    _, donors = rig.cluster([0, 1, 2, 3], disk_copy=True)
-    Device(rig, 64 * M).do("fill").do("fill")
-    saved = sum(host.status()["saved_bytes"] for host in donors)
-    rig.saw("F27", "what donors wrote to their disks", saved, "==", 0)
-
-
-disk_copy_losses = with_settings(scenarios.losses, "disk_copy_losses", disk_copy=True)
 ALL = [
     slow_donor,
     loss_beside_a_slow_donor,
     own_rack,
     zones,
-    cached_without_disks,
-    with_settings(scenarios.disturb, "disk_copy_disturb", disk_copy=True),
-    disk_copy_losses,
 ] + [
     with_settings(scenario, f"unsaved_{scenario.__name__}", unsaved_limit=64 * M)
     for scenario in (scenarios.disturb, scenarios.losses, scenarios.reclaim_then_loss)

@@ -183,7 +183,6 @@ USING_THE_SWAP = [
     on_swap(donor_disks.old_disks),
     on_swap(fleet.zones),
     on_swap(fleet.loss_beside_a_slow_donor),
-    on_swap(fleet.disk_copy_losses, PROTECTIONS[:2]),
     on_swap(operations.no_master, PROTECTIONS[:2]),
 ] + [
     on_swap(scenario, TWO_COPIES)

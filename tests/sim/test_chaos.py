@@ -6,7 +6,6 @@ from bench.chaos import FIRST_WITH_REVIVALS, failures, run_all, run_seeds, total
 from harness import ROOT
 
 SLICE = 150
-FIRST_WITH_DISK_COPIES = 2_000_000_000
 FURTHER_SLICES = [pytest.param(n * SLICE, marks=pytest.mark.repeats) for n in (1, 2, 3)]
 PLANTED_BUGS = sorted((ROOT / "sim/planted").glob("*.patch"))
 RARE_PATHS = ("hedged_reads", "rerouted_writes", "pages_repaired", "pages_moved", "leases_expired",
@@ -26,10 +25,6 @@ def test_kills_and_revivals_among_them_break_no_promise():
     verdicts = run_all(range(FIRST_WITH_REVIVALS, FIRST_WITH_REVIVALS + SLICE // 2))
     assert failures(verdicts) == []
     assert total_counts(verdicts)["revivals"] > 1000
-
-
-def test_a_copy_on_the_borrowers_disk_breaks_no_promise():
-    assert failures(run_all(range(FIRST_WITH_DISK_COPIES, FIRST_WITH_DISK_COPIES + SLICE // 3))) == []
 
 
 def test_many_lost_pages_of_a_code_fail_instead_of_being_gathered_for_ever():

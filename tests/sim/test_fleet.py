@@ -28,9 +28,8 @@ def test_one_storm_after_another(protection):
         assert figures[storm]["seconds_until_whole"] < 30
 
 
-@pytest.mark.parametrize("design", [(), ("--disk-copy", "--donor-disk-rate=0")], ids=["default", "disk copy"])
-def test_a_donor_takes_back_40_gb_from_500_borrowers(design):
-    figures = simulate(*SMALL, *design, events="reclaim-500 audit")
+def test_a_donor_takes_back_40_gb_from_500_borrowers():
+    figures = simulate(*SMALL, events="reclaim-500 audit")
     assert figures["audit"]["read_gb"] > 40
     assert (figures["audit"]["wrong_pages"], figures["audit"]["lost_pages"]) == (0, 0)
     storm = figures["reclaim-500"]

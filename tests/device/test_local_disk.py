@@ -1,0 +1,54 @@
+"""How far a volume counts on the copies on its own host's disk."""
+
+import fcntl
+import os
+import struct
+
+import pytest
+
+from harness import MIB, PAGE, wait_until
+from harness.checks import assert_same, needs_root
+from harness.program import spillway
+
+SIZE = 8 * MIB
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Only host 1 lends at first, so local disk holds the second copy."""
+    hosts = start_cluster(hosts=4, lend=0, slab="1M")
+    hosts[1].lend("64M")
+    return hosts
+
+
+def fail_disk(host):
+    folder = os.open(host.directory / "mount", os.O_RDONLY)
+    fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSH))
+    os.close(folder)
+
+
+def test_a_copy_there_may_not_stand_in_for_a_donors(cluster):
+    host = cluster[0]
+    host.kill()
+    host.configure(disk_copy=True)
+    refusal = spillway("agent", "--config", host.config, check=False, timeout=20)
+    assert refusal.returncode != 0
+    assert "disk_copy" in refusal.stderr and "Remove it" in refusal.stderr
+    host.configure(disk_copy=False)
+    host.restart()
+
+
+@needs_root
+def test_one_failed_write_has_every_copy_there_tried(cluster, start_device, freezable_disk):
+    freezable_disk(cluster[0])
+    device = start_device(cluster[0], SIZE + MIB // 2)
+    data = device.fill()
+    fail_disk(cluster[0])
+    client = device.connect()
+    client.aio_pwrite(data[:PAGE], 0)
+    wait_until(lambda: "local disk failed" in device.log.read_text(), "the volume has noticed")
+    wait_until(lambda: (now := device.status())["degraded_bytes"] == now["disk_bytes"] > 0,
+               "every page with a copy on that disk counts as degraded")
+    cluster[1].reclaim()
+    assert_same(device.read(), data)
