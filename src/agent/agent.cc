@@ -220,6 +220,18 @@ Status Agent::reload() {
   return {};
 }
 
+void Agent::prepare_to_stop() {
+  if (unsaved_bytes() == 0) {
+    return;
+  }
+  spdlog::warn(
+      "stopping once {} of unsaved pages are on this host's disk, or their borrowers have moved "
+      "them. If that does not end, make room in `disk_directory`: a kill loses these copies",
+      format_size(unsaved_bytes()));
+  offer_->drain();
+  donor_->prepare_to_stop();
+}
+
 void Agent::announce_stop() const {
   const DonorStats held = donor_->stats();
   if (held.volumes == 0) {

@@ -28,6 +28,9 @@ class Agent {
   // has an error, which is also logged, nothing changes.
   Status reload();
 
+  // Starts to save, or have moved, the pages that are in this host's memory alone.
+  void prepare_to_stop();
+  uint64_t unsaved_bytes() const { return donor_->stats().unsaved_bytes; }
   // Logs what stopping now will cost.
   void announce_stop() const;
 

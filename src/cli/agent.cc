@@ -47,6 +47,10 @@ Result<int> run_agent(const Path& config_file) {
       received = 0;
     }
   }
+  agent->prepare_to_stop();
+  while (agent->unsaved_bytes() != 0) {
+    loop->turn(Duration::max());
+  }
   agent->announce_stop();
   return 0;
 }

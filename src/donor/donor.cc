@@ -36,7 +36,7 @@ class LeasingDonor final : public Donor, private Session::Host {
         reclaimer_(ledger_),
         fair_share_(ledger_),
         tick_timer_(clock_.new_timer([this] { tick(); })),
-        parking_timer_(clock_.new_timer([this] { park_expired(); })),
+        parking_timer_(clock_.new_timer([this] { park_what_is_due(); })),
         handshake_timer_(clock_.new_timer([this] { admit_waiting(); })),
         restore_timer_(clock_.new_timer([this] { restore(); })) {}
 
@@ -69,6 +69,11 @@ class LeasingDonor final : public Donor, private Session::Host {
   }
 
   void drain() override { reclaimer_.drain(); }
+
+  void prepare_to_stop() override {
+    stopping_ = true;
+    parking_timer_->set_soon();
+  }
 
   uint64_t untouched_bytes() const override {
     return std::min(ledger_.env().memory.untouched_bytes(), ledger_.stats().lent_bytes);
@@ -220,6 +225,9 @@ class LeasingDonor final : public Donor, private Session::Host {
     });
     ledger_.quotas().recount(ledger_.tenants());
     fair_share_.review(kTick);
+    if (stopping_) {
+      parking_timer_->set_soon();
+    }
     if (!sessions_.empty() || !ledger_.tenants().empty()) {
       tick_timer_->set(clock_.now() + kTick);
     }
@@ -260,14 +268,14 @@ class LeasingDonor final : public Donor, private Session::Host {
 
   // If the disk fails, the slabs stay in memory and the next tick tries again: their volume may
   // only be paused, and then all its donors would be destroying its pages at once.
-  void park_expired() {
+  void park_what_is_due() {
     for (auto& [token, tenant] : ledger_.tenants()) {
-      if (!tenant.expired) {
+      if (!tenant.expired && !stopping_) {
         continue;
       }
       for (auto next = tenant.slabs.begin(); next != tenant.slabs.end();) {
         Slab& slab = next++->second;  // Parking may destroy it.
-        if (tenant.is_death_attested) {
+        if (tenant.is_death_attested || (stopping_ && slab.unsaved_bytes != 0)) {
           ledger_.find_disk_for(slab);
         }
         if (slab.is_writable() && ledger_.can_park(slab)) {
@@ -292,6 +300,7 @@ class LeasingDonor final : public Donor, private Session::Host {
   std::set<uint64_t> awaiting_admission_;   // Those of them whose Hello has come.
   Duration handshake_time_{};               // Of this slice.
   uint64_t next_session_id_ = 0;
+  bool stopping_ = false;
   bool rejection_logged_ = false;  // In this tick: a stranger must not be able to flood the log.
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> parking_timer_;

@@ -36,6 +36,9 @@ class Donor {
   // Offers nothing more, and asks the volumes to move their pages away, never lowering their
   // protection. It has no deadline: it is over when all that is left is abandoned.
   virtual void drain() = 0;
+  // From now on it parks its slabs, even if it otherwise uses no disk.
+  // Whenever stats() shows nothing unsaved, it can be destroyed at the cost of no page.
+  virtual void prepare_to_stop() = 0;
 
   // The part of what is lent that the system still counts as available.
   virtual uint64_t untouched_bytes() const = 0;

@@ -74,6 +74,7 @@ class Ledger {
   bool disk_is_failing() const { return !options_.has_disk || env_.clock.now() < disk_retry_at_; }
   // Lets a donor that uses no disk park this slab all the same, if there is room. After its host's
   // reboot the memory must be free, and the pages must be kept in case that was no reboot.
+  // They must also outlast a stop of this donor.
   void find_disk_for(Slab& slab);
   // A slab that is all saved can always be parked; others, unless the disk fails or is busy enough.
   bool can_park(const Slab& slab) const;

@@ -39,7 +39,7 @@ struct DonorOptions {
   Duration reclaim_deadline = 1600ms;
 
   // With a disk, a slab is lent only if there is room to park it. Without one, a reclaim is late
-  // unless the volumes move their pages in time. See Ledger::find_disk_for() for one exception.
+  // unless the volumes move their pages in time. See Ledger::find_disk_for() for exceptions.
   bool has_disk = true;
   // Other donors use the same disk, so a volume would gain nothing by going to them for a quicker
   // one. Off, because a real host has one agent; `cluster up` turns it on. The gain was not
@@ -48,7 +48,7 @@ struct DonorOptions {
   // This much may be acknowledged from memory alone, and saved only when it must be parked. If all
   // that is lent fits, nothing reaches the disk in calm. Off, because a reclaim is late if the
   // disk cannot write this much by the deadline and the borrowers do not move it, and because a
-  // restart loses these copies. Set it where the host can wait for its memory. See
+  // crash loses these copies. Set it where the host can wait for its memory. See
   // journal/remote-memory.md.
   uint64_t unsaved_limit = 0;
   uint64_t save_size = 4 * kMiB;  // Of all the writes through at once, or one save of a quiet slab.

@@ -80,6 +80,45 @@ def test_a_donor_with_unsaved_pages_keeps_what_it_has_gathered_and_parked(start_
     assert_same(device.read(), data)
 
 
+def tell_to_stop(hosts):
+    for host in hosts:
+        assert host.status()["unsaved_bytes"] > 0
+        os.kill(host.pid, signal.SIGTERM)
+
+
+@pytest.mark.parametrize("settings", [{"unsaved_limit": "64M"}, {"park_limit": 0}],
+                         ids=["unsaved", "no_disks"])
+def test_all_holders_of_unsaved_pages_may_stop_at_once(start_cluster, start_device, settings):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", **settings)
+    device = start_device(cluster[0], SIZE)
+    for _ in range(2):
+        data = device.fill()
+        device.process.send_signal(signal.SIGSTOP)
+        tell_to_stop(cluster[1:])
+        for host in cluster[1:]:
+            wait_until(lambda: not host.serving, "it has stopped")
+            host.restart(keep_slabs=True)
+        device.process.send_signal(signal.SIGCONT)
+        assert_same(device.read(), data)
+        wait_until_whole(cluster, device)
+
+
+def test_a_donor_that_cannot_save_stops_once_the_pages_have_moved(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend="64M", slab="4M", park_limit=0, disk_limit=0)
+    cluster[0].configure(disk_limit="64M")
+    cluster[0].restart()
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    tell_to_stop(cluster[1:])
+    wait_until(lambda: all("stopping" in host.log.read_text() for host in cluster[1:]), "they know")
+    device.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: not any(host.serving for host in cluster[1:]), "they have stopped")
+    for host in cluster[1:]:
+        host.restart()
+    assert_same(device.read(), data)
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("harm", ["old", "scrambled", "noise", "cut short", "foreign"])
 def test_a_bad_disk_counts_for_nothing(cluster, start_device, harm):
