@@ -25,8 +25,8 @@ class DonorLink final : private Call::Caller {
   const Site& site() const { return site_; }
   // Whether it is in the borrower's rack.
   bool is_neighbour() const { return context_.racks.is_own_rack(site_); }
-  bool shares_another_zone_with(const DonorLink& other) const {
-    return context_.racks.share_another_zone(site_, other.site_);
+  bool shares_a_zone_with(const DonorLink& other, Protection shape, Racks::Outside outside) const {
+    return context_.racks.share_a_zone(site_, other.site_, shape, outside);
   }
 
   // Requests are allowed only while the link is up. Each `done` is called once, later.

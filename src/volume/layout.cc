@@ -295,8 +295,8 @@ void Layout::review() {
   for_each_stripe([this](Stripe& stripe) {
     stripe.record_damage();
     stripe.forget_overdue_if_all_are_back();
-    stripe.exposed = (context_.racks.suffice() && stripe.depends_on_one_rack()) ||
-                     stripe.depends_on_another_zone();
+    stripe.exposed =
+        (context_.racks.suffice() && stripe.depends_on_one_rack()) || stripe.depends_on_one_zone();
     note_disks(stripe);
     recount(stripe);
     publish(stripe);

@@ -52,7 +52,8 @@ const char* describe(Grade grade) {
       return "too few donors with slabs of one size have room, so the larger ones are partly "
              "wasted";
     case Grade::kCrowded:
-      return "too few racks have room, so a page's places are on distinct hosts but share racks";
+      return "too few racks have room, so a page's places are on distinct hosts but share racks or "
+             "a zone";
     case Grade::kWhole:
       return "donors in distinct racks have room again";
   }

@@ -178,7 +178,8 @@ Planner::Planner(std::vector<Offer*> offers, const PlacementHistory& history, Pr
 }
 
 std::optional<Plan> Planner::ideal() const {
-  std::vector<Offer*> donors = pick_of_one_size(shape_.width(), fair_share(shape_));
+  std::vector<Offer*> donors =
+      pick_of_one_size({shape_, shape_.width(), fair_share(shape_), Racks::Outside::kPossible});
   if (donors.size() < shape_.width()) {
     return std::nullopt;
   }
@@ -189,33 +190,33 @@ Plan Planner::makeshift() const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
-    std::vector<Offer*> donors = pick_of_any_size(shape.width(), per_rack);
+    std::vector<Offer*> donors = pick_of_any_size({shape, shape.width(), per_rack});
     if (donors.size() == shape.width()) {
       const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
-      const Grade most = are_of_one_size(donors) ? Grade::kWhole : Grade::kMixedSizes;
+      // Even in distinct racks it is short of the ideal, so they share a zone.
+      const Grade most = are_of_one_size(donors) ? Grade::kCrowded : Grade::kMixedSizes;
       return Plan{shape, std::min(grade, most), std::move(donors)};
     }
   }
-  std::vector<Offer*> donors = pick_of_any_size(copies.spare, 1);
+  std::vector<Offer*> donors = pick_of_any_size({copies, copies.spare, 1});
   const Protection shape{1, static_cast<unsigned>(donors.size())};
   const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
   return Plan{shape, grade, std::move(donors)};
 }
 
-// Up to `count` of the best, on distinct hosts, and no more in another zone than a stripe can lose.
-std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count,
-                                  size_t per_rack) const {
+// The best, on distinct hosts, and no more in one zone than a stripe can lose.
+std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, Spread spread) const {
   std::vector<Offer*> picked;
   uint64_t bytes_left = max_bytes_;
   for (Offer* offer : among) {
     const auto same_host = [offer](const Offer* other) {
       return other->link->site().host == offer->link->site().host;
     };
-    const auto same_zone = [offer](const Offer* other) {
-      return offer->link->shares_another_zone_with(*other->link);
+    const auto same_zone = [&](const Offer* other) {
+      return offer->link->shares_a_zone_with(*other->link, spread.shape, spread.outside);
     };
-    if (picked.size() < count && std::ranges::count_if(picked, same_zone) < shape_.spare &&
-        offer->load.slab_size <= bytes_left && count_in_rack(picked, *offer) < per_rack &&
+    if (picked.size() < spread.count && std::ranges::count_if(picked, same_zone) < shape_.spare &&
+        offer->load.slab_size <= bytes_left && count_in_rack(picked, *offer) < spread.per_rack &&
         std::ranges::none_of(picked, same_host)) {
       picked.push_back(offer);
       bytes_left -= offer->load.slab_size;
@@ -224,22 +225,22 @@ std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, size_t count
   return picked;
 }
 
-std::vector<Offer*> Planner::pick_of_one_size(size_t count, size_t per_rack) const {
+std::vector<Offer*> Planner::pick_of_one_size(Spread spread) const {
   std::vector<Offer*> most;
-  for (std::vector<Offer*> rest = offers_; !rest.empty() && most.size() < count;) {
+  for (std::vector<Offer*> rest = offers_; !rest.empty() && most.size() < spread.count;) {
     const auto others = std::stable_partition(
         rest.begin(), rest.end(),
         [size = rest.front()->usable_size](const Offer* one) { return one->usable_size == size; });
-    std::vector<Offer*> picked = pick({rest.begin(), others}, count, per_rack);
+    std::vector<Offer*> picked = pick({rest.begin(), others}, spread);
     most = picked.size() > most.size() ? std::move(picked) : std::move(most);
     rest.erase(rest.begin(), others);
   }
   return most;
 }
 
-std::vector<Offer*> Planner::pick_of_any_size(size_t count, size_t per_rack) const {
-  std::vector<Offer*> alike = pick_of_one_size(count, per_rack);
-  if (alike.size() == count || are_of_one_size(offers_)) {
+std::vector<Offer*> Planner::pick_of_any_size(Spread spread) const {
+  std::vector<Offer*> alike = pick_of_one_size(spread);
+  if (alike.size() == spread.count || are_of_one_size(offers_)) {
     return alike;
   }
   const uint64_t smallest = std::ranges::min(offers_, {}, &Offer::usable_size)->usable_size;
@@ -249,7 +250,7 @@ std::vector<Offer*> Planner::pick_of_any_size(size_t count, size_t per_rack) con
         1 - static_cast<double>(smallest) / static_cast<double>(offer->usable_size);
     return !replacing_ && waste > 0 && fullness_of(*offer) > 1 - kLargestReserve * waste;
   });
-  std::vector<Offer*> mixed = pick(affordable, count, per_rack);
+  std::vector<Offer*> mixed = pick(affordable, spread);
   return mixed.size() > alike.size() ? mixed : alike;
 }
 

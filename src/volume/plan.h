@@ -30,16 +30,24 @@ class Planner {
   Planner(std::vector<Offer*> offers, const PlacementHistory& history, Protection shape,
           size_t racks, uint64_t max_bytes, bool replacing);
 
-  // The protection that was asked for, spread as evenly as the cluster's racks allow.
+  // The protection that was asked for, spread as evenly as the cluster's racks and zones allow.
   std::optional<Plan> ideal() const;
-  // The best that is left. It keeps the pages safe from the loss of a rack, with the disk's help,
-  // unless the cluster has too few racks.
+  // The best that is left. It keeps the pages safe from the loss of a rack or a zone, with the
+  // disk's help, unless the cluster has too few of them.
   Plan makeshift() const;
 
  private:
-  std::vector<Offer*> pick(const std::vector<Offer*>& among, size_t count, size_t per_rack) const;
-  std::vector<Offer*> pick_of_one_size(size_t count, size_t per_rack) const;
-  std::vector<Offer*> pick_of_any_size(size_t count, size_t per_rack) const;
+  // How many donors are wanted for a stripe, and how far apart.
+  struct Spread {
+    Protection shape;
+    size_t count;
+    size_t per_rack;
+    Racks::Outside outside = Racks::Outside::kKnown;
+  };
+
+  std::vector<Offer*> pick(const std::vector<Offer*>& among, Spread spread) const;
+  std::vector<Offer*> pick_of_one_size(Spread spread) const;
+  std::vector<Offer*> pick_of_any_size(Spread spread) const;
   size_t fair_share(Protection shape) const { return (shape.width() + racks_ - 1) / racks_; }
 
   std::vector<Offer*> offers_;  // Best first.

@@ -14,10 +14,13 @@ namespace spillway {
 // keeps a stripe from depending on one rack.
 class Racks {
  public:
+  // Which hosts count as outside the borrower's zone.
+  enum class Outside : uint8_t { kKnown, kPossible };
+
   // `options` must outlive it.
   explicit Racks(const VolumeOptions& options) : options_(options) { refresh(); }
 
-  // A host has said where it is. Returns whether count() has changed.
+  // A host has said where it is. Returns whether that asks more or less of any stripe.
   bool note(const Address& address, const Site& site);
   // Call it when the candidates have changed, or the borrower's site.
   void refresh();
@@ -30,26 +33,28 @@ class Racks {
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }
   bool is_own_rack(const Site& donor) const { return donor.rack == own_.rack; }
-  // Whether the borrower could outlive a zone that has both these donors. Its own zone takes it
-  // along. A borrower or a donor that names no zone is protected only by racks.
-  bool share_another_zone(const Site& one, const Site& other) const {
-    return !own_.zone.empty() && !one.zone.empty() && one.zone == other.zone &&
-           one.zone != own_.zone;
-  }
+  // Whether these donors are in one zone, whose loss a stripe of this shape must survive. The
+  // borrower's own counts only if enough hosts are `outside` it. A borrower or a donor that names
+  // no zone is protected only by racks.
+  bool share_a_zone(const Site& one, const Site& other, Protection shape, Outside outside) const;
   // The candidates that are known to be in the borrower's rack. One may be its own host.
   const std::vector<Address>& neighbours() const { return neighbours_; }
 
  private:
   void recount();
+  void recount_zones();
   size_t needed() const;
 
   const VolumeOptions& options_;
   Site own_;  // As a donor there would name it.
   std::vector<Address> neighbours_;
   std::set<Address> own_addresses_;
-  std::map<Address, std::string> heard_;  // The rack that each host named last.
+  std::map<Address, Site> heard_;  // Where each host last said that it is.
   size_t count_ = 1;
   bool all_listed_ = true;
+  // How many members of a stripe the other zones could hold: for certain, and with unheard hosts.
+  size_t known_outside_ = 0;
+  size_t possible_outside_ = 0;
 };
 
 }  // namespace spillway

@@ -108,8 +108,10 @@ bool Stripe::depends_on_one_rack() const {
   });
 }
 
-bool Stripe::depends_on_another_zone() const {
-  return could_be_lost_at_once(*this, std::mem_fn(&DonorLink::shares_another_zone_with));
+bool Stripe::depends_on_one_zone() const {
+  return could_be_lost_at_once(*this, [this](const DonorLink& one, const DonorLink& other) {
+    return one.shares_a_zone_with(other, shape_, Racks::Outside::kKnown);
+  });
 }
 
 bool Stripe::is_enough(MemberMask members) const {

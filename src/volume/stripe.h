@@ -18,7 +18,7 @@ enum class Grade : uint8_t {
   kUncoded,                                  // Copies, for want of enough donors for the code.
   kFewRacks,    // As asked, but in so few racks that the loss of one would take it.
   kMixedSizes,  // As asked, but a smaller slab wastes most of the others.
-  kCrowded,     // As asked. Some members share a rack, but no more than it can lose.
+  kCrowded,     // As asked. Some share a rack that it can lose, or the only zone known.
   kWhole,
 };
 constexpr Grade kAnyGrade = Grade::kLocal;
@@ -76,7 +76,7 @@ class Stripe {
   // It is not degraded, and each of its donors has answered a request from `time` or later.
   bool is_confirmed_whole(Instant time) const;
   bool depends_on_one_rack() const;
-  bool depends_on_another_zone() const;      // Than the borrower's.
+  bool depends_on_one_zone() const;          // See Racks::share_a_zone().
   bool is_enough(MemberMask members) const;  // To read every page.
 
   uint32_t rows() const { return rows_; }
@@ -131,7 +131,7 @@ class Stripe {
   // For the Layout.
   uint32_t offered_pages = 0;
   bool slow = false;     // As has_slow_donor() was at the last review.
-  bool exposed = false;  // It depends on one rack, though there are enough, or on another zone.
+  bool exposed = false;  // It depends on one rack or zone, though there are enough.
   bool only_for_moves = false;
   unsigned idle_ticks = 0;
   // For UrgentWrites.

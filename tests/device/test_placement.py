@@ -35,6 +35,20 @@ def test_another_zone_may_be_lost_though_it_has_most_of_the_room(start_cluster, 
     assert device.read() == data
 
 
+def test_so_may_the_donors_of_the_borrowers_own_zone(start_cluster, start_device):
+    cluster = start_cluster(hosts=5, slab="1M")
+    for zone, hosts in {"here": cluster[:4], "there": cluster[4:]}.items():
+        for host in hosts:
+            host.configure(zone=zone, lend="1G" if zone == "here" else "64M")
+            host.restart()
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    for host in cluster[1:4]:
+        host.wipe()
+    assert device.status()["unreachable_bytes"] == 0
+    assert device.read() == data
+
+
 @pytest.mark.alone
 def test_a_donor_that_stalls_is_named(start_cluster, start_device):
     cluster = start_cluster(hosts=3)

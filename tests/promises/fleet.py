@@ -111,16 +111,13 @@ def own_rack(rig):
 
 
 def zones(rig):
-    """Four zones have two racks each. All but the borrower's die in turn, and come back empty."""
+    """Three zones have two racks each. Each zone's donors die in turn, and come back empty."""
     rig.trying("F26")
-    racks = [0] + [0, 1] + [2, 3, 4, 5, 6, 7] * 2
+    racks = [0] + [0, 1, 2, 3, 4, 5] * 2
     special = {number: {"zone": f"zone{rack // 2}"} for number, rack in enumerate(racks)}
     _, donors = rig.cluster(racks, special=special)
-    for host in donors[:2]:  # Or a copy in the borrower's own zone would be all that is tried.
-        host.offer = 16 * M
-        host.lend()
     load(rig, PROTECTIONS, ["heap"])
-    for zone in rig.random.sample(range(1, 4), 3):
+    for zone in rig.random.sample(range(3), 3):
         if not rig.whole():
             return
         victims = [host for host in donors if host.domain == f"zone{zone}"]

@@ -82,11 +82,9 @@ def in_force(record, borrower, figures):
     """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so.
 
     Faults add up until a status that was asked for after them has said that the volume is whole.
-    Any zone but the borrower's own takes the place of a rack.
+    Where hosts have zones, a zone takes the place of a rack.
     """
-    zones = {e["host"]: e["settings"].get("zone") for e in record.of("host")}
-    racks = {e["host"]: e["rack"] for e in record.of("host")}
-    racks |= {host: zone for host, zone in zones.items() if zone != zones[borrower["host"]]}
+    racks = {e["host"]: e["settings"].get("zone", e["rack"]) for e in record.of("host")}
     (most, racks_needed), name = SURVIVES[borrower["protection"]], borrower["name"]
     allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
     allowed |= ON_TRIAL

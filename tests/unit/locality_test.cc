@@ -110,6 +110,58 @@ TEST_P(TwoZones, PagesThatWerePlacedBeforeTheBorrowerKnewItsZoneAreMoved) {
   EXPECT_TRUE(volume.read_all());
 }
 
+class OwnZone : public testing::TestWithParam<const char*> {
+ protected:
+  static constexpr size_t kZones = 3;
+
+  void for_each_donor(bool in_own_zone, const std::function<void(size_t)>& act) {
+    for (size_t i = 0; i < cluster.size(); ++i) {
+      if ((i % kZones == 0) == in_own_zone) {
+        act(i);
+      }
+    }
+  }
+  void lose_own_zone() {
+    for_each_donor(true, [this](size_t i) { cluster.crash(i); });
+  }
+
+  TestCluster cluster{{.donors = 6 * kZones, .racks = 6 * kZones, .zones = kZones}};
+  CheckedVolume volume{cluster, GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(Zones, OwnZone, testing::Values("2", "3", "4+2"));
+
+TEST_P(OwnZone, MayBeLostThoughItHasMostOfTheRoom) {
+  for_each_donor(true, [this](size_t i) { cluster.donor(i).set_offer(kGiB); });
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  EXPECT_EQ(volume.stats().degraded_bytes + volume.stats().makeshift_bytes, 0);
+  lose_own_zone();
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST_P(OwnZone, MayBeLostThoughItHasAllTheRoom) {
+  for_each_donor(false, [this](size_t i) { cluster.donor(i).set_offer(0); });
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  lose_own_zone();
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST_P(OwnZone, IsLeftOnceTheOthersAnswer) {
+  for_each_donor(false, [this](size_t i) { cluster.stop(i); });
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  EXPECT_EQ(volume.stats().disk_bytes, 0);
+  for_each_donor(false, [this](size_t i) { cluster.start(i); });
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume.stats().makeshift_bytes == 0; }, 30s));
+  lose_own_zone();
+  EXPECT_TRUE(volume.read_all());
+}
+
+TEST(Zones, OneAloneIsAsGoodAsNone) {
+  TestCluster cluster({.zones = 1});
+  CheckedVolume volume(cluster);
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  EXPECT_EQ(volume.stats().degraded_bytes + volume.stats().makeshift_bytes, 0);
+}
+
 TEST(Zones, AreHiddenFromABorrowerThatKnowsOnlyRacks) {
   const Welcome welcome = Welcome::from({"h1", "r1", "east"});
   EXPECT_EQ(welcome.rack.escaped(), "r1");
