@@ -19,6 +19,8 @@ constexpr uint64_t kZerosPerBufferedByte = 1024;
 constexpr size_t kMaxWaitingWrites = 4096;
 constexpr uint64_t kMaxWaitingBytesOfAllClients = 256 * kMiB;
 constexpr Duration kRoomCheckInterval = 100ms;
+// A trim takes a few milliseconds a GiB, in which the volume does nothing else.
+constexpr uint64_t kTrimmedBytesPerTurn = 1 * kGiB;
 constexpr size_t kMaxSendParts = 64;
 constexpr uint64_t kMaxLoggedFailures = 10;
 
@@ -51,7 +53,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, block::Bloc
   stream_->on_ready([this] {
     if (wants_input()) {
       receive();
-    } else if (replies_.empty()) {
+    } else if (!awaits_stream_) {
       part();  // Nothing was wanted of the stream, so it can only have ended.
     }
     pump();
@@ -61,6 +63,7 @@ Connection::Connection(Clock& clock, std::unique_ptr<Stream> stream, block::Bloc
 // Runs at the end of a turn in which requests finished, so that their replies share a system call.
 void Connection::pump() {
   send();
+  trimmed_bytes_ = 0;
   if (const Status parsed = parse(); !parsed) {
     spdlog::warn("closing an NBD connection: {}", parsed.error().message);
     listening_ = false;
@@ -68,7 +71,11 @@ void Connection::pump() {
   if (!listening_ && executing_ == 0 && replies_.empty()) {
     return std::exchange(on_finished_, {})();
   }
+  if (trimmed_bytes_ >= kTrimmedBytesPerTurn) {
+    pump_->set(clock_.now() + 1ns);  // Later than now, so in the loop's next turn.
+  }
   if (stream_) {
+    awaits_stream_ = wants_input() || !replies_.empty();
     stream_->want(wants_input(), /*to_send=*/!replies_.empty());
   }
   if (listening_ && !room_check_->is_set() && is_window_full()) {
@@ -77,7 +84,8 @@ void Connection::pump() {
 }
 
 bool Connection::wants_input() const {
-  return listening_ && (receiving_ || !is_window_full() || reads_past_window());
+  return listening_ && trimmed_bytes_ < kTrimmedBytesPerTurn &&
+         (receiving_ || !is_window_full() || reads_past_window());
 }
 
 bool Connection::is_window_full() const {
@@ -207,6 +215,9 @@ void Connection::execute(std::shared_ptr<Exchange> exchange) {
     return queue_reply(std::move(exchange));
   }
   ++executing_;
+  if (operation_of(request) == block::Operation::kDiscard) {
+    trimmed_bytes_ += request.length;
+  }
   const auto done = [this, exchange](bool ok) {
     --executing_;
     if (!ok && stream_) {

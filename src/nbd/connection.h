@@ -79,6 +79,8 @@ class Connection {
   bool write_is_held_back_ = false;  // The inbox begins with one that could not be kept.
   Handshake handshake_;
   bool listening_ = true;
+  bool awaits_stream_ = true;   // As it was last told. Room can return at any time since.
+  uint64_t trimmed_bytes_ = 0;  // In this turn.
 
   // A request passes through these in turn.
   Buffer inbox_;

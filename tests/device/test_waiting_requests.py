@@ -2,6 +2,7 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -101,6 +102,25 @@ def test_reads_and_trims_pass_their_own_clients_waiting_writes(start_cluster, st
     poll_until(client, lambda: client.aio_in_flight() == 0)
     assert all(map(client.aio_command_completed, writes))
     assert device.read()[64 * MIB:].rstrip(b"\0") == b"x" * count * size
+
+
+def test_a_client_may_go_on_sending_while_room_returns(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, lend=0, disk_limit=0)
+    device = start_device(cluster[0], 128 * MIB)
+    first, second = device.connect(), device.connect()
+    for offset in range(0, 64 * MIB, MIB):
+        start_write(first, b"x" * MIB, offset)
+    poll_until(first, lambda: first.aio_get_direction() == nbd.AIO_DIRECTION_READ)
+    offsets = iter(range(64 * MIB, device.size, PAGE))
+    writes = [start_write(second, b"y" * PAGE, next(offsets)) for _ in range(500)]
+    poll_until(second, lambda: second.aio_get_direction() == nbd.AIO_DIRECTION_READ)
+    with ThreadPoolExecutor() as pool:
+        pool.map(lambda donor: donor.lend("256M"), cluster[1:])
+        while second.aio_in_flight() == len(writes):
+            writes.append(start_write(second, b"y" * PAGE, next(offsets)))
+            second.poll(2)
+    for write in writes:
+        finishes(second, write)
 
 
 def start_large_writes(client, count):

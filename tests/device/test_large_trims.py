@@ -1,0 +1,22 @@
+"""Trims of a large device take their turn."""
+
+import socket
+import struct
+
+from harness import GIB, PAGE, process
+
+REQUEST_MAGIC, TRIM = 0x25609513, 4
+
+
+def test_a_deep_queue_of_large_trims_holds_up_no_other_client(start_cluster, start_device):
+    device = start_device(start_cluster(hosts=3)[0], 8192 * GIB)
+    trimmer, reader = device.connect(), device.connect()
+    trims = [struct.pack(">IHHQQI", REQUEST_MAGIC, 0, TRIM, i, i * 2 * GIB, 2 * GIB)
+             for i in range(1, 4096)]
+    with socket.fromfd(trimmer.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM) as raw:
+        raw.settimeout(20)
+        raw.sendall(b"".join(trims))
+        raw.recv(1)
+        began = process.cpu_seconds(device.process.pid)
+        assert reader.pread(PAGE, 0) == bytes(PAGE)
+        assert process.cpu_seconds(device.process.pid) - began < 3
