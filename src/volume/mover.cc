@@ -29,9 +29,16 @@ constexpr Duration kShortestRest = 50ms;
 constexpr unsigned kMaxRestDoublings = 7;
 
 // Torn ones, once all that could be read from them has been moved. And once the stripe can never
-// be decoded again, those without pages of their own.
+// be decoded again, those without pages of their own. And all, if only a write that hangs on local
+// disk keeps the stripe.
 MemberMask useless_members_of(const Stripe& stripe) {
   const MemberMask left = stripe.members_left();
+  const auto is_hung_disk = [](Member& one) {
+    return !one.link() && one.reach() == Reach::kSilent;
+  };
+  if (stripe.live_pages() == 0 && stripe.members_where(is_hung_disk) != 0) {
+    return left;
+  }
   const MemberMask torn = left & stripe.members_where(std::mem_fn(&Member::may_be_stale));
   if (torn != 0 && stripe.are_all_pages_lost()) {
     return torn;

@@ -51,4 +51,22 @@ def test_one_failed_write_has_every_copy_there_tried(cluster, start_device, free
     wait_until(lambda: (now := device.status())["degraded_bytes"] == now["disk_bytes"] > 0,
                "every page with a copy on that disk counts as degraded")
     cluster[1].reclaim()
+    for host in cluster[2:]:
+        host.lend("64M")
+    assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_write_that_hangs_there_holds_up_no_drain(cluster, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[0])
+    device = start_device(cluster[0], MIB // 2)
+    data = device.fill()
+    freeze()
+    sent = device.status()["sent_bytes"]
+    client = device.connect()
+    client.aio_pwrite(data[:4 * PAGE], 0)
+    wait_until(lambda: device.status()["sent_bytes"] >= sent + 4 * PAGE, "the write has begun")
+    for host in cluster[2:]:
+        host.lend("64M")
+    cluster[1].command("drain", "--timeout", "20")
     assert_same(device.read(), data)
