@@ -46,9 +46,15 @@ Result<ClusterSecrets> read_secrets(const Path& path) {
     return failure("every user may open {0}; run `chmod 600 {0}`", path.string());
   }
   ClusterSecrets secrets;
-  std::istringstream words(text);
-  for (std::string secret; words >> secret;) {
-    secrets.push_back(secret);
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::istringstream words(
+      text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
+  for (std::string word; words >> word;) {
+    if (word.starts_with('#')) {
+      std::getline(words, word);
+    } else {
+      secrets.push_back(word);
+    }
   }
   const auto is_fit = [](const std::string& secret) {
     return secret.size() >= kMinSecretLength &&
@@ -56,7 +62,8 @@ Result<ClusterSecrets> read_secrets(const Path& path) {
   };
   if (secrets.empty() || !std::ranges::all_of(secrets, is_fit)) {
     return failure(
-        "each line of {} must be at least {} printable characters, as from `openssl rand -hex 32`",
+        "{} needs a secret, and each must be at least {} printable characters, as from `openssl "
+        "rand -hex 32`; a word that begins with # begins a comment",
         path.string(), kMinSecretLength);
   }
   return secrets;

@@ -255,6 +255,17 @@ def test_a_host_that_missed_a_rotation_is_shut_out_told_so_and_recovers(start_cl
     assert_same(device.read(), data)
 
 
+@pytest.mark.parametrize("form", ["{new}\n#{old}\n", "# {old}\n{new}", "{new} #{old}",
+                                  "\ufeff#{old}\r\n{new}  # not {old}\r\n"])
+def test_a_secret_that_is_commented_out_is_none(start_cluster, form):
+    cluster = start_cluster(hosts=1)
+    old, new = os.urandom(32).hex(), os.urandom(32).hex()
+    set_secrets(cluster, cluster.hosts, new)
+    only_the_new = cluster[0].status()["secrets"]
+    set_secrets(cluster, cluster.hosts, form.format(old=old, new=new))
+    assert cluster[0].status()["secrets"] == only_the_new
+
+
 def test_reload_reports_a_bad_file_and_a_borrower_that_missed_it(start_cluster, start_device):
     cluster = start_cluster(hosts=1)
     secrets = cluster[0].status()["secrets"]
