@@ -76,7 +76,7 @@ std::string own_address_for(const BorrowerRecord& record) {
 BorrowerRecords::BorrowerRecords(Path runtime, const Path& disk_directory, std::string host)
     : runtime_(std::move(runtime)),
       durable_(disk_directory / "enrolments"),
-      deaths_(disk_directory / "deaths"),
+      deaths_(deaths_in(disk_directory)),
       name_(std::move(host)),
       hardware_(hardware_identity()),
       disk_locks_(disk_directory / kLifeLockFile, LastingLocks::IfMissing::kCreate),
@@ -229,11 +229,16 @@ void BorrowerRecords::remove(const Key& key) {
 }
 
 void BorrowerRecords::save_death(const Key& key, const Enrolment& dead) {
-  disk_scribe_.change(deaths_ / key, encode_record({.enrolled = true, .enrolment = dead}));
-  saved_deaths_.push_back(key);
+  const Key name = dead.marker.empty() ? key : dead.marker.filename().string();
+  disk_scribe_.change(deaths_ / name, encode_record({.enrolled = true, .enrolment = dead}));
+  saved_deaths_.push_back(name);
   for (; saved_deaths_.size() > kMaxSavedDeaths; saved_deaths_.pop_front()) {
     disk_scribe_.change(deaths_ / saved_deaths_.front(), std::nullopt);
   }
+}
+
+void BorrowerRecords::remove_death(const Key& name) {
+  disk_scribe_.change(deaths_ / name, std::nullopt);
 }
 
 std::vector<BorrowerRecords::PastDeath> BorrowerRecords::load_deaths() {

@@ -55,7 +55,9 @@ class BorrowerRecords {
   void retry_failures();
 
   // The latest known deaths are kept on the disk beyond their records, to remind donors of.
+  // Each is named as the volume's marker is, or else by its key.
   void save_death(const Key& key, const Enrolment& dead);
+  void remove_death(const Key& name);
   // Oldest first. Call it once, before the above.
   std::vector<PastDeath> load_deaths();
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "os/limits.h"
 
@@ -53,20 +54,47 @@ Reaper::Reaper(const Environment& env, BorrowerRecords& records, const Terms& te
 }
 
 void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death) {
+  if (death == Death::kKnown && !(dead.donors.empty() && dead.marker.empty())) {
+    records_.save_death(key, dead);
+  }
   if (dead.donors.empty()) {
     return records_.remove(key);
   }
   spdlog::info("borrower {} {}; telling its {} donors", dead.name,
                death == Death::kKnown ? "has exited" : "seems to have died in a reboot",
                dead.donors.size());
-  if (death == Death::kKnown) {
-    records_.save_death(key, dead);
-  }
   const DeathReport report{death, env_.random.draw<uint32_t>(), &terms_.candidates};
   const auto volume = std::make_shared<DeadVolume>(
       DeadVolume{key, dead.credential, report, env_.clock.now(), dead.donors.size()});
   for (const Address& donor : dead.donors) {
     enqueue(donor, volume);
+  }
+  timer_->set_soon();
+}
+
+void Reaper::spare(const Enrolment& living) {
+  std::set<BorrowerRecords::Key> keys;
+  const auto is_it = [&](const std::shared_ptr<DeadVolume>& volume) {
+    if (volume->credential == living.credential) {
+      keys.insert(volume->key);
+    }
+    return volume->credential == living.credential;
+  };
+  std::erase_if(to_repeat_, [&](const auto& entry) { return is_it(entry.second.second); });
+  for (auto& [donor, backlog] : backlogs_) {
+    if (backlog.message && is_it(backlog.volumes.front())) {
+      backlog.message.reset();
+      ready_.push_back(donor);
+    }
+    std::erase_if(backlog.volumes, is_it);
+  }
+  std::erase_if(backlogs_, [](const auto& entry) { return entry.second.volumes.empty(); });
+  std::erase_if(ready_, [this](const Address& donor) { return !backlogs_.contains(donor); });
+  std::erase_if(resting_, [this](const auto& entry) { return !backlogs_.contains(entry.second); });
+  for (const BorrowerRecords::Key& key : keys) {
+    records_.remove(key);
+    records_.remove_death(key);
+    records_.remove_death(living.marker.filename());
   }
   timer_->set_soon();
 }

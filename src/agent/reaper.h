@@ -21,6 +21,8 @@ class Reaper {
 
   // Its record is removed when all its donors have been told.
   void release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death);
+  // Says no more of a volume with a state folder that has enrolled, whatever it was taken for.
+  void spare(const Enrolment& living);
 
  private:
   struct DeadVolume {

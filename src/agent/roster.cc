@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/figures.h"
+#include "control/lasting_volumes.h"
 #include "protocol/handshake.h"
 
 namespace spillway {
@@ -148,6 +149,9 @@ void Roster::enrol(Members::iterator member, Enrolment enrolment) {
   enrolment.donors = std::move(record.enrolment.donors);
   record.enrolment = std::move(enrolment);
   if (is_new) {
+    if (const Path& marker = record.enrolment.marker; !marker.empty() && !is_marker_gone(marker)) {
+      reaper_.spare(record.enrolment);
+    }
     record.disk_lock = records_.disk_lock_of(record.enrolment);
     if (!member->caller_is_the_borrower()) {
       record.process.pid = 0;  // It is out of sight, so only its locks can tell of its death.

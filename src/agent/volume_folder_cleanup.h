@@ -9,8 +9,8 @@
 
 namespace spillway {
 
-// Removes the slabs on local disk of the volumes whose state has been deleted, or lost in a reboot.
-// It goes by what is on the disk, so it needs no record of them.
+// Removes the witnesses and the slabs on local disk of the volumes whose state has been deleted, or
+// lost in a reboot. It goes by what it finds, so it needs no record of them.
 class VolumeFolderCleanup {
  public:
   VolumeFolderCleanup(Clock& clock, const Path& disk_directory);

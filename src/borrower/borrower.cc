@@ -196,6 +196,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     Environment env = system_->environment();
     env.state = folder_ ? &folder_->store() : nullptr;
     TRY_ASSIGN(volume_, Volume::create(env, std::move(volume)));
+    if (const Status disowned = folder_ ? folder_->disown_copies() : Status(); !disowned) {
+      spdlog::warn("{}: {}", options_.name, disowned.error().message);
+    }
     enrolment_.protection = volume_->protection();
     enrolment_.donors = volume_->donors();
     enrolment_.credential = volume_->credential();

@@ -1,10 +1,12 @@
 #include "borrower/state_folder.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "control/lasting_volumes.h"
+#include "control/witness_memory.h"
 #include "os/system_random.h"
 #include "volume/state_file.h"
 
@@ -14,6 +16,8 @@ namespace {
 // While this file exists, the others are being made or removed, and mean nothing.
 constexpr const char* kUnfinishedFile = "unfinished";
 constexpr const char* kTermsFile = "terms";
+// It holds its own inode, and then the folder's path.
+constexpr const char* kOriginFile = "origin";
 constexpr std::string_view kMarkerPrefix = "id-";
 
 }  // namespace
@@ -25,6 +29,7 @@ Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder) {
   std::unique_ptr<StateFolder> opened(new StateFolder(std::move(store)));
   const bool holds_volume = !names.empty() && std::ranges::count(names, kUnfinishedFile) == 0;
   TRY(holds_volume ? opened->read(names) : opened->begin());
+  opened->call_witness();
   return opened;
 }
 
@@ -56,21 +61,62 @@ Status StateFolder::read(const std::vector<std::string>& names) {
     return failure("its marker has been deleted, so the agent may have freed its slabs");
   }
   marker_name_ = *marker;
-  return check_that_it_is_the_original();
+  return check_that_it_is_the_original(std::ranges::count(names, kOriginFile) != 0);
 }
 
 // A copy would free the original's slabs, or serve pages that have been overwritten since. And the
 // agent takes a folder that has moved for a deleted one.
-Status StateFolder::check_that_it_is_the_original() const {
+Status StateFolder::check_that_it_is_the_original(bool has_origin) const {
   const Path link =
       volume_folders_in(terms_->system.disk_directory) / (marker_name_ + kMarkerLinkExtension);
   std::error_code problem;
-  const Path original = std::filesystem::read_symlink(link, problem);
-  if (!problem && !std::filesystem::equivalent(original, marker(), problem)) {
+  TRY_ASSIGN(const Path original, has_origin
+                                      ? read_origin()
+                                      : std::filesystem::read_symlink(link, problem).parent_path());
+  if (!problem && original != store_->folder()) {
     return failure("it has been copied or moved from {}, and can be revived only there",
-                   original.parent_path().string());
+                   original.string());
+  }
+  if (std::filesystem::exists(deaths_in(terms_->system.disk_directory) / marker_name_, problem)) {
+    return failure(
+        "the folder has been away, so the agent has freed its slabs. Delete it to begin an empty "
+        "volume");
   }
   return {};
+}
+
+Result<Path> StateFolder::read_origin() const {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kOriginFile));
+  const auto inode = decode_front<uint64_t>(file.fixed());
+  if (!inode) {
+    return damaged_state(kOriginFile);
+  }
+  const Bytes rest = file.fixed().subspan(sizeof *inode);
+  Path folder = std::string(reinterpret_cast<const char*>(rest.data()), rest.size());
+  TRY_ASSIGN(const uint64_t real_inode, store_->inode_of(kOriginFile));
+  if (folder == store_->folder() && *inode != real_inode) {
+    return failure(
+        "it has been put back from a copy, and may give stale pages. Delete the folder to begin an "
+        "empty volume");
+  }
+  return folder;
+}
+
+Status StateFolder::disown_copies() {
+  TRY_ASSIGN(const uint64_t inode, store_->next_inode());
+  const std::string fixed =
+      std::string(reinterpret_cast<const char*>(&inode), sizeof inode) + store_->folder().string();
+  return StateFile::write(*store_, kOriginFile, std::as_bytes(std::span(fixed)));
+}
+
+// To refuse a revival for want of it would lose every page.
+void StateFolder::call_witness() {
+  if (Result<MappedFile> witness = attach_witness(marker())) {
+    store_->set_witness(*std::move(witness));
+  } else {
+    spdlog::warn("files that are put back in {} may go unnoticed: {}", store_->folder().string(),
+                 witness.error().message);
+  }
 }
 
 Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
@@ -102,6 +148,7 @@ void StateFolder::erase() {
   std::ignore = store_->write(kUnfinishedFile, {});  // Or a kill now leaves what is refused.
   remove_contents();
   finish();
+  remove_abandoned_witnesses();
   if (!disk_folder_.empty()) {
     std::ignore = remove_volume_folder(disk_folder_);  // Or the agent does.
   }

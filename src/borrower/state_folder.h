@@ -28,6 +28,8 @@ class StateFolder {
 
   // The disk directory stays that of the first terms, since the slabs do.
   Status save_terms(Terms terms);
+  // From now on no earlier copy of the folder is accepted, even over its own files.
+  Status disown_copies();
   // From now on the next process revives the volume. Its terms must have been saved.
   void finish();
   // Removes everything, on local disk too. Once this has begun, no process revives the volume.
@@ -38,7 +40,9 @@ class StateFolder {
 
   Status begin();
   Status read(const std::vector<std::string>& names);
-  Status check_that_it_is_the_original() const;
+  Status check_that_it_is_the_original(bool has_origin) const;
+  Result<Path> read_origin() const;
+  void call_witness();
   void remove_contents();
 
   std::unique_ptr<MappedStateStore> store_;

@@ -19,6 +19,12 @@ inline Path volume_folders_in(const Path& disk_directory) {
 // Beside each of those folders, and made before it, is a symbolic link to the marker.
 constexpr const char* kMarkerLinkExtension = ".state";
 
+// Where the agent records the deaths that it has told donors of. Such a volume's is named as its
+// marker is.
+inline Path deaths_in(const Path& disk_directory) {
+  return disk_directory / "deaths";
+}
+
 // Removes a volume's folder on local disk, and then its link. It waits for the disk.
 Status remove_volume_folder(const Path& folder);
 

@@ -2,6 +2,11 @@
 
 namespace spillway {
 
+MappedFile StateStore::witness() {
+  const auto zeros = std::make_shared<std::vector<std::byte>>(kWitnessSize);
+  return {zeros, *zeros};
+}
+
 Result<std::vector<std::string>> HeapStateStore::list() const {
   std::vector<std::string> names;
   for (const auto& [name, contents] : files_) {

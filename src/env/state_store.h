@@ -30,6 +30,11 @@ class StateStore {
   virtual Status write(const std::string& name, Bytes contents) = 0;
   virtual Result<MappedFile> map(const std::string& name) = 0;
   virtual void remove(const std::string& name) = 0;
+
+  static constexpr size_t kWitnessSize = 64;
+  // Bytes that are kept apart from the files, so that putting those back does not put these back.
+  // They are zeros at first, and each time in a store that has no such place.
+  virtual MappedFile witness();
 };
 
 // A store on the heap: for a volume that ends with its process, and for simulated processes.
@@ -39,9 +44,11 @@ class HeapStateStore final : public StateStore {
   Status write(const std::string& name, Bytes contents) override;
   Result<MappedFile> map(const std::string& name) override;
   void remove(const std::string& name) override { files_.erase(name); }
+  MappedFile witness() override { return witness_; }
 
  private:
   std::map<std::string, std::shared_ptr<std::vector<std::byte>>> files_;
+  MappedFile witness_ = StateStore::witness();
 };
 
 }  // namespace spillway

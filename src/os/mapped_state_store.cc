@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -70,6 +71,20 @@ Result<MappedFile> MappedStateStore::map(const std::string& name) {
   }
   return MappedFile{{start, [size](void* mapped) { ::munmap(mapped, size); }},
                     {static_cast<std::byte*>(start), static_cast<size_t>(size)}};
+}
+
+Result<uint64_t> MappedStateStore::inode_of(const std::string& name) const {
+  struct stat file {};
+  if (::lstat(path_of(name).c_str(), &file) != 0) {
+    return errno_failure("look at {}", (folder_ / name).string());
+  }
+  return file.st_ino;
+}
+
+Result<uint64_t> MappedStateStore::next_inode() {
+  remove(kDraftFile);
+  TRY(write_file(path_of(kDraftFile), "", 0600));
+  return inode_of(kDraftFile);
 }
 
 void MappedStateStore::remove(const std::string& name) {

@@ -20,6 +20,14 @@ class MappedStateStore final : public StateStore {
   Status write(const std::string& name, Bytes contents) override;
   Result<MappedFile> map(const std::string& name) override;
   void remove(const std::string& name) override;
+  MappedFile witness() override { return witness_; }
+
+  void set_witness(MappedFile witness) { witness_ = std::move(witness); }
+
+  // No copy of a file has its inode, and no later write() gives it the same.
+  Result<uint64_t> inode_of(const std::string& name) const;
+  // That of the file which the next write() makes.
+  Result<uint64_t> next_inode();
 
   // What a process leaves that is killed in write(). The next write() replaces it.
   static constexpr const char* kDraftFile = "draft";
@@ -32,6 +40,7 @@ class MappedStateStore final : public StateStore {
 
   const Path folder_;
   const Fd lock_;
+  MappedFile witness_ = StateStore::witness();
 };
 
 }  // namespace spillway

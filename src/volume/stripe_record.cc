@@ -84,6 +84,7 @@ Result<StripeRecord> StripeRecord::open(StateStore& store, const std::string& na
   }
   const size_t count = description->cell_count();
   record.description_ = *std::move(description);
+  record.weight_ = scramble(record.description_.index) | 1;
   record.totals_ = reinterpret_cast<Totals*>(changing.data());
   record.live_ = {reinterpret_cast<uint64_t*>(record.totals_ + 1), words_for(count)};
   record.cells_ = {reinterpret_cast<CellRecord*>(std::to_address(record.live_.end())), count};
@@ -102,14 +103,20 @@ Result<StripeRecord> StripeRecord::open(StateStore& store, const std::string& na
 
 void StripeRecord::fill(size_t cell, const CellRecord& contents) {
   cells_[cell] = contents;
-  totals_->checksum.will_add(hash_of(cell, contents));
+  const uint64_t hash = hash_of(cell, contents);
+  totals_->checksum.will_add(hash);
+  all_cells_->will_add(hash * weight_);
   store_in_order(live_[cell / 64], live_[cell / 64] | bit(cell % 64));
+  all_cells_->settle();
   totals_->checksum.settle();
 }
 
 void StripeRecord::vacate(size_t cell) {
-  totals_->checksum.will_remove(hash_of(cell, cells_[cell]));
+  const uint64_t hash = hash_of(cell, cells_[cell]);
+  totals_->checksum.will_remove(hash);
+  all_cells_->will_remove(hash * weight_);
   store_in_order(live_[cell / 64], live_[cell / 64] & ~bit(cell % 64));
+  all_cells_->settle();
   totals_->checksum.settle();
 }
 

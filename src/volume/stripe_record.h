@@ -47,8 +47,14 @@ class StripeRecord {
   static Status write(StateStore& store, const std::string& name, const StripeDescription& stripe);
   // Fails, and changes nothing, if any of it is damaged.
   static Result<StripeRecord> open(StateStore& store, const std::string& name);
+  // Its part, when it was opened, in the checksum of all the volume's cells.
+  uint64_t part_in_all_cells() const { return sum_when_opened_ * weight_; }
   // Ends whatever change an earlier process was killed in. It must come before the first change.
-  void settle() { totals_->checksum.settle_on(sum_when_opened_); }
+  // Later ones are counted in `all_cells` too, which must outlast them.
+  void settle(SetChecksum& all_cells) {
+    totals_->checksum.settle_on(sum_when_opened_);
+    all_cells_ = &all_cells;
+  }
 
   const StripeDescription& description() const { return description_; }
   uint64_t memory_bytes() const { return file_.size(); }
@@ -82,6 +88,8 @@ class StripeRecord {
   StateFile file_;
   StripeDescription description_{};
   uint64_t sum_when_opened_ = 0;
+  uint64_t weight_ = 0;  // It tells this stripe's cells from another's.
+  SetChecksum* all_cells_ = nullptr;
   // These lie in the file.
   Totals* totals_ = nullptr;
   std::span<uint64_t> live_;

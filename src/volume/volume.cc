@@ -21,8 +21,8 @@ constexpr Duration kConfirmationStep = 1ms;
 
 // The parts, each of which uses only those above it.
 struct Parts {
-  Parts(Context& context, const SealKey& key)
-      : sealer(key, context.options.page_size, &context.state.counters().write_blocks_taken),
+  explicit Parts(Context& context)
+      : sealer(context.state.new_sealer()),
         code(context.options.protection, context.options.page_size),
         links(context),
         layout(context),
@@ -57,7 +57,7 @@ class StripedVolume final : public Volume {
       : context_(env, std::move(options), std::move(state), [this] { step(); }),
         keys_(context_.credential, context_.state.constants().seal_key,
               context_.options.secrets.front()),
-        parts_(std::in_place, context_, keys_.seal_key) {}
+        parts_(std::in_place, context_) {}
   ~StripedVolume() override { context_.keeps_disk_slabs = context_.env.state != nullptr; }
 
   Protection protection() const override { return context_.options.protection; }

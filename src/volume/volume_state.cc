@@ -45,10 +45,43 @@ Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOption
     TRY(StateFile::write(*state.store_, kRootFile, bytes_of(constants), bytes_of(Changing())));
   }
   TRY(state.open_root());
-  if (!is_new) {
-    TRY(state.read_remains(names));
-  }
+  TRY(is_new ? state.agree_with_witness(0) : state.read_remains(names));
   return state;
+}
+
+Sealer VolumeState::new_sealer() const {
+  return {constants_.seal_key, constants_.page_size, &counters().write_blocks_taken,
+          &witness_->write_blocks_taken};
+}
+
+void VolumeState::raise_epoch() {
+  witness_->epoch.increment();
+  counters().epoch.increment();
+}
+
+// Files that are ahead of the witness have since been used by a process that did not have it.
+Status VolumeState::agree_with_witness(uint64_t sum_of_cells) {
+  witness_memory_ = store_->witness();
+  witness_ = reinterpret_cast<Witness*>(witness_memory_.bytes.data());
+  const std::array pairs = {
+      std::pair(&witness_->write_blocks_taken, &counters().write_blocks_taken),
+      std::pair(&witness_->epoch, &counters().epoch)};
+  const bool has_seen_all =
+      witness_->is_set != 0 && std::ranges::all_of(pairs, [](const auto& pair) {
+        return pair.first->value() >= pair.second->value();
+      });
+  if (has_seen_all && !witness_->cells.vouches_for(sum_of_cells)) {
+    return failure(
+        "its files have been put back from an older copy, and would give stale pages. Delete the "
+        "folder to begin an empty volume");
+  }
+  witness_->cells.settle_on(sum_of_cells);
+  for (const auto& [witnessed, filed] : pairs) {
+    witnessed->set(std::max(witnessed->value(), filed->value()));
+    filed->set(witnessed->value());
+  }
+  store_in_order(witness_->is_set, 1);
+  return {};
 }
 
 Status VolumeState::open_root() {
@@ -69,6 +102,7 @@ Status VolumeState::open_root() {
 Status VolumeState::read_remains(const std::vector<std::string>& names) {
   remains_.emplace();
   uint64_t sum = 0;
+  uint64_t sum_of_cells = 0;
   for (const std::string& name : names) {  // The donors come first.
     if (name.starts_with(kDonorFilePrefix)) {
       TRY(read_donor(name));
@@ -78,14 +112,18 @@ Status VolumeState::read_remains(const std::vector<std::string>& names) {
         return failure("its state file `{}` does not fit the others", name);
       }
       sum += scramble(stripe.description().index);
+      sum_of_cells += stripe.part_in_all_cells();
       remains_->stripes.push_back(std::move(stripe));
     }
   }
   if (!changing_->stripes.vouches_for(sum)) {
     return failure("its state lacks a stripe's file, or has one too many");
   }
+  TRY(agree_with_witness(sum_of_cells));
   changing_->stripes.settle_on(sum);
-  std::ranges::for_each(remains_->stripes, &StripeRecord::settle);
+  for (StripeRecord& stripe : remains_->stripes) {
+    stripe.settle(witness_->cells);
+  }
   std::ranges::sort(remains_->stripes, {}, [](const auto& one) { return one.description().index; });
   return {};
 }
@@ -118,7 +156,9 @@ Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
   TRY(StripeRecord::write(*store_, name, stripe));
   changing_->stripes.settle();
   Result<StripeRecord> record = StripeRecord::open(*store_, name);
-  if (!record) {
+  if (record) {
+    record->settle(witness_->cells);
+  } else {
     remove_stripe(stripe.index);
   }
   return record;

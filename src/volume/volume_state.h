@@ -44,11 +44,14 @@ class VolumeState {
   };
 
   // Opens the volume that the store holds, or makes one as `options` say if the store is empty.
-  // Fails, and changes nothing, if what it holds is damaged or of an unknown version.
+  // Fails, and changes nothing, if what it holds is damaged, old or of an unknown version.
   static Result<VolumeState> open(const Environment& env, const VolumeOptions& options);
 
   const Constants& constants() const { return constants_; }
   Counters& counters() const { return changing_->counters; }
+  // These two use the counters in such a way that the witness sees it.
+  Sealer new_sealer() const;
+  void raise_epoch();
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
 
@@ -67,7 +70,17 @@ class VolumeState {
     SetChecksum stripes;  // Of their indexes, so that a missing file is noticed.
   };
 
+  // What the files must agree with. Its counters are raised before theirs.
+  struct Witness {
+    uint64_t is_set;
+    CheckedNumber write_blocks_taken;
+    CheckedNumber epoch;
+    SetChecksum cells;
+  };
+  static_assert(sizeof(Witness) <= StateStore::kWitnessSize);
+
   Status open_root();
+  Status agree_with_witness(uint64_t sum_of_cells);
   Status read_remains(const std::vector<std::string>& names);
   Status read_donor(const std::string& name);
   bool fits(const StripeDescription& stripe) const;
@@ -77,6 +90,8 @@ class VolumeState {
   StateFile root_;
   Constants constants_{};
   Changing* changing_ = nullptr;  // In the root file.
+  MappedFile witness_memory_;
+  Witness* witness_ = nullptr;
   std::optional<Remains> remains_;
 };
 

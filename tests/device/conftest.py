@@ -1,4 +1,6 @@
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -32,3 +34,15 @@ def freezable_disk(cleanup, cluster):
         return freeze
 
     return give
+
+
+@pytest.fixture
+def state(cleanup):
+    parent = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="spillway-", dir="/dev/shm"))
+    return Path(parent) / "state"
+
+
+@pytest.fixture
+def tight_cluster(start_cluster):
+    """Half of a full device of 16 MiB is on the two donors, and the rest on local disk."""
+    return start_cluster(hosts=3, lend="8M", slab="2M")

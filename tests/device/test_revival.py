@@ -6,7 +6,6 @@ import shutil
 import signal
 import struct
 import subprocess
-import tempfile
 import threading
 import time
 from pathlib import Path
@@ -22,18 +21,6 @@ from harness.reboot import PROMISED, cut_power, held_bytes
 SIZE = 16 * MIB
 WRITERS = 4
 LONGER_THAN_CLEANUP = 6  # Seconds. An agent looks at its disk every 5.
-
-
-@pytest.fixture
-def state(cleanup):
-    parent = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="spillway-", dir="/dev/shm"))
-    return Path(parent) / "state"
-
-
-@pytest.fixture
-def tight_cluster(start_cluster):
-    """Half of a full device is on the two donors, and the rest on local disk."""
-    return start_cluster(hosts=3, lend="8M", slab="2M")
 
 
 def local_files(host):

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "borrower/state_folder.h"
+#include "control/witness_memory.h"
 #include "support/checked_volume.h"
 #include "support/state_sample.h"
 #include "volume/disk_member.h"
@@ -170,6 +171,57 @@ TEST_F(LastingState, IsSoundAfterEveryInstruction) {
   seen.erase(std::unique(seen.begin(), seen.end()), seen.end());
   EXPECT_THAT(seen, testing::ElementsAre("", "1=10 ", "1=10 2=11 ", "1=12 2=11 ", "1=12 2=13 ",
                                          "2=13 ", "2=14 "));
+}
+
+TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
+  const auto store = *MappedStateStore::open(folder_);
+  store->set_witness(*attach_witness(Path(folder_) / "id-0"));
+  remove_abandoned_witnesses();
+  Core core(with(*store), options_);
+  Stripe& first = core.add_stripe();
+  const auto work = [&] {
+    core.context.epoch();
+    core.commit(first, 1, 10);
+    core.commit(first, 1, 11);
+    core.layout.discard(PageNumber{1});
+  };
+  std::pair<StateFiles, std::vector<std::byte>> last;
+  single_step(work, [&] {
+    const Bytes witness = store->witness().bytes;
+    if (decltype(last) now{files_of(*store), {witness.begin(), witness.end()}}; now != last) {
+      last = std::move(now);
+      HeapStateStore copy;
+      put_files(copy, last.first);
+      std::ranges::copy(witness, copy.witness().bytes.begin());
+      EXPECT_TRUE(VolumeState::open(with(copy), options_));
+    }
+  });
+}
+
+TEST_F(LastingState, NoWriteNumberIsUsedTwiceThoughTheFilesArePutBack) {
+  HeapStateStore store;
+  std::array<std::byte, kTestPageSize> page{};
+  const auto seal_one = [&] {
+    const Core core(with(store), options_);
+    return uint64_t{
+        core.context.state.new_sealer().seal({}, page.data(), page.data()).write_number};
+  };
+  seal_one();
+  const StateFiles older = files_of(store);
+  const uint64_t used = seal_one();
+  put_files(store, older);
+  EXPECT_GT(seal_one(), used);
+}
+
+TEST_F(LastingState, MayHaveBeenUsedByAProcessWithoutItsWitness) {
+  HeapStateStore store;
+  ASSERT_TRUE(VolumeState::open(with(store), options_));
+  put_files(store_, files_of(store));
+  Core other(with(store_), options_);
+  other.context.epoch();
+  other.commit(other.add_stripe(), 1, 10);
+  put_files(store, files_of(store_));
+  EXPECT_TRUE(VolumeState::open(with(store), options_));
 }
 
 TEST_F(LastingState, TheSampleOfVersion1IsRevived) {

@@ -1,0 +1,98 @@
+"""State that is old, or that the agent has given up, is refused before anything is served."""
+
+import shutil
+import subprocess
+import time
+import zlib
+from pathlib import Path
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import assert_same
+from harness.program import PAGE
+from harness.reboot import PROMISED, held_bytes
+
+SIZE = 4 * MIB
+LONGER_THAN_A_REMINDER = 12  # Seconds. The first comes 10 after a death.
+
+
+def copy_over(source, target):
+    subprocess.run(["cp", "-aT", source, target], check=True)
+
+
+def has_witness(marker):
+    keys = [line.split()[0] for line in Path("/proc/sysvipc/shm").read_text().splitlines()[1:]]
+    return zlib.crc32(bytes(marker)) | 1 in [int(key) % 2**32 for key in keys]
+
+
+def move_away_until_freed(cluster, state):
+    elsewhere = state.rename(state.with_name("elsewhere"))
+    disk = cluster[0].directory / "disk"
+    wait_until(lambda: any(not file.suffix for file in disk.glob("deaths/*")), "its death is recorded")
+    wait_until(lambda: not (held_bytes(cluster) or any(disk.glob("volumes/*"))), "its slabs are free",
+               seconds=PROMISED)
+    return elsewhere
+
+
+@pytest.mark.parametrize("change", ["write", "trim"])
+@pytest.mark.parametrize("put_back", ["anew", "in_place", "with_its_parent", "one_stripe"])
+def test_a_copy_of_a_running_volumes_state_is_refused(cluster, state, start_device, tmp_path, change,
+                                                      put_back):
+    device = start_device(cluster[0], SIZE, state=state)
+    device.write(b"a" * MIB)
+    backup = tmp_path / "backup"
+    wait_until(lambda: subprocess.run(["cp", "-aT", state.parent, backup]).returncode == 0, "it is copied")
+    if change == "write":
+        device.write(b"b" * PAGE)
+    else:
+        device.connect().trim(PAGE, 0)
+    device.kill()
+    if put_back == "anew":
+        shutil.rmtree(state)
+    part = {"with_its_parent": ".", "one_stripe": "state/stripe-0"}.get(put_back, "state")
+    copy_over(backup / part, state.parent / part)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="cannot use the volume"):
+            start_device(cluster[0], SIZE, state=state)
+
+
+def test_a_copy_from_before_the_last_revival_is_refused_without_a_witness(cluster, state, start_device,
+                                                                          tmp_path):
+    def start():
+        return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
+
+    start().kill()
+    copy_over(state, tmp_path / "backup")
+    start().kill()
+    copy_over(tmp_path / "backup", state)
+    with pytest.raises(RuntimeError, match="put back from a copy"):
+        start()
+
+
+@pytest.mark.idle
+def test_a_folder_that_has_been_away_is_refused_anywhere(cluster, state, start_device):
+    device = start_device(cluster[0], SIZE, state=state)
+    device.fill()
+    device.kill()
+    [marker] = state.glob("id-*")
+    had_witness = has_witness(marker)
+    elsewhere = move_away_until_freed(cluster, state)
+    with pytest.raises(RuntimeError, match=f"copied or moved from {state}"):
+        start_device(cluster[0], SIZE, state=elsewhere)
+    wait_until(lambda: had_witness and not has_witness(marker), "its witness goes", seconds=PROMISED)
+    with pytest.raises(RuntimeError, match="the agent has freed its slabs"):
+        start_device(cluster[0], SIZE, state=elsewhere.rename(state))
+
+
+@pytest.mark.idle
+def test_a_volume_that_enrols_is_no_longer_reported_dead(cluster, state, start_device):
+    device = start_device(cluster[0], SIZE, state=state)
+    device.fill()
+    device.kill()
+    move_away_until_freed(cluster, state).rename(state)
+    shutil.rmtree(cluster[0].directory / "disk" / "deaths")
+    device = start_device(cluster[0], SIZE, state=state)
+    data = device.fill()
+    time.sleep(LONGER_THAN_A_REMINDER)
+    assert_same(device.read(), data)
