@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "borrower/local_disk.h"
 #include "borrower/state_folder.h"
 #include "control/client.h"
 #include "control/control_channel.h"
@@ -151,24 +152,34 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   Path marker() const { return folder_ ? folder_->marker() : Path(); }
 
-  Status create_system(SystemOptions system) {
-    if (folder_) {
-      const Result<Path> slab_folder = folder_->link_disk_folder(system.disk_directory);
-      if (!slab_folder) {
-        spdlog::error("{}: doing without local disk: {}", options_.name,
-                      slab_folder.error().message);
-      }
-      system.slab_folder = slab_folder.value_or({});
-    }
+  Status create_system(const SystemOptions& system) {
+    local_disk_.reset();
     TRY_ASSIGN(system_, SystemEnvironment::create(loop_, system));
+    if (folder_) {
+      local_disk_.emplace(loop_, system_->disk(), *folder_, options_.name);
+      folder_->is_new() ? local_disk_->follow(system.disk_directory) : local_disk_->find_slabs();
+    }
     set_disk_limit(system.disk_limit);
     return {};
   }
 
-  // A volume that outlasts this process must have no slabs that vanish with it.
   void set_disk_limit(uint64_t agents_limit) {
-    const bool is_usable = !folder_ || system_->keeps_slabs();
-    system_->set_disk_limit(is_usable ? std::min(agents_limit, options_.disk_limit) : 0);
+    const uint64_t limit = std::min(agents_limit, options_.disk_limit);
+    local_disk_ ? local_disk_->set_limit(limit) : system_->disk().set_limit(limit);
+  }
+
+  // The directory may be another, even at the same path. The new lock is held before the old ends.
+  void follow_disk(const Path& directory) {
+    if (local_disk_ && std::exchange(has_new_agent_, false)) {
+      local_disk_->follow(directory);
+      take_disk_lock(directory);
+    }
+  }
+
+  void take_disk_lock(const Path& directory) {
+    LastingLocks lock(directory / kLifeLockFile, LastingLocks::IfMissing::kDoWithout);
+    lock.hold(disk_lock_number(enrolment_));
+    disk_lock_ = std::move(lock);
   }
 
   Status create_volume(Terms terms) {
@@ -202,9 +213,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     enrolment_.protection = volume_->protection();
     enrolment_.donors = volume_->donors();
     enrolment_.credential = volume_->credential();
-    disk_lock_.emplace(terms.system.disk_directory / kLifeLockFile,
-                       LastingLocks::IfMissing::kDoWithout);
-    disk_lock_->hold(disk_lock_number(enrolment_));
+    take_disk_lock(terms.system.disk_directory);
     return {};
   }
 
@@ -295,6 +304,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
       volume_->set_limits({std::min(terms->borrow_limit, options_.borrow_limit),
                            terms->read_deadline, terms->refusal_grace});
       set_disk_limit(terms->system.disk_limit);
+      follow_disk(terms->system.disk_directory);
       volume_->set_host(terms->system.site, terms->slab_size);
       volume_->set_secrets(std::move(terms->secrets));
       volume_->set_candidates(share(std::move(terms->candidates)));
@@ -331,6 +341,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
       take_life_lock();  // This agent has another file.
     }
     open_channel(*std::move(socket));
+    has_new_agent_ = true;
     channel_->send(BorrowRequest{});
     channel_->send(reported_);
     enrol();
@@ -346,6 +357,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   std::vector<Fd> life_locks_;
   std::optional<LastingLocks> disk_lock_;
   std::unique_ptr<SystemEnvironment> system_;
+  std::optional<LocalDisk> local_disk_;  // Only with a folder.
   std::unique_ptr<Volume> volume_;
   Enrolment enrolment_;
   std::optional<ControlChannel> channel_;
@@ -353,6 +365,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   std::unique_ptr<Timer> repair_check_;
   bool is_recorded_ = false;
   bool orphaned_ = false;
+  bool has_new_agent_ = false;  // Whose terms have yet to come.
   bool closed_ = false;
   VolumeStats reported_;
   VolumeStats final_stats_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "control/lasting_volumes.h"
 #include "control/witness_memory.h"
 #include "os/system_random.h"
@@ -18,6 +19,8 @@ constexpr const char* kUnfinishedFile = "unfinished";
 constexpr const char* kTermsFile = "terms";
 // It holds its own inode, and then the folder's path.
 constexpr const char* kOriginFile = "origin";
+// The disk directories that have followed that of the terms, each ended by a zero byte.
+constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
 
 }  // namespace
@@ -61,14 +64,15 @@ Status StateFolder::read(const std::vector<std::string>& names) {
     return failure("its marker has been deleted, so the agent may have freed its slabs");
   }
   marker_name_ = *marker;
+  disk_directories_ = {terms_->system.disk_directory};
+  TRY(std::ranges::count(names, kMovesFile) != 0 ? read_moves() : Status());
   return check_that_it_is_the_original(std::ranges::count(names, kOriginFile) != 0);
 }
 
 // A copy would free the original's slabs, or serve pages that have been overwritten since. And the
 // agent takes a folder that has moved for a deleted one.
 Status StateFolder::check_that_it_is_the_original(bool has_origin) const {
-  const Path link =
-      volume_folders_in(terms_->system.disk_directory) / (marker_name_ + kMarkerLinkExtension);
+  const Path link = disk_folder_in(disk_directories_.front()) += kMarkerLinkExtension;
   std::error_code problem;
   TRY_ASSIGN(const Path original, has_origin
                                       ? read_origin()
@@ -119,20 +123,57 @@ void StateFolder::call_witness() {
   }
 }
 
+Status StateFolder::read_moves() {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kMovesFile));
+  const std::string_view text(reinterpret_cast<const char*>(file.fixed().data()),
+                              file.fixed().size());
+  std::ranges::copy(split(text, '\0'), std::back_inserter(disk_directories_));
+  return {};
+}
+
+Path StateFolder::disk_folder_in(const Path& disk_directory) const {
+  return volume_folders_in(disk_directory) / marker_name_;
+}
+
+bool StateFolder::has_disk_folder_in(const Path& disk_directory) const {
+  return ::access(disk_folder_in(disk_directory).c_str(), F_OK) == 0;
+}
+
 Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
   TRY(make_private_directory(volume_folders_in(disk_directory)));
-  disk_folder_ = volume_folders_in(disk_directory) / marker_name_;
-  const Path link = Path(disk_folder_) += kMarkerLinkExtension;
+  const Path link = disk_folder_in(disk_directory) += kMarkerLinkExtension;
   // It looks first, since even a call that fails would wait for a frozen file system.
   if (is_marker_gone(link) && ::symlink(marker().c_str(), link.c_str()) != 0 && errno != EEXIST) {
     return errno_failure("create {}", link.string());
   }
-  return disk_folder_;
+  if (std::ranges::count(disk_directories_, disk_directory) == 0) {
+    std::string moves;
+    for (const Path& earlier : std::span(disk_directories_).subspan(1)) {
+      moves += earlier.string() + '\0';
+    }
+    moves += disk_directory.string() + '\0';
+    TRY(StateFile::write(*store_, kMovesFile, std::as_bytes(std::span(moves))));
+    disk_directories_.push_back(disk_directory);
+  }
+  return disk_folder_in(disk_directory);
+}
+
+Status StateFolder::settle_in(const Path& disk_directory) {
+  if (disk_directories_.size() == 1) {
+    return {};
+  }
+  terms_->system.disk_directory = disk_directory;
+  TRY(save_terms(*terms_));
+  store_->remove(kMovesFile);
+  disk_directories_ = {disk_directory};
+  return {};
 }
 
 Status StateFolder::save_terms(Terms terms) {
   if (terms_) {
     terms.system.disk_directory = terms_->system.disk_directory;
+  } else {
+    disk_directories_ = {terms.system.disk_directory};
   }
   const std::string line = encode_message(terms);
   terms_ = std::move(terms);
@@ -149,8 +190,8 @@ void StateFolder::erase() {
   remove_contents();
   finish();
   remove_abandoned_witnesses();
-  if (!disk_folder_.empty()) {
-    std::ignore = remove_volume_folder(disk_folder_);  // Or the agent does.
+  for (const Path& directory : disk_directories_) {
+    std::ignore = remove_volume_folder(disk_folder_in(directory));  // Or the agent does.
   }
 }
 

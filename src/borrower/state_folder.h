@@ -19,14 +19,20 @@ class StateFolder {
 
   StateStore& store() const { return *store_; }
   Path marker() const { return store_->folder() / marker_name_; }
+  bool is_new() const { return is_unfinished_; }
   // None unless the folder holds a volume.
   const std::optional<Terms>& terms() const { return terms_; }
 
-  // Returns the folder for the volume's slabs on local disk, which the agent removes once the
+  // Those in which the volume may have slabs, the oldest first. There are several during a move.
+  const std::vector<Path>& disk_directories() const { return disk_directories_; }
+  bool has_disk_folder_in(const Path& disk_directory) const;
+  // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
   // marker is gone.
   Result<Path> link_disk_folder(const Path& disk_directory);
+  // All the slabs are now in this one.
+  Status settle_in(const Path& disk_directory);
 
-  // The disk directory stays that of the first terms, since the slabs do.
+  // The disk directory stays as it was, since the slabs do.
   Status save_terms(Terms terms);
   // From now on no earlier copy of the folder is accepted, even over its own files.
   Status disown_copies();
@@ -42,13 +48,15 @@ class StateFolder {
   Status read(const std::vector<std::string>& names);
   Status check_that_it_is_the_original(bool has_origin) const;
   Result<Path> read_origin() const;
+  Status read_moves();
+  Path disk_folder_in(const Path& disk_directory) const;
   void call_witness();
   void remove_contents();
 
   std::unique_ptr<MappedStateStore> store_;
   std::string marker_name_;
   std::optional<Terms> terms_;
-  Path disk_folder_;
+  std::vector<Path> disk_directories_;
   bool is_unfinished_ = false;
 };
 

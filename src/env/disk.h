@@ -91,8 +91,12 @@ class Disk {
   virtual Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) = 0;
   // The size of the files that an earlier process has left, for as long as they are being read.
   virtual uint64_t loading_bytes() const { return 0; }
-  // Call it once, when that is zero and before allocating a lasting slab.
+  // Call it when that is zero, and before allocating a lasting slab. It gives each only once.
   virtual std::vector<KeptSlab> take_kept() = 0;
+  // Whether more may yet be found, in another folder. No lasting slab may be allocated until the
+  // search has ended, by itself or by the second call.
+  virtual bool is_searching() const { return false; }
+  virtual void end_search() {}
   // Of the erased slabs that a later process would still find, if this one died now.
   virtual uint64_t erasing_bytes() const { return 0; }
   // Whether there are any such, or any that could not be erased.

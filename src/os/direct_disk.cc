@@ -233,16 +233,72 @@ DirectDisk::~DirectDisk() {
 }
 
 Status DirectDisk::keep_in(const Path& folder) {
+  TRY(claim(folder, kLockPatience));
+  load_files();
+  return {};
+}
+
+Status DirectDisk::claim(const Path& folder, Duration patience) {
   TRY(make_private_directory(folder));
-  TRY_ASSIGN(folder_lock_, lock_folder(folder, kLockPatience));
+  const auto locks_it = [&](const Fd& lock) {
+    std::error_code unknown;
+    return std::filesystem::equivalent(folder, path_to(lock), unknown);
+  };
+  if (std::ranges::none_of(folder_locks_, locks_it)) {
+    TRY_ASSIGN(Fd lock, lock_folder(folder, patience));
+    folder_locks_.push_back(std::move(lock));
+  }
   lasting_folder_ = folder;
-  for (const Path& path : files_in_private_directory(folder)) {
+  return {};
+}
+
+Status DirectDisk::move_to(const Path& folder, std::function<void(Status)> done) {
+  TRY(claim(folder, 0s));
+  directory_ = folder;
+  struct Move {
+    std::function<void(Status)> done;
+    size_t parts_left = 1;
+    Status outcome;
+  };
+  const auto move = std::make_shared<Move>(Move{std::move(done)});
+  const auto end_part = [&loop = loop_, move](const Status& outcome) {
+    loop.post([move, outcome] {
+      move->outcome = move->outcome ? outcome : move->outcome;
+      if (--move->parts_left == 0) {
+        move->done(move->outcome);
+      }
+    });
+  };
+  for (Lane& lane : lanes_) {
+    for (auto& entry : lane.files) {
+      if (const auto [size, lasting] = entry.first; lasting) {
+        ++move->parts_left;
+        lane.worker.add_task(
+            [&file = entry.second, folder, end_part] { end_part(file.move_to(folder)); });
+      }
+    }
+  }
+  end_part({});
+  if (is_searching_) {
+    load_files();
+  }
+  return {};
+}
+
+// A search that has yet to be shown a folder cannot tell how much there is.
+uint64_t DirectDisk::loading_bytes() const {
+  return is_searching_ && lasting_folder_.empty() ? kPageSize : loading_.load();
+}
+
+void DirectDisk::load_files() {
+  for (const Path& path : files_in_private_directory(lasting_folder_)) {
     uint32_t size = 0;
     size_t lane = 0;
     char dot = 0;
     std::istringstream(path.filename()) >> size >> dot >> lane;
     if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
-        path.filename() == lasting_file_name(size, lane)) {
+        path.filename() == lasting_file_name(size, lane) &&
+        !lanes_[lane].files.contains({size, true})) {
       std::error_code unknown;
       const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
       const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);
@@ -255,7 +311,6 @@ Status DirectDisk::keep_in(const Path& folder) {
     }
   }
   poll_until(kLoadPatience, [this] { return loading_ == 0; });
-  return {};
 }
 
 void DirectDisk::load(Lane& lane, SlabFile& file) {

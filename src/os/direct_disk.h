@@ -25,11 +25,19 @@ class DirectDisk final : public Disk {
   // there. Call it first, if at all. It fails if another process is using the folder.
   Status keep_in(const Path& folder);
 
+  // In place of keep_in(), for a folder that may change. Each call takes the lasting files to this
+  // one, and then calls `done`, unless it fails at once: with EWOULDBLOCK if the folder is in use.
+  Status move_to(const Path& folder, std::function<void(Status)> done);
+  // Until end_search(), move_to() also reads the files that an earlier process has left there.
+  void start_search() { is_searching_ = true; }
+  bool is_searching() const override { return is_searching_; }
+  void end_search() override { is_searching_ = false; }
+
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_probe(uint64_t size) override;
   Result<std::unique_ptr<DiskSlab>> allocate_lasting(uint64_t size, Bytes label) override;
   std::vector<KeptSlab> take_kept() override;
-  uint64_t loading_bytes() const override { return loading_; }
+  uint64_t loading_bytes() const override;
   uint64_t erasing_bytes() const override { return erasing_; }
   bool may_bring_back_erased() const override { return erasing_ != 0 || erasure_failed_; }
   size_t releases_queued() const override { return releases_queued_; }
@@ -58,6 +66,8 @@ class DirectDisk final : public Disk {
 
   Result<std::unique_ptr<DiskSlab>> allocate(uint64_t size, Bytes label);
   SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
+  Status claim(const Path& folder, Duration patience);
+  void load_files();
   void load(Lane& lane, SlabFile& file);  // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
@@ -69,7 +79,8 @@ class DirectDisk final : public Disk {
   EventLoop& loop_;
   Path directory_;
   Path lasting_folder_;
-  Fd folder_lock_;
+  std::vector<Fd> folder_locks_;
+  bool is_searching_ = false;
   uint64_t limit_;
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.

@@ -80,7 +80,7 @@ Status SlabFile::reserve_descriptor() {
     file_.reset(::eventfd(0, EFD_CLOEXEC));  // It keeps a number until the worker has the file.
   }
   if (!file_) {
-    return errno_failure("open a file in {}", directory_.string());
+    return errno_failure("open a file in {}", where());
   }
   return {};
 }
@@ -94,7 +94,7 @@ Result<uint64_t> SlabFile::take_position() {
   if (rlimit most{};
       ::getrlimit(RLIMIT_FSIZE, &most) == 0 && offset_of(end_) + stride() > most.rlim_cur) {
     return Error{ENOSPC, fmt::format("the files in {} have reached `ulimit -f`, which is {}",
-                                     directory_.string(), format_size(most.rlim_cur))};
+                                     where(), format_size(most.rlim_cur))};
   }
   end_ += stride();
   return end_ - slab_size_;
@@ -163,6 +163,48 @@ Status SlabFile::make_writable() {
     is_read_only_ = false;
   }
   return {};
+}
+
+std::string SlabFile::where() const {
+  const std::lock_guard lock(mutex_);
+  return directory_;
+}
+
+bool SlabFile::is_at(const Path& path) const {
+  std::error_code absent;
+  return std::filesystem::equivalent(path, path_to(file_), absent);
+}
+
+// A copy that somebody else has made lacks what was written since.
+Status SlabFile::move_to(const Path& directory) {
+  const Path from = directory_ / name_;
+  const Path to = directory / name_;
+  if (is_open_ && !is_at(to) && (!is_at(from) || ::rename(from.c_str(), to.c_str()) != 0)) {
+    const Path draft = Path(to) += ".new";
+    if (const Status copied = copy_to(draft, to); !copied) {
+      ::unlink(draft.c_str());
+      return copied.error().within(
+          fmt::format("cannot move {} to {}", from.string(), directory.string()));
+    }
+    if (!is_at(from)) {
+      ::unlink(from.c_str());
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  directory_ = directory;
+  return {};
+}
+
+Status SlabFile::copy_to(const Path& draft, const Path& path) {
+  TRY_ASSIGN(Fd copy, open_file(draft, O_RDWR | O_CREAT | O_TRUNC | O_NOFOLLOW, 0600));
+  avoid_copy_on_write(copy);
+  ::fcntl(copy.get(), F_SETFL, O_DIRECT);
+  TRY(copy_sparse_file(file_.get(), copy.get(), file_size_));
+  if (::rename(draft.c_str(), path.c_str()) != 0) {
+    return errno_failure("rename");
+  }
+  is_read_only_ = false;
+  return adopt(std::move(copy));
 }
 
 Status SlabFile::prepare(uint64_t position) {

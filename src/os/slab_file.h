@@ -51,6 +51,10 @@ class SlabFile {
   // Once nothing more can be written there.
   void give_back(uint64_t position);
 
+  // From now on a named file has its name in this directory, whatever has become of the old one.
+  // It is copied if need be. After a failure it is where it was.
+  Status move_to(const Path& directory);
+
   // Opens a file that an earlier process has left, before any other call. Returns its sound
   // headers, and adds to `unused` the places that must be given back before they can be taken.
   Result<std::vector<Header>> load(std::vector<uint64_t>& unused);
@@ -59,10 +63,13 @@ class SlabFile {
   Status open_behind_unread_places();
   Status adopt(Fd file);
   Status make_writable();
+  bool is_at(const Path& path) const;
+  Status copy_to(const Path& draft, const Path& path);
+  std::string where() const;  // The directory, for any thread.
   Result<std::optional<Header>> read_header(uint64_t position) const;
   uint64_t stride() const { return header_size_ + slab_size_; }
 
-  const Path directory_;
+  Path directory_;  // The worker changes it under the mutex.
   const std::string name_;
   const uint64_t slab_size_;
   const uint64_t header_size_;
@@ -73,7 +80,7 @@ class SlabFile {
   uint64_t file_size_ = 0;     // The worker's.
   bool is_read_only_ = false;  // The same.
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<uint64_t> free_;  // Guarded by the mutex.
 };
 

@@ -17,9 +17,7 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   system->memory_ = std::make_unique<HugePageMemory>(loop);
   auto disk = std::make_unique<DirectDisk>(loop, options.disk_directory, options.disk_limit);
   if (!options.slab_folder.empty()) {
-    const Status kept = disk->keep_in(options.slab_folder);
-    system->keeps_slabs_ = static_cast<bool>(kept);
-    if (!kept) {
+    if (const Status kept = disk->keep_in(options.slab_folder); !kept) {
       spdlog::error("slabs will not survive a restart: {}", kept.error().message);
     }
   }
@@ -32,8 +30,8 @@ Result<std::unique_ptr<SystemEnvironment>> SystemEnvironment::create(EventLoop& 
   return system;
 }
 
-void SystemEnvironment::set_disk_limit(uint64_t limit) {
-  static_cast<DirectDisk&>(*disk_).set_limit(limit);
+DirectDisk& SystemEnvironment::disk() {
+  return static_cast<DirectDisk&>(*disk_);
 }
 
 }  // namespace spillway

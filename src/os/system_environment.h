@@ -8,6 +8,8 @@
 
 namespace spillway {
 
+class DirectDisk;
+
 // How a cluster on one machine imitates a network. All zero in production.
 struct LinkOptions {
   Duration delay{};  // Added to every round trip.
@@ -41,9 +43,7 @@ class SystemEnvironment {
   Environment environment() {
     return {loop_, *network_, *disk_, *memory_, *random_, link_model_.get()};
   }
-  void set_disk_limit(uint64_t limit);
-  // Whether it has a `slab_folder`, and could use that.
-  bool keeps_slabs() const { return keeps_slabs_; }
+  DirectDisk& disk();
 
  private:
   explicit SystemEnvironment(EventLoop& loop) : loop_(loop) {}
@@ -54,7 +54,6 @@ class SystemEnvironment {
   std::unique_ptr<Disk> disk_;  // Destroyed first: its workers may be reading slab memory.
   std::unique_ptr<Random> random_;
   std::unique_ptr<LinkModel> link_model_;
-  bool keeps_slabs_ = false;
 };
 
 }  // namespace spillway

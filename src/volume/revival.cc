@@ -9,6 +9,11 @@ namespace spillway {
 namespace {
 
 constexpr Duration kDiskLoadPoll = 5ms;
+constexpr Duration kDiskSearchPoll = 50ms;
+
+bool awaits_its_slab(const Member& member) {
+  return member.link() == nullptr && !member.can_ask();
+}
 
 }  // namespace
 
@@ -49,8 +54,7 @@ void Revival::step() {
   }
   std::map<std::optional<SlabId>, DiskMember*> waiting;
   layout_.for_each_stripe([&](Stripe& stripe) {
-    for (const unsigned i :
-         SetBits(stripe.members_where([](Member& one) { return !one.link(); }))) {
+    for (const unsigned i : SetBits(stripe.members_where(awaits_its_slab))) {
       waiting[stripe.member(i).slab()] = &static_cast<DiskMember&>(stripe.member(i));
     }
   });
@@ -61,6 +65,10 @@ void Revival::step() {
       kept.slab->erase();
     }
   }
+  if (!waiting.empty() && context_.env.disk.is_searching()) {
+    return context_.wake_by(context_.now() + kDiskSearchPoll);
+  }
+  context_.env.disk.end_search();
   for (const auto& [id, member] : waiting) {
     member->end_wait(nullptr);
   }

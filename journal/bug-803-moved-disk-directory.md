@@ -1,0 +1,18 @@
+# Bug 803: After `disk_directory` had moved, the next revival lost the pages on local disk
+
+Status: fixed. Found by: an independent check of the operator's tools.
+
+**How it showed.** Stop the agent, move the directory, change the setting, start it. The volume ran on. After the next upgrade or revival, every page that was only on local disk was `EIO`.
+
+**Cause.** The state kept the first directory for good. A revival made that path anew, found it empty, and gave the slabs up.
+
+**Fix.** A volume takes its files to the directory that each new agent names. Each file's worker renames it, or copies it from its open descriptor, between two requests.
+The state lists both directories until all have moved. A revival gives up a slab only once an agent has spoken and its directory has been searched.
+
+Only looking in the new directory, as first suggested, is not enough. `mv` to another file system makes a copy, and the volume goes on writing to the deleted originals.
+
+**Cost.** Pages wait while their file is copied. With no agent, a page whose file has really gone waits for one instead of failing.
+
+**What is left.** If the files are deleted, as by `mv` to another file system, and the volume is killed before an agent is back, what it wrote to them in between is lost, visibly.
+
+**Test.** `device/test_moved_disk.py` fails without the fix.

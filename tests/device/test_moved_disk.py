@@ -1,0 +1,69 @@
+"""A lasting volume's slabs on local disk follow the agent's `disk_directory`."""
+
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import assert_same
+
+SIZE = 16 * MIB
+
+
+def slab_files(directory):
+    return list(directory.glob("volumes/*/*"))
+
+
+@pytest.mark.parametrize("tool", ["mv", "cp -a", "true"])
+@pytest.mark.parametrize("file_system", ["same", "other"])
+def test_a_running_volume_takes_its_slabs_along(tight_cluster, state, start_device, tool, file_system):
+    host = tight_cluster[0]
+    for donor in tight_cluster[1:]:
+        donor.lend("0")
+    device = start_device(host, SIZE, state=state)
+    device.write(b"a" * 4 * MIB)
+    host.kill()
+    old = host.directory / "disk"
+    new = (old if file_system == "same" else state).with_name("ssd")
+    subprocess.run([*tool.split(), old, new], check=True)
+    data = device.fill()
+    host.configure(disk_directory=str(new))
+    host.restart(keep_slabs=True)
+    wait_until(lambda: slab_files(new) and not slab_files(old), "the files have moved")
+    device.write(b"b" * MIB)
+    data = b"b" * MIB + data[MIB:]
+    assert_same(device.read(), data)
+    host.kill()
+    device.kill()
+    shutil.rmtree(old, ignore_errors=True)
+    assert_same(start_device(host, SIZE, state=state).read(), data)
+
+
+@pytest.mark.threaded
+def test_a_revival_waits_to_hear_where_its_slabs_have_gone(tight_cluster, state, start_device):
+    host = tight_cluster[0]
+    device = start_device(host, SIZE, state=state)
+    data = device.fill()
+    host.kill()
+    device.kill()
+    host.configure(disk_directory=str((host.directory / "disk").rename(host.directory / "ssd")))
+    device = start_device(host, SIZE, state=state)
+    assert device.connect().pread(MIB, 0) == data[:MIB]
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(device.read)
+        host.restart(keep_slabs=True)
+        assert_same(reading.result(), data)
+
+
+def test_slabs_that_are_nowhere_are_lost(tight_cluster, state, start_device):
+    host = tight_cluster[0]
+    device = start_device(host, SIZE, state=state)
+    device.fill()
+    device.kill()
+    shutil.rmtree(host.directory / "disk" / "volumes")
+    device = start_device(host, SIZE, state=state)
+    wait_until(lambda: device.status()["lost_bytes"], "the loss shows")
+    data = device.fill()
+    assert_same(device.read(), data)
