@@ -140,6 +140,7 @@ bool StateFolder::has_disk_folder_in(const Path& disk_directory) const {
 }
 
 Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
+  TRY(store_->check_that_it_is_alone());
   TRY(make_private_directory(volume_folders_in(disk_directory)));
   const Path link = disk_folder_in(disk_directory) += kMarkerLinkExtension;
   // It looks first, since even a call that fails would wait for a frozen file system.

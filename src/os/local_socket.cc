@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "os/process_identity.h"
 #include "os/tcp.h"
 
 namespace spillway {
@@ -96,7 +97,9 @@ Status check_vacant(const Path& path) {
   if (!S_ISSOCK(existing.st_mode)) {
     return failure("{} already exists, and is not a socket", path.string());
   }
-  if (const auto probe = connect_local(path, 0s); probe || probe.error().code != ECONNREFUSED) {
+  const Result<Fd> probe = connect_local(path, 0s);
+  if (probe ? !is_kept_only_by_disk(peer_of(*probe).value_or(ucred{}).pid)
+            : probe.error().code != ECONNREFUSED) {
     return failure("another process is already listening on {}", path.string());
   }
   return {};

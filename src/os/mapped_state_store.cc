@@ -24,7 +24,7 @@ Result<std::unique_ptr<MappedStateStore>> MappedStateStore::open(const Path& fol
                              (found.f_type != RAMFS_MAGIC && found.f_type != TMPFS_MAGIC)) {
     return failure("{} must be on a ramfs or a tmpfs", folder.string());
   }
-  TRY_ASSIGN(Fd lock, lock_folder(folder, kExitPatience));
+  TRY_ASSIGN(Fd lock, lock_or_inherit_folder(folder, kExitPatience));
   std::error_code problem;
   Path real_path = std::filesystem::canonical(folder, problem);
   if (problem) {
@@ -32,6 +32,11 @@ Result<std::unique_ptr<MappedStateStore>> MappedStateStore::open(const Path& fol
   }
   return std::unique_ptr<MappedStateStore>(
       new MappedStateStore(std::move(real_path), std::move(lock)));
+}
+
+Status MappedStateStore::check_that_it_is_alone() const {
+  return take_inherited_lock(lock_) ? Status()
+                                    : Error{EWOULDBLOCK, "an earlier process has yet to end"};
 }
 
 Result<std::vector<std::string>> MappedStateStore::list() const {

@@ -8,10 +8,11 @@ namespace spillway {
 // A StateStore that is a folder on a ramfs or a tmpfs. One process at a time has it open.
 class MappedStateStore final : public StateStore {
  public:
-  // Makes the folder if need be. A process that has been killed keeps it until its last thread has
-  // ended, and so until none of its writes can land any more. That is waited for, but only for some
-  // seconds: then the error's code is EWOULDBLOCK.
+  // Makes the folder if need be. A process that has been killed keeps it until none of its threads
+  // can run. That is waited for, but only for some seconds: then the error's code is EWOULDBLOCK.
   static Result<std::unique_ptr<MappedStateStore>> open(const Path& folder);
+  // Fails with the same code for as long as that process's writes to a disk may still land.
+  Status check_that_it_is_alone() const;
 
   // Absolute, and without links or `..`, so that it leads there for as long as the folder stays.
   const Path& folder() const { return folder_; }

@@ -4,8 +4,11 @@
 #include <poll.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
+#include <csignal>
 #include <sstream>
 
+#include "base/text.h"
 #include "os/file.h"
 #include "os/pidfd.h"
 
@@ -123,6 +126,21 @@ bool ProcessIdentity::has_exited() const {
   }
   const uint64_t start_now = start_time_of(pid);
   return started != 0 && start_now != 0 && start_now != started;
+}
+
+bool is_kept_only_by_disk(pid_t pid) {
+  const auto runs_no_more = [](const Path& thread) {
+    constexpr std::string_view kPending = "\nSigPnd:\t";
+    const std::string status = read_file(thread / "status").value_or("");
+    const auto has = [&](std::string_view text) { return status.find(text) != std::string::npos; };
+    if (!status.starts_with("Name:\tdisk\n") || !has("\nState:\tD") || !has(kPending)) {
+      return has("\nState:\tZ");
+    }
+    const uint64_t pending = to_number(status.substr(status.find(kPending) + kPending.size()), 16);
+    return (pending & (uint64_t{1} << (SIGKILL - 1))) != 0;
+  };
+  const std::vector<Path> threads = list_folder(fmt::format("/proc/{}/task", pid)).value_or({});
+  return threads.size() > 1 && std::ranges::all_of(threads, runs_no_more);
 }
 
 }  // namespace spillway

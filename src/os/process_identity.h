@@ -37,4 +37,8 @@ struct ProcessIdentity {
   bool operator==(const ProcessIdentity&) const = default;
 };
 
+// Whether it has been killed, and all that is left of it are workers that wait for a disk. Those
+// run no more of its code, but keep its descriptors open.
+bool is_kept_only_by_disk(pid_t pid);
+
 }  // namespace spillway
