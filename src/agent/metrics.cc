@@ -107,8 +107,9 @@ void add_totals(Exposition& out, const VolumeStats& totals) {
 // Most containers never spill, and would only fill Prometheus with zeros.
 bool is_worth_series(const BorrowerStatus& borrower) {
   const VolumeStats& volume = borrower.volume;
-  return volume.pages_out != 0 || volume.waiting_for_room || !volume.stalls.reason.empty() ||
-         !borrower.responsive || borrower.loan.held != 0;
+  return volume.pages_out + volume.pages_in + volume.pages_lost + volume.stored_bytes != 0 ||
+         volume.waiting_for_room || !volume.stalls.reason.empty() || !borrower.responsive ||
+         borrower.loan.held != 0;
 }
 
 bool is_worth_series(const ContainerStatus& container) {

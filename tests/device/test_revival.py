@@ -277,3 +277,11 @@ def test_a_folder_that_was_copied_or_moved_is_refused(tight_cluster, state, star
     if not state.exists():
         other.rename(state)
     assert_same(start_device(tight_cluster[0], SIZE, state=state).read(), data)
+
+
+def test_a_revived_volume_has_metrics(tight_cluster, state, start_device):
+    device = start_device(tight_cluster[0], SIZE, state=state)
+    device.fill()
+    device.kill()
+    name = start_device(tight_cluster[0], SIZE, state=state).status()["name"]
+    wait_until(lambda: f'"{name}"' in tight_cluster[0].metrics(), "it has series")
