@@ -377,6 +377,8 @@ void Roster::finish_survey() {
                            .protection = enrolment.protection.to_string(),
                            .responsive = member.channel && member.question == Question::kNone &&
                                          !member.missed_survey,
+                           .awaits_revival = !member.channel && !enrolment.marker.empty() &&
+                                             member.record.process.has_exited(),
                            .volume = member.stats,
                            .loan = member.loan});
       // Nobody knows then whether its copies are still there, nor even how many pages it has.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <functional>
 #include <thread>
 
 #include "base/text.h"
@@ -16,6 +17,8 @@ Result<int> reload(const Path& agent) {
   const Instant deadline = monotonic_now() + kPatience;
   TRY_ASSIGN(HostStatus status, ask_agent<HostStatus>(agent, ReloadRequest{}));
   while (true) {
+    // The process that revives one is given the terms when it enrols.
+    std::erase_if(status.borrowers, std::mem_fn(&BorrowerStatus::awaits_revival));
     const auto silent = std::ranges::find(status.borrowers, false, &BorrowerStatus::responsive);
     if (silent == status.borrowers.end()) {
       break;

@@ -104,6 +104,7 @@ void describe(BorrowerStatus& status, auto&& field) {
   describe(status.pod, field);
   field("protection", status.protection);
   field("responsive", status.responsive);
+  field("awaits_revival", status.awaits_revival);
   describe(status.volume, field);
   describe(status.loan, field);
 }

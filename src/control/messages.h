@@ -83,6 +83,7 @@ struct BorrowerStatus {
   std::string protection;
   // If not, the figures are the last that it gave, and all its remote pages count as degraded.
   bool responsive = true;
+  bool awaits_revival = false;  // Its process has exited, and its state folder is still there.
   VolumeStats volume;
   LocalLoan loan;
 

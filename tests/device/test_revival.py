@@ -285,3 +285,13 @@ def test_a_revived_volume_has_metrics(tight_cluster, state, start_device):
     device.kill()
     name = start_device(tight_cluster[0], SIZE, state=state).status()["name"]
     wait_until(lambda: f'"{name}"' in tight_cluster[0].metrics(), "it has series")
+
+
+def test_the_secret_is_rotated_beside_a_dead_volume(tight_cluster, state, start_device):
+    device = start_device(tight_cluster[0], SIZE, state=state)
+    data = device.fill()
+    device.kill()
+    (tight_cluster.directory / "secret").write_text(os.urandom(32).hex())
+    for host in tight_cluster.hosts:
+        host.command("reload")
+    assert_same(start_device(tight_cluster[0], SIZE, state=state).read(), data)
