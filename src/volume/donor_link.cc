@@ -131,7 +131,9 @@ bool DonorLink::confirm(Instant time) {
   if (!is_up()) {
     return false;
   }
-  if (confirmed_at_ < time && (requests_.empty() || requests_.back().sent_at < time)) {
+  // A paused donor's kernel takes a stream of pings, which would pass for a slow link.
+  if (confirmed_at_ < time && (requests_.empty() || requests_.back().sent_at < time) &&
+      std::ranges::count(requests_, Kind::kPing, &Request::kind) == 0) {
     ping();
   }
   return confirmed_at_ >= time;
