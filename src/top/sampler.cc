@@ -23,6 +23,30 @@ Result<HostStatus> status_in(const Result<std::string>& line) {
   return std::get<HostStatus>(*std::move(message));
 }
 
+std::set<VolumeId> volumes_listed_by(const std::vector<const Sight*>& sights) {
+  std::set<VolumeId> listed;
+  for (const Sight* sight : sights) {
+    for (size_t i = 0; sight->latest && i < sight->latest->status.borrowers.size(); ++i) {
+      listed.insert(sight->latest->status.borrowers[i].id);
+    }
+  }
+  listed.erase(VolumeId{});
+  return listed;
+}
+
+uint64_t unaccounted_at(const Sight& donor, const std::set<VolumeId>& listed) {
+  if (!donor.latest) {
+    return 0;
+  }
+  const HostStatus& host = donor.latest->status;
+  // This includes the slabs that a restarted donor has yet to read.
+  uint64_t bytes = host.donor.lent_bytes + host.donor.parked_bytes;
+  for (const Holding& holding : host.holdings) {
+    bytes = minus_or_zero(bytes, listed.contains(holding.id) ? holding.bytes : 0);
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void Sampler::start_round(Scope scope) {
@@ -68,8 +92,13 @@ std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
   for (const Sight* sight : all) {
     seen.insert(Name::of_volume("", sight->name).host_part().escaped());
   }
+  const std::set<VolumeId> listed = volumes_listed_by(all);
   std::vector<BorrowingHost> unseen;
   for (const Sight* sight : all) {
+    // A donor knows a host by the name that it had when its volume called.
+    if (unaccounted_at(*sight, listed) == 0) {
+      continue;
+    }
     for (size_t i = 0; sight->latest && i < sight->latest->status.lent_to.size(); ++i) {
       const BorrowingHost& borrowing = sight->latest->status.lent_to[i];
       if (!seen.contains(borrowing.host) && !others_.contains(borrowing.metrics)) {
@@ -86,24 +115,11 @@ std::vector<BorrowingHost> Sampler::unseen_borrowers() const {
 }
 
 uint64_t Sampler::unaccounted_bytes() const {
-  std::vector<const Sight*> answering = sights();
-  std::erase_if(answering, [](const Sight* sight) { return !sight->latest; });
-  std::set<VolumeId> listed;
-  for (const Sight* sight : answering) {
-    for (const BorrowerStatus& borrower : sight->latest->status.borrowers) {
-      listed.insert(borrower.id);
-    }
-  }
-  listed.erase(VolumeId{});
+  const std::vector<const Sight*> all = sights();
+  const std::set<VolumeId> listed = volumes_listed_by(all);
   uint64_t unaccounted = 0;
-  for (const Sight* sight : answering) {
-    const HostStatus& host = sight->latest->status;
-    // This includes the slabs that a restarted donor has yet to read.
-    uint64_t bytes = host.donor.lent_bytes + host.donor.parked_bytes;
-    for (const Holding& holding : host.holdings) {
-      bytes = minus_or_zero(bytes, listed.contains(holding.id) ? holding.bytes : 0);
-    }
-    unaccounted += bytes;
+  for (const Sight* sight : all) {
+    unaccounted += unaccounted_at(*sight, listed);
   }
   return unaccounted;
 }

@@ -89,3 +89,13 @@ def test_it_never_calls_a_cluster_whole_without_having_asked_each_borrower(
     whole = cluster[1].command("top", "--cluster").stdout
     assert "2 of 3 hosts answer" in whole and " 0 B degraded" not in whole
     assert re.search("^host0 +borrows, and cannot be asked", whole, re.M)
+
+
+def test_a_renamed_host_counts_once(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="4M")
+    device = start_device(cluster[0], 8 * MIB)
+    device.fill()
+    cluster[0].configure(host="renamed")
+    cluster[0].restart()
+    device.status()
+    assert "3 of 3 hosts answer" in cluster[1].command("top", "--cluster").stdout
