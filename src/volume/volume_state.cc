@@ -54,11 +54,6 @@ Sealer VolumeState::new_sealer() const {
           &witness_->write_blocks_taken};
 }
 
-void VolumeState::raise_epoch() {
-  witness_->epoch.increment();
-  counters().epoch.increment();
-}
-
 // Files that are ahead of the witness have since been used by a process that did not have it.
 Status VolumeState::agree_with_witness(uint64_t sum_of_cells) {
   witness_memory_ = store_->witness();

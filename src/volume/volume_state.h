@@ -49,9 +49,10 @@ class VolumeState {
 
   const Constants& constants() const { return constants_; }
   Counters& counters() const { return changing_->counters; }
-  // These two use the counters in such a way that the witness sees it.
+  // One that counts in the witness too.
   Sealer new_sealer() const;
-  void raise_epoch();
+  // Call it whenever the epoch may have risen, or the files pass for newer than the witness.
+  void witness_epoch() { witness_->epoch.set(counters().epoch.value()); }
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
 
@@ -70,7 +71,7 @@ class VolumeState {
     SetChecksum stripes;  // Of their indexes, so that a missing file is noticed.
   };
 
-  // What the files must agree with. Its counters are raised before theirs.
+  // What the files must agree with.
   struct Witness {
     uint64_t is_set;
     CheckedNumber write_blocks_taken;

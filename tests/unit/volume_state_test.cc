@@ -181,6 +181,7 @@ TEST_F(LastingState, AgreesWithItsWitnessAfterEveryInstruction) {
   Stripe& first = core.add_stripe();
   const auto work = [&] {
     core.context.epoch();
+    core.context.state.witness_epoch();
     core.commit(first, 1, 10);
     core.commit(first, 1, 11);
     core.layout.discard(PageNumber{1});
@@ -218,6 +219,7 @@ TEST_F(LastingState, MayHaveBeenUsedByAProcessWithoutItsWitness) {
   ASSERT_TRUE(VolumeState::open(with(store), options_));
   put_files(store_, files_of(store));
   Core other(with(store_), options_);
+  other.revival.step();
   other.context.epoch();
   other.commit(other.add_stripe(), 1, 10);
   put_files(store, files_of(store_));
