@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
+#include "base/text.h"
 
 namespace spillway::block {
 namespace {
@@ -14,6 +15,19 @@ namespace {
 // From version 7.40 of the protocol, which is newer than Debian 12's header.
 constexpr uint32_t kFuseHasResend = 1U << (39 - 32);  // In flags2.
 constexpr int32_t kFuseNotifyResend = 7;
+
+// The kernel reads these when a connection begins, and a server cannot ask to be spared.
+Status check_requests_may_wait() {
+  for (const char* name : {"default_request_timeout", "max_request_timeout"}) {
+    if (to_number(read_file(Path("/proc/sys/fs/fuse") / name).value_or("0")) != 0) {
+      return failure(
+          "one request that waits for longer than the sysctl fs.fuse.{} would lose all pages: set "
+          "that to 0, or load ublk_drv or nbd",
+          name);
+    }
+  }
+  return {};
+}
 
 Status answer_fuse_init(const Fd& connection) {
   struct {
@@ -50,6 +64,7 @@ Status answer_fuse_init(const Fd& connection) {
 }  // namespace
 
 Result<Fd> mount_fuse_file(const Path& file) {
+  TRY(check_requests_may_wait());
   TRY_ASSIGN(Fd connection, open_file("/dev/fuse", O_RDWR | O_NONBLOCK));
   const std::string options =
       fmt::format("fd={},rootmode={:o},user_id={},group_id={},max_read={}", connection.get(),
