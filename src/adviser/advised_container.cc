@@ -4,11 +4,13 @@
 #include <sys/sysinfo.h>
 
 #include "adviser/aging.h"
+#include "adviser/homecoming.h"
 #include "adviser/pod_limit.h"
 #include "base/text.h"
 #include "container/supervision/kill_notice.h"
 #include "engine/attaching.h"
 #include "os/memory_gauge.h"
+#include "os/pid_file.h"
 
 namespace spillway::adviser {
 namespace {
@@ -111,6 +113,12 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   if (!has_record(cgroup_->folder())) {
     return look_after_release(now);
   }
+  if (cgroup_->limit() == homecoming_limit(record_) && pid_file_owner(host_.swap_off_pid)) {
+    stop_holding();
+    owner_checked_at_ = {};
+    next_look_ = now + kSaveInterval;
+    return true;
+  }
   if (now - owner_checked_at_ >= kOwnerCheckInterval) {
     owner_checked_at_ = now;
     if (!check_on_owner()) {
@@ -157,12 +165,16 @@ void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
   seen_.swap_is_nearly_full = swap_is_nearly_full;
 }
 
-// `spillway swap off` has let go of it. Only a job that must not outlive its `run` is still
-// watched.
-bool AdvisedContainer::look_after_release(Instant now) {
+void AdvisedContainer::stop_holding() {
   brake_.release();
   reclaimers_.assign(cgroup_, 0);
   advice_ = {};
+}
+
+// `spillway swap off` has let go of it. Only a job that must not outlive its `run` is still
+// watched.
+bool AdvisedContainer::look_after_release(Instant now) {
+  stop_holding();
   granted_ = record_.loan = 0;
   process_ = 0;
   next_look_ = now + kOwnerCheckInterval;
@@ -202,7 +214,7 @@ void AdvisedContainer::notice_owners_limit() {
     return;
   }
   const uint64_t limit = cgroup_->limit().value_or(Cgroup::kUnlimited);
-  if (limit != record_.imposed && limit != record_.imposed_before) {
+  if (is_owners_limit(record_, limit)) {
     record_.configured = limit;
     settings_ = read_settings(*cgroup_);
   }

@@ -15,6 +15,7 @@ struct HostOptions {
   bool compressed_tier = false;
   bool lends_locally = false;
   Path host_settings;  // The ledger of what turning swap on has changed.
+  Path swap_off_pid;   // Locked while the swap is being turned off: see Homecoming.
 };
 
 // One container in the adviser's care: it reads the cgroup, asks the policy, and does as advised.
@@ -53,6 +54,7 @@ class AdvisedContainer {
 
   Allowance allowance() const;
   void observe(Instant now, bool swap_is_nearly_full);
+  void stop_holding();
   bool look_after_release(Instant now);
   bool check_on_owner();
   bool end_if_orphaned();

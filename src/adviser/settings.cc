@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "adviser/growth_brake.h"
+#include "adviser/homecoming.h"
 #include "adviser/meter.h"
 #include "adviser/pod_limit.h"
 #include "adviser/tier_policy.h"
@@ -69,6 +70,11 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
           {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }
 
+Settings::value_type without_second_limit(int cgroup_version) {
+  return {cgroup_version == 1 ? kMemoryAndSwapLimit : kThrottleFile,
+          format_limit(cgroup_version, Cgroup::kUnlimited)};
+}
+
 Settings read_settings(const Cgroup& cgroup) {
   Settings found;
   for (const auto& [file, ignored] : settings_for(cgroup.version(), {})) {
@@ -94,8 +100,7 @@ void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& o
 // Version 1 refuses a limit above that of memory and swap together, so either order may be needed.
 void restore(const Cgroup& cgroup, const Record& record) {
   const uint64_t limit = cgroup.limit().value_or(Cgroup::kUnlimited);
-  const bool limit_is_back = limit == record.configured ||
-                             (limit != record.imposed && limit != record.imposed_before) ||
+  const bool limit_is_back = limit == record.configured || is_owners_limit(record, limit) ||
                              cgroup.set_limit(record.configured);
   for (const auto& [file, value] : record.original) {
     (void)write_file(cgroup.folder() / file, value);
@@ -122,13 +127,13 @@ void release_all(const Path& agent_socket) {
   for (auto& [cgroup, record] : released) {
     const uint64_t owners_limit = record.configured;
     const Result<Meter> meter = Meter::open(cgroup);
-    if (record.sizes.total != 0 ||
+    if (record.sizes.total != 0 || record.stats.swapped_bytes != 0 ||
         (meter && (meter->charges().swap != 0 || meter->usage().needed > record.configured))) {
       record.configured = record.sizes.total_for(record.configured);
       // Any lower limit is raised: the adviser's last look may have set one that is in no record.
       record.imposed = std::min(cgroup.limit().value_or(Cgroup::kUnlimited), record.configured);
-      const char* other_limit = cgroup.version() == 1 ? kMemoryAndSwapLimit : kThrottleFile;
-      record.original[other_limit] = format_limit(cgroup.version(), Cgroup::kUnlimited);
+      const auto [file, none] = without_second_limit(cgroup.version());
+      record.original[file] = none;
     }
     restore(cgroup, record);
     if (!record.pod.empty()) {

@@ -32,6 +32,9 @@ struct SwapTerms {
 // Each as the kernel shows it. The names are the same whatever the terms.
 Settings settings_for(int cgroup_version, const SwapTerms& terms);
 
+// The file that holds a container back besides its limit, and the value with which it does not.
+Settings::value_type without_second_limit(int cgroup_version);
+
 // What those files hold now, but for any that this kernel lacks.
 Settings read_settings(const Cgroup& cgroup);
 
@@ -44,7 +47,7 @@ void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& o
 void restore(const Cgroup& cgroup, const Record& record);
 
 // For turning the host's swap off, from any process, whether or not the agent with this socket
-// runs. Restores all its containers. One that has pages in swap, or that was given a total, gets
+// runs. Restores all its containers. One that had pages in swap, or that was given a total, gets
 // its total as its limit, so that it can run to its end without swap.
 void release_all(const Path& agent_socket);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/admission.h"
+#include "adviser/homecoming.h"
 #include "agent/launcher.h"
 #include "swap/folder.h"
 
@@ -15,10 +16,12 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       swap_(swap),
       loans_(loans),
       tell_areas_(std::move(tell_areas)),
-      adviser_(
-          loop, config.socket,
-          {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings},
-          std::bind_front(&SwapContainers::note_loan, this)) {}
+      adviser_(loop, config.socket,
+               {config.swap.compressed_tier, config.terms.lends_locally,
+                swap::folder::kHostSettings, swap::folder::kOffPid},
+               std::bind_front(&SwapContainers::note_loan, this)) {
+  swap_.keep_on_while([this] { return !list().empty(); });
+}
 
 Result<adviser::Record> SwapContainers::draft(AttachRequest request) const {
   if (request.supervisor == Supervisor::kNone) {
@@ -49,7 +52,8 @@ void SwapContainers::admit_if_new(const AttachRequest& request) {
   std::erase_if(retry_at_, [now = clock_.now()](const auto& entry) { return entry.second <= now; });
   // A claim may be that of a pager, which an earlier agent with the other engine has started.
   if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
-      adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup)) {
+      adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup) ||
+      adviser::stays_released(cgroup, swap::folder::has(swap::folder::kOn))) {
     return;
   }
   admit(request, [this, cgroup](const Status& admitted) {

@@ -18,6 +18,10 @@ bool swap_has_lost_its_server() {
   return swap::folder::is_created() && !swap::folder::has_server();
 }
 
+bool all_areas_are_on() {
+  return swap::folder::has(swap::folder::kOn) && !swap::has_lost_an_area();
+}
+
 }  // namespace
 
 SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
@@ -33,8 +37,7 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
 }
 
 void SwapHost::need_swap(Done done) {
-  if (is_ours() && swap::folder::has(swap::folder::kOn) && swap::folder::has_server() &&
-      !swap::has_lost_an_area()) {
+  if (is_ours() && swap::folder::has_server() && all_areas_are_on()) {
     return done({});
   }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
@@ -67,9 +70,15 @@ void SwapHost::keep_descriptors() {
   }
 }
 
+bool SwapHost::needs_recovery() const {
+  return (swap_has_lost_its_server() || swap::folder::has(swap::folder::kClosed) ||
+          (is_needed_() && !all_areas_are_on())) &&
+         !swap::is_being_turned_off();
+}
+
 void SwapHost::check_server() {
   keep_descriptors();
-  if (turning_on_.pid == 0 && is_ours() && swap_has_lost_its_server()) {
+  if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
   server_check_->set(loop_.now() + kServerCheckInterval);

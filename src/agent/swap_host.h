@@ -22,6 +22,9 @@ class SwapHost {
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
+  // Areas that go off, other than by a `spillway swap off` that succeeds, are turned on again.
+  void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
+
   // As swap::renew_areas().
   void renew(Done done) { run(renewing_, {"renew"}, std::move(done)); }
   bool is_renewing() const { return renewing_.pid != 0; }
@@ -43,6 +46,7 @@ class SwapHost {
   };
 
   bool is_ours() const;
+  bool needs_recovery() const;
   void check_server();
   void keep_descriptors();
   void run(Command& command, std::vector<std::string> arguments, Done done);
@@ -53,6 +57,7 @@ class SwapHost {
   const swap::Settings settings_;
   const std::string program_;
   swap::DescriptorKeeper keeper_;
+  std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
   Command recovering_;
   Command renewing_;

@@ -25,6 +25,12 @@ int CommandRing::descriptor() const {
   return ring_->ring_fd;
 }
 
+Status CommandRing::pin(std::span<std::byte> memory) {
+  const iovec whole{memory.data(), memory.size()};
+  const int result = io_uring_register_buffers(ring_.get(), &whole, 1);
+  return result < 0 ? error_from_errno(-result, "pin buffers with an io_uring") : Status();
+}
+
 void CommandRing::add(const Fd& driver, uint32_t opcode, std::span<const std::byte> command,
                       uint64_t tag) {
   constexpr size_t kEntrySize = 2 * sizeof(io_uring_sqe);

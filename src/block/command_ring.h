@@ -24,6 +24,8 @@ class CommandRing {
 
   // Readable while there is a completion.
   int descriptor() const;
+  // Keeps the kernel from moving these pages for as long as the ring lasts.
+  Status pin(std::span<std::byte> memory);
   void add(const Fd& driver, uint32_t opcode, std::span<const std::byte> command, uint64_t tag);
   // Sends what has been added, and waits for that many completions. If it fails, call it again.
   Status submit(unsigned completions = 0);

@@ -32,7 +32,13 @@ DeviceOrError create_in_kernel(const DeviceRecord& record) {
 }
 
 // Leaves the folder empty if it fails.
-DeviceOrError create_with(Transport transport, const Path& folder, uint64_t size) {
+DeviceOrError create_with(Transport transport, const Path& folder, uint64_t size,
+                          KernelDevice::Mortality mortality) {
+  if (transport == Transport::kLoop && mortality == KernelDevice::Mortality::kRefused) {
+    return failure(
+        "loop: it loses all pages if Spillway's processes are killed together, so only a "
+        "`modelled` host may use it: load ublk_drv or nbd, and leave swap_transport unset");
+  }
   TRY_ASSIGN(const DeviceRecord record, DeviceRecord::create(folder, transport, size));
   DeviceOrError device = create_in_kernel(record);
   if (!device) {
@@ -59,7 +65,7 @@ Result<Transport> parse_transport(std::string_view name) {
 }
 
 DeviceOrError KernelDevice::create(const Path& folder, uint64_t size,
-                                   std::optional<Transport> transport) {
+                                   std::optional<Transport> transport, Mortality mortality) {
   if (size == 0 || size % kPageSize != 0) {
     return failure("a device cannot have {} bytes: it consists of whole pages", size);
   }
@@ -68,11 +74,11 @@ DeviceOrError KernelDevice::create(const Path& folder, uint64_t size,
     return failure("{} is not empty, so no new device can be kept there", folder.string());
   }
   if (transport) {
-    return create_with(*transport, folder, size);
+    return create_with(*transport, folder, size, mortality);
   }
   std::vector<std::string> reasons;
   for (const Transport candidate : kTransports) {
-    DeviceOrError device = create_with(candidate, folder, size);
+    DeviceOrError device = create_with(candidate, folder, size, mortality);
     if (device) {
       return device;
     }

@@ -25,9 +25,13 @@ Result<Transport> parse_transport(std::string_view name);
 // What that process needs to know is kept in `folder`, which belongs to this device alone.
 class KernelDevice {
  public:
+  // Whether a device will do that ends with the last holder of its kept_descriptor().
+  enum class Mortality : uint8_t { kAllowed, kRefused };
+
   // Uses the best transport that this kernel has, unless one is given. The folder must be empty.
   static Result<std::unique_ptr<KernelDevice>> create(const Path& folder, uint64_t size,
-                                                      std::optional<Transport> transport);
+                                                      std::optional<Transport> transport,
+                                                      Mortality mortality = Mortality::kAllowed);
   // Finds the device that was created with this folder, at whatever step its last user died.
   // `kept` is a duplicate of that user's kept_descriptor(), if one has survived.
   static Result<std::unique_ptr<KernelDevice>> open(const Path& folder, Fd kept);

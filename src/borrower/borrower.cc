@@ -76,6 +76,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   PageStore& store() override { return *volume_; }
   VolumeStats stats() const override { return closed_ ? final_stats_ : volume_->stats(); }
 
+  void set_gives_up_stranded(bool gives_up) override { volume_->set_gives_up_stranded(gives_up); }
+
   void set_stalls(Stalls stalls) override {
     const std::lock_guard lock(stalls_mutex_);
     stalls_ = std::move(stalls);
@@ -182,7 +184,14 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
     disk_lock_ = std::move(lock);
   }
 
+  Volume::Limits limits_under(const Terms& terms) const {
+    return {.borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
+            .read_deadline = options_.has_deadlines ? terms.read_deadline : Duration::max(),
+            .refusal_grace = options_.has_deadlines ? terms.refusal_grace : Duration::max()};
+  }
+
   Status create_volume(Terms terms) {
+    const Volume::Limits limits = limits_under(terms);
     lends_locally_ = terms.lends_locally;
     TRY(create_system(terms.system));
     enrolment_.name = options_.name;
@@ -198,11 +207,11 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
                          .candidates = share(std::move(terms.candidates)),
                          .protection = options_.protection.value_or(terms.protection),
                          .slab_size = terms.slab_size,
-                         .borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
+                         .borrow_limit = limits.borrow_limit,
                          .repair_rate = terms.repair_rate,
                          .repair_after = terms.repair_after,
-                         .read_deadline = terms.read_deadline,
-                         .refusal_grace = terms.refusal_grace,
+                         .read_deadline = limits.read_deadline,
+                         .refusal_grace = limits.refusal_grace,
                          .on_donors_changed = [this] { note_donors(); }};
     Environment env = system_->environment();
     env.state = folder_ ? &folder_->store() : nullptr;
@@ -301,8 +310,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
         spdlog::error("{}: a revival would use old settings: {}", options_.name,
                       saved.error().message);
       }
-      volume_->set_limits({std::min(terms->borrow_limit, options_.borrow_limit),
-                           terms->read_deadline, terms->refusal_grace});
+      volume_->set_limits(limits_under(*terms));
       set_disk_limit(terms->system.disk_limit);
       follow_disk(terms->system.disk_directory);
       volume_->set_host(terms->system.site, terms->slab_size);

@@ -22,6 +22,9 @@ struct BorrowerOptions {
   // Where the volume's state outlives this process: a folder of its own on a ramfs. start()
   // revives the volume that it finds there, or else creates one. Empty: it ends with the process.
   Path state_folder;
+  // Whether the agent's read deadline and refusal grace apply. They fail pages that may be safe,
+  // which only suits a caller that can ask again.
+  bool has_deadlines = true;
 };
 
 // A volume together with its tie to the host's agent, which supplies the secret, the peers and the
@@ -45,6 +48,8 @@ class Borrower {
 
   virtual PageStore& store() = 0;
   virtual VolumeStats stats() const = 0;
+  // As in VolumeOptions.
+  virtual void set_gives_up_stranded(bool gives_up) = 0;
   // For the reports to the agent. Unlike the rest, any thread may call this at any time.
   virtual void set_stalls(Stalls stalls) = 0;
 

@@ -18,7 +18,7 @@ void add_swap_off(Command swap) {
   const auto only_of = std::make_shared<Path>();
   Command off = swap.subcommand(
       "off", "Raise the paged containers' limits, bring every page home, and stop the server");
-  off.flag("--force", *force, "Give up the pages that do not come; their programs get SIGBUS");
+  off.flag("--force", *force, "Give up the pages that are out of reach; their programs get SIGBUS");
   off.path("--only-of", *only_of,
            "Do nothing unless the swap is that of the agent with this socket");
   off.on_run([force, only_of]() -> Result<int> {

@@ -62,14 +62,16 @@ Finding check_areas() {
              : good(room);
 }
 
-Finding check_transport() {
+Finding check_transport(const swap::Settings& settings) {
   const Result<block::DeviceRecord> device = block::DeviceRecord::read(folder::device_of(0));
   if (!device) {
     return failed(device.error().message, "spillway swap off");
   }
   if (device->transport == block::Transport::kLoop) {
-    return warning("on loop devices, pages are lost if the server and its standby die together",
-                   "install the module ublk_drv or nbd, and leave swap_transport unset");
+    return (settings.modelled ? warning : failed)(
+        "on loop devices, pages are lost if the server, its standby and the agent die together",
+        "install the module ublk_drv or nbd, leave swap_transport unset, and run `spillway swap "
+        "off`");
   }
   return good(fmt::format("on {}, pages outlive the server and its standby",
                           block::name_of(device->transport)));
@@ -126,7 +128,7 @@ Findings check_who_is_paged(const swap::Settings& settings) {
                           "in production, leave `modelled` unset")};
   }
   if (!adviser::Fence(settings.agent_socket).has_upkeep()) {
-    return {warning("`spillway swap off` has begun, or has failed", "run it again")};
+    return {warning("`spillway swap off` has not finished", "run it again")};
   }
   if (swap::count_areas() > settings.areas) {
     return {
@@ -170,7 +172,7 @@ Findings check_swap(const Path& agent_socket) {
   if (!server) {
     return {failed("it has no server, so no page moves", "spillway swap recover")};
   }
-  Findings findings = {check_server(*server), check_areas(), check_transport()};
+  Findings findings = {check_server(*server), check_areas(), check_transport(*settings)};
   findings.push_back(settings->modelled
                          ? warning("a modelled host can hang if the machine runs out of memory",
                                    "in production, leave `modelled` unset")

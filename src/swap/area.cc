@@ -13,6 +13,8 @@ namespace spillway::swap {
 namespace {
 
 constexpr Duration kSwapOffCheckInterval = 20ms;
+// It needs no timer: a volume that holds pages wakes the loop at least each second.
+constexpr Duration kLossCheckInterval = 200ms;
 
 // swapoff waits for every page that is being written, so in a full pool it would wait for ever.
 // The kernel keeps a page in memory if its write fails.
@@ -45,7 +47,7 @@ void Area::start_sweeping() {
   const bool often = ::secure_getenv("SPILLWAY_DEBUG_SWEEP_OFTEN") != nullptr;
   loop_->post([this, often, reader = sweep::new_kernel_slot_reader(device_->node())] {
     swept_->start(reader, often ? 20ms : sweep::kSweepPeriod,
-                  std::bind_front(&FolderMarks::note_whether_swept, &marks_));
+                  std::bind_front(&FolderMarks::note_whether_swept, &commons_.marks));
   });
 }
 
@@ -55,6 +57,13 @@ void Area::close() {
   closed_.get_future().wait();
 }
 
+void Area::look_for_unreadable_pages(Borrower& borrower) {
+  const VolumeStats stats = borrower.stats();
+  commons_.unreadable_pages.note(number_, stats.lost_bytes + stats.unreachable_bytes != 0);
+  borrower.set_gives_up_stranded(stats.degraded_bytes + stats.unreachable_bytes != 0 &&
+                                 commons_.marks.is_being_forced_off());
+}
+
 // Returns only if it fails before it has set `serving`.
 Status Area::serve(std::promise<Status>& serving) {
   TRY_ASSIGN(const auto borrower,
@@ -62,7 +71,8 @@ Status Area::serve(std::promise<Status>& serving) {
                                       .name = fmt::format("{}{}", kAreaNamePrefix, number_),
                                       .borrow_limit = settings_.borrow_limit / settings_.areas,
                                       .disk_limit = settings_.disk_limit / settings_.areas,
-                                      .state_folder = folder::volume_of(number_)}));
+                                      .state_folder = folder::volume_of(number_),
+                                      .has_deadlines = false}));
   block::BlockDevice pages(*loop_, borrower->store(), settings_.area_size(),
                            block::BlockDevice::Unwritten::kError);
   sweep::SweptDevice swept(*loop_, pages, [&](uint64_t page) {
@@ -71,15 +81,20 @@ Status Area::serve(std::promise<Status>& serving) {
   borrower->store().for_each_page(
       [&](PageNumber page) { swept.note_held(static_cast<uint64_t>(page), 1); });
   swept_ = &swept;
-  WriteGate gate(*loop_, swept, pages, write_terms_);
+  WriteGate gate(*loop_, swept, pages, commons_.write_terms);
   // No area is turned on before a server has served them all.
   FormattedDevice formatted(gate, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
                                                                 : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
   const auto swap_off_check =
-      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, marks_); });
+      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, commons_.marks); });
+  Instant next_loss_check{};
   while (!is_closing_) {
+    if (loop_->now() >= next_loss_check) {
+      next_loss_check = loop_->now() + kLossCheckInterval;
+      look_for_unreadable_pages(*borrower);
+    }
     loop_->turn(Duration::max());
     gate.advance();
     if (pages.lacks_room()) {

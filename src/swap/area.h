@@ -5,19 +5,31 @@
 #include <thread>
 
 #include "block/kernel_device.h"
+#include "borrower/borrower.h"
 #include "swap/folder_marks.h"
 #include "swap/settings.h"
+#include "swap/unreadable_pages.h"
 #include "swap/write_gate.h"
 #include "sweep/swept_device.h"
 
 namespace spillway::swap {
 
+// What a server's areas have in common. It must outlive them.
+struct Commons {
+  Commons(EventLoop& servers_loop, WriteTerms& terms)
+      : write_terms(terms), marks(servers_loop), unreadable_pages(servers_loop) {}
+
+  WriteTerms& write_terms;
+  FolderMarks marks;
+  UnreadablePages unreadable_pages;
+};
+
 // One swap area in the server: a thread that serves a kernel device from a volume. It lasts until
 // the process exits, which leaves the device and the volume for the next server.
 class Area {
  public:
-  Area(Settings settings, uint32_t number, WriteTerms& write_terms, FolderMarks& marks)
-      : settings_(std::move(settings)), number_(number), write_terms_(write_terms), marks_(marks) {}
+  Area(Settings settings, uint32_t number, Commons& commons)
+      : settings_(std::move(settings)), number_(number), commons_(commons) {}
 
   // Revives or creates the volume, and returns once the kernel's requests reach it. `kept` is as
   // for KernelDevice::open().
@@ -28,11 +40,11 @@ class Area {
  private:
   Status serve(std::promise<Status>& serving);
   void start_sweeping();
+  void look_for_unreadable_pages(Borrower& borrower);
 
   const Settings settings_;
   const uint32_t number_;
-  WriteTerms& write_terms_;
-  FolderMarks& marks_;
+  Commons& commons_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
   sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.

@@ -15,10 +15,16 @@ inline const Path kProgram = kRoot / "spillway-swap";
 inline const Path kServerPid = kRoot / "server.pid";
 inline const Path kStandbyPid = kRoot / "standby.pid";
 inline const Path kRenewalPid = kRoot / "renewal.pid";
+// Locked by a command for as long as it is turning the swap off.
+inline const Path kOffPid = kRoot / "off.pid";
+// Likewise, while it wants the reads to fail whose pages are out of reach.
+inline const Path kForcePid = kRoot / "force.pid";
 // Says which process has a DescriptorKeeper, and which descriptors that has.
 inline const Path kKept = kRoot / "kept";
 // Exists if sweeps cannot read the kernel's tables.
 inline const Path kUnswept = kRoot / "unswept";
+// Exists while some page is lost or out of reach.
+inline const Path kUnreadable = kRoot / "unreadable";
 // Holds the id of the last server to have got as far as serving every area.
 inline const Path kServing = kRoot / "serving";
 // Holds the reason why the last server did not.

@@ -19,14 +19,18 @@ class FolderMarks {
   void note_whether_swept(bool works);
   // Each call has the mark looked at for the next, so ask again within a second.
   bool is_being_turned_off();
+  bool is_being_forced_off();  // Likewise.
 
  private:
   enum class Sweeping : uint8_t { kUntried, kWorks, kFails };
+
+  bool look_again(const std::atomic<Instant>& seen_at);
 
   EventLoop& loop_;
   std::atomic<Sweeping> sweeping_ = Sweeping::kUntried;
   std::atomic<bool> is_looking_ = false;
   std::atomic<Instant> seen_off_at_ = Instant::min();
+  std::atomic<Instant> seen_forced_at_ = Instant::min();
 };
 
 }  // namespace spillway::swap

@@ -1,5 +1,6 @@
 #include "swap/full_cgroups.h"
 
+#include "adviser/homecoming.h"
 #include "adviser/meter.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/hierarchy.h"
@@ -16,7 +17,9 @@ std::string describe_if_full(const Path& path) {
     return "";
   }
   const adviser::Usage usage = meter->usage();
-  const uint64_t limit = cgroup->limit().value_or(Cgroup::kUnlimited);
+  const std::optional<adviser::Record> record = adviser::load_record(path);
+  const uint64_t limit = std::max(cgroup->limit().value_or(Cgroup::kUnlimited),
+                                  record ? adviser::homecoming_limit(*record) : 0);
   if (usage.swapped == 0 || usage.needed <= limit) {
     return "";
   }

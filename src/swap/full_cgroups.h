@@ -5,7 +5,8 @@
 namespace spillway::swap {
 
 // Fails, with the remedy, for each cgroup whose pages in swap would not fit its limit. To make room
-// for those, swapoff kills the cgroup's processes, or fails with ENOMEM.
+// for those, swapoff kills the cgroup's processes, or fails with ENOMEM. A paged container
+// counts with the limit that it gets meanwhile.
 Status check_pages_fit_their_cgroups();
 
 }  // namespace spillway::swap

@@ -17,6 +17,8 @@ namespace {
 constexpr int kSwapFlagDiscardPages = 0x40000;
 constexpr int kHighestPriority = SWAP_FLAG_PRIO_MASK;
 constexpr Duration kSwapOffPollInterval = 5ms;
+constexpr Duration kProgressCheckInterval = 100ms;
+constexpr Duration kSwapOnCheckInterval = 1s;
 
 // Gives zero or an errno. The kernel says EINVAL while an earlier call for the area, perhaps a
 // killed one, is still waiting for a page.
@@ -33,54 +35,104 @@ int swap_off_when_free(const Path& node) {
   return 0;
 }
 
+struct ListedArea {
+  Path name;
+  std::string type;
+  uint64_t size_kib = 0;
+  uint64_t used_kib = 0;
+
+  // Seen from another mount namespace than that of swapon, the path lacks its folder.
+  bool is(const Path& node) const {
+    return type == "partition" && name.filename() == node.filename();
+  }
+};
+
+Result<std::vector<ListedArea>> list_areas() {
+  TRY_ASSIGN(const std::string table, read_file("/proc/swaps"));
+  std::istringstream lines(table);
+  std::vector<ListedArea> areas;
+  for (std::string line; std::getline(lines, line);) {
+    ListedArea area;
+    if (std::istringstream(line) >> area.name >> area.type >> area.size_kib >> area.used_kib) {
+      areas.push_back(std::move(area));
+    }
+  }
+  return areas;
+}
+
+// Gives the pidfd of a child that exits with what `call` returns.
+Result<Fd> call_in_child(const std::function<int()>& call) {
+  const pid_t child = ::fork();
+  if (child < 0) {
+    return errno_failure("start a process to switch a swap area");
+  }
+  if (child == 0) {
+    // Or the area could go off after a later command had found it on.
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::closefrom(0);  // It may outlive its parent, and must not hold that one's locks or pipes.
+    ::_exit(call());
+  }
+  return open_pidfd(child);
+}
+
+// Nothing while it runs, and then zero or an errno.
+std::optional<int> outcome_of(const Fd& child) {
+  siginfo_t ended{};
+  ::waitid(P_PIDFD, child.get(), &ended, WEXITED | WNOHANG);
+  if (ended.si_pid == 0) {
+    return std::nullopt;
+  }
+  // When the host runs out of memory, the kernel kills a process that is in swapoff first.
+  return ended.si_code == CLD_EXITED ? ended.si_status : ENOMEM;
+}
+
 }  // namespace
 
 Result<std::optional<uint64_t>> used_bytes(const Path& node) {
-  TRY_ASSIGN(const std::string table, read_file("/proc/swaps"));
-  std::istringstream lines(table);
-  for (std::string line; std::getline(lines, line);) {
-    Path name;
-    std::string type;
-    uint64_t size = 0;
-    uint64_t used = 0;
-    // Seen from another mount namespace than that of swapon, the path lacks its folder.
-    if (std::istringstream(line) >> name >> type >> size >> used && type == "partition" &&
-        name.filename() == node.filename()) {
-      return std::optional(used * kKiB);
-    }
-  }
-  return std::optional<uint64_t>();
+  TRY_ASSIGN(const std::vector<ListedArea> areas, list_areas());
+  const auto area = std::ranges::find_if(areas, [&](const auto& each) { return each.is(node); });
+  return area == areas.end() ? std::nullopt : std::optional(area->used_kib * kKiB);
 }
 
 size_t count_areas() {
-  return std::ranges::count(read_file("/proc/swaps").value_or("\n"), '\n') - 1;
+  return list_areas().value_or({}).size();
 }
 
+Occupancy occupancy_of(const std::vector<Path>& nodes) {
+  Occupancy sum;
+  for (const ListedArea& area : list_areas().value_or({})) {
+    if (std::ranges::any_of(nodes, [&](const Path& node) { return area.is(node); })) {
+      sum.used += area.used_kib * kKiB;
+    } else {
+      sum.free_elsewhere += minus_or_zero(area.size_kib, area.used_kib) * kKiB;
+    }
+  }
+  return sum;
+}
+
+// Up to Linux 6.12 the call turns the area on, and then waits for any swapoff of another, which may
+// be waiting for a silent donor.
 Status swap_on(const Path& node, Contents contents) {
   TRY_ASSIGN(const std::optional<uint64_t> used, used_bytes(node));
+  if (used) {
+    return {};
+  }
   const int flags = SWAP_FLAG_PREFER | kHighestPriority | SWAP_FLAG_DISCARD |
                     (contents == Contents::kDiscard ? 0 : kSwapFlagDiscardPages);
-  if (!used && ::swapon(node.c_str(), flags) != 0) {
-    return errno_failure("turn on swap on {}", node.string());
+  TRY_ASSIGN(const Fd child,
+             call_in_child([&] { return ::swapon(node.c_str(), flags) == 0 ? 0 : errno; }));
+  while (!await_exit(child, kSwapOnCheckInterval) && !used_bytes(node).value_or({})) {
   }
-  return {};
+  const int problem = outcome_of(child).value_or(0);
+  return problem == 0 ? Status()
+                      : error_from_errno(problem, fmt::format("turn on swap on {}", node.string()));
 }
 
 // All at once, so that no page which comes back from one area is sent to another.
 Result<SwapOff> SwapOff::begin(std::vector<Path> nodes) {
   SwapOff swap_off;
   for (Path& node : nodes) {
-    const pid_t child = ::fork();
-    if (child < 0) {
-      return errno_failure("start to turn off {}", node.string());
-    }
-    if (child == 0) {
-      // Or the area could go off after a later command had found it on.
-      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      ::closefrom(0);  // It may outlive its parent, and must not hold that one's locks or pipes.
-      ::_exit(swap_off_when_free(node));
-    }
-    TRY_ASSIGN(Fd process, open_pidfd(child));
+    TRY_ASSIGN(Fd process, call_in_child([&] { return swap_off_when_free(node); }));
     swap_off.children_.push_back({std::move(node), std::move(process)});
   }
   return swap_off;
@@ -100,29 +152,29 @@ uint64_t SwapOff::bytes_left() const {
   return left;
 }
 
-Status SwapOff::wait(Duration patience) {
+Status SwapOff::wait(Duration patience, const std::function<Status()>& meanwhile) {
   uint64_t least_left = UINT64_MAX;
-  Instant deadline;
+  Duration waited{};  // Counted in steps, so that neither a pause nor `meanwhile` uses it up.
   while (!children_.empty()) {
-    siginfo_t ended{};
-    ::waitid(P_PIDFD, children_.back().process.get(), &ended, WEXITED | WNOHANG);
-    if (ended.si_pid != 0) {
+    if (const std::optional<int> problem = outcome_of(children_.back().process)) {
       const Path node = children_.back().node;
       children_.pop_back();
-      // When the host runs out of memory, the kernel kills a process that is in swapoff first.
-      if (const int problem = ended.si_code == CLD_EXITED ? ended.si_status : ENOMEM) {
-        return error_from_errno(problem, fmt::format("turn off swap on {}", node.string()));
+      if (*problem != 0) {
+        return error_from_errno(*problem, fmt::format("turn off swap on {}", node.string()));
       }
       continue;
     }
     if (const uint64_t left = bytes_left(); left < least_left) {
       least_left = left;
-      deadline = monotonic_now() + patience;
-    } else if (monotonic_now() > deadline) {
+      waited = {};
+    } else if (waited > patience) {
       return Error{ETIMEDOUT, fmt::format("{} is still paged out, and none has come back for {} s",
                                           format_size(left), patience / 1s)};
     }
-    std::this_thread::sleep_for(kSwapOffPollInterval);
+    if (!await_exit(children_.back().process, kProgressCheckInterval)) {
+      waited += kProgressCheckInterval;
+      TRY(meanwhile());
+    }
   }
   return {};
 }

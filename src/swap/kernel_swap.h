@@ -1,12 +1,14 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
 #include "base/clock.h"
 #include "os/file.h"
 
-// The kernel's side of a swap area. A server must call only the first two: the others wait for it.
+// The kernel's side of a swap area. A server must call only the first three: the others wait for
+// it.
 namespace spillway::swap {
 
 // What /proc/swaps says that the area holds, or nothing if it is not listed there.
@@ -14,6 +16,12 @@ Result<std::optional<uint64_t>> used_bytes(const Path& node);
 
 // How many areas are on, ours and others.
 size_t count_areas();
+
+struct Occupancy {
+  uint64_t used = 0;            // In those areas.
+  uint64_t free_elsewhere = 0;  // In all others.
+};
+Occupancy occupancy_of(const std::vector<Path>& nodes);
 
 // Whether the kernel begins by discarding all of an area.
 enum class Contents : uint8_t { kIgnore, kDiscard };
@@ -31,7 +39,8 @@ class SwapOff {
   ~SwapOff();
 
   // Waits until all are off. Fails if one is refused, or if no page comes back for `patience`.
-  Status wait(Duration patience);
+  // It calls `meanwhile` several times a second, and fails if that does.
+  Status wait(Duration patience, const std::function<Status()>& meanwhile);
 
  private:
   struct Child {

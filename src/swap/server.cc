@@ -48,6 +48,16 @@ void enlarge_descriptor_table() {
   const Fd highest(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kDescriptorsInAdvance));
 }
 
+// A server that is killed while it replaces its standby leaves two. The second to come here exits.
+Result<Fd> claim_succession(pid_t predecessor) {
+  Result<Fd> claim = claim_pid_file(folder::kServerPid);
+  if (!claim && pid_file_owner(folder::kServerPid).value_or(predecessor) != predecessor) {
+    spdlog::info("another standby has taken the swap over");
+    exit_server(EXIT_SUCCESS);
+  }
+  return claim;
+}
+
 class Server {
  public:
   explicit Server(const Inheritance& inheritance) : inheritance_(inheritance) {}
@@ -81,13 +91,14 @@ class Server {
     if (folder::has(folder::kClosed)) {
       exit_server(EXIT_SUCCESS);
     }
+    Result<Fd> claim = claim_succession(predecessor);
     if (!settings_.modelled) {
       watchdog_.arm();
       count_own_sockets();
       start_reserving_socket_memory();
     }
     standby_.emplace(*loop_, inheritance_);
-    TRY_ASSIGN(pid_file_, claim_pid_file(folder::kServerPid));
+    TRY_ASSIGN(pid_file_, std::move(claim));
     TRY(start_areas());
     ::unlink(folder::kFailure.c_str());
     return replace_file(folder::kServing, fmt::format("{}\n", ::getpid()));
@@ -101,10 +112,10 @@ class Server {
 
  private:
   Status start_areas() {
-    marks_.emplace(*loop_);
+    commons_.emplace(*loop_, watchdog_.write_terms());
     std::vector<std::future<Status>> starts;
     for (uint32_t number = 0; number < settings_.areas; ++number) {
-      Area& area = areas_.emplace_back(settings_, number, watchdog_.write_terms(), *marks_);
+      Area& area = areas_.emplace_back(settings_, number, *commons_);
       starts.push_back(start_task("swap-start", [this, &area, number] {
         return area.start(inheritance_.kept_for(number));
       }));
@@ -137,7 +148,7 @@ class Server {
   OomWatchdog watchdog_;
   std::optional<Standby> standby_;
   Fd pid_file_;
-  std::optional<FolderMarks> marks_;
+  std::optional<Commons> commons_;
   std::deque<Area> areas_;
 };
 

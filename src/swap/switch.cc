@@ -1,17 +1,15 @@
 #include "swap/switch.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <sstream>
 
 #include "adviser/fence.h"
+#include "adviser/homecoming.h"
 #include "adviser/settings.h"
-#include "block/kernel_device.h"
 #include "os/local_socket.h"
-#include "swap/descriptor_keeper.h"
+#include "os/pid_file.h"
 #include "swap/folder.h"
-#include "swap/full_cgroups.h"
 #include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/renewal.h"
@@ -21,147 +19,92 @@
 namespace spillway::swap {
 namespace {
 
-using block::KernelDevice;
-using Devices = std::vector<std::unique_ptr<KernelDevice>>;
-
-// Longer than a volume takes to give up on a silent donor and to call it anew.
-constexpr Duration kSwapOffPatience = 10s;
-
-// Fewer than the settings say, if their making was cut short.
-Result<Devices> open_devices(const Settings& settings) {
-  Devices devices;
-  for (uint32_t area = 0; area < settings.areas; ++area) {
-    if (!list_folder(folder::device_of(area)).value_or({}).empty()) {
-      TRY_ASSIGN(devices.emplace_back(), KernelDevice::open(folder::device_of(area), Fd()));
-    }
-  }
-  return devices;
-}
-
-Result<std::vector<Path>> nodes_that_are_on(const Devices& devices) {
-  std::vector<Path> nodes;
+Status swap_on_all(const Devices& devices) {
   for (const auto& device : devices) {
-    TRY_ASSIGN(const std::optional<uint64_t> used, used_bytes(device->node()));
-    if (used) {
-      nodes.push_back(device->node());
-    }
+    TRY(swap_on(device->node()));
   }
-  return nodes;
-}
-
-Status create_devices_and_server(const Settings& settings) {
-  std::optional<block::Transport> transport;
-  if (!settings.transport.empty()) {
-    TRY_ASSIGN(transport, block::parse_transport(settings.transport));
-  }
-  std::vector<Fd> kept;
-  for (uint32_t area = 0; area < settings.areas; ++area) {
-    TRY_ASSIGN(const auto device,
-               KernelDevice::create(folder::device_of(area), settings.area_size(), transport));
-    transport = device->transport();
-    if (device->kept_descriptor() >= 0) {
-      kept.emplace_back(::fcntl(device->kept_descriptor(), F_DUPFD_CLOEXEC, 0));
-    }
-  }
-  return start_server(std::move(kept));
+  return {};
 }
 
 Status turn_areas_on(const Settings& settings) {
   TRY_ASSIGN(const Devices devices, open_devices(settings));
+  TRY(swap_on_all(devices));
   std::string nodes;
   for (const auto& device : devices) {
-    TRY(swap_on(device->node()));
     nodes += device->node().string() + "\n";
   }
   return replace_file(folder::kOn, nodes);
 }
 
-// What start_server() needs. Fails if there can be no new server.
-Result<std::vector<Fd>> descriptors_for_a_new_server(const Devices& devices) {
-  if (folder::has(folder::kServing) && !folder::has(folder::kClosed)) {
-    if (devices.front()->transport() != block::Transport::kLoop) {
-      return std::vector<Fd>();
+// Turning an area on reads from it, which only a server can answer.
+bool is_served() {
+  return folder::has_server() && folder::has(folder::kServing) && !folder::has(folder::kFailure) &&
+         !folder::has(folder::kClosed);
+}
+
+// All that can fail in turning the swap off. No container is let go of yet.
+Status turn_areas_off(const Settings& settings, const Devices& devices, Stranded stranded) {
+  TRY(check_pages_can_come_home(devices, stranded));
+  ::unlink(folder::kOn.c_str());
+  const adviser::Homecoming homecoming(settings.agent_socket);
+  Status home = bring_pages_home(devices, stranded);
+  if (!home && is_served() && swap_on_all(devices)) {
+    // Until the areas are marked as on, this cannot be held up by a write that lacks room.
+    if (!connect_local(settings.agent_socket, 0s)) {
+      homecoming.call_off();
     }
-    if (auto kept = copy_kept_descriptors()) {
-      return kept;
-    }
+    (void)turn_areas_on(settings);
   }
-  return failure("the server and its standby have both died");
+  return home;
 }
 
-Status give_up_pages(const Devices& devices, const Error& reason) {
-  spdlog::error("giving up the pages that are paged out: {}", reason.message);
-  TRY(stop_server());
-  for (const auto& device : devices) {
-    TRY(device->fail_requests());
+void release_containers(const Settings& settings) {
+  const adviser::Fence fence(settings.agent_socket);
+  if (settings.is_fenced()) {
+    fence.end_upkeep();
   }
-  return {};
-}
-
-Status ensure_server(const Devices& devices) {
-  resume_server();
-  if (folder::has_server()) {
-    return {};
+  const std::vector<adviser::Record> containers = adviser::find_records(settings.agent_socket);
+  std::ranges::for_each(containers, adviser::mark_as_released);
+  adviser::release_all(settings.agent_socket);
+  tell_systemd_of_raised_limits(containers);
+  if (settings.is_fenced()) {
+    fence.lift();
   }
-  TRY_ASSIGN(std::vector<Fd> kept, descriptors_for_a_new_server(devices));
-  return start_server(std::move(kept));
-}
-
-Status bring_pages_home(const Devices& devices, Stranded stranded) {
-  const auto unless_kept = [&](const Status& status) {
-    return status || stranded == Stranded::kKeep ? status : give_up_pages(devices, status.error());
-  };
-  TRY_ASSIGN(std::vector<Path> nodes, nodes_that_are_on(devices));
-  if (nodes.empty() && !is_renewing()) {
-    return {};
-  }
-  TRY(unless_kept(ensure_server(devices)));
-  TRY(unless_kept(end_renewal()));
-  TRY(end_renewal());  // It may have been waiting for pages that have now been given up.
-  TRY_ASSIGN(nodes, nodes_that_are_on(devices));
-  // Pages that do not fit go on to any area that the host has besides.
-  if (count_areas() == nodes.size() && !folder::has(folder::kClosed)) {
-    TRY(check_pages_fit_their_cgroups());
-  }
-  TRY_ASSIGN(SwapOff swap_off, SwapOff::begin(std::move(nodes)));
-  const Status home = swap_off.wait(kSwapOffPatience);
-  if (!home && home.error().code == ENOMEM) {
-    TRY(check_pages_fit_their_cgroups());
-    return failure("{}; make room on the host, and try again", home.error().message);
-  }
-  if (home || home.error().code != ETIMEDOUT) {
-    return home;
-  }
-  TRY(unless_kept(home));
-  return swap_off.wait(kSwapOffPatience);
 }
 
 Status turn_off_locked(Stranded stranded) {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(const Devices devices, open_devices(settings));
-  ::unlink(folder::kOn.c_str());
-  const adviser::Fence fence(settings.agent_socket);
-  if (settings.is_fenced()) {
-    fence.end_upkeep();  // Or a container would lose its swap before its limit is raised.
-  }
-  const std::vector<adviser::Record> containers = adviser::find_records(settings.agent_socket);
-  adviser::release_all(settings.agent_socket);
-  tell_systemd_of_raised_limits(containers);
-  TRY(bring_pages_home(devices, stranded));
-  if (settings.is_fenced()) {
-    fence.lift();
-  }
-  restore_host();
+  TRY_ASSIGN(const Fd claim, claim_pid_file(folder::kOffPid));
+  TRY(turn_areas_off(settings, devices, stranded));
+  TRY(write_file(folder::kClosed, ""));  // From here on, recover() finishes what a kill leaves.
+  release_containers(settings);
   TRY(stop_server());
+  restore_host();
   for (const auto& device : devices) {
     TRY(device->remove());
   }
   return folder::remove();
 }
 
-Status recover_locked() {
-  if (!folder::is_created() || (folder::has_server() && !folder::has(folder::kClosed))) {
+Status turn_areas_on_for_containers() {
+  TRY_ASSIGN(const Settings settings, folder::read_settings());
+  if (!is_served() || is_renewing() || adviser::find_records(settings.agent_socket).empty() ||
+      (folder::has(folder::kOn) && !has_lost_an_area())) {
     return {};
+  }
+  spdlog::warn(
+      "turning swap areas on again, since containers need them; `spillway swap off` lets go of "
+      "those first");
+  return turn_areas_on(settings);
+}
+
+Status recover_locked() {
+  if (!folder::is_created()) {
+    return {};
+  }
+  if (folder::has_server() && !folder::has(folder::kClosed)) {
+    return turn_areas_on_for_containers();
   }
   TRY_ASSIGN(const Settings settings, folder::read_settings());
   TRY_ASSIGN(Devices devices, open_devices(settings));
@@ -231,6 +174,10 @@ bool has_lost_an_area() {
     }
   }
   return false;
+}
+
+bool is_being_turned_off() {
+  return pid_file_owner(folder::kOffPid).has_value();
 }
 
 Status recover() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "swap/emptying.h"
 #include "swap/settings.h"
 
 // Turning the machine's swap on and off. Each call blocks, waits for any other that is under way,
@@ -10,23 +11,21 @@ namespace spillway::swap {
 // program. If it is another host's, the error names that.
 Status turn_on(const Settings& settings);
 
-// What to do about pages that cannot be brought home.
-enum class Stranded : uint8_t {
-  kKeep,  // Fail, and leave the swap on.
-  kLose,  // A program that touches one gets SIGBUS.
-};
-
-// Raises the paged containers' limits, brings every page home, and removes the server, the devices
-// and the folder. A swap that is off already is fine. Given an agent's socket, it leaves any other
-// host's swap alone.
+// Brings every page home, lets the paged containers go with room for theirs, and removes the
+// server, the devices and the folder. If it fails, the containers stay paged. A swap that is off
+// already is fine. Given an agent's socket, it leaves any other host's swap alone.
 Status turn_off(Stranded stranded, const Path& only_of = {});
 
 // Whether somebody else has turned an area off, as with `swapoff -a`. turn_on() mends that.
-// This call alone does not block.
+// This call and the next do not block.
 bool has_lost_an_area();
+// Whether another process is in turn_off().
+bool is_being_turned_off();
 
 // If the server and its standby have both died: starts another where the transport allows it, and
 // turns the swap off if it does not, or if the host was a modelled one and is gone.
+// Finishes a turn_off() that was killed after its last page had come. Otherwise, while any
+// container is paged, turns on the areas that are off.
 Status recover();
 
 }  // namespace spillway::swap

@@ -51,6 +51,9 @@ struct VolumeOptions {
   // The same for a donor that refuses connections. Its agent is probably down, but may come back
   // with its slabs, and a firewall looks the same.
   Duration refusal_grace = Duration::max();
+  // Fails a page-in at once if it needs a member that is silent or refuses. Only an operator's
+  // `swap off --force` sets it.
+  bool gives_up_stranded = false;
 
   // Called, from the event loop, whenever donors() has changed.
   std::function<void()> on_donors_changed;

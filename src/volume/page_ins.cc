@@ -251,6 +251,8 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
       (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed)))) {
     note_failure(page, batch.client);
     give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
+  } else if (is_stranded && patient && context_.options.gives_up_stranded) {
+    give_up(batch, index, "no copy can be reached, and the operator has given it up");
   } else if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
     const MemberMask in_vain = awaits_more ? page.in_vain : page.gathered | page.failed;
     restart(page, page.write_number);

@@ -150,6 +150,10 @@ class StripedVolume final : public Volume {
     context_.options.refusal_grace = limits.refusal_grace;
   }
 
+  void set_gives_up_stranded(bool gives_up) override {
+    context_.options.gives_up_stranded = gives_up;
+  }
+
   void set_hurry(const Hurry& hurry) override {
     if (std::exchange(context_.hurry, hurry) != hurry) {
       context_.note_change();

@@ -46,6 +46,7 @@ class Volume : public PageStore {
     Duration refusal_grace;
   };
   virtual void set_limits(const Limits& limits) = 0;
+  virtual void set_gives_up_stranded(bool gives_up) = 0;
   virtual void set_hurry(const Hurry& hurry) = 0;
 
   // As far as the volume has heard. It may be seconds until it hears of a host that lost power.

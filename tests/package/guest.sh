@@ -280,17 +280,14 @@ kill_server_and_standby() {
   eventually "there is a new server" has_another_server_than "$server"
 }
 
-# The agent keeps them alive. Their FUSE mounts are its own, and end with the last process that it started.
-dead_loop_devices_are_cleared() {
-  switch_to_swap loop
+pages_outlive_every_process() {
+  switch_to_swap ublk
   systemctl restart spillway
   start_service kept
   tell kept grow 96
   kill_server_and_standby
   all_are_intact
-  end_all
   kill_server_and_standby "$(systemctl show --value --property MainPID spillway)"
-  eventually "only the new areas are on" has_areas loop 4
   start_service afterwards
   tell afterwards grow 96
   all_are_intact
@@ -298,9 +295,9 @@ dead_loop_devices_are_cleared() {
 }
 
 removal_turns_swap_off() {
-  switch_to_swap loop
-  start_service on-loop
-  tell on-loop grow 96
+  switch_to_swap ublk
+  start_service removed
+  tell removed grow 96
   swap_survives_the_service
   dpkg --remove spillway >/dev/null
   swap_is_off
@@ -311,7 +308,7 @@ removal_turns_swap_off() {
   systemctl start spillway
 }
 
-(($# > 0)) || set -- stopping_turns_swap_off dead_loop_devices_are_cleared removal_turns_swap_off \
+(($# > 0)) || set -- stopping_turns_swap_off pages_outlive_every_process removal_turns_swap_off \
   podman_calls_the_hook the_agent_finds_docker the_agent_finds_a_service \
   throttles_survive_systemd pagers_survive_the_service stopping_drains_first pagers_survive_removal
 for check in install_and_configure "$@"; do

@@ -88,15 +88,19 @@ survives_kills_and_an_upgrade() {
   expect_no_long_stall
 }
 
+lose_all_pages() {
+  pause_donors
+  for host in $DONORS; do
+    restart_agent "$host" spillway rm -r "$CLUSTER/$host"/disk/slabs-*
+  done
+}
+
 # The victim's pages are on the donors, which all lose their memory and their disks. The
 # bystander's are paged out afterwards, to the same areas.
 lost_pages_harm_only_their_owner() {
   say "every copy of some pages is lost"
   start_checker victim hold anonymous 40 paged
-  pause_donors
-  for host in $DONORS; do
-    restart_agent "$host" spillway rm -r "$CLUSTER/$host"/disk/slabs-*
-  done
+  lose_all_pages
   start_checker bystander churn anonymous 24 paged
   finish_checker victim $SIGBUS_STATUS
   finish_checker bystander 0

@@ -20,7 +20,7 @@ def start_donors(cleanup, start_cluster):
 @pytest.mark.parametrize("kernel, transport", [
     ("6.12", "ublk"),
     *(pytest.param(*pair, marks=pytest.mark.repeats)
-      for pair in [("6.12", "nbd"), ("6.12", "loop"), ("7.x", "ublk")])])
+      for pair in [("6.12", "nbd"), ("7.x", "ublk")])])
 def test_a_flood_that_takes_all_memory_ends_in_a_kill(start_donors, kernel, transport):
     assert start_donors(3).run_guest("shortage.sh", "a_flood_takes_all_memory", kernel, transport) == 0
 

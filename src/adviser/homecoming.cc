@@ -1,0 +1,104 @@
+#include "adviser/homecoming.h"
+
+#include <sys/xattr.h>
+
+#include <thread>
+
+#include "adviser/settings.h"
+
+namespace spillway::adviser {
+namespace {
+
+// Holds the limit that the container was left with if it needed room, or zero if that is its own.
+constexpr const char* kReleasedAttribute = "trusted.spillway.released";
+constexpr uint64_t kOddness = 2 * kPageSize;  // One page is killing_limit_for()'s.
+
+uint64_t total_of(const Record& record) {
+  return round_down(std::min(record.sizes.total_for(record.configured), Cgroup::kUnlimited),
+                    kPageSize);
+}
+
+}  // namespace
+
+uint64_t homecoming_limit(const Record& record) {
+  return std::min(total_of(record) + kOddness, Cgroup::kUnlimited - kOddness);
+}
+
+bool is_owners_limit(const Record& record, uint64_t limit) {
+  return limit != record.imposed && limit != record.imposed_before &&
+         limit != homecoming_limit(record);
+}
+
+// The adviser may be in the middle of a look, and write one more limit of its own.
+Homecoming::Homecoming(const Path& agent_socket) {
+  constexpr int kMostRounds = 20;
+  constexpr Duration kTimeForALook = 50ms;
+  const std::vector<Record> records = find_records(agent_socket);
+  const auto lacked_room = [this](const Record& record) { return make_room(record.cgroup); };
+  for (int round = 0; round < kMostRounds && std::ranges::count_if(records, lacked_room) != 0;
+       ++round) {
+    std::this_thread::sleep_for(kTimeForALook);
+  }
+}
+
+// False if there was nothing to do.
+bool Homecoming::make_room(const Path& path) {
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  if (!cgroup) {
+    return false;
+  }
+  const std::optional<uint64_t> limit = cgroup->limit();
+  std::optional<Record> record = load_record(path);
+  if (!limit || !record) {
+    return false;
+  }
+  if (cgroup->limit() != limit) {
+    return true;
+  }
+  if (is_owners_limit(*record, *limit)) {  // No adviser has seen it yet.
+    record->configured = record->imposed = *limit;
+    save_record(*cgroup, *record);
+  }
+  const auto [file, none] = without_second_limit(cgroup->version());
+  const std::string second = read_setting(cgroup->folder() / file);
+  if (*limit == homecoming_limit(*record) && second == none) {
+    return false;
+  }
+  former_.emplace(path, Former{*limit, second});
+  (void)write_file(cgroup->folder() / file, none);
+  (void)cgroup->set_limit(homecoming_limit(*record));
+  return true;
+}
+
+// Version 2 kills if it cannot reclaim down to a new limit, so there the throttle goes first.
+void Homecoming::call_off() const {
+  for (const auto& [path, former] : former_) {
+    const Result<Cgroup> cgroup = Cgroup::open(path);
+    if (!cgroup) {
+      continue;
+    }
+    if (cgroup->version() == 1) {
+      (void)cgroup->set_limit(former.limit);
+    }
+    (void)write_file(path / without_second_limit(cgroup->version()).first, former.second_limit);
+    if (cgroup->usage() < former.limit) {
+      (void)cgroup->set_limit(former.limit);
+    }
+  }
+}
+
+void mark_as_released(const Record& record) {
+  const uint64_t raised = total_of(record) > record.configured ? total_of(record) : 0;
+  ::setxattr(record.cgroup.c_str(), kReleasedAttribute, &raised, sizeof raised, 0);
+}
+
+bool stays_released(const Path& cgroup, bool swap_is_on) {
+  uint64_t raised = 0;
+  if (::getxattr(cgroup.c_str(), kReleasedAttribute, &raised, sizeof raised) < 0) {
+    return false;
+  }
+  const Result<Cgroup> opened = Cgroup::open(cgroup);
+  return !swap_is_on || (opened && opened->limit() == raised);
+}
+
+}  // namespace spillway::adviser

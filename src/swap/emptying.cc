@@ -1,0 +1,110 @@
+#include "swap/emptying.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/text.h"
+#include "os/memory_gauge.h"
+#include "os/pid_file.h"
+#include "swap/folder.h"
+#include "swap/full_cgroups.h"
+#include "swap/kernel_swap.h"
+#include "swap/renewal.h"
+#include "swap/server_control.h"
+
+namespace spillway::swap {
+namespace {
+
+// Longer than a volume takes to give up on a silent donor and to call it anew.
+constexpr Duration kSwapOffPatience = 10s;
+// What must stay available on the host: this part of its memory, but no more than is coming home.
+constexpr uint64_t kSpareMemoryDivisor = 32;
+constexpr uint64_t kMostSpareMemory = 256 * kMiB;
+
+Status check_pages_fit_the_host(const std::vector<Path>& nodes, Stranded stranded) {
+  if (folder::has(folder::kClosed)) {
+    return {};
+  }
+  TRY_ASSIGN(const MemoryReading host, read_memory({}));
+  TRY_ASSIGN(const std::string figures, read_file("/proc/meminfo"));
+  const Occupancy areas = occupancy_of(nodes);
+  const uint64_t out =
+      minus_or_zero(areas.used, number_after(figures, "SwapCached:").value_or(0) * kKiB);
+  // Pages that are given up take no room, and nobody here knows how many those will be.
+  const bool all_come = stranded == Stranded::kKeep || !folder::has(folder::kUnreadable);
+  const uint64_t spare = std::min({host.total / kSpareMemoryDivisor, kMostSpareMemory, out});
+  if ((all_come ? out : 0) + spare <= host.available + areas.free_elsewhere) {
+    return {};
+  }
+  return failure("{} is paged out, and only {} is available; make room on the host, and try again",
+                 format_size(out), format_size(host.available));
+}
+
+Status give_up_all_pages(const Devices& devices, const Error& reason) {
+  spdlog::error("giving up the pages that are paged out: {}", reason.message);
+  TRY(stop_server());
+  for (const auto& device : devices) {
+    TRY(device->fail_requests());
+  }
+  return {};
+}
+
+// Gives pages up only if it may, and as few as will do.
+Status empty_areas(const Devices& devices, Stranded stranded) {
+  TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
+  TRY_ASSIGN(SwapOff swap_off, SwapOff::begin(nodes));
+  const auto meanwhile = [&] {
+    (void)ensure_server(devices);  // Nobody else can, while we hold the folder's lock.
+    return check_pages_fit_the_host(nodes, stranded);
+  };
+  Status home = swap_off.wait(kSwapOffPatience, meanwhile);
+  const auto must_give_up = [&] {
+    return !home && home.error().code == ETIMEDOUT && stranded == Stranded::kLose;
+  };
+  if (must_give_up()) {
+    spdlog::error("giving up the pages that are out of reach: {}", home.error().message);
+    TRY_ASSIGN(const Fd force, claim_pid_file(folder::kForcePid));
+    home = swap_off.wait(kSwapOffPatience, meanwhile);
+  }
+  if (must_give_up()) {  // The server neither answers a read nor fails it.
+    TRY(give_up_all_pages(devices, home.error()));
+    home = swap_off.wait(kSwapOffPatience, meanwhile);
+  }
+  if (!home && home.error().code == ENOMEM) {
+    TRY(check_pages_fit_their_cgroups());
+    return failure("{}; make room on the host, and try again", home.error().message);
+  }
+  return home;
+}
+
+}  // namespace
+
+Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
+  TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
+  if (nodes.empty() || folder::has(folder::kClosed) ||
+      (!folder::has_server() && !descriptors_for_a_new_server(devices))) {
+    return {};  // None will come.
+  }
+  // Pages that do not fit go on to any area that the host has besides.
+  if (count_areas() == nodes.size()) {
+    TRY(check_pages_fit_their_cgroups());
+  }
+  return check_pages_fit_the_host(nodes, stranded);
+}
+
+Status bring_pages_home(const Devices& devices, Stranded stranded) {
+  TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
+  if (nodes.empty() && !is_renewing()) {
+    return {};
+  }
+  if (const Status served = ensure_server(devices); !served) {
+    TRY(stranded == Stranded::kKeep ? served : give_up_all_pages(devices, served.error()));
+  }
+  if (!end_renewal()) {
+    // It waits for the same pages as we are about to, and then turns its areas on again.
+    TRY(empty_areas(devices, stranded));
+    TRY(end_renewal());
+  }
+  return empty_areas(devices, stranded);
+}
+
+}  // namespace spillway::swap

@@ -1,0 +1,96 @@
+# shellcheck shell=dash disable=SC2016,SC2154
+# `swap off` does all or nothing. test_failed_swap_off.py runs these after adviser.sh.
+
+signal_hosts() { cat /var/tmp/cluster/host[1-9]/agent.pid | xargs kill "-$1"; }
+is_in_swapoff() { cat /proc/[0-9]*/stack 2>/dev/null | grep -q sys_swapoff; }
+areas() { awk 'NR > 1 { print $1 }' /proc/swaps; }
+
+is_paged_as_before() {
+  await '! is_in_swapoff && [ "$(areas | wc -l)" = 4 ] && [ -e /run/spillway-swap/on ] && is_held_to 16'
+  spillway status --json | grep -q "\"limit_bytes\": $((16 * MIB))" || fail "it is not listed with its limit"
+  perform check
+}
+
+# Bugs 831 and 372.
+containers_stay_paged() {
+  start_run --memory 16M
+  perform "grow 24"
+  say "it fails, since the donors are silent"
+  signal_hosts STOP
+  ! spillway swap off || fail "the swap went off"
+  signal_hosts CONT
+  is_paged_as_before
+  say "it is killed"
+  signal_hosts STOP
+  spillway swap off &
+  await is_in_swapoff
+  kill -KILL $!
+  signal_hosts CONT
+  is_paged_as_before
+  say "somebody else turns an area off"
+  await 'swapoff "$(areas | head -n 1)"'
+  is_paged_as_before
+  spillway swap off
+  perform check "grow 8"
+  ends_with 0
+}
+
+# Bug 831, as after `systemctl stop`.
+limits_come_back_without_an_agent() {
+  start_run --memory 16M
+  perform "grow 24"
+  await "is_held_to 16"
+  kill -KILL "$(cat /var/tmp/cluster/host0/agent.pid)"
+  before=$(cat "$cgroup/$limit_file" "$cgroup"/memory.high "$cgroup"/memory.swap.max 2>&1 || true)
+  signal_hosts STOP
+  ! spillway swap off || fail "the swap went off"
+  signal_hosts CONT
+  after=$(cat "$cgroup/$limit_file" "$cgroup"/memory.high "$cgroup"/memory.swap.max 2>&1 || true)
+  [ "$after" = "$before" ] || fail "its settings were $before, and are $after"
+  spillway swap off
+  perform check
+  ends_with 0
+}
+
+# Bug 832. The host is left with less than the job has in swap.
+a_short_host_refuses() {
+  start_run --memory 16M
+  perform "grow 64"
+  mkdir /tmp/ballast
+  mount -t ramfs ramfs /tmp/ballast
+  dd if=/dev/zero of=/tmp/ballast/file bs=1M count=$(($(awk '/MemAvailable/ {print $2}' /proc/meminfo) / 1024 - 24))
+  ! spillway swap off 2>/tmp/refusal || fail "the swap went off"
+  grep "is available; make room on the host" /tmp/refusal || fail "it says $(cat /tmp/refusal)"
+  umount /tmp/ballast
+  is_paged_as_before
+  ends_with 0
+}
+
+# Bug 833. A container that comes later shows that the agent has looked again.
+a_found_container_stays_released() {
+  mkdir "$top/jobs"
+  [ "$limit_file" != memory.max ] || echo +memory >"$top/jobs/cgroup.subtree_control"
+  start_lone_host "attach_under = \"$top/jobs\""
+  cgroup=$top/jobs/first
+  start_puppet in_cgroup jobs/first 16
+  await "is_listed first"
+  perform "grow 24"
+  spillway swap off
+  sleep 3
+  [ -z "$(areas)" ] || fail "the swap is on again"
+  in_cgroup jobs/later 16 sleep 1000 3>&- &
+  await "is_listed later"
+  has_limit 128 || fail "its limit is $(cat "$cgroup/$limit_file")"
+  perform check
+  ends_with 0
+  stop_host
+}
+
+# Bug 366.
+only_a_modelled_host_may_use_a_loop_device() {
+  start_lone_host 'swap_transport = "loop"' &
+  await "spillway status >/dev/null"
+  spillway run --memory 16M -- true 2>&1 | grep "killed together" || fail "it was not refused"
+  kill $!
+  [ -z "$(areas)" ] || fail "an area is on"
+}
