@@ -16,7 +16,8 @@ Status check_protection(const std::string& asked, const Protection& hosts) {
   if (protection.spare > hosts.spare) {
     return failure(
         "under the swap engine protection is the host's, and this host's {} survives fewer "
-        "failures than {}; raise `protection` in the agent's settings",
+        "failures than {}; raise `protection` in the agent's settings, and restart it. If the swap "
+        "is in use, that applies only after `spillway swap off`",
         hosts.to_string(), protection.to_string());
   }
   return {};

@@ -139,7 +139,8 @@ Status Agent::start_discovery() {
   ContainerDiscovery::Found found;
   if (config_.terms.engine == EngineKind::kSwap) {
     swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
-      for (uint32_t area = 0; area < config_.swap.areas; ++area) {
+      const uint32_t areas = swap_->areas();
+      for (uint32_t area = 0; area < areas; ++area) {
         roster_->send_to(swap::folder::volume_of(area), grant);
       }
     });
@@ -211,6 +212,7 @@ Status Agent::reload() {
     spdlog::warn("these settings have changed, and need a restart: {}",
                  fmt::join(needs_restart_, ", "));
   }
+  wanted_swap_ = config->swap;
   config_.terms.secrets = std::move(config->terms.secrets);
   membership_->reconfigure(std::move(config->membership));
   publish_terms();
@@ -307,6 +309,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
          .swap_lacks_server = swap_->lacks_server(),
          .swap_lacks_standby = swap_->lacks_standby(),
          .needs_restart = needs_restart(),
+         .needs_swap_off = swap_->holds_back(wanted_swap_),
          .donor = donor_->stats(),
          .local_loans = local_loans_.stats(),
          .tenants = tenants,

@@ -55,6 +55,7 @@ class Agent {
   EventLoop& loop_;
   AgentConfig config_;
   std::vector<std::string> needs_restart_;
+  swap::Settings wanted_swap_ = config_.swap;  // As of the last reload.
   RackSource rack_source_ = RackSource::kConfiguration;
   LocalLoans local_loans_;
   Fd pid_file_;

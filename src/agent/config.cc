@@ -209,8 +209,6 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   swap::Settings& swap = config.swap;
   swap.host = config.donor.site.host;
   swap.agent_socket = config.socket;
-  swap.borrow_limit = config.terms.borrow_limit;
-  swap.disk_limit = config.terms.system.disk_limit;
   swap.size = std::max<uint64_t>(kLeastDefaultSwap, ::sysconf(_SC_PHYS_PAGES) * kPageSize);
   in.number("swap_areas", swap.areas, 1, kMaxSwapAreas);
   in.size("swap_size", swap.size);
@@ -285,6 +283,13 @@ Result<AgentConfig> parse_config(const Path& file, std::string_view text) {
   }
   config.terms.system.site = config.donor.site;
   config.terms.slab_size = config.local_loans.slab_size = config.donor.slab_size;
+  const LinkOptions& links = config.terms.system.links;
+  config.swap.of_volumes = {{swap::kProtectionSetting, config.terms.protection.to_string()},
+                            {"slab", std::to_string(config.terms.slab_size)},
+                            {"delay_us", std::to_string(links.delay / 1us)},
+                            {"host_link", std::to_string(links.host_rate)},
+                            {"rack_link", std::to_string(links.rack_rate)},
+                            {"link_file", links.shared_file}};
   config.local_loans.system = config.terms.system;
   return config;
 }

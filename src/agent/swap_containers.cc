@@ -23,18 +23,23 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
   swap_.keep_on_while([this] { return !list().empty(); });
 }
 
-Result<adviser::Record> SwapContainers::draft(AttachRequest request) const {
+Result<adviser::Record> SwapContainers::draft(AttachRequest request, const Terms& terms) const {
   if (request.supervisor == Supervisor::kNone) {
     TRY(check_total(request, config_.total_multiple));
     request.total_multiple =
         request.resident == 0 && request.total == 0 ? config_.total_multiple : 0;
   }
-  return adviser::draft_record(request, config_.terms, config_.socket);
+  return adviser::draft_record(request, terms, config_.socket);
+}
+
+Terms SwapContainers::terms_in_force() const {
+  Terms terms = config_.terms;
+  terms.protection = swap_.in_force().protection().value_or(terms.protection);
+  return terms;
 }
 
 void SwapContainers::admit(const AttachRequest& request, Done done) {
-  const Result<adviser::Record> record = draft(request);
-  if (!record) {
+  if (const Result<adviser::Record> record = draft(request, config_.terms); !record) {
     return done(record.error());
   }
   const Done finish = [this, entry = being_admitted_.insert(request.cgroup),
@@ -42,8 +47,10 @@ void SwapContainers::admit(const AttachRequest& request, Done done) {
     being_admitted_.erase(entry);
     done(admitted);
   };
-  swap_.need_swap([this, record, finish](const Status& has_swap) {
-    return has_swap ? adviser_.admit(*record, finish) : finish(has_swap);
+  swap_.need_swap([this, request, finish](const Status& has_swap) {
+    const Result<adviser::Record> record =
+        has_swap ? draft(request, terms_in_force()) : has_swap.error();
+    return record ? adviser_.admit(*record, finish) : finish(record.error());
   });
 }
 

@@ -31,7 +31,8 @@ class SwapContainers {
   std::vector<ContainerStatus> list() const { return adviser_.containers(); }
 
  private:
-  Result<adviser::Record> draft(AttachRequest request) const;
+  Result<adviser::Record> draft(AttachRequest request, const Terms& terms) const;
+  Terms terms_in_force() const;
   void note_loan(uint64_t id, const std::string& name, std::optional<LocalLoan> loan);
   void note_call(uint64_t id, const LoanGrant& grant);
 

@@ -37,7 +37,7 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
 }
 
 void SwapHost::need_swap(Done done) {
-  if (is_ours() && swap::folder::has_server() && all_areas_are_on()) {
+  if (turning_on_.pid == 0 && is_ours() && swap::folder::has_server() && all_areas_are_on()) {
     return done({});
   }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
@@ -47,6 +47,14 @@ void SwapHost::stop_renewing() const {
   if (is_renewing()) {
     (void)send_signal(renewing_.process, SIGTERM);
   }
+}
+
+swap::Settings SwapHost::in_force() const {
+  return is_ours() ? swap::folder::read_settings().value_or(settings_) : settings_;
+}
+
+std::vector<std::string> SwapHost::holds_back(const swap::Settings& wanted) const {
+  return is_ours() ? in_force().changes_in(wanted) : std::vector<std::string>();
 }
 
 bool SwapHost::lacks_server() const {
@@ -64,7 +72,7 @@ bool SwapHost::is_ours() const {
 
 void SwapHost::keep_descriptors() {
   if (is_ours() && !swap::folder::has(swap::folder::kClosed)) {
-    keeper_.keep(swap::folder::read_settings().value_or({}).areas);
+    keeper_.keep(areas());
   } else {
     keeper_.let_go();
   }

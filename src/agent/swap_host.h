@@ -30,7 +30,11 @@ class SwapHost {
   bool is_renewing() const { return renewing_.pid != 0; }
   void stop_renewing() const;
 
-  uint32_t areas() const { return settings_.areas; }
+  // What this host's swap was made with, or would be.
+  swap::Settings in_force() const;
+  uint32_t areas() const { return in_force().areas; }
+  // The settings of `wanted` that cannot apply until the swap has been turned off.
+  std::vector<std::string> holds_back(const swap::Settings& wanted) const;
 
   // False while the swap is off, or is another host's.
   bool lacks_server() const;

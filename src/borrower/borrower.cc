@@ -74,6 +74,7 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
   }
 
   PageStore& store() override { return *volume_; }
+  Protection protection() const override { return enrolment_.protection; }
   VolumeStats stats() const override { return closed_ ? final_stats_ : volume_->stats(); }
 
   void set_gives_up_stranded(bool gives_up) override { volume_->set_gives_up_stranded(gives_up); }
@@ -186,6 +187,8 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   Volume::Limits limits_under(const Terms& terms) const {
     return {.borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
+            .disk_limit = std::min(terms.system.disk_limit, options_.disk_limit),
+            .repair_after = terms.repair_after,
             .read_deadline = options_.has_deadlines ? terms.read_deadline : Duration::max(),
             .refusal_grace = options_.has_deadlines ? terms.refusal_grace : Duration::max()};
   }
@@ -212,6 +215,9 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
                          .repair_after = terms.repair_after,
                          .read_deadline = limits.read_deadline,
                          .refusal_grace = limits.refusal_grace,
+                         .borrow_share = options_.borrow_share,
+                         .disk_share = options_.disk_share,
+                         .disk_limit = limits.disk_limit,
                          .on_donors_changed = [this] { note_donors(); }};
     Environment env = system_->environment();
     env.state = folder_ ? &folder_->store() : nullptr;

@@ -25,6 +25,9 @@ struct BorrowerOptions {
   // Whether the agent's read deadline and refusal grace apply. They fail pages that may be safe,
   // which only suits a caller that can ask again.
   bool has_deadlines = true;
+  // For borrowers that are held to the two limits together.
+  Budget::Share borrow_share;
+  Budget::Share disk_share;
 };
 
 // A volume together with its tie to the host's agent, which supplies the secret, the peers and the
@@ -47,6 +50,7 @@ class Borrower {
   virtual ~Borrower() = default;
 
   virtual PageStore& store() = 0;
+  virtual Protection protection() const = 0;
   virtual VolumeStats stats() const = 0;
   // As in VolumeOptions.
   virtual void set_gives_up_stranded(bool gives_up) = 0;

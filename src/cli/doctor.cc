@@ -7,6 +7,7 @@
 #include "doctor/peers.h"
 #include "doctor/swap.h"
 #include "doctor/sweep.h"
+#include "swap/folder.h"
 
 namespace spillway {
 namespace {
@@ -69,14 +70,19 @@ void examine_agent(const DoctorOptions& options, Report& report) {
                                                "with the package: systemctl start spillway")});
   }
   report.add("agent", {describe_agent(*status)});
-  const auto terms = ask_agent<Terms>(options.agent, BorrowRequest{});
+  auto terms = ask_agent<Terms>(options.agent, BorrowRequest{});
   if (!terms) {
     return report.add("agent", {doctor::failed("the disk and the peers have not been checked",
                                                terms.error().message)});
   }
   if (terms->engine == EngineKind::kSwap) {
     report.add("swap", doctor::check_swap(options.agent));
+    report.add("swap", doctor::check_swap_settings(*status, *terms));
     report.add("sweep", {doctor::check_sweep()});
+  }
+  if (!status->needs_swap_off.empty()) {
+    terms->protection =
+        swap::folder::read_settings().value_or({}).protection().value_or(terms->protection);
   }
   report.add("disk", doctor::check_disk(terms->system.disk_directory, status->donor.offer_bytes));
   report.add("peers", doctor::check_peers(*terms));

@@ -39,6 +39,11 @@ Result<int> reload(const Path& agent) {
     fmt::print("These settings have changed, and need a restart of the agent: {}.\n",
                fmt::join(status.needs_restart, ", "));
   }
+  if (!status.needs_swap_off.empty()) {
+    fmt::print(
+        "If the swap is in use when the agent starts, these also need `spillway swap off`: {}.\n",
+        fmt::join(status.needs_swap_off, ", "));
+  }
   return 0;
 }
 

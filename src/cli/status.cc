@@ -60,6 +60,10 @@ void print_for_people(const HostStatus& status) {
   if (!status.needs_restart.empty()) {
     fmt::print("restart  needed for {}\n", fmt::join(status.needs_restart, ", "));
   }
+  if (!status.needs_swap_off.empty()) {
+    fmt::print("swap     keeps its old {} until `spillway swap off`\n",
+               fmt::join(status.needs_swap_off, ", "));
+  }
   if (status.swap_lacks_server || status.swap_lacks_standby) {
     fmt::print("swap     has no {}: see the log\n",
                status.swap_lacks_server ? "server" : "standby");

@@ -159,6 +159,7 @@ void describe(HostStatus& status, auto&& field) {
   field("swap_lacks_server", status.swap_lacks_server);
   field("swap_lacks_standby", status.swap_lacks_standby);
   field("needs_restart", status.needs_restart);
+  field("needs_swap_off", status.needs_swap_off);
   for (const auto& figure : kDonorFigures) {
     field(figure.name, status.donor.*figure.value);
   }

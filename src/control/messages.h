@@ -118,6 +118,7 @@ struct HostStatus {
   bool swap_lacks_server = false;  // Both are false unless this host has the swap.
   bool swap_lacks_standby = false;
   std::vector<std::string> needs_restart;  // Changed settings that the last reload could not apply.
+  std::vector<std::string> needs_swap_off;  // Those that differ from what the swap was made with.
   DonorStats donor;
   LocalLoanStats local_loans;
   std::vector<TenantStats> tenants;

@@ -155,6 +155,22 @@ Findings check_privileges_for_swap() {
                            : failed("the swap engine needs root", "run this again with sudo")};
 }
 
+Findings check_swap_settings(const HostStatus& status, const Terms& terms) {
+  Findings findings;
+  if (!status.needs_swap_off.empty()) {
+    findings.push_back(
+        warning(fmt::format("it still has its old {}", fmt::join(status.needs_swap_off, ", ")),
+                "once the agent has been restarted, run `spillway swap off`"));
+  }
+  if (std::min(terms.read_deadline, terms.refusal_grace) != Duration::max()) {
+    findings.push_back(
+        warning("it ignores read_deadline_seconds and refusal_grace_seconds, since the kernel "
+                "never asks again",
+                "to give up pages that are out of reach, run `spillway swap off --force`"));
+  }
+  return findings;
+}
+
 Findings check_swap(const Path& agent_socket) {
   const Result<swap::Settings> settings = folder::read_settings();
   if (!settings) {

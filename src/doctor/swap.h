@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/messages.h"
 #include "doctor/findings.h"
 #include "os/file.h"
 
@@ -11,5 +12,7 @@ Findings check_privileges_for_swap();
 // The server, its standby and its transport, whom the swap is open to, and what keeps the host from
 // hanging when it runs out of memory.
 Findings check_swap(const Path& agent_socket);
+// The agent's settings that its swap does not follow.
+Findings check_swap_settings(const HostStatus& status, const Terms& terms);
 
 }  // namespace spillway::doctor

@@ -28,6 +28,16 @@ void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate
 }  // namespace
 
 Status Area::start(Fd kept) {
+  Status started = try_start(std::move(kept));
+  note_counted();  // Or after a failure the others would wait for ever.
+  return started;
+}
+
+void Area::note_counted() {
+  std::call_once(counted_, [this] { commons_.all_counted.count_down(); });
+}
+
+Status Area::try_start(Fd kept) {
   TRY_ASSIGN(loop_, EventLoop::create());
   TRY_ASSIGN(device_, block::KernelDevice::open(folder::device_of(number_), std::move(kept)));
   const auto serving = std::make_shared<std::promise<Status>>();
@@ -69,10 +79,13 @@ Status Area::serve(std::promise<Status>& serving) {
   TRY_ASSIGN(const auto borrower,
              Borrower::start(*loop_, {.agent_socket = settings_.agent_socket,
                                       .name = fmt::format("{}{}", kAreaNamePrefix, number_),
-                                      .borrow_limit = settings_.borrow_limit / settings_.areas,
-                                      .disk_limit = settings_.disk_limit / settings_.areas,
                                       .state_folder = folder::volume_of(number_),
-                                      .has_deadlines = false}));
+                                      .has_deadlines = false,
+                                      .borrow_share = {commons_.donors, number_},
+                                      .disk_share = {commons_.disk, number_}}));
+  protection_ = borrower->protection();
+  note_counted();
+  commons_.all_counted.wait();
   block::BlockDevice pages(*loop_, borrower->store(), settings_.area_size(),
                            block::BlockDevice::Unwritten::kError);
   sweep::SweptDevice swept(*loop_, pages, [&](uint64_t page) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "block/kernel_device.h"
@@ -16,12 +17,21 @@ namespace spillway::swap {
 
 // What a server's areas have in common. It must outlive them.
 struct Commons {
-  Commons(EventLoop& servers_loop, WriteTerms& terms)
-      : write_terms(terms), marks(servers_loop), unreadable_pages(servers_loop) {}
+  Commons(EventLoop& servers_loop, WriteTerms& terms, uint32_t areas)
+      : write_terms(terms),
+        marks(servers_loop),
+        unreadable_pages(servers_loop),
+        donors(areas),
+        disk(areas),
+        all_counted(areas) {}
 
   WriteTerms& write_terms;
   FolderMarks marks;
   UnreadablePages unreadable_pages;
+  // The kernel chooses the area for each page, so none can be given a fixed part of the limits.
+  Budget donors;
+  Budget disk;
+  std::latch all_counted;  // No area takes a write before the budgets know what the others hold.
 };
 
 // One swap area in the server: a thread that serves a kernel device from a volume. It lasts until
@@ -36,8 +46,12 @@ class Area {
   Status start(Fd kept);
   // Fails all requests from now on, and frees the volume's slabs. Only after start() has succeeded.
   void close();
+  // Likewise only then.
+  Protection protection() const { return protection_; }
 
  private:
+  Status try_start(Fd kept);
+  void note_counted();
   Status serve(std::promise<Status>& serving);
   void start_sweeping();
   void look_for_unreadable_pages(Borrower& borrower);
@@ -45,6 +59,8 @@ class Area {
   const Settings settings_;
   const uint32_t number_;
   Commons& commons_;
+  Protection protection_;
+  std::once_flag counted_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
   sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.

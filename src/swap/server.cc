@@ -100,6 +100,7 @@ class Server {
     standby_.emplace(*loop_, inheritance_);
     TRY_ASSIGN(pid_file_, std::move(claim));
     TRY(start_areas());
+    TRY(record_protection());
     ::unlink(folder::kFailure.c_str());
     return replace_file(folder::kServing, fmt::format("{}\n", ::getpid()));
   }
@@ -112,7 +113,7 @@ class Server {
 
  private:
   Status start_areas() {
-    commons_.emplace(*loop_, watchdog_.write_terms());
+    commons_.emplace(*loop_, watchdog_.write_terms(), settings_.areas);
     std::vector<std::future<Status>> starts;
     for (uint32_t number = 0; number < settings_.areas; ++number) {
       Area& area = areas_.emplace_back(settings_, number, *commons_);
@@ -124,6 +125,16 @@ class Server {
       TRY(started.get());
     }
     return {};
+  }
+
+  // A volume keeps the one that it was made with. An earlier release did not write that down.
+  Status record_protection() {
+    const auto spares = [](const Area& area) { return area.protection().spare; };
+    const std::string weakest =
+        std::ranges::min_element(areas_, {}, spares)->protection().to_string();
+    return std::exchange(settings_.of_volumes[kProtectionSetting], weakest) == weakest
+               ? Status()
+               : replace_file(folder::kSettings, settings_.to_string());
   }
 
   void obey(int signal) {

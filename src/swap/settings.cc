@@ -10,8 +10,35 @@ constexpr int kSettingsVersion = 1;
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, size,
-                                                borrow_limit, disk_limit, transport, modelled,
-                                                page_whole_host, huge_page_size, compressed_tier)
+                                                transport, modelled, page_whole_host,
+                                                huge_page_size, compressed_tier, of_volumes)
+
+std::vector<std::string> Settings::changes_in(const Settings& wanted) const {
+  std::vector<std::string> names;
+  for (const auto& [name, is_same] :
+       {std::pair{"swap_areas", areas == wanted.areas},
+        {"swap_size", size == wanted.size},
+        {"swap_transport", transport == wanted.transport},
+        {"modelled", modelled == wanted.modelled},
+        {"page_whole_host", page_whole_host == wanted.page_whole_host},
+        {"huge_page_size", huge_page_size == wanted.huge_page_size},
+        {"compressed_tier", compressed_tier == wanted.compressed_tier}}) {
+    if (!is_same) {
+      names.emplace_back(name);
+    }
+  }
+  for (const auto& [name, value] : wanted.of_volumes) {
+    if (of_volumes.contains(name) && of_volumes.at(name) != value) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Result<Protection> Settings::protection() const {
+  return Protection::parse(
+      of_volumes.contains(kProtectionSetting) ? of_volumes.at(kProtectionSetting) : "");
+}
 
 std::string Settings::to_string() const {
   nlohmann::json json = *this;

@@ -1,24 +1,26 @@
 #pragma once
 
+#include <map>
 #include <string>
+#include <vector>
 
 #include "base/size.h"
 #include "os/file.h"
+#include "volume/protection.h"
 
 namespace spillway::swap {
 
 // As a borrower, an area is called this and its number.
 constexpr std::string_view kAreaNamePrefix = "swap-";
+constexpr const char* kProtectionSetting = "protection";
 
 // What a host's swap is made with. It is fixed until the swap is next turned off.
 struct Settings {
   std::string host;
   Path agent_socket;
   uint32_t areas = 4;
-  uint64_t size = 0;                  // Of all areas together, as are the two limits.
-  uint64_t borrow_limit = INT64_MAX;  // Of slabs on donors.
-  uint64_t disk_limit = INT64_MAX;    // Of local disk.
-  std::string transport;              // Empty for the best that the kernel has.
+  uint64_t size = 0;      // Of all areas together.
+  std::string transport;  // Empty for the best that the kernel has.
   // Lets the server run without the privileges that keep it moving when the whole host is short of
   // memory. Off because such a host could hang; `cluster up` turns it on, since it often runs in a
   // container. See journal/swap-server.md.
@@ -35,7 +37,12 @@ struct Settings {
   // took DuckDB from 1.54 to 1.29. Off because with it six engines gained nothing: 1.50 against
   // 1.51. Try it where donors are far away. See journal/compressed-tier.md.
   bool compressed_tier = false;
+  // The agent's settings that a volume takes only when it is made, by their names.
+  std::map<std::string, std::string> of_volumes;
 
+  // The names of the agent's settings in which `wanted` differs.
+  std::vector<std::string> changes_in(const Settings& wanted) const;
+  Result<Protection> protection() const;
   bool is_fenced() const { return !modelled && !page_whole_host; }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
 

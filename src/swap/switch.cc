@@ -118,29 +118,45 @@ Status recover_locked() {
   return turn_off_locked(Stranded::kLose);
 }
 
+// Takes up a swap that exists. If its settings are outdated and nobody uses it, it is turned off.
+Status take_up(const Settings& wanted) {
+  TRY_ASSIGN(Settings present, folder::read_settings());
+  if (present.agent_socket != wanted.agent_socket) {
+    return failure(
+        "a machine has one swap, and {} ({}) has it; stop that cluster, or run `spillway swap off`",
+        present.host, present.agent_socket.string());
+  }
+  TRY(present.is_fenced() ? adviser::Fence(present.agent_socket).start_upkeep() : Status());
+  TRY(upgrade_server());
+  TRY(end_renewal());
+  TRY_ASSIGN(present, folder::read_settings());  // The new server may have added to them.
+  if (const std::vector<std::string> changes = present.changes_in(wanted); !changes.empty()) {
+    if (!present.page_whole_host && adviser::find_records(present.agent_socket).empty()) {
+      spdlog::info("making the swap anew, since these settings have changed: {}",
+                   fmt::join(changes, ", "));
+      if (Status off = turn_off_locked(Stranded::kKeep); off || folder::has(folder::kClosed)) {
+        return off;
+      }
+    }
+    spdlog::warn("the swap is in use, so these settings apply only after `spillway swap off`: {}",
+                 fmt::join(changes, ", "));
+  }
+  return turn_areas_on(present);
+}
+
 }  // namespace
 
 Status turn_on(const Settings& settings) {
   TRY_ASSIGN(const Fd lock, folder::lock());
   TRY(recover_locked());
-  const adviser::Fence fence(settings.agent_socket);
+  TRY(folder::is_created() ? take_up(settings) : Status());
   if (folder::is_created()) {
-    TRY_ASSIGN(const Settings present, folder::read_settings());
-    if (present.agent_socket != settings.agent_socket) {
-      return failure(
-          "a machine has one swap, and {} ({}) has it; stop that cluster, or run `spillway swap "
-          "off`",
-          present.host, present.agent_socket.string());
-    }
-    TRY(present.is_fenced() ? fence.start_upkeep() : Status());
-    TRY(upgrade_server());
-    TRY(end_renewal());
-    return turn_areas_on(present);
+    return {};
   }
   TRY(folder::create(settings));
   Status on = create_devices_and_server(settings);
   if (on && settings.is_fenced()) {
-    on = fence.raise();
+    on = adviser::Fence(settings.agent_socket).raise();
   }
   if (on) {
     tune_host(settings);

@@ -7,8 +7,8 @@
 // and takes up what a killed one has left. None needs the process that made the last.
 namespace spillway::swap {
 
-// If the swap is on for this host already, its settings stay, and its server is replaced by this
-// program. If it is another host's, the error names that.
+// If the swap is on for this host already, its server is replaced by this program, and its settings
+// stay unless nobody uses it. If it is another host's, the error names that.
 Status turn_on(const Settings& settings);
 
 // Brings every page home, lets the paged containers go with room for theirs, and removes the

@@ -10,6 +10,7 @@
 #include "base/size.h"
 #include "env/address.h"
 #include "protocol/cluster.h"
+#include "volume/budget.h"
 #include "volume/protection.h"
 
 namespace spillway {
@@ -54,6 +55,11 @@ struct VolumeOptions {
   // Fails a page-in at once if it needs a member that is silent or refuses. Only an operator's
   // `swap off --force` sets it.
   bool gives_up_stranded = false;
+
+  // For volumes that share the borrow limit, and `disk_limit` of local disk.
+  Budget::Share borrow_share;
+  Budget::Share disk_share;
+  uint64_t disk_limit = INT64_MAX;
 
   // Called, from the event loop, whenever donors() has changed.
   std::function<void()> on_donors_changed;

@@ -60,7 +60,52 @@ const char* describe(Grade grade) {
   return "too few donors or racks have room, so even with local disk pages lack a copy";
 }
 
+Budget::Terms borrow_terms(const VolumeOptions& options) {
+  return {options.borrow_limit, options.slab_size * options.protection.width()};
+}
+
 }  // namespace
+
+uint64_t Placer::borrow_allowance() const {
+  return context_.options.borrow_share.allowance(borrow_terms(context_.options));
+}
+
+void Placer::update_shares() const {
+  const VolumeOptions& options = context_.options;
+  if (!survey_ && options.borrow_share.has_others()) {
+    options.borrow_share.hold(links_.leased_bytes());
+    options.disk_share.hold(bytes_on_disk());
+  }
+}
+
+// Unlike the disk's own count, this is right while a revival is still reading the disk.
+uint64_t Placer::bytes_on_disk() const {
+  const VolumeOptions& options = context_.options;
+  uint64_t bytes = 0;
+  layout_.for_each_stripe([&](const Stripe& stripe) {
+    if (stripe.members_where([](const Member& one) { return one.link() == nullptr; }) != 0) {
+      bytes += std::min(options.slab_size, std::bit_ceil(stripe.rows() * options.page_size));
+    }
+  });
+  return bytes;
+}
+
+// False if another volume has taken the room since this search began.
+bool Placer::claim_leases(const Plan& plan) const {
+  uint64_t more = 0;
+  for (const Offer* offer : plan.donors) {
+    more += offer->stage == Offer::Stage::kOpen ? offer->load.slab_size : 0;
+  }
+  const Budget::Share& share = context_.options.borrow_share;
+  if (more == 0 || !share.has_others()) {
+    return true;
+  }
+  if (replacing_ && layout_.leased_bytes_to_replace() != 0) {
+    share.hold(links_.leased_bytes() + more);
+    return true;
+  }
+  return share.try_hold(links_.leased_bytes() + more, borrow_terms(context_.options));
+}
 
 bool Placer::has_just_failed(Grade floor) const {
   return context_.now() < retry_at_[static_cast<size_t>(floor)];
@@ -117,10 +162,11 @@ void Placer::step() {
 void Placer::start(Grade floor, bool replacing) {
   const VolumeOptions& options = context_.options;
   replacing_ = replacing;
-  highest_limit_ = std::max(highest_limit_, options.borrow_limit);
+  const uint64_t allowance = borrow_allowance();
+  highest_limit_ = std::max(highest_limit_, allowance);
   const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace() : 0;
   const uint64_t borrowed = minus_or_zero(links_.leased_bytes(), to_replace);
-  const uint64_t limit = to_replace != 0 ? highest_limit_ : options.borrow_limit;
+  const uint64_t limit = to_replace != 0 ? highest_limit_ : allowance;
   max_bytes_ = layout_.is_short_of_stripes() ? 0 : minus_or_zero(limit, borrowed);
   max_slabs_ = max_bytes_ / options.slab_size;
   const bool thorough = floor == kAnyGrade && context_.now() >= scarce_until_;
@@ -219,7 +265,10 @@ bool Placer::reserve_disk(const Plan& plan) {
     disk_.reset();
   }
   if (!disk_ && context_.now() >= disk_retry_at_) {
-    if (auto disk = DiskMember::allocate(context_, size)) {
+    const uint64_t limit = context_.options.disk_limit;
+    if (limit != 0 && !context_.options.disk_share.try_hold(bytes_on_disk() + size, {limit, own})) {
+      disk_problem_ = fmt::format("the limit of {} is reached", format_size(limit));
+    } else if (auto disk = DiskMember::allocate(context_, size)) {
       disk_ = *std::move(disk);
     } else {
       disk_problem_ = disk.error().message;
@@ -229,6 +278,9 @@ bool Placer::reserve_disk(const Plan& plan) {
 }
 
 void Placer::carry_out(Plan plan, Grade floor) {
+  if (!claim_leases(plan)) {
+    return end_search();
+  }
   bool leased = true;
   for (Offer* offer : plan.donors) {
     if (offer->stage == Offer::Stage::kOpen) {
@@ -253,7 +305,7 @@ void Placer::carry_out(Plan plan, Grade floor) {
   }
   report(plan);
   end_search();
-  if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > context_.options.borrow_limit) {
+  if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) {
     layout_.reserve_for_moves(*stripe);
   } else {
     // Rewritten pages leave holes on local disk as fast as new ones fill them. If those counted as
@@ -301,6 +353,7 @@ void Placer::end_search() {
     survey_.reset();
     disk_.reset();
     links_.close_unused();
+    update_shares();
   }
 }
 

@@ -13,7 +13,9 @@ namespace spillway {
 class Placer {
  public:
   Placer(Context& context, DonorLinks& links, Layout& layout)
-      : context_(context), links_(links), layout_(layout), highest_limit_(links.leased_bytes()) {}
+      : context_(context), links_(links), layout_(layout), highest_limit_(links.leased_bytes()) {
+    update_shares();
+  }
 
   // Asks for a stripe of grade `floor` or better. The wish lapses unless it is made again before
   // the next step().
@@ -26,6 +28,11 @@ class Placer {
   // For one on donors of which none is slow. Any other wish takes its place.
   void want_quick();
   void step();
+
+  // The borrow limit, less what other volumes have of it.
+  uint64_t borrow_allowance() const;
+  // Tells those what this one holds. It waits for the end of a search, which may have claimed more.
+  void update_shares() const;
 
   // The last search for any stripe at all found none.
   bool is_stuck() const { return stuck_; }
@@ -40,6 +47,8 @@ class Placer {
   bool hopes_for_neighbour(const Plan& plan, Instant now);
   bool may_decide(Instant now);
   bool may_settle() const;
+  uint64_t bytes_on_disk() const;
+  bool claim_leases(const Plan& plan) const;
   bool reserve_disk(const Plan& plan);
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);

@@ -146,6 +146,8 @@ class StripedVolume final : public Volume {
 
   void set_limits(const Limits& limits) override {
     context_.options.borrow_limit = limits.borrow_limit;
+    context_.options.disk_limit = limits.disk_limit;
+    context_.options.repair_after = limits.repair_after;
     context_.options.read_deadline = limits.read_deadline;
     context_.options.refusal_grace = limits.refusal_grace;
   }
@@ -266,13 +268,16 @@ class StripedVolume final : public Volume {
     }
 
     if (parts.layout.has_reservations() &&
-        parts.links.leased_bytes() <= context_.options.borrow_limit) {
+        parts.links.leased_bytes() <= parts.placer.borrow_allowance()) {
       parts.layout.end_reservations();
     }
     parts.page_outs.dispatch();
     parts.mover.step(changed || tidy);
     ask_for_room(parts);
     parts.placer.step();
+    if (tidy || parts.layout.empty()) {
+      parts.placer.update_shares();
+    }
     if (lacks_room()) {
       parts.packer.step();
     }

@@ -42,6 +42,8 @@ class Volume : public PageStore {
   // As in VolumeOptions. They apply to the page-ins that are already waiting too.
   struct Limits {
     uint64_t borrow_limit;
+    uint64_t disk_limit;
+    Duration repair_after;
     Duration read_deadline;
     Duration refusal_grace;
   };
