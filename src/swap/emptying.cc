@@ -32,11 +32,12 @@ Status check_pages_fit_the_host(const std::vector<Path>& nodes, Stranded strande
   // Pages that are given up take no room, and nobody here knows how many those will be.
   const bool all_come = stranded == Stranded::kKeep || !folder::has(folder::kUnreadable);
   const uint64_t spare = std::min({host.total / kSpareMemoryDivisor, kMostSpareMemory, out});
-  if ((all_come ? out : 0) + spare <= host.available + areas.free_elsewhere) {
+  const uint64_t needed = (all_come ? out : 0) + spare;
+  if (needed <= host.available + areas.free_elsewhere) {
     return {};
   }
-  return failure("{} is paged out, and only {} is available; make room on the host, and try again",
-                 format_size(out), format_size(host.available));
+  return failure("bringing the pages home takes {}, and only {} is available; make room on the host, and try again",
+                 format_size(needed), format_size(host.available));
 }
 
 Status give_up_all_pages(const Devices& devices, const Error& reason) {

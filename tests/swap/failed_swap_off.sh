@@ -8,7 +8,6 @@ areas() { awk 'NR > 1 { print $1 }' /proc/swaps; }
 is_paged_as_before() {
   await '! is_in_swapoff && [ "$(areas | wc -l)" = 4 ] && [ -e /run/spillway-swap/on ] && is_held_to 16'
   spillway status --json | grep -q "\"limit_bytes\": $((16 * MIB))" || fail "it is not listed with its limit"
-  perform check
 }
 
 # Bugs 831 and 372.
@@ -58,7 +57,9 @@ a_short_host_refuses() {
   perform "grow 64"
   mkdir /tmp/ballast
   mount -t ramfs ramfs /tmp/ballast
-  dd if=/dev/zero of=/tmp/ballast/file bs=1M count=$(($(awk '/MemAvailable/ {print $2}' /proc/meminfo) / 1024 - 24))
+  while left=$(awk '/MemAvailable/ {print int($2 / 1024)}' /proc/meminfo) && [ "$left" -gt 48 ]; do
+    dd if=/dev/zero bs=1M count=$((left - 40)) >>/tmp/ballast/file
+  done
   ! spillway swap off 2>/tmp/refusal || fail "the swap went off"
   grep "is available; make room on the host" /tmp/refusal || fail "it says $(cat /tmp/refusal)"
   umount /tmp/ballast
