@@ -130,7 +130,8 @@ void release_all(const Path& agent_socket) {
     if (record.sizes.total != 0 || record.stats.swapped_bytes != 0 ||
         (meter && (meter->charges().swap != 0 || meter->usage().needed > record.configured))) {
       // Any lower limit is raised: the adviser's last look may have set one that is in no record.
-      record.imposed = std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
+      record.imposed =
+          std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
       record.configured = record.sizes.total_for(record.configured);
       const auto [file, none] = without_second_limit(cgroup.version());
       record.original[file] = none;

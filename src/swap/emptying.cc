@@ -36,8 +36,10 @@ Status check_pages_fit_the_host(const std::vector<Path>& nodes, Stranded strande
   if (needed <= host.available + areas.free_elsewhere) {
     return {};
   }
-  return failure("bringing the pages home takes {}, and only {} is available; make room on the host, and try again",
-                 format_size(needed), format_size(host.available));
+  return failure(
+      "bringing the pages home takes {}, and only {} is available; make room on the host, and try "
+      "again",
+      format_size(needed), format_size(host.available));
 }
 
 Status give_up_all_pages(const Devices& devices, const Error& reason) {

@@ -53,6 +53,7 @@ limits_come_back_without_an_agent() {
 
 # Bug 832. The host is left with less than the job has in swap.
 a_short_host_refuses() {
+  start_lone_host
   start_run --memory 16M
   perform "grow 64"
   mkdir /tmp/ballast
@@ -79,7 +80,7 @@ a_found_container_stays_released() {
   spillway swap off
   sleep 3
   [ -z "$(areas)" ] || fail "the swap is on again"
-  in_cgroup jobs/later 16 sleep 1000 3>&- &
+  (exec 3>&- && in_cgroup jobs/later 16 sleep 1000) &
   await "is_listed later"
   has_limit 128 || fail "its limit is $(cat "$cgroup/$limit_file")"
   perform check

@@ -17,10 +17,14 @@ def check(scripts, scenes, kernel, transports, **options):
 
 
 @on_each_kernel
-def test_containers_stay_paged(kernel, transport):
-    scenes = "a_short_host_refuses; containers_stay_paged; limits_come_back_without_an_agent"
-    cluster = ["--slab", "4M", "--set", 'engine = "swap"\ndisk_limit = 0']
-    assert check([], scenes, kernel, [transport], cluster=cluster, memory="1G") == 0
+@pytest.mark.parametrize("scene", ["containers_stay_paged", "limits_come_back_without_an_agent"])
+def test_silent_donors_leave_things_as_they_were(scene, kernel, transport):
+    cluster = ["--slab", "4M", "--delay-us", "0", "--set", 'engine = "swap"\ndisk_limit = 0']
+    assert check([], scene, kernel, [transport], cluster=cluster) == 0
+
+
+def test_a_host_that_lacks_the_memory_refuses():
+    assert check(["real_host.sh"], "a_short_host_refuses", "6.12", ["ublk"], cluster=None, memory="512M") == 0
 
 
 def test_a_real_host_keeps_swap_off_and_refuses_loop_devices():

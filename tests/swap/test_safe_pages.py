@@ -14,7 +14,8 @@ SMALL_AREA = 'swap_areas = 1\nswap_size = "64M"'
 
 def check(scenes, kernel="6.12", transport="ublk", settings=""):
     return run_checks("server_faults.sh", (HERE / "safe_pages.sh").read_text() + scenes, kernel, [transport],
-                      cluster=["--set", f'engine = "swap"\n{settings}'], processors=2)
+                      cluster=["--slab", "4M", "--delay-us", "0", "--set", f'engine = "swap"\n{settings}'],
+                      processors=2)
 
 
 def test_swap_off_loses_no_page_that_is_only_late():
@@ -33,7 +34,8 @@ def test_a_loop_device_is_refused_where_fuse_requests_time_out():
 
 
 @pytest.mark.parametrize("kernel, transport", [
-    ("7.x", "ublk"), *(pytest.param(*pair, marks=pytest.mark.long) for pair in [("6.1", "nbd"), ("6.12", "loop")])])
+    ("6.12", "ublk"),
+    *(pytest.param(*pair, marks=pytest.mark.long) for pair in [("6.1", "nbd"), ("6.12", "loop"), ("7.x", "ublk")])])
 def test_lost_pages_spare_the_pages_in_neighbouring_slots(kernel, transport):
     assert check("lost_pages_spare_their_neighbours", kernel, transport, SMALL_AREA) == 0
 
