@@ -323,7 +323,9 @@ void AdvisedContainer::apply_limit() {
       (is_version1 ? resident + kLoweringStep <= wanted : resident <= allowance().throttle_from());
   if (needs_no_reclaim) {
     note_imposed(wanted);
-    (void)cgroup_->set_limit(wanted);
+    if (has_record(cgroup_->folder())) {  // This look may have been paused for a whole `swap off`.
+      (void)cgroup_->set_limit(wanted);
+    }
   } else if (is_version1) {
     const uint64_t step = std::max(wanted, minus_or_zero(resident, kLoweringStep));
     note_imposed(step);

@@ -187,10 +187,10 @@ class EnrolledBorrower final : public Borrower, private LocalLender {
 
   Volume::Limits limits_under(const Terms& terms) const {
     return {.borrow_limit = std::min(terms.borrow_limit, options_.borrow_limit),
-            .disk_limit = std::min(terms.system.disk_limit, options_.disk_limit),
-            .repair_after = terms.repair_after,
             .read_deadline = options_.has_deadlines ? terms.read_deadline : Duration::max(),
-            .refusal_grace = options_.has_deadlines ? terms.refusal_grace : Duration::max()};
+            .refusal_grace = options_.has_deadlines ? terms.refusal_grace : Duration::max(),
+            .repair_after = terms.repair_after,
+            .disk_limit = std::min(terms.system.disk_limit, options_.disk_limit)};
   }
 
   Status create_volume(Terms terms) {

@@ -42,10 +42,10 @@ class Volume : public PageStore {
   // As in VolumeOptions. They apply to the page-ins that are already waiting too.
   struct Limits {
     uint64_t borrow_limit;
-    uint64_t disk_limit;
-    Duration repair_after;
     Duration read_deadline;
     Duration refusal_grace;
+    Duration repair_after = VolumeOptions().repair_after;
+    uint64_t disk_limit = INT64_MAX;
   };
   virtual void set_limits(const Limits& limits) = 0;
   virtual void set_gives_up_stranded(bool gives_up) = 0;
