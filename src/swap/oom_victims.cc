@@ -12,9 +12,11 @@
 #include "base/size.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup.h"
+#include "container/procfs.h"
 #include "os/file.h"
 #include "os/pidfd.h"
 #include "os/process_identity.h"
+#include "swap/file_end.h"
 #include "swap/socket_queues.h"
 
 namespace spillway::swap {
@@ -27,13 +29,12 @@ Fd open_status_of(pid_t pid) {
   return open_or_nothing(fmt::format("/proc/{}/status", pid), O_RDONLY);
 }
 
-// What a process has in memory or in swap. Nothing for a thread of the kernel's, or a process that
-// has been killed. Only a descriptor's first read has the kernel allocate.
+// What a thread's process has in memory or in swap. Nothing if the thread is the kernel's, has
+// ended, or has been killed. Only a descriptor's first read has the kernel allocate.
 std::optional<uint64_t> read_footprint(const Fd& status) {
   constexpr std::string_view kPendingSignals = "ShdPnd:\t";
-  std::array<char, kPageSize> buffer{};
-  std::ignore = ::pread(status.get(), buffer.data(), buffer.size() - 1, 0);
-  const std::string_view text = buffer.data();
+  std::array<char, 16 * kKiB> buffer{};
+  const std::string_view text = read_end_of(status, buffer);  // Any number of groups comes first.
   const size_t pending = text.find(kPendingSignals);
   if (pending == std::string_view::npos || text.find("VmPTE:") == std::string_view::npos ||
       (to_number(text.substr(pending + kPendingSignals.size()), 16) & 1U << (SIGKILL - 1)) != 0) {
@@ -87,19 +88,25 @@ int64_t OomVictims::Victim::held_bytes(Kill rule) const {
   return static_cast<int64_t>(in_memory + socket_bytes);
 }
 
-std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& on_progress) {
+std::vector<OomVictims::Victim> OomVictims::survey() {
   const int64_t bytes_per_point = ::get_phys_pages() * int64_t{kPageSize} / OOM_SCORE_ADJ_MAX;
   SocketQueues sockets(bytes_per_point);
   std::vector<Victim> all;
   for (const pid_t pid : list_user_processes()) {
-    on_progress();
     const std::string text = read_file(fmt::format("/proc/{}/oom_score_adj", pid)).value_or("");
     const int64_t points = std::strtol(text.c_str(), nullptr, 10) - OOM_SCORE_ADJ_MIN;
     if (points == 0 || pid == 1) {
       continue;
     }
-    if (const std::optional<uint64_t> footprint = read_footprint(open_status_of(pid))) {
-      all.push_back({pid, points * bytes_per_point, *footprint, sockets.take_bytes_of(pid)});
+    pid_t thread = pid;
+    std::optional<uint64_t> footprint = read_footprint(open_status_of(thread));
+    if (!footprint) {
+      thread = live_thread_of(pid).value_or(pid);
+      footprint = read_footprint(open_status_of(thread));
+    }
+    if (footprint) {
+      all.push_back(
+          {pid, thread, points * bytes_per_point, *footprint, sockets.take_bytes_of(thread)});
     }
   }
   for (Victim& victim : all) {
@@ -109,11 +116,12 @@ std::vector<OomVictims::Victim> OomVictims::survey(const std::function<void()>& 
 }
 
 // A runtime moves a process to its cgroup before that runs a program of another name.
-std::shared_ptr<const OomVictims::OpenProcess> OomVictims::hold_open(pid_t pid) const {
+std::shared_ptr<const OomVictims::OpenProcess> OomVictims::hold_open(pid_t pid,
+                                                                     pid_t thread) const {
   const std::string line = read_file(fmt::format("/proc/{}/comm", pid)).value_or("\n");
   const std::string name = printable(line.substr(0, line.size() - 1));
   const auto known = std::ranges::find(victims_, pid, &Victim::pid);
-  if (known != victims_.end() && known->process->name == name &&
+  if (known != victims_.end() && known->thread == thread && known->process->name == name &&
       !await_exit(known->process->pidfd, 0s)) {
     return known->process;
   }
@@ -121,22 +129,22 @@ std::shared_ptr<const OomVictims::OpenProcess> OomVictims::hold_open(pid_t pid) 
   if (!pidfd) {
     return nullptr;
   }
-  const Path cgroup = Cgroup::path_of(pid).value_or("/");
+  const Path cgroup = Cgroup::path_of(thread).value_or("/");
   Fd usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
   auto process = std::make_shared<const OpenProcess>(OpenProcess{
       .name = name,
       .started = ProcessIdentity::of(pid).started,
       .is_the_agent = name == "spillway" && cgroup == Cgroup::path_of(::getpid()).value_or({}),
       .pidfd = *std::move(pidfd),
-      .status = open_status_of(pid),
+      .status = open_status_of(thread),
       .cgroup_usage =
           usage ? std::move(usage) : open_or_nothing(cgroup / "memory.usage_in_bytes", O_RDONLY)});
   read_cgroup_usage(process->cgroup_usage);  // Both first reads are made here.
   return read_footprint(process->status) ? process : nullptr;
 }
 
-void OomVictims::choose(const std::function<void()>& on_progress) {
-  std::vector<Victim> victims = survey(on_progress);
+void OomVictims::choose() {
+  std::vector<Victim> victims = survey();
   std::ranges::sort(victims, std::greater(), [](const Victim& victim) {
     return victim.adjustment + static_cast<int64_t>(victim.footprint + victim.socket_bytes);
   });
@@ -144,8 +152,7 @@ void OomVictims::choose(const std::function<void()>& on_progress) {
                     std::greater(), &Victim::socket_bytes);
   victims.resize(std::min(victims.size(), kLargestHeldOpen + kSocketOwnersHeldOpen));
   for (Victim& victim : victims) {
-    on_progress();
-    victim.process = hold_open(victim.pid);
+    victim.process = hold_open(victim.pid, victim.thread);
   }
   std::erase_if(victims, [](const Victim& victim) { return !victim.process; });
   {

@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -19,8 +18,7 @@ namespace spillway::swap {
 class OomVictims {
  public:
   // Looks at every process of the host. It also logs the kills since the last call.
-  // That can take long, so it calls `on_progress` after each process.
-  void choose(const std::function<void()>& on_progress);
+  void choose();
 
   // These two allocate nothing, in this process or in the kernel.
 
@@ -44,6 +42,7 @@ class OomVictims {
     int64_t held_bytes(Kill rule) const;
 
     pid_t pid = 0;
+    pid_t thread = 0;        // One that has not ended, as the first may have.
     int64_t adjustment = 0;  // By how much its oom_score_adj exceeds the lowest, in bytes.
     uint64_t footprint = 0;  // This and the next are as of choose().
     uint64_t socket_bytes = 0;
@@ -51,9 +50,9 @@ class OomVictims {
     Kill killed_for = Kill::kNobody;
   };
 
-  static std::vector<Victim> survey(const std::function<void()>& on_progress);
+  static std::vector<Victim> survey();
   // Null if it has gone.
-  std::shared_ptr<const OpenProcess> hold_open(pid_t pid) const;
+  std::shared_ptr<const OpenProcess> hold_open(pid_t pid, pid_t thread) const;
   Victim* pick(Kill rule);
 
   std::mutex mutex_;  // Nothing is allocated while this is held.

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "os/file.h"
 #include "os/threads.h"
+#include "swap/file_end.h"
 
 namespace spillway::swap {
 namespace {
@@ -15,8 +16,6 @@ namespace {
 constexpr Duration kWatchdogTick = 100ms;
 constexpr Duration kVictimsRenewal = 10s;
 constexpr Duration kVictimsRenewalWhenShort = 500ms;
-// Counters that are older than this show that their reader is itself waiting for memory.
-constexpr Duration kCountersOverdue = 500ms;
 
 // Only a real-time thread may use the kernel's reserve. The areas' threads have priority 1, and may
 // be spinning in the kernel for want of memory.
@@ -33,10 +32,24 @@ void set_priority(pthread_t thread, WatchdogPriority priority) {
   ::explicit_bzero(stack.data(), stack.size());
 }
 
+// Of the lines of /proc/vmstat that begin so.
+uint64_t sum_of_counters(std::string_view text, std::initializer_list<std::string_view> starts) {
+  uint64_t sum = 0;
+  for (const std::string_view start : starts) {
+    for (size_t at = text.find(start); at != std::string_view::npos;
+         at = text.find(start, at + 1)) {
+      sum += number_after(text.substr(at), " ").value_or(0);
+    }
+  }
+  return sum;
+}
+
 }  // namespace
 
 Status OomWatchdog::start() {
   TRY_ASSIGN(meminfo_, open_file("/proc/meminfo", O_RDONLY));
+  TRY_ASSIGN(vmstat_, open_file("/proc/vmstat", O_RDONLY));
+  start_thread("oom-counter", [this] { count(); }).detach();
   std::thread gatherer = start_thread("oom-gatherer", [this] { gather(); });
   start_thread(kThreadName, [this, other = gatherer.native_handle()] { watch(other); }).detach();
   gatherer.detach();
@@ -55,32 +68,34 @@ void OomWatchdog::gather() {
   uint64_t most_available = 0;  // Since then.
   for (; true; std::this_thread::sleep_for(kWatchdogTick)) {
     const bool is_short = is_short_;
-    read_counters();
     const uint64_t available = available_bytes_;
     most_available = std::max(most_available, available);
     // However fast a new process eats the memory, it is among the victims before all has gone.
     if (has_killed_.exchange(false) || (!is_short && available < most_available / 4 * 3) ||
         monotonic_now() > chosen_at + (is_short ? kVictimsRenewalWhenShort : kVictimsRenewal)) {
-      victims_.choose([this] { read_counters(); });
+      victims_.choose();
       chosen_at = monotonic_now();
       most_available = available;
     }
   }
 }
 
-void OomWatchdog::read_counters() {
-  if (monotonic_now() < counters_read_at_.load() + kWatchdogTick) {
-    return;
+void OomWatchdog::count() {
+  set_priority(::pthread_self(), WatchdogPriority::kAsAreas);
+  make_stack_resident();
+  std::array<char, 16 * kKiB> buffer{};
+  read_end_of(vmstat_, buffer);  // The kernel allocates more for a descriptor's first read.
+  is_armed_.wait(false);
+  for (; true; std::this_thread::sleep_for(kWatchdogTick)) {
+    const std::string_view text = read_end_of(vmstat_, buffer);
+    if (!text.empty()) {
+      reclaimed_bytes_ =
+          kPageSize * sum_of_counters(text, {"\npgsteal_kswapd", "\npgsteal_direct"});
+      paged_in_bytes_ = kPageSize * sum_of_counters(text, {"\npswpin "});
+      kernel_kills_ = sum_of_counters(text, {"\noom_kill "});
+      allocation_stalls_ = sum_of_counters(text, {"\nallocstall"});
+    }
   }
-  const std::string text = read_file("/proc/vmstat").value_or("");
-  uint64_t stalls = 0;
-  for (const std::string_view line : split(text, '\n')) {
-    stalls += line.starts_with("allocstall") ? number_after(line, " ").value_or(0) : 0;
-  }
-  allocation_stalls_ = stalls;
-  paged_in_bytes_ = number_after(text, "\npswpin ").value_or(0) * kPageSize;
-  kernel_kills_ = number_after(text, "\noom_kill ").value_or(0);
-  counters_read_at_ = monotonic_now();
 }
 
 void OomWatchdog::watch(pthread_t gatherer) {
@@ -109,15 +124,14 @@ void OomWatchdog::watch(pthread_t gatherer) {
 HostReading OomWatchdog::read_host() {
   std::array<char, kPageSize> text{};
   std::ignore = ::pread(meminfo_.get(), text.data(), text.size() - 1, 0);
-  const Instant now = monotonic_now();
-  own_stalls_ += now > counters_read_at_.load() + kCountersOverdue ? 1 : 0;
-  return {.now = now,
+  return {.now = monotonic_now(),
           .total_bytes = number_after(text.data(), "MemTotal:").value_or(0) * kKiB,
           .available_bytes = number_after(text.data(), "MemAvailable:").value_or(0) * kKiB,
           .socket_bytes = victims_.socket_bytes(),
           .page_outs_wait = write_terms_.areas_writing != 0,
           .paged_bytes = paged_in_bytes_ + write_terms_.written_bytes,
-          .allocation_stalls = allocation_stalls_ + own_stalls_,
+          .allocation_stalls = allocation_stalls_,
+          .reclaimed_bytes = reclaimed_bytes_,
           .kernel_kills = kernel_kills_};
 }
 

@@ -16,7 +16,8 @@ namespace spillway::swap {
 // that reclaims ends up waiting for the swap device. Either none gets as far as the kernel's OOM
 // killer, or that kills everybody, since it frees neither sockets nor pages that are being written.
 //
-// One thread here gathers whatever takes memory to find out. The other acts, and never allocates.
+// One thread here acts, and never allocates. Two others find out what takes memory: one reads the
+// kernel's counters, and one surveys the processes, which can wait for any of the kernel's locks.
 class OomWatchdog {
  public:
   static constexpr const char* kThreadName = "oom-watchdog";
@@ -31,23 +32,23 @@ class OomWatchdog {
 
  private:
   [[noreturn]] void gather();
-  void read_counters();
+  [[noreturn]] void count();
   [[noreturn]] void watch(pthread_t gatherer);
   HostReading read_host();
 
   Fd meminfo_;
+  Fd vmstat_;
   OomVictims victims_;
   WriteTerms write_terms_;
   std::atomic<bool> is_armed_ = false;
 
-  // From the thread that gathers.
-  std::atomic<Instant> counters_read_at_;
+  // From the thread that counts.
+  std::atomic<uint64_t> reclaimed_bytes_ = 0;
   std::atomic<uint64_t> paged_in_bytes_ = 0;
   std::atomic<uint64_t> allocation_stalls_ = 0;
   std::atomic<uint64_t> kernel_kills_ = 0;
 
   // From the thread that acts.
-  uint64_t own_stalls_ = 0;
   std::atomic<bool> is_short_ = false;
   std::atomic<bool> has_killed_ = false;
   std::atomic<uint64_t> available_bytes_ = 0;

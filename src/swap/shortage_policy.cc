@@ -15,6 +15,8 @@ constexpr Duration kShortageLingers = 10s;
 // As long as a volume takes to give up on a silent donor.
 constexpr Duration kStarvationBeforeKill = 3s;
 constexpr uint64_t kLeastProgress = 512 * kKiB;  // In that time.
+// As often as the kernel tries before it calls its own killer. Each attempt is for 128 KiB.
+constexpr uint64_t kFewestFailedStalls = 16;
 // The kernel lets a thread that finds no memory sleep between its attempts.
 constexpr Duration kLongestGapBetweenStalls = 1s;
 
@@ -25,6 +27,8 @@ constexpr Duration kTimeToExit = 1s;
 
 // Sockets with more than this part of the memory are a flood.
 constexpr uint64_t kFloodDivisor = 100;
+// Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
+constexpr Duration kStarvationUnderFlood = 500ms;
 
 // A page-out in flight is copied a few times over, for each of the areas.
 constexpr uint64_t kWriteWindowDivisor = 64;
@@ -40,7 +44,8 @@ bool is_exhausted(const HostReading& host) {
 ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   const Instant now = host.now;
   if (previous_.total_bytes == 0 || now > previous_.now + kLongestGapBetweenStalls) {
-    previous_ = last_progress_ = host;  // Time for which we were paused does not count.
+    previous_ = host;
+    note_progress(host);  // Time for which we were paused does not count.
   }
   const bool has_stalled = host.allocation_stalls != previous_.allocation_stalls;
   last_stall_ = has_stalled ? now : last_stall_;
@@ -51,10 +56,11 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   ShortageResponse response{
       .is_short = now < last_short_ + kShortageLingers,
       .write_window = std::max(host.available_bytes / kWriteWindowDivisor, kLeastWriteWindow)};
-  const bool is_starved = has_starved(host);
-  if (is_flooded(host) && now >= last_own_kill_ + kTimeToExit) {
+  const Duration starved = time_starved(host);
+  if (starved >= kStarvationUnderFlood && host.socket_bytes > host.total_bytes / kFloodDivisor &&
+      now >= last_own_kill_ + kTimeToExit) {
     response.kill = Kill::kMostInSockets;
-  } else if (is_starved) {
+  } else if (starved >= kStarvationBeforeKill) {
     response.kill = Kill::kMostMemory;
   }
   if (response.kill != Kill::kNobody) {
@@ -62,7 +68,7 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   }
   if (last_own_kill_ == now || (response.is_short && host.kernel_kills != previous_.kernel_kills)) {
     last_kill_ = now;
-    last_progress_ = host;
+    note_progress(host);
   }
   if (now < last_kill_ + kTimeToExit) {
     response.write_patience = kWritePatienceAfterKill;
@@ -73,24 +79,30 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   return response;
 }
 
-// Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
-bool ShortagePolicy::is_flooded(const HostReading& host) const {
-  return host.socket_bytes > host.total_bytes / kFloodDivisor &&
-         ((is_exhausted(host) && is_stalling(host.now)) ||
-          host.available_bytes < host.socket_bytes / kShortageDivisor);
+void ShortagePolicy::note_progress(const HostReading& host) {
+  last_progress_ = host;
+  first_stall_.reset();
 }
 
-bool ShortagePolicy::is_stalling(Instant now) const {
-  return now < last_stall_ + kLongestGapBetweenStalls;
-}
-
-bool ShortagePolicy::has_starved(const HostReading& host) {
-  const bool wants_memory = host.page_outs_wait || is_stalling(host.now);
-  if (!is_exhausted(host) || !wants_memory ||
-      host.paged_bytes >= last_progress_.paged_bytes + kLeastProgress) {
-    last_progress_ = host;
+// For how long the host's own reclaim has been failing. It is zero unless this very reading shows
+// another attempt, so counters that stand still, or cannot be read, never cost a process.
+Duration ShortagePolicy::time_starved(const HostReading& host) {
+  // A thread that waits for the device makes no new attempt until its write has ended or failed.
+  const bool may_be_reclaiming =
+      host.page_outs_wait || host.now < last_stall_ + kLongestGapBetweenStalls;
+  if (!is_exhausted(host) || !may_be_reclaiming ||
+      host.paged_bytes >= last_progress_.paged_bytes + kLeastProgress ||
+      host.reclaimed_bytes >= last_progress_.reclaimed_bytes + kLeastProgress) {
+    note_progress(host);
+    return {};
   }
-  return host.now >= last_progress_.now + kStarvationBeforeKill;
+  if (last_stall_ != host.now) {
+    return {};
+  }
+  first_stall_ = first_stall_.value_or(host.now);
+  return host.allocation_stalls >= last_progress_.allocation_stalls + kFewestFailedStalls
+             ? host.now - *first_stall_
+             : Duration{};
 }
 
 }  // namespace spillway::swap

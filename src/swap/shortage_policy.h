@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -16,6 +17,7 @@ struct HostReading {
   // These only grow.
   uint64_t paged_bytes = 0;        // In either direction, with success.
   uint64_t allocation_stalls = 0;  // For want of the host's memory, not of a cgroup's.
+  uint64_t reclaimed_bytes = 0;    // Of any kind: also page cache, zeros, and what zswap took.
   uint64_t kernel_kills = 0;
 };
 
@@ -38,12 +40,12 @@ class ShortagePolicy {
   ShortageResponse respond(const HostReading& host);
 
  private:
-  bool is_flooded(const HostReading& host) const;
-  bool is_stalling(Instant now) const;
-  bool has_starved(const HostReading& host);
+  void note_progress(const HostReading& host);
+  Duration time_starved(const HostReading& host);
 
   HostReading previous_;
   HostReading last_progress_;
+  std::optional<Instant> first_stall_;  // Since then.
   Instant last_stall_ = Instant::min();
   Instant last_short_ = Instant::min();
   Instant last_kill_ = Instant::min();

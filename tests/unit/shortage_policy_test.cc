@@ -13,11 +13,13 @@ using testing::IsEmpty;
 class ShortagePolicyTest : public testing::Test {
  protected:
   // Gives the kills. The counters grow by the given amounts every 100 ms.
-  std::vector<Kill> run_for(Duration time, uint64_t stalls, uint64_t paged_bytes = 0) {
+  std::vector<Kill> run_for(Duration time, uint64_t stalls, uint64_t paged_bytes = 0,
+                            uint64_t reclaimed_bytes = 0) {
     std::vector<Kill> kills;
     for (const Instant end = host.now + time; host.now < end; host.now += 100ms) {
       host.allocation_stalls += stalls;
       host.paged_bytes += paged_bytes;
+      host.reclaimed_bytes += reclaimed_bytes;
       response = policy.respond(host);
       if (response.kill != Kill::kNobody) {
         kills.push_back(response.kill);
@@ -53,7 +55,7 @@ TEST_F(ShortagePolicyTest, ATrickleOfPagesDoesNotPutOffAKill) {
 
 TEST_F(ShortagePolicyTest, PageOutsFailAfterAKillAndForAWhileAfterTheShortage) {
   host.page_outs_wait = true;
-  EXPECT_THAT(run_for(3500ms, 0), ElementsAre(Kill::kMostMemory));
+  EXPECT_THAT(run_for(3500ms, 1), ElementsAre(Kill::kMostMemory));
   EXPECT_LT(response.write_patience, 1s);
   host.available_bytes = 100 * kGiB;
   EXPECT_THAT(run_for(8s, 0), IsEmpty());
@@ -75,12 +77,36 @@ TEST_F(ShortagePolicyTest, APauseIsNoStarvation) {
   EXPECT_THAT(run_for(1s, 1), IsEmpty());
 }
 
-TEST_F(ShortagePolicyTest, AFloodIsKilledBeforeItHasTakenEverything) {
+TEST_F(ShortagePolicyTest, AFloodIsKilledAsSoonAsReclaimFailsAndNotBefore) {
   host.socket_bytes = 100 * kGiB;
-  host.available_bytes = 20 * kGiB;
-  EXPECT_THAT(run_for(1min, 0), IsEmpty());
   host.available_bytes = 10 * kGiB;
-  EXPECT_THAT(run_for(1s, 0), ElementsAre(Kill::kMostInSockets));
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  host.available_bytes = 20 * kMiB;
+  EXPECT_THAT(run_for(1min, 10, 0, kMiB), IsEmpty());
+  EXPECT_THAT(run_for(1s, 10), ElementsAre(Kill::kMostInSockets));
+}
+
+// Bugs 820 and 821.
+TEST_F(ShortagePolicyTest, ReclaimThatNeedsNoPageOutIsProgress) {
+  EXPECT_THAT(run_for(1min, 10, 0, kMiB), IsEmpty());
+}
+
+// Bug 822.
+TEST_F(ShortagePolicyTest, PageOutsThatWaitOnAFullHostAtRestFailAndCostNobody) {
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  EXPECT_LT(response.write_patience, 5s);
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_THAT(run_for(100ms, 1, 0, 128 * kKiB), IsEmpty());
+    EXPECT_THAT(run_for(5s, 0), IsEmpty());
+  }
+}
+
+TEST_F(ShortagePolicyTest, ReclaimThatWaitsForTheDeviceBetweenItsAttemptsIsFailing) {
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(500ms, 10), IsEmpty());
+  EXPECT_THAT(run_for(4s, 0), IsEmpty());
+  EXPECT_THAT(run_for(500ms, 10), ElementsAre(Kill::kMostMemory));
 }
 
 }  // namespace
