@@ -27,6 +27,8 @@ Result<Meter> Meter::open(const Cgroup& cgroup) {
   }
   if (cgroup.version() == 1) {
     TRY_ASSIGN(meter.oom_control_, open_file(cgroup.folder() / "memory.oom_control", O_RDONLY));
+    meter.kernel_memory_ =
+        open_or_nothing(cgroup.folder() / "memory.kmem.usage_in_bytes", O_RDONLY);
   }
   return meter;
 }
@@ -45,20 +47,28 @@ Charges Meter::charges() const {
 Usage Meter::usage() const {
   const Charges before = charges();
   const MemoryBreakdown parts = cgroup_.breakdown();
-  const Charges after = charges();
   const bool is_version1 = cgroup_.version() == 1;
+  const uint64_t caches =
+      is_version1 ? to_number(read_short_file(kernel_memory_)) : parts.name_caches;
+  const Charges after = charges();
   const uint64_t charged = std::min(before.resident + before.swap, after.resident + after.swap);
   const uint64_t counted_twice = is_version1 ? 0 : parts.swap_cache + parts.compressed;
-  return {
-      .needed = minus_or_zero(charged, minus_or_zero(parts.files, parts.shared) + counted_twice),
-      .swapped = is_version1 ? parts.swapped
-                             : minus_or_zero(std::min(before.swap, after.swap), parts.swap_cache),
-      .evictable = parts.unlocked + parts.page_cache,
-      .writeback = parts.writeback,
-      .compressed = parts.compressed,
-      .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
-      .paged_in = parts.swapped_in,
-      .major_faults = parts.major_faults};
+  const uint64_t of_files = minus_or_zero(parts.files, parts.shared);
+  const uint64_t given_back = minus_or_zero(parts.page_cache, of_files);  // It is on their lists.
+  const uint64_t unmapped = minus_or_zero(std::max(before.resident, after.resident),
+                                          parts.anonymous + parts.files + caches);
+  return {.needed = minus_or_zero(charged, of_files + counted_twice),
+          .swapped = is_version1
+                         ? parts.swapped
+                         : minus_or_zero(std::min(before.swap, after.swap), parts.swap_cache),
+          .evictable = parts.unlocked + parts.page_cache,
+          .writeback = parts.writeback,
+          .compressed = parts.compressed,
+          .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
+          .droppable = given_back + caches,
+          .in_transit = is_version1 ? unmapped : std::min(unmapped, parts.swap_cache),
+          .paged_in = parts.swapped_in,
+          .major_faults = parts.major_faults};
 }
 
 // Not every kernel counts a cgroup's page-outs. But what has left is in swap, or has come back.
@@ -70,7 +80,7 @@ void add_reading(ContainerStats& stats, const Usage& usage) {
   stats.swapped_bytes = usage.swapped;
   stats.faults = std::max(stats.faults, usage.major_faults);
   stats.peak_swapped_bytes = std::max(stats.peak_swapped_bytes, usage.swapped);
-  stats.peak_total_bytes = std::max(stats.peak_total_bytes, usage.needed);
+  stats.peak_total_bytes = std::max(stats.peak_total_bytes, usage.kept());
 }
 
 }  // namespace spillway::adviser

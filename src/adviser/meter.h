@@ -21,6 +21,7 @@ class Meter {
   const Cgroup& cgroup_;
   Fd swap_;  // On version 1 it counts memory and swap together.
   Fd oom_control_;
+  Fd kernel_memory_;  // Like the last, only on version 1.
 };
 
 // Brings the counters and the peaks up to date with a new reading.

@@ -59,6 +59,12 @@ Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
   if (is_spilling || seen.charges.has_oom_waiters) {
     advice.reclaimers = count_reclaimers(allowance, seen.charges);
   }
+  // A waiter sleeps until some page is freed, however much room there is by now. And one that seems
+  // to be past its total is reclaimed from until its pages in transit no longer decide that.
+  if (seen.charges.has_oom_waiters ||
+      (usage.in_transit != 0 && is_past_total(allowance, usage.kept()))) {
+    advice.reclaimers = std::max(advice.reclaimers, 1U);
+  }
   const auto soon_taken = static_cast<uint64_t>(demand_ * to_seconds(2 * kQuietInterval));
   const bool is_hungry = soon_taken > kLeastHeadroom && usage.needed + soon_taken > room(allowance);
   advice.next_look =
@@ -142,9 +148,17 @@ uint64_t Policy::overdraft(const Allowance& allowance, const Observation& seen,
          round_down(minus_or_zero(seen.charges.resident + step / 2, allowance.resident()), step);
 }
 
+bool Policy::is_past_total(const Allowance& allowance, uint64_t bytes) const {
+  return bytes > allowance.total + std::min(kKernelCountBatch * cpus_, allowance.total / 16);
+}
+
+// What the kernel might yet drop counts only once it has tried, and has given up.
 Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Duration stuck) {
-  const uint64_t doubt = std::min(kKernelCountBatch * cpus_, allowance.total / 16);
-  if (seen.usage.needed <= allowance.total + doubt) {
+  const Usage& usage = seen.usage;
+  const bool has_given_up =
+      seen.charges.has_oom_waiters && stuck >= kStuckForGood && usage.writeback == 0;
+  if (!is_past_total(allowance,
+                     minus_or_zero(has_given_up ? usage.needed : usage.kept(), usage.in_transit))) {
     past_total_since_.reset();
   } else if (!past_total_since_) {
     past_total_since_ = seen.now;

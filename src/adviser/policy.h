@@ -63,6 +63,7 @@ class Policy {
   Duration time_stuck(const Allowance& allowance, const Observation& seen);
   Duration time_without_progress(const Allowance& allowance, const Observation& seen);
   uint64_t overdraft(const Allowance& allowance, const Observation& seen, Duration stuck) const;
+  bool is_past_total(const Allowance& allowance, uint64_t bytes) const;
   Verdict judge(const Allowance& allowance, const Observation& seen, Duration stuck);
   uint64_t choose_loan(const Allowance& allowance, const Observation& seen);
 

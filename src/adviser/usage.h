@@ -22,15 +22,24 @@ constexpr uint64_t kKernelCountBatch = 64 * kPageSize;
 // What a cgroup's memory is used for, in bytes. It can be off by those batches, and is dearer to
 // read.
 struct Usage {
-  uint64_t needed = 0;     // Resident or swapped, but for page cache. The total bounds this.
+  uint64_t needed = 0;     // Resident or swapped, but for page cache.
   uint64_t swapped = 0;    // And not resident.
   uint64_t evictable = 0;  // Resident, and neither locked nor the kernel's own.
   uint64_t writeback = 0;
   uint64_t compressed = 0;       // Cgroup v2 only: what its pages in zswap take.
   uint64_t unmapped_shared = 0;  // At least this much of its resident memfds and tmpfs files.
+  // Two resident parts of `needed`. The kernel drops the first when it wants room: what was given
+  // back by MADV_FREE, and caches of names and inodes. Cgroup v1 cannot tell those from the
+  // kernel's other memory, so there it has all of that.
+  uint64_t droppable = 0;
+  // Pages on their way to or from swap. Only reclaim shows which of them their process has freed.
+  uint64_t in_transit = 0;
   // Since the cgroup was made:
   uint64_t paged_in = 0;
   uint64_t major_faults = 0;  // A count.
+
+  // The total bounds this.
+  uint64_t kept() const { return minus_or_zero(needed, droppable); }
 };
 
 }  // namespace spillway::adviser

@@ -67,6 +67,36 @@ TEST(AdviserPolicy, KillsPastTheTotalButNotForOneReading) {
   EXPECT_EQ(verdict_at(Watched::kTotal + 2 * kMiB, 20ms), Verdict::kPastTotal);
 }
 
+// Bugs 824 and 825.
+TEST(AdviserPolicy, CountsWhatTheKernelCanDropOnlyOnceItHasGivenUp) {
+  Watched watched(1);
+  watched.hold(Watched::kLimit, Watched::kLimit + 64 * kMiB);
+  watched.seen.usage.droppable = 64 * kMiB;
+  EXPECT_EQ(watched.after(10s).verdict, Verdict::kLive);
+  watched.seen.charges.has_oom_waiters = true;
+  EXPECT_EQ(watched.after(2s).verdict, Verdict::kPastTotal);
+}
+
+// Bug 826.
+TEST(AdviserPolicy, ReclaimsPagesInTransitBeforeTheyDecideAKill) {
+  Watched watched(2);
+  watched.hold(Watched::kLimit / 2, Watched::kTotal - Watched::kLimit / 2 + 64 * kMiB);
+  watched.seen.usage.in_transit = 64 * kMiB;
+  const Advice advice = watched.after(10s);
+  EXPECT_EQ(advice.verdict, Verdict::kLive);
+  EXPECT_GT(advice.reclaimers, 0);
+  watched.seen.usage.in_transit = 32 * kMiB;
+  EXPECT_EQ(watched.after(20ms).verdict, Verdict::kPastTotal);
+}
+
+// Bug 500.
+TEST(AdviserPolicy, WakesAThreadThatWaitsThoughThereIsRoom) {
+  Watched watched(1);
+  watched.hold(Watched::kLimit / 2, 0);
+  watched.seen.charges.has_oom_waiters = true;
+  EXPECT_GT(watched.after(1ms).reclaimers, 0);
+}
+
 TEST(AdviserPolicy, AContainerWaitsForAsLongAsItHasPagesThatCouldLeave) {
   Watched watched(1);
   watched.hold(Watched::kLimit, 0);

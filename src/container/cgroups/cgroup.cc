@@ -173,7 +173,8 @@ MemoryBreakdown Cgroup::breakdown() const {
           .compressed = field("\ntotal_zswap ", "\nzswap "),
           .swapped_in =
               kPageSize * field("\ntotal_workingset_refault_anon ", "\nworkingset_refault_anon "),
-          .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault ")};
+          .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault "),
+          .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable ")};
 }
 
 std::optional<uint64_t> Cgroup::limit() const {

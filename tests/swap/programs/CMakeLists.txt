@@ -19,3 +19,6 @@ target_link_libraries(sparse_writer PRIVATE program_kit)
 
 add_executable(unread_sockets unread_sockets.cc)
 target_link_libraries(unread_sockets PRIVATE program_kit)
+
+add_executable(memory_habits memory_habits.cc)
+target_link_libraries(memory_habits PRIVATE program_kit)
