@@ -11,6 +11,9 @@ had the same mistake, and could also kill when no allocation had stalled at all.
 `pgsteal_direct`. A kill is made only at a reading that shows a new stall. Counters that were overdue used to pass for stalls, though their
 reader might only have been waiting for some lock in its survey of processes. They now have a thread of their own, and mean nothing when they are old.
 
+**Tried in vain:** that one measure for floods too. Under a flood page-outs crawl, and reclaimers wait in the device and so stall only a few times a second.
+Two of six guests had not ended after four minutes. So beside a flood, while page-outs wait, reclaim must free 8 MiB in half a second of stalls.
+
 **Cost.** A flood is killed later, after the host has paged out what it could. A host that thrashes its page cache is left to the kernel, as it is without swap.
 
 **Tests.** `ShortagePolicyTest.ReclaimThatNeedsNoPageOutIsProgress`, and `page_cache_is_recycled` in `tests/swap/wrong_kills.sh`. Two unit tests demanded a

@@ -27,8 +27,10 @@ constexpr Duration kTimeToExit = 1s;
 
 // Sockets with more than this part of the memory are a flood.
 constexpr uint64_t kFloodDivisor = 100;
-// Arriving packets may take the reserve that page-outs need, so a flood is not waited out.
+// Arriving packets take the reserve that page-outs need, and slow those to a crawl. So a flood is
+// not waited out.
 constexpr Duration kStarvationUnderFlood = 500ms;
+constexpr uint64_t kLeastProgressUnderFlood = 8 * kMiB;
 
 // A page-out in flight is copied a few times over, for each of the areas.
 constexpr uint64_t kWriteWindowDivisor = 64;
@@ -45,7 +47,7 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   const Instant now = host.now;
   if (previous_.total_bytes == 0 || now > previous_.now + kLongestGapBetweenStalls) {
     previous_ = host;
-    note_progress(host);  // Time for which we were paused does not count.
+    standstill_ = crawl_ = {host};  // Time for which we were paused does not count.
   }
   const bool has_stalled = host.allocation_stalls != previous_.allocation_stalls;
   last_stall_ = has_stalled ? now : last_stall_;
@@ -56,19 +58,13 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   ShortageResponse response{
       .is_short = now < last_short_ + kShortageLingers,
       .write_window = std::max(host.available_bytes / kWriteWindowDivisor, kLeastWriteWindow)};
-  const Duration starved = time_starved(host);
-  if (starved >= kStarvationUnderFlood && host.socket_bytes > host.total_bytes / kFloodDivisor &&
-      now >= last_own_kill_ + kTimeToExit) {
-    response.kill = Kill::kMostInSockets;
-  } else if (starved >= kStarvationBeforeKill) {
-    response.kill = Kill::kMostMemory;
-  }
+  response.kill = choose_kill(host);
   if (response.kill != Kill::kNobody) {
     last_own_kill_ = now;
   }
   if (last_own_kill_ == now || (response.is_short && host.kernel_kills != previous_.kernel_kills)) {
     last_kill_ = now;
-    note_progress(host);
+    standstill_ = crawl_ = {host};
   }
   if (now < last_kill_ + kTimeToExit) {
     response.write_patience = kWritePatienceAfterKill;
@@ -79,30 +75,38 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   return response;
 }
 
-void ShortagePolicy::note_progress(const HostReading& host) {
-  last_progress_ = host;
-  first_stall_.reset();
+Kill ShortagePolicy::choose_kill(const HostReading& host) {
+  const Duration stood_still = follow(standstill_, host, kLeastProgress);
+  const Duration crawled = follow(crawl_, host, kLeastProgressUnderFlood);
+  const bool has_kept_trying =
+      host.allocation_stalls >= standstill_.start.allocation_stalls + kFewestFailedStalls;
+  const bool is_flooded = host.socket_bytes > host.total_bytes / kFloodDivisor;
+  if (is_flooded && crawled >= kStarvationUnderFlood && (host.page_outs_wait || has_kept_trying) &&
+      host.now >= last_own_kill_ + kTimeToExit) {
+    return Kill::kMostInSockets;
+  }
+  return has_kept_trying && stood_still >= kStarvationBeforeKill ? Kill::kMostMemory
+                                                                 : Kill::kNobody;
 }
 
-// For how long the host's own reclaim has been failing. It is zero unless this very reading shows
-// another attempt, so counters that stand still, or cannot be read, never cost a process.
-Duration ShortagePolicy::time_starved(const HostReading& host) {
+// For how long allocations have been stalling in it. That is zero unless this very reading shows
+// another stall, so counters that stand still, or cannot be read, never cost a process.
+Duration ShortagePolicy::follow(Drought& drought, const HostReading& host,
+                                uint64_t least_progress) const {
   // A thread that waits for the device makes no new attempt until its write has ended or failed.
   const bool may_be_reclaiming =
       host.page_outs_wait || host.now < last_stall_ + kLongestGapBetweenStalls;
   if (!is_exhausted(host) || !may_be_reclaiming ||
-      host.paged_bytes >= last_progress_.paged_bytes + kLeastProgress ||
-      host.reclaimed_bytes >= last_progress_.reclaimed_bytes + kLeastProgress) {
-    note_progress(host);
+      host.paged_bytes >= drought.start.paged_bytes + least_progress ||
+      host.reclaimed_bytes >= drought.start.reclaimed_bytes + least_progress) {
+    drought = {host};
     return {};
   }
   if (last_stall_ != host.now) {
     return {};
   }
-  first_stall_ = first_stall_.value_or(host.now);
-  return host.allocation_stalls >= last_progress_.allocation_stalls + kFewestFailedStalls
-             ? host.now - *first_stall_
-             : Duration{};
+  drought.first_stall = drought.first_stall.value_or(host.now);
+  return host.now - *drought.first_stall;
 }
 
 }  // namespace spillway::swap

@@ -40,12 +40,18 @@ class ShortagePolicy {
   ShortageResponse respond(const HostReading& host);
 
  private:
-  void note_progress(const HostReading& host);
-  Duration time_starved(const HostReading& host);
+  // A time in which the host has wanted memory, and has got little.
+  struct Drought {
+    HostReading start;
+    std::optional<Instant> first_stall;
+  };
+
+  Duration follow(Drought& drought, const HostReading& host, uint64_t least_progress) const;
+  Kill choose_kill(const HostReading& host);
 
   HostReading previous_;
-  HostReading last_progress_;
-  std::optional<Instant> first_stall_;  // Since then.
+  Drought standstill_;
+  Drought crawl_;
   Instant last_stall_ = Instant::min();
   Instant last_short_ = Instant::min();
   Instant last_kill_ = Instant::min();

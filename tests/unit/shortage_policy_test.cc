@@ -86,6 +86,14 @@ TEST_F(ShortagePolicyTest, AFloodIsKilledAsSoonAsReclaimFailsAndNotBefore) {
   EXPECT_THAT(run_for(1s, 10), ElementsAre(Kill::kMostInSockets));
 }
 
+TEST_F(ShortagePolicyTest, AFloodIsKilledIfReclaimWaitsForPageOutsThatCrawl) {
+  host.socket_bytes = 10 * kGiB;
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(1min, 0), IsEmpty());
+  EXPECT_THAT(run_for(1min, 10, 4 * kMiB, 4 * kMiB), IsEmpty());
+  EXPECT_THAT(run_for(1s, 1, 128 * kKiB, 128 * kKiB), ElementsAre(Kill::kMostInSockets));
+}
+
 // Bugs 820 and 821.
 TEST_F(ShortagePolicyTest, ReclaimThatNeedsNoPageOutIsProgress) {
   EXPECT_THAT(run_for(1min, 10, 0, kMiB), IsEmpty());
