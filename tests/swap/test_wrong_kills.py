@@ -24,9 +24,10 @@ def test_what_the_kernel_can_drop_does_not_count_toward_the_total(kernel, transp
     commands = """
         cd /var/tmp
         killed=
-        for habit in names lazily unmap; do
-          spillway run --memory 32M --total 48M -- memory_habits $habit 20 || killed="$killed $habit"
-        done
+        try() { spillway run --memory 32M --total $2 -- memory_habits $1 20 || killed="$killed $1"; }
+        try names 33M
+        try lazily 44M
+        try unmap 44M
         [ -z "$killed" ] || fail "these have not ended well:$killed"
     """
     assert run_checks("adviser.sh", commands, kernel, [transport], cluster=["--set", 'engine = "swap"'], processors=2) == 0
