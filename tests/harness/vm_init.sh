@@ -40,6 +40,13 @@ for processor in /sys/devices/system/cpu/cpu[1-9]*; do
   [ -d "$processor" ] && echo 1 >"$processor/online"
 done
 
+# Linux 7 ends each time slice of 0.7 ms with a timer, where older kernels wait for the next tick. Under
+# emulation the switch takes most of such a slice, and all of it on a busy machine.
+if mount -t debugfs debugfs /sys/kernel/debug; then
+  echo NO_HRTICK >/sys/kernel/debug/sched/features
+  umount /sys/kernel/debug
+fi
+
 # They are those of whoever made the disk, and `cluster up` trusts only root's.
 chown 0:0 / /var /var/tmp
 chmod 755 / /var /var/tmp
