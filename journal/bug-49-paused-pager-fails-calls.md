@@ -33,9 +33,13 @@ which left it 37 and 67 MiB of cache. A paged container was left only its reserv
 can hold more in flight than the limit, and it would evict most of any job that scans a large file again and again.
 
 **Fix.** The reads go round in a circle, and each finds its pages dropped by the others. It is enough that some pages outlast one round. So while the container reads the
-same pages again, `StuckReads` maps the files of processes that have a ring, and locks the pages that have just come, up to half the reserve. They stay charged to the container.
+same pages again, `StuckReads` maps the files of processes that have a ring, and holds each mebibyte in which a page has just come, up to half the reserve.
+It reads what is missing there into its own page cache, and drops that again after one round.
 
-**Cost.** The pager opens those files, which inotify shows, and holds them for up to 2 s at a time. The job is slow: 8 s, against 2 without a polling thread. A file that is open only
+**Tried before.** Locking only the pages that had just come. On Linux 7.3 with a quick disk that failed the test's 60 s, 2 runs of 2. Most pages were gone before `mlock` reached them, and it waited
+for each in turn, at some 80 KiB a second. Advice ahead of `mlock` did not help, since it also waits for the container's own reads. Without any lock the job takes 9 to 10 s (3 runs), and 23 s on crowded cores.
+
+**Cost.** The pager opens those files, which inotify shows, and holds them for up to 2 s at a time. That much cache is charged to the pager, and others who read those parts lose them from the cache. The job is slow: 8 s, against 2 without a polling thread. A file that is open only
 in a ring's own table is not found.
 
 **Test.** `test_many_buffered_reads_may_be_in_flight` in `tests/pager/test_calls_at_the_limit.py`. While it was expected to fail it gave up after 8 s; it now has the 60 s of the case that showed the bug, and counts as an expected failure if it takes over 8.

@@ -9,8 +9,9 @@ namespace spillway::pager {
 
 // A paged container has little more page cache than its reserve. If more than that is being read
 // through a ring at once, the kernel drops each read's pages before it comes back to copy them, and
-// starts that read again, for ever. So while the container keeps reading the same pages, this locks
-// some of the newest into memory for a moment, which lets their reads end. Not thread-safe.
+// starts that read again, for ever. So while the container keeps reading the same pages, this holds
+// some of the newest in the pager's own page cache for a moment, which lets their reads end. Not
+// thread-safe.
 class StuckReads {
  public:
   explicit StuckReads(const Cgroup& cgroup) : cgroup_(cgroup) {}
@@ -20,7 +21,7 @@ class StuckReads {
   void review(const MemoryBudget::Reading& reading, Instant now);
 
  private:
-  void help(uint64_t most_locked, uint64_t limit);
+  void help(uint64_t most_held, uint64_t limit);
 
   const Cgroup& cgroup_;
   Instant looked_at_{};
