@@ -5,8 +5,6 @@
 namespace spillway {
 namespace {
 
-constexpr std::chrono::seconds kPatience = 20s;
-
 Error agent_away(std::string_view how) {
   return {kAgentAway,
           fmt::format("{}. Start one with `spillway agent --config FILE` or `spillway cluster "
@@ -16,13 +14,18 @@ Error agent_away(std::string_view how) {
 
 }  // namespace
 
-Result<AgentClient> AgentClient::connect(const Path& socket) {
-  Result<Fd> connection = connect_to_rightful(socket, kPatience);
+Result<AgentClient> AgentClient::connect(const Path& socket, std::chrono::seconds patience) {
+  Result<Fd> connection = connect_to_rightful(socket, patience);
   if (!connection) {
     return agent_away(
         fmt::format("no agent at {} ({})", socket.string(), connection.error().message));
   }
-  return AgentClient(socket, *std::move(connection));
+  return AgentClient(socket, *std::move(connection), patience);
+}
+
+bool agent_answers(const Path& socket) {
+  Result<AgentClient> agent = AgentClient::connect(socket, 5s);
+  return agent && agent->ask<HostStatus>(StatusRequest{});
 }
 
 Result<Message> AgentClient::exchange(const Message& request) {
@@ -46,8 +49,8 @@ Result<std::string> AgentClient::receive_line() {
     if (got > 0) {
       line.append(buffer.data(), got);
     } else if (got < 0 && errno == EAGAIN) {
-      return failure("the agent at {} was silent for {} s; is it paused?", path_.string(),
-                     kPatience.count());
+      return Error{kAgentSilent, fmt::format("the agent at {} was silent for {} s; is it paused?",
+                                             path_.string(), patience_.count())};
     } else if (got == 0 || errno != EINTR) {
       return agent_away(
           fmt::format("the agent at {} hung up, and its log should say why", path_.string()));

@@ -9,6 +9,8 @@ namespace spillway {
 
 // The code of an error that a restart of the agent would explain.
 constexpr int kAgentAway = ECONNREFUSED;
+// That of a request which was not answered in time.
+constexpr int kAgentSilent = ETIMEDOUT;
 
 // A job must not fail for being started in the middle of a rolling restart.
 constexpr Duration kRestartPatience = 2s;
@@ -28,7 +30,7 @@ auto despite_restart(const auto& attempt) {
 // A blocking conversation with the host's agent. Errors give the remedy.
 class AgentClient {
  public:
-  static Result<AgentClient> connect(const Path& socket);
+  static Result<AgentClient> connect(const Path& socket, std::chrono::seconds patience = 20s);
 
   // A Refusal becomes the error.
   template <typename Answer>
@@ -44,14 +46,18 @@ class AgentClient {
   Fd release() && { return std::move(socket_); }
 
  private:
-  AgentClient(Path path, Fd socket) : path_(std::move(path)), socket_(std::move(socket)) {}
+  AgentClient(Path path, Fd socket, std::chrono::seconds patience)
+      : path_(std::move(path)), socket_(std::move(socket)), patience_(patience) {}
 
   Result<Message> exchange(const Message& request);
   Result<std::string> receive_line();
 
   Path path_;
   Fd socket_;
+  std::chrono::seconds patience_;
 };
+
+bool agent_answers(const Path& socket);
 
 template <typename Answer>
 Result<Answer> ask_agent(const Path& socket, const Message& request) {
@@ -59,10 +65,18 @@ Result<Answer> ask_agent(const Path& socket, const Message& request) {
   return agent.ask<Answer>(request);
 }
 
-// The same, but a restart of the agent is waited for. The request may then arrive twice.
+// The same, but a restart of the agent is waited for, and so is an agent that is still at work on
+// the request, as when it has to turn swap on. The request may then arrive more than once.
 template <typename Answer>
 Result<Answer> ask_restarting_agent(const Path& socket, const Message& request) {
-  return despite_restart([&] { return ask_agent<Answer>(socket, request); });
+  constexpr int kMostRounds = 5;
+  for (int round = 1;; ++round) {
+    Result<Answer> answer = despite_restart([&] { return ask_agent<Answer>(socket, request); });
+    if (answer || answer.error().code != kAgentSilent || round == kMostRounds ||
+        !agent_answers(socket)) {
+      return answer;
+    }
+  }
 }
 
 }  // namespace spillway

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kServerStartPatience = 60s;
 constexpr Duration kServerStopPatience = 10s;
-constexpr Duration kServerPollInterval = 2ms;
+constexpr Duration kServerPollInterval = 20ms;  // The server may need this very processor.
 
 bool await(Duration patience, const std::function<bool()>& condition) {
   const Instant deadline = monotonic_now() + patience;

@@ -54,6 +54,16 @@ ends_with() {
   [ $status = "$1" ] || fail "the status is $status"
 }
 
+# The lock stands for a slow host. Only the first container has to wait for swap to be turned on.
+waits_for_swap_to_be_turned_on() {
+  flock /run/spillway-swap.lock sh -c 'touch /run/locked; sleep 25' &
+  await "[ -e /run/locked ]"
+  start_run --memory 16M
+  perform "grow 18" check
+  await "is_held_to 16"
+  ends_with 0
+}
+
 holds_the_limit_and_the_total() {
   start_run --memory 16M --total 32M
   perform "grow 18" "memfd 8" check write check

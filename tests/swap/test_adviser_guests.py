@@ -19,6 +19,11 @@ def test_the_adviser(kernel, transport, checks):
     assert run_checks("adviser.sh", checks, kernel, [transport], cluster=SWAP, processors=2) == 0
 
 
+def test_a_job_starts_though_swap_is_slow_to_be_turned_on():
+    assert run_checks("adviser.sh", "waits_for_swap_to_be_turned_on", "6.12", ["ublk"], cluster=SWAP, processors=2,
+                      programs=["/usr/bin/flock"]) == 0
+
+
 SMALL_SWAP = ["--set", 'engine = "swap"\nswap_size = "64M"\nswap_areas = 1']
 ON_EITHER_VERSION = ["makes_one_fallocate_larger_than_its_limit", "holds_the_limit_while_it_writes_a_tmpfs_file",
                      "waits_in_a_pod", "shows_a_stalled_page_in"]
