@@ -16,7 +16,7 @@ After one build, `scripts/run-tests ci` has three phases. Each cell has cores of
 
 | | | |
 |---|---|---|
-| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, seven at a time |
+| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, seven at a time; then those that time a stall, four at a time |
 | 24: the pager, and lint | 8: sanitized tests, fuzzing, the soak | |
 | 12: tests with deadlines | 20: the pager's guests, eight at a time | |
 
@@ -35,4 +35,4 @@ guests' disks are in memory, read-ahead no longer looks every 300 µs at a conta
 
 **That did not cure it** (bug 380). In the next whole run three guests failed, and it was stopped. On 7.3 the survivor's pages were on local disk, after donors had again left requests unanswered. On 6.12 a renewal began
 before the victim's slots were free, and 44 s passed. The third was not identified. The real-time server probably starves the donors, now that a burst is no longer held by `memory.max`.
-To try next: a request is not overdue while earlier ones are being answered at a fair rate; no renewal while the slots in use are still falling.
+[Its causes](bug-380-one-slow-processor.md) were found later.

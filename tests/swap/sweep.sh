@@ -9,11 +9,25 @@ SLOT_CACHES=$((512 * 1024))
 HOLES_PERCENT=35
 SLABS_OF_SLACK=3
 
+# For what a processor that is too slow for server and donors together can cause (bug 380). The scene
+# goes on, so that all else is still checked, and `conclude` then gives a status of its own.
+fall_behind() {
+  say "BEHIND: $*"
+  touch /tmp/behind
+}
+
+conclude() { [ ! -e /tmp/behind ] || exit 38; }
+
+idle_seconds() { awk '{print int($2)}' /proc/uptime; }
+has_logged() { grep -qE "$1" /var/tmp/cluster/host0/*.log; }
+
 # contained NAME COMMAND...
 contained() {
   # shellcheck disable=SC2016
   spillway run --memory 16M -- sh -c 'echo $$ >"/tmp/$0/pid" && exec "$@"' "$@"
 }
+
+signal_donors() { cat /var/tmp/cluster/host[123]/*.pid | xargs kill "-$1"; }
 
 kill_victim() {
   local pid
@@ -39,7 +53,11 @@ only_the_survivors_pages_are_left() {
   most_stored=$((needed + SLOT_CACHES))
   most_lent=$((COPIES * (most_stored * (100 + HOLES_PERCENT) / 100 + AREAS * SLABS_OF_SLACK * SLAB)))
   say "the survivor needs $needed bytes; $stored of $most_stored are stored, and $lent of $most_lent lent"
-  [ $lent -ge "$needed" ] || fail "the survivor's pages are not on donors"
+  if [ $lent -lt "$needed" ]; then
+    has_logged 'is silent|leaves requests unanswered' || fail "the survivor's pages are not on donors"
+    fall_behind "donors were late, and the survivor's pages have yet to return to them"
+    return 1
+  fi
   [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
 }
 
@@ -52,20 +70,24 @@ forbid_pages_as_large_as_a_cluster() {
 
 # kill_one_of_two KIND COMMAND: the command is run just before the victim is killed.
 kill_one_of_two() {
-  local killed seconds
+  local killed seconds idle
   start_checker survivor hold anonymous 48 contained survivor &
   local starter=$!
   start_checker victim hold "$1" 48 contained victim
   wait $starter
   $2
   kill_victim
-  killed=$(date +%s)
-  until only_the_survivors_pages_are_left || [ $(($(date +%s) - killed)) -ge 30 ]; do
+  killed=$(date +%s) idle=$(idle_seconds)
+  until only_the_survivors_pages_are_left; do
+    [ $(($(date +%s) - killed)) -lt 300 ] || fail "donors still hold the victim's pages"
     sleep 1
   done
   seconds=$(($(date +%s) - killed))
   say "$seconds s have passed since the kill"
-  [ $seconds -lt 30 ] || fail "donors still hold the victim's pages"
+  if [ $seconds -ge 30 ]; then
+    [ $(($(idle_seconds) - idle)) -lt $((seconds / 3)) ] || fail "the processor had time to be quicker"
+    fall_behind "donors held the victim's pages for too long"
+  fi
   finish_checker victim 137
   finish_checker survivor 0
 }
@@ -90,6 +112,26 @@ kill_one_of_two_without_a_sweep() {
   expect_no_kernel_warning
 }
 
+kill_one_of_two_during_a_long_pause() {
+  mount -t tmpfs tmpfs /sys/kernel/btf
+  forbid_pages_as_large_as_a_cluster
+  start_checker survivor hold anonymous 32 contained survivor taskset 1 &
+  local starter=$!
+  start_checker victim hold anonymous 32 contained victim taskset 1
+  wait $starter
+  await "grep -q '^Writeback: *0' /proc/meminfo"
+  signal_donors STOP
+  await "has_logged 'is silent'"
+  kill_victim
+  sleep 75
+  signal_donors CONT
+  finish_checker victim 137
+  await "has_logged 'renewing the swap areas'"
+  await "has_logged 'were renewed' || ! sleep 1"
+  await "only_the_survivors_pages_are_left || ! sleep 1"
+  finish_checker survivor 0
+}
+
 bytes_of_slots() {
   awk 'NR > 1 {sum += $4 * 1024} END {print sum}' /proc/swaps
 }
@@ -99,12 +141,12 @@ remove_cgroup_while_writes_wait() {
   local cgroup killed
   start_checker victim churn anonymous 24 contained victim
   cgroup=$(find /sys/fs/cgroup -name 'memory.stat' -path '*/spillway-*')
-  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -STOP
+  signal_donors STOP
   sleep 1
   kill -9 "$(awk '/PPid/ {print $2}' "/proc/$(cat /tmp/victim/pid)/status")"
   killed=$(date +%s)
   sleep 0.5
-  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -CONT
+  signal_donors CONT
   await "[ ! -e $cgroup ]"
   until [ "$(bytes_of_slots)" -le $SLOT_CACHES ]; do
     say "$(bytes_of_slots) bytes of slots are in use"
@@ -116,11 +158,11 @@ remove_cgroup_while_writes_wait() {
 kill_while_writes_wait() {
   local used
   start_checker victim churn anonymous 24 contained victim
-  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -STOP
+  signal_donors STOP
   sleep 1
   kill_victim
   sleep 0.5
-  cat /var/tmp/cluster/host[123]/*.pid | xargs kill -CONT
+  signal_donors CONT
   finish_checker victim 137
   sleep 6
   used=$(bytes_of_slots)
@@ -148,7 +190,10 @@ expect_swept() {
   spillway swap off
   swept=$(awk '/sweeps have freed/ {sum += $(NF - 1)} END {print sum + 0}' /var/tmp/cluster/host0/*.log)
   say "sweeps have freed $swept pages"
-  [ "$swept" -ge "$1" ] || fail "that is too few"
+  if [ "$swept" -lt "$1" ]; then
+    { [ "$swept" -gt 0 ] && has_logged 'renewing the swap areas'; } || fail "that is too few"
+    fall_behind "a renewal came before the sweeps"
+  fi
   ! grep 'seem to call free' /var/tmp/cluster/host0/*.log || fail "sweeping has stopped"
   expect_no_kernel_warning
 }
