@@ -170,6 +170,7 @@ void DonorLink::release(Member& member) {
   }
   last_used_ = context_.now();
   member.standing = Standing::kGone;
+  gave_last_slab_to_code = false;
   if (is_up()) {
     send_release(member.slab());
   } else {

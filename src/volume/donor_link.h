@@ -92,6 +92,9 @@ class DonorLink final : private Call::Caller {
   // Whether nothing is lost by destroying the link, if nobody refers to it.
   bool is_dispensable() const;
 
+  // For Recoding. It ends with the next release.
+  bool gave_last_slab_to_code = false;
+
  private:
   // Silence grows by one tick each time the timer fires, however late. So a borrower that was
   // itself paused or starved does not wake to find that all its donors are dead.

@@ -25,6 +25,8 @@ constexpr double kTolerableWaste = 0.28;
 constexpr uint64_t kOpenStripes = 2;
 constexpr Duration kRefillTime = 3s;
 
+constexpr Grade kAnyCode = Grade::kFewRacks;
+
 constexpr Duration kShortestRest = 50ms;
 constexpr unsigned kMaxRestDoublings = 7;
 
@@ -130,8 +132,7 @@ bool Mover::is_left_behind(const Stripe& stripe) const {
 std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
   const MemberMask readable = stripe.members_where(
       [](const Member& member) { return !member.is_gone() && member.can_ask(); });
-  const MemberMask impaired = stripe.members_where(std::mem_fn(&Member::is_impaired));
-  const int64_t margin = int64_t{stripe.shape().spare} - std::popcount(impaired);
+  const int64_t margin = stripe.margin();
   if (!stripe.is_enough(readable)) {
     // With too many gone to decode, the pages that lie on the survivors can still be saved.
     const bool is_wreck = !stripe.is_enough(stripe.members_where(std::not_fn(&Member::is_gone)));
@@ -159,6 +160,9 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
     const Grade floor = std::min(stripe.grade(), can_wait ? Grade::kPartlyLocal : Grade::kLocal);
     return is_possible(floor) ? std::optional(Job{&stripe, Reason::kLeaving, floor, 0})
                               : std::nullopt;
+  }
+  if (const int gain = Recoding::gain_from(stripe); gain > 0 && layout_.room(kAnyCode) > 0) {
+    return Job{&stripe, Reason::kRecoding, kAnyCode, gain};
   }
   if (context_.hurry.is_disks_turn(context_.now())) {
     return std::nullopt;  // What follows can wait, and would compete for the disk.
@@ -225,7 +229,8 @@ void Mover::work(Instant now) {
     look_beyond_slow_disks();
   }
   pace_.note_demands(now, context_.pages_demanded.exchange(0));
-  const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction;
+  const bool paced = job.reason != Reason::kRescue && job.reason != Reason::kCompaction &&
+                     job.reason != Reason::kRecoding;
   const uint64_t rate = paced_rate(now);
   const Window window = paced ? paced_window(now, rate) : Window{kUnpacedMoves, kMaxBatchPages};
   const size_t size = round_down(window.pages_each, size_t{context_.options.protection.data});

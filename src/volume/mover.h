@@ -29,6 +29,7 @@ class Mover {
     kSlowDonor,
     kCompaction,
     kOffLocalDisk,
+    kRecoding,
     kLeaving,
     kRepair,
     kRescue

@@ -208,7 +208,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     }
     history_.in_need = true;
     scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
-    plan = planner.makeshift();
+    plan = planner.makeshift(recoding_.keeps_last_slabs());
     if (plan->needs_disk() && plan->grade >= floor && !reserve_disk(*plan)) {
       plan.reset();
     }
@@ -304,8 +304,10 @@ void Placer::carry_out(Plan plan, Grade floor) {
     return fail(floor);
   }
   report(plan);
+  recoding_.note(plan);
   end_search();
-  if (replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) {
+  if ((replacing_ && !plan.donors.empty() && links_.leased_bytes() > borrow_allowance()) ||
+      (plan.shape.is_coded() && is_recoding())) {
     layout_.reserve_for_moves(*stripe);
   } else {
     // Rewritten pages leave holes on local disk as fast as new ones fill them. If those counted as

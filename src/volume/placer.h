@@ -6,6 +6,7 @@
 #include "volume/disk_member.h"
 #include "volume/layout.h"
 #include "volume/plan.h"
+#include "volume/recoding.h"
 
 namespace spillway {
 
@@ -36,6 +37,7 @@ class Placer {
 
   // The last search for any stripe at all found none.
   bool is_stuck() const { return stuck_; }
+  bool is_recoding() const { return recoding_.is_under_way(); }
   // Whether a search for this grade has failed only just now.
   bool has_just_failed(Grade floor) const;
   bool has_just_found_none_quick() const { return context_.now() < quick_retry_at_; }
@@ -60,6 +62,7 @@ class Placer {
   DonorLinks& links_;
   Layout& layout_;
   PlacementHistory history_;
+  Recoding recoding_{layout_};
 
   std::optional<Grade> floor_;
   std::array<Instant, kGrades> retry_at_{};

@@ -186,11 +186,13 @@ std::optional<Plan> Planner::ideal() const {
   return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
-Plan Planner::makeshift() const {
+Plan Planner::makeshift(bool keeps_last_slabs) const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
-    std::vector<Offer*> donors = pick_of_any_size({shape, shape.width(), per_rack});
+    std::vector<Offer*> donors =
+        pick_of_any_size({shape, shape.width(), per_rack, Racks::Outside::kKnown,
+                          keeps_last_slabs && !shape.is_coded()});
     if (donors.size() == shape.width()) {
       const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
       // Even in distinct racks it is short of the ideal, so they share a zone.
@@ -198,7 +200,8 @@ Plan Planner::makeshift() const {
       return Plan{shape, std::min(grade, most), std::move(donors)};
     }
   }
-  std::vector<Offer*> donors = pick_of_any_size({copies, copies.spare, 1});
+  std::vector<Offer*> donors =
+      pick_of_any_size({copies, copies.spare, 1, Racks::Outside::kKnown, keeps_last_slabs});
   const Protection shape{1, static_cast<unsigned>(donors.size())};
   const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
   return Plan{shape, grade, std::move(donors)};
@@ -209,6 +212,9 @@ std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, Spread sprea
   std::vector<Offer*> picked;
   uint64_t bytes_left = max_bytes_;
   for (Offer* offer : among) {
+    if (spread.keeps_last_slabs && offer->is_last_slab()) {
+      continue;
+    }
     const auto same_host = [offer](const Offer* other) {
       return other->link->site().host == offer->link->site().host;
     };

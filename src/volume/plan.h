@@ -34,7 +34,8 @@ class Planner {
   std::optional<Plan> ideal() const;
   // The best that is left. It keeps the pages safe from the loss of a rack or a zone, with the
   // disk's help, unless the cluster has too few of them.
-  Plan makeshift() const;
+  // See Recoding for `keeps_last_slabs`.
+  Plan makeshift(bool keeps_last_slabs) const;
 
  private:
   // How many donors are wanted for a stripe, and how far apart.
@@ -43,6 +44,7 @@ class Planner {
     size_t count;
     size_t per_rack;
     Racks::Outside outside = Racks::Outside::kKnown;
+    bool keeps_last_slabs = false;
   };
 
   std::vector<Offer*> pick(const std::vector<Offer*>& among, Spread spread) const;

@@ -96,6 +96,10 @@ bool Stripe::is_degraded() const {
   return exposed || std::ranges::any_of(members_, &Member::is_impaired);
 }
 
+int64_t Stripe::margin() const {
+  return int64_t{shape_.spare} - std::popcount(members_where(std::mem_fn(&Member::is_impaired)));
+}
+
 bool Stripe::is_confirmed_whole(Instant time) const {
   return !is_degraded() && std::ranges::all_of(members_, [time](const auto& member) {
     return member->link() == nullptr || member->link()->is_confirmed(time);

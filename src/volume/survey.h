@@ -33,6 +33,7 @@ struct Offer {
 
   // Whether it would still refuse a lease if others have filled it since it gave its load.
   bool checks_load() const;
+  bool is_last_slab() const { return load.room <= load.slab_size; }
 };
 
 // Asks a growing random sample of the candidates how full they are right now, and leases from

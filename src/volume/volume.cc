@@ -267,7 +267,7 @@ class StripedVolume final : public Volume {
       next_housekeeping_ = now + kHousekeeping;
     }
 
-    if (parts.layout.has_reservations() &&
+    if (parts.layout.has_reservations() && !parts.placer.is_recoding() &&
         parts.links.leased_bytes() <= parts.placer.borrow_allowance()) {
       parts.layout.end_reservations();
     }

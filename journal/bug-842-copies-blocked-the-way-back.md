@@ -1,0 +1,18 @@
+# Bug 842: one donor's pause stopped a 4+2 volume's writes for good
+
+Status: fixed for a volume that has its donors to itself. Found by: an independent check of the storage core.
+
+**How it showed.** Six donors were half full, and one was paused for 15 s. With no local disk, writes then stopped at 575 MiB of 1,024. With one, pages stayed on it.
+
+**Cause.** The repair made three plain copies, at twice the room, until five donors were full. The way back needs a free slab on all six at once.
+
+**Fix.** Copies of a volume that has had its code leave each donor its last slab, unless some pages have no spare left. A coded stripe that takes last slabs is kept
+from page-outs until it has emptied enough stripes of copies for each of those donors to have one free again.
+
+**Not chosen.** To leave a stripe with one spare unrepaired. That weakens the promise of repair, and new page-outs would fill the donors with copies all the same.
+
+**Cost.** While too few donors have room for the code, one slab of each goes unused by that volume.
+
+**Left.** Another volume may take those last slabs. So may a repair after two losses, or after one with a code that has one spare.
+
+**Test.** `recoding_test.cc`, whose 48 cases all fail without the fix. The check's case held, once.
