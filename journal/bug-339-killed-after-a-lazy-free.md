@@ -1,6 +1,6 @@
 # Bug 339: on Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect`
 
-Status: open. Found by: an independent tester, attacking the fix of [bug 64](bug-64-discard-leaves-old-bytes.md), which caused it.
+Status: fixed, since the pager [refuses that kernel](bug-64-discard-leaves-old-bytes.md#the-refusal), and the code that killed is gone. Found by: an independent tester, attacking the fix of [bug 64](bug-64-discard-leaves-old-bytes.md), which caused it.
 
 **How it showed.** One thread freed four pages with `MADV_FREE`, and then made the first `PROT_NONE`, while others faulted under thousands of signals a second. The pager killed the process for old bytes in 1 of 8 runs of 110 s on a crowded host, and in 1 of 6 shorter ones.
 

@@ -1,12 +1,12 @@
 # Bug 64: on Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes
 
-Status: partly fixed. Found by: an independent tester.
+Status: fixed, by [refusing that kernel](#the-refusal). Found by: an independent tester.
 
 **Cause.** It is the kernel's, and still there in 6.12.124. On registered memory `madvise_dontneed_free()` drops the mapping lock while its event waits. If another thread
 splits the mapping in that range meanwhile, as `mprotect` does, it discards only up to the split, and `madvise_walk_vmas()` goes on from the old end. The pager forgot the
 cold pages of the whole range, but resident ones kept their contents. Linux 7.3 does not do it.
 
-**Fix.** The pager tries this once on its own memory. If the kernel has the flaw, then whoever may be in such a call is held before its event is read, and the discard is finished
+**The first fix,** since removed. The pager tries this once on its own memory. If the kernel has the flaw, then whoever may be in such a call is held before its event is read, and the discard is finished
 if a page is left.
 
 | who discards | is held by | and then |
@@ -58,3 +58,13 @@ each of the four scenes of `test_so_is_one_under_a_debugger_or_by_a_ring_or_whos
 
 **Runs.** Three threads discarded beside one that split and one that spun, under `strace -f`: 86 of 340 discards left old bytes on 7fd321d, and none of 340 in two runs now, at half the rate. Killing the program or the
 pager while a thread was frozen left no cgroup behind. The tester's program held. So did the hazards and the model on Linux 7.3, with the pager made to act as on 6.12.
+
+## The refusal
+
+Once swap was the default engine, the pager could refuse a kernel that has the flaw. `run`, `attach` and `doctor` now try a split discard on their own memory, and say what to do.
+All that held threads and finished discards is gone, some 600 lines.
+
+**Cost.** Debian 12 has no kernel on which the pager runs. Debian 13's backports of 6.18.9 and 7.3.11 pass the trial.
+
+**Tests.** `test_short_discards.py::test_a_kernel_whose_discards_fall_short_is_refused` fails on ac820ce. All of the pager's guests now run 7.3, with every scene, and those that
+excused a kill or old bytes no longer do.

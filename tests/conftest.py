@@ -9,7 +9,7 @@ import pytest
 from harness import Cluster, Device
 from harness.checks import assert_no_crash, give_up
 
-OLDEST_KERNEL = (6, 11)
+OLDEST_KERNEL = (6, 18)
 
 
 def spread_by_file(guests):
@@ -65,4 +65,4 @@ def machine_can_page():
     """For a test of the userfaultfd pager. It gives the test the mark `pager`."""
     release = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
     if os.geteuid() != 0 or release < OLDEST_KERNEL:
-        give_up("PAGING IS UNTESTED: it needs root and Linux 6.11 or later")
+        give_up("PAGING IS UNTESTED: it needs root and Linux 6.18 or later")

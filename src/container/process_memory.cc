@@ -46,14 +46,4 @@ Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into) {
   return whole(done, into.size(), thread, address);
 }
 
-Status zero_memory(pid_t thread, Range pages) {
-  TRY_ASSIGN(const Fd memory, open_file(proc_path(thread, "mem"), O_WRONLY));
-  const std::array<std::byte, kPageSize> zeros{};
-  for (uintptr_t page = pages.start; page < pages.end; page += kPageSize) {
-    const ssize_t done = ::pwrite(memory.get(), zeros.data(), kPageSize, static_cast<off_t>(page));
-    TRY(whole(done, kPageSize, thread, page));
-  }
-  return {};
-}
-
 }  // namespace spillway

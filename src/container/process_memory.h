@@ -17,7 +17,5 @@ Status gather_memory(pid_t thread, std::span<const Range> ranges, std::byte* int
 Status write_memory(pid_t thread, uintptr_t address, std::span<const std::byte> from);
 // Fails instead.
 Status peek_memory(pid_t thread, uintptr_t address, std::span<std::byte> into);
-// Overwrites pages that are present, whatever their protection. It waits for no pager either.
-Status zero_memory(pid_t thread, Range pages);
 
 }  // namespace spillway

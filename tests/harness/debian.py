@@ -2,16 +2,16 @@
 
 import hashlib
 import re
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
-from .kernels import KERNELS
+from .kernels import Kernel
 from .program import ROOT
-from .vm import boot
+from .vm import make_initrd, boot
 
-KERNEL_PACKAGE, _ = KERNELS["6.12"]
-GUEST_PACKAGES = [KERNEL_PACKAGE, "apparmor", "dbus", "procps", "systemd-sysv"]
+GUEST_PACKAGES = ["apparmor", "dbus", "kmod", "procps", "systemd-sysv", "udev"]
 UNIT = """\
 [Unit]
 After=multi-user.target
@@ -51,7 +51,7 @@ def make_upgrade(deb, target):
         run("dpkg-deb", "--build", tree, target)
 
 
-def run_in_debian(packages, furnish, command, seconds, memory):
+def run_in_debian(packages, furnish, command, seconds, memory, kernel="6.12"):
     """Boots a system with these packages, and returns the exit status of the shell command.
 
     `furnish` is first called with the path of its root file system.
@@ -60,11 +60,13 @@ def run_in_debian(packages, furnish, command, seconds, memory):
         root, disk = Path(folder, "root"), Path(folder, "disk")
         root.mkdir()
         run("tar", "--extract", "--file", fetch_debian(GUEST_PACKAGES + packages), "--directory", root)
+        chosen = Kernel(kernel)
+        shutil.copytree(chosen.folder / "lib/modules", root / "lib/modules", symlinks=True, dirs_exist_ok=True)
+        (root / "init").symlink_to("sbin/init")
         furnish(root)
         units = root / "etc/systemd/system"
         (units / "checks.service").write_text(UNIT.format(command=command))
         (units / "multi-user.target.wants/checks.service").symlink_to("../checks.service")
         (units / "serial-getty@ttyS0.service").symlink_to("/dev/null")
         run("mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "16G")
-        [kernel] = root.glob("boot/vmlinuz-*")
-        return boot(kernel, disk, "/sbin/init", seconds=seconds, memory=memory)
+        return boot(chosen.image, disk, "/init", seconds, memory, initrd=make_initrd(chosen, Path(folder)))

@@ -72,7 +72,7 @@ def _cluster_command(options):
     return shlex.join(["spillway", "cluster", "up", "--dir", "/var/tmp/cluster", *usual, *options])
 
 
-def _make_initrd(kernel, folder):
+def make_initrd(kernel, folder):
     """Returns None for a kernel that can mount its disk without one."""
     root, initrd = folder / "early", folder / "initrd"
     modules = kernel.install_modules(ROOT_DISK_MODULES, root)
@@ -154,7 +154,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
         subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
                        check=True, stdout=subprocess.DEVNULL)
         return boot(chosen.image, disk, "/init", seconds, memory, f"maxcpus=1 {kernel_options}", processor,
-                    processors, _make_initrd(chosen, Path(folder)), devices)
+                    processors, make_initrd(chosen, Path(folder)), devices)
 
 
 def main():

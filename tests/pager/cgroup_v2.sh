@@ -157,8 +157,8 @@ attach_and_let_go() {
   echo 32M >$cgroups/running/memory.max
   start_puppet start_inside $cgroups/running puppet
   tell grow 8
-  tell ring # This kernel has no guards, so that is no obstacle.
-  spillway attach --cgroup $cgroups/running 3>&- 4<&- &
+  tell ring
+  spillway attach --trust-io-uring --cgroup $cgroups/running 3>&- 4<&- &
   local pager=$!
   eventually "the agent lists the pager" is_borrower $pager
   expect_paging_within $((32 << 20))

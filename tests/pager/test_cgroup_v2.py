@@ -1,4 +1,4 @@
-"""The pager on Debian's 6.12 kernel with cgroup v2, in a virtual machine.
+"""The pager on Debian's newest kernel with cgroup v2, in a virtual machine.
 
 Emulation is slow, so only the hazards that lean most on the kernel and the cgroup run there; with
 SPILLWAY_TEST_EXHAUSTIVE=1, they all do.

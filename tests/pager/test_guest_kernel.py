@@ -46,7 +46,7 @@ def machine_can_page():
 
 def test_kernel_tls_loses_no_record():
     assert run_in_vm("spillway run --memory 32M -- scenes kernel_tls_decrypts_into_pages_that_have_gone_cold 32",
-                     modules=["ghash-generic", "gcm", "tls"], kernel_options=ONE_PROCESSOR) == 0
+                     modules=["gcm", "tls"], kernel_options=ONE_PROCESSOR) == 0
 
 
 def test_shared_memory_is_paged_on_a_host_that_gives_it_huge_pages():

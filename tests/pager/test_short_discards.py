@@ -1,4 +1,4 @@
-"""Discards that fall short and cannot be made again, on Debian's 6.12 kernel. One guest plays all the scenes."""
+"""Discards whose mapping is split meanwhile (bugs 64 and 339). One guest plays all the scenes."""
 
 import contextlib
 import io
@@ -26,7 +26,6 @@ SCENES = {
     "missed_and_looked_at_late": "LOOKS_LATE=1 " + UNHELD_DISCARDS["read_in_place_of_a_fault"],
     "debugged_and_looked_at_late": "LOOKS_LATE=1 " + UNHELD_DISCARDS["debugged_without_a_freezer"],
 }
-KILLED, FAILED = 137, 3
 
 pytestmark = [pytest.mark.guest, pytest.mark.xdist_group("short_discards")]
 
@@ -51,38 +50,17 @@ def outcome(console, name):
     return int(status), output
 
 
-def was_killed_for_old_bytes(status, output):
-    return status == KILLED and "has left old bytes" in output and "FAILED" not in output
-
-
-@pytest.mark.parametrize("scene", ["linked", "missed_and_looked_at_late", "debugged_and_looked_at_late"])
-def test_no_process_goes_on_with_what_a_short_discard_has_left(console, scene):
-    status, output = outcome(console, scene)
-    assert status == 0 or was_killed_for_old_bytes(status, output)
-
-
-def test_a_request_can_be_linked_to_a_discard_whose_mapping_is_split(console):
-    status, output = outcome(console, "linked")
-    if was_killed_for_old_bytes(status, output):
-        pytest.xfail("bug 64: nothing holds a worker between two linked requests")
+@pytest.mark.parametrize("scene", SCENES)
+def test_a_discard_is_whole_and_nobody_is_killed(console, scene):
+    status, _ = outcome(console, scene)
     assert status == 0
 
 
-@pytest.mark.parametrize("scene", UNHELD_DISCARDS)
-def test_a_discard_is_whole_though_its_thread_cannot_be_held(console, scene):
-    status, output = outcome(console, scene)
-    wrong = re.search(r"FAILED.*split_discards.*page (\d+) of 64.*expected zeros", output)
-    is_beyond_the_split = wrong and int(wrong[1]) >= 32
-    if was_killed_for_old_bytes(status, output) or (status in (FAILED, KILLED) and is_beyond_the_split):
-        pytest.xfail("bug 64: nothing holds the program while the kernel discards")
-    assert status == 0
-
-
-def test_no_process_is_killed_for_what_it_has_freed_lazily(console):
-    status, output = outcome(console, "freed_lazily")
-    if was_killed_for_old_bytes(status, output):
-        pytest.xfail("bug 339: an event does not give its advice")
-    assert status == 0
+def test_a_kernel_whose_discards_fall_short_is_refused():
+    assert run_in_vm("""
+        spillway run --memory 32M -- touch /tmp/ran 2>&1 | grep 'old bytes.*engine = "swap"' &&
+          ! [ -e /tmp/ran ] && spillway doctor | grep -A 1 '^FAIL *kernel' | grep 'old bytes'
+        """, kernel="6.12", processors=1) == 0
 
 
 @pytest.mark.long  # Bug 338 takes a race, so there are several rounds.

@@ -53,15 +53,6 @@ void Hold::note_loose_calls() {
   note_calls_in(loose_);
 }
 
-EventCallers::Found Hold::calls() {
-  note_calls_in(std::array{process_.checked_pid()});
-  EventCallers::Found found;
-  for (const auto& [thread, caller] : last_calls_) {
-    found.callers.push_back(caller);
-  }
-  return found;
-}
-
 bool Hold::shows_call(const std::function<bool(const SleepingCall&)>& is_such) {
   const auto seen = [&] {
     return std::ranges::any_of(last_calls_,

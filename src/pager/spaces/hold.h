@@ -23,8 +23,6 @@ class Hold {
   void stop_busy_sharers();
   // Before a read that may let a loose thread leave its call.
   void note_loose_calls();
-  // The calls in which the threads are, or at whose ends they have stopped.
-  EventCallers::Found calls();
   // Whether a thread is in such a call, or was when it was last seen before it got loose.
   bool shows_call(const std::function<bool(const SleepingCall&)>& is_such);
   // For a range whose unmapping has been reported, and that is registered all the same. Whether a

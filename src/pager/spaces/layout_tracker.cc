@@ -23,7 +23,6 @@ constexpr int kMostLooks = 3;
 constexpr int kTriesBeforeFilling = 400;
 constexpr uintptr_t kLowestMapping = 64 * kKiB;
 
-constexpr Duration kWaryAfterShortDiscard = 60s;
 constexpr Duration kLingerStep = 200us;
 constexpr Duration kTimeToServe = 400us;
 constexpr Duration kRunOfHolds = 3ms;
@@ -137,7 +136,7 @@ bool LayoutTracker::serve_early(pid_t thread, uintptr_t page, const Changes& cha
 }
 
 void LayoutTracker::follow(std::optional<Message> first) {
-  Round round{EventCallers(process_, DiscardCheck::is_needed()), DiscardCheck(process_)};
+  Round round{EventCallers(process_)};
   if (first) {
     gather(*std::move(first), false, round);
   }
@@ -145,14 +144,8 @@ void LayoutTracker::follow(std::optional<Message> first) {
     if (looks == kMostLooks || has_unmarked_pages()) {
       hold(round);
     }
-    do {
-      read_until_settled([&](const FaultTaker& take_fault) { read_one(round, take_fault); },
-                         round.changes);
-      round.discard_check.await_calls();
-    } while (round.discard_check.has_callers() && process_.layout_is_changing());
-  }
-  if (round.discard_check.finish_short_ones(round.changes)) {
-    wary_until_ = monotonic_now() + kWaryAfterShortDiscard;
+    read_until_settled([&](const FaultTaker& take_fault) { read_one(round, take_fault); },
+                       round.changes);
   }
   mark_the_rest(map_, process_.uffd());
   if (round.hold) {
@@ -186,16 +179,7 @@ void LayoutTracker::hold(Round& round) {
 }
 
 void LayoutTracker::read_one(Round& round, const FaultTaker& take_fault) {
-  const EventCallers::Found found = round.callers.before_read(round.children.size());
-  if (!found.may_read) {
-    return;
-  }
-  round.discard_check.hold_callers(found);
-  // A worker tells the program of its result without stopping first.
-  if (monotonic_now() < wary_until_ || (DiscardCheck::is_needed() && !found.workers.empty())) {
-    hold(round);
-  }
-  for (const EventCallers::Caller& caller : found.callers) {
+  for (const EventCallers::Caller& caller : round.callers.before_read(round.children.size())) {
     if (caller.call.maps_over() && may_register(round)) {
       register_replacement(caller.call.range());
     } else if (may_overtake_a_move(caller.call)) {
@@ -224,14 +208,6 @@ void LayoutTracker::gather(Message event, bool precedes_forks, Round& round) {
   round.callers.after_event();
   if (round.hold && ++round.events_despite_hold % kMostEventsAmidFaults == 0) {
     round.hold->stop_busy_sharers();
-  }
-  // Unless the thread has been stopped already, this races it. But the longer that takes to get a
-  // processor, and so the likelier a split, the surer it is to be caught.
-  if (const auto* removal = std::get_if<Removed>(&event);
-      removal != nullptr && round.discard_check.has_missed(*removal)) {
-    round.discard_check.note_missed(*removal, round.hold && round.hold->is_complete());
-    round.discard_check.hold_callers(
-        (round.hold ? *round.hold : round.hold.emplace(process_)).calls());
   }
   if (const auto* unmapping = std::get_if<Unmapped>(&event);
       unmapping != nullptr && may_register(round)) {

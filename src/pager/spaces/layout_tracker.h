@@ -3,7 +3,6 @@
 #include <set>
 
 #include "pager/pages/trace.h"
-#include "pager/spaces/discard_check.h"
 #include "pager/spaces/discards.h"
 #include "pager/spaces/fault_queue.h"
 #include "pager/spaces/fork_handler.h"
@@ -60,7 +59,6 @@ class LayoutTracker {
   // All that has been read since the layout was last at rest.
   struct Round {
     EventCallers callers;
-    DiscardCheck discard_check;
     Changes changes;
     std::deque<ForkHandler::Child> children;
     std::optional<Hold> hold;
@@ -97,7 +95,6 @@ class LayoutTracker {
   StrandedPages stranded_{process_, map_};
   Discards discards_;
   bool audit_is_due_ = false;
-  Instant wary_until_{};  // The program splits mappings while it discards them.
   Instant last_hold_{};
   int holds_in_a_row_ = 0;  // Since the layout was last seen at rest.
 };

@@ -84,9 +84,6 @@ class ProcessHandle {
   // The same, but it does not search for a child that has only just been forked.
   std::shared_ptr<const MemoryView> view_unless_newborn();
   Tracer::PtraceStop stop_threads() const { return tracer_.stop(checked_pid()); }
-  Tracer::PtraceStop stop_thread(pid_t process, pid_t thread) const {
-    return tracer_.stop_thread(process, thread);
-  }
   Tracer::PtraceStop stop_sharer(pid_t process) const { return tracer_.stop(process); }
   // Stops all the other processes in its memory. Nothing if one cannot be stopped.
   std::optional<std::vector<Tracer::PtraceStop>> stop_sharers() const;

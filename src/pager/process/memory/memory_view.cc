@@ -116,7 +116,8 @@ dev_t anonymous_shared_device() {
 Status MemoryView::check_support() {
   TRY_ASSIGN(const MemoryView view, open(::getpid()));
   if (!view.mapping_from(0) || !view.scan(Range::of_pages(0, 1), [](Range, Residence) {})) {
-    return failure("this kernel lacks PROCMAP_QUERY or PAGEMAP_SCAN; boot Linux 6.11 or later");
+    return failure(
+        "this kernel lacks PROCMAP_QUERY or PAGEMAP_SCAN, of Linux 6.11; boot Linux 6.18 or later");
   }
   return {};
 }

@@ -54,41 +54,45 @@ Fd new_userfaultfd() {
   return Fd(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
 }
 
-// Nothing if it could not be tried.
-std::optional<bool> try_a_split_discard() {
-  constexpr size_t kBytes = 2 * kPageSize;
-  void* const start =
-      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (start == MAP_FAILED) {
-    return std::nullopt;
-  }
-  std::optional<bool> falls_short;
-  std::memset(start, 1, kBytes);
-  void* const tail = static_cast<std::byte*>(start) + kPageSize;
-  const Range range = Range::of_pages(reinterpret_cast<uintptr_t>(start), 2);
-  if (const auto events = Userfaultfd::enable(new_userfaultfd(), Userfaultfd::Events::kAll);
-      events && events->register_missing_only(range)) {
-    const auto discard =
-        start_task("discard-probe", [&] { ::madvise(start, kBytes, MADV_DONTNEED); });
-    while (discard.wait_for(std::chrono::microseconds(50)) != std::future_status::ready) {
-      if (events->has_message()) {
-        ::mprotect(tail, kPageSize, PROT_READ);
-        events->read();
-      }
+// On Linux 6.12, MADV_DONTNEED drops the mapping lock while its event waits. If another thread
+// splits the mapping meanwhile, the call skips the rest of it, and succeeds.
+Status try_a_split_discard(std::byte* two_pages) {
+  std::memset(two_pages, 1, 2 * kPageSize);
+  std::byte* const tail = two_pages + kPageSize;
+  const Range range = Range::of_pages(reinterpret_cast<uintptr_t>(two_pages), 2);
+  TRY_ASSIGN(const Userfaultfd events,
+             Userfaultfd::enable(new_userfaultfd(), Userfaultfd::Events::kAll));
+  TRY(events.register_missing_only(range));
+  const auto discard =
+      start_task("discard-probe", [&] { ::madvise(two_pages, range.bytes(), MADV_DONTNEED); });
+  while (discard.wait_for(std::chrono::microseconds(50)) != std::future_status::ready) {
+    if (events.has_message()) {
+      ::mprotect(tail, kPageSize, PROT_READ);
+      events.read();
     }
-    (void)events->unregister_range(range);
-    falls_short = *static_cast<volatile char*>(tail) != 0;
   }
-  ::munmap(start, kBytes);
-  return falls_short;
+  (void)events.unregister_range(range);
+  if (*reinterpret_cast<volatile char*>(tail) != 0) {
+    return failure(
+        "under a pager this kernel can leave old bytes in memory that a program has discarded; "
+        R"(set engine = "swap", or boot Linux 6.18 or later)");
+  }
+  return {};
+}
+
+Status check_discards_are_whole() {
+  constexpr size_t kBytes = 2 * kPageSize;
+  void* const pages =
+      ::mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (pages == MAP_FAILED) {
+    return errno_failure("map two pages");
+  }
+  Status whole = try_a_split_discard(static_cast<std::byte*>(pages));
+  ::munmap(pages, kBytes);
+  return whole;
 }
 
 }  // namespace
-
-bool Userfaultfd::discards_can_fall_short() {
-  static const bool answer = try_a_split_discard().value_or(true);
-  return answer;
-}
 
 Status Userfaultfd::check_support() {
   Fd fresh = new_userfaultfd();
@@ -103,9 +107,9 @@ Status Userfaultfd::check_support() {
     return failure("{}; {}", enabled.error().message,
                    enabled.error().code == EPERM
                        ? "run as root, or with CAP_SYS_PTRACE"
-                       : "this kernel cannot move pages, so boot Linux 6.11 or later");
+                       : "this kernel cannot move pages, so boot Linux 6.18 or later");
   }
-  return {};
+  return check_discards_are_whole();
 }
 
 Result<Userfaultfd> Userfaultfd::enable(Fd fresh, Events events) {

@@ -79,9 +79,6 @@ class Userfaultfd {
   // Whether this kernel, and our privileges, allow all that the pager does. Errors give remedies.
   static Status check_support();
 
-  // Whether this kernel cuts a discard short if its mapping is split while the event waits.
-  static bool discards_can_fall_short();
-
   // Completes the handshake on a new descriptor.
   static Result<Userfaultfd> enable(Fd fresh, Events events);
   // For this process's own memory. It reports no events.

@@ -68,14 +68,6 @@ bool restart_if_interrupted(pid_t thread, Registers& stopped) {
   return true;
 }
 
-bool restart_advice(Registers& stopped) {
-  if (!in_system_call(stopped) || !is_discard(stopped)) {
-    return false;
-  }
-  stopped.rax = kRestartAlways;
-  return true;
-}
-
 bool make_count_final(Registers& stopped) {
   if (!in_system_call(stopped) || call_result(stopped) <= 0 || call_number(stopped) == SYS_mremap) {
     return false;

@@ -21,9 +21,6 @@ constexpr long kRestartIfAsked = -512;        // Its ERESTARTSYS.
 // Returns whether it changed the registers.
 bool restart_if_interrupted(pid_t thread, Registers& stopped);
 
-// The same for an madvise() that has succeeded.
-bool restart_advice(Registers& stopped);
-
 // For a transfer that is to return its count as it is. The next stop may come before the thread has
 // left the kernel, and would go on with it. Returns whether it changed the registers.
 bool make_count_final(Registers& stopped);

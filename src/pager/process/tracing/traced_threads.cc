@@ -110,19 +110,6 @@ Status TracedThreads::interrupt_all(pid_t spared) {
   return outcome;
 }
 
-Status TracedThreads::interrupt(pid_t id) {
-  const bool is_member = ::syscall(SYS_tgkill, process_, id, 0) == 0;
-  Status seized = has(id) || !is_member ? Status() : seize(id);
-  interrupt_seized();
-  return seized;
-}
-
-void TracedThreads::repeat_advice(pid_t id) {
-  if (has(id)) {
-    threads_[id].repeats_advice = true;
-  }
-}
-
 void TracedThreads::finish_filling(pid_t id) {
   if (has(id)) {
     threads_[id].finishes_filling = true;
@@ -288,8 +275,7 @@ void TracedThreads::release() {
         carry_on(id, thread, registers)) {
       continue;
     }
-    if ((thread.repeats_advice && restart_advice(registers)) ||
-        restart_if_interrupted(id, registers) ||
+    if (restart_if_interrupted(id, registers) ||
         ((thread.call_is_over || thread.remainder) && make_count_final(registers))) {
       trace(PTRACE_SETREGS, id, 0, &registers);
     }

@@ -27,11 +27,7 @@ class TracedThreads {
   // of one stop when it ends. Fails if a thread cannot be traced, as under a debugger. An
   // io_uring's workers are left alone: see ring_workers.h.
   Status interrupt_all(pid_t spared);
-  // The same for one thread.
-  Status interrupt(pid_t id);
-  // If the thread stops after an madvise(MADV_DONTNEED), it will make that call again.
-  void repeat_advice(pid_t id);
-  // If it stops after an mremap(), it will fill the whole mapping before it goes on.
+  // If the thread stops after an mremap(), it will fill the whole mapping before it goes on.
   void finish_filling(pid_t id);
   // Takes note of the threads that have stopped or died. Does not wait.
   void collect();
@@ -66,7 +62,6 @@ class TracedThreads {
   struct Thread {
     State state = State::kStopping;
     bool interrupted = true;  // By us, so its call may have a remainder.
-    bool repeats_advice = false;
     bool finishes_filling = false;
     bool call_is_over =
         false;  // The file of the interrupted call has been replaced, or has failed.

@@ -82,19 +82,6 @@ Tracer::PtraceStop Tracer::begin_stop(pid_t process, std::string_view purpose) {
   return stop;
 }
 
-Tracer::PtraceStop Tracer::stop_thread(pid_t process, pid_t thread) {
-  std::unique_lock lock(mutex_);
-  PtraceStop stop = join_session(process, "while one of its threads discards memory");
-  Session& session = *stop.session_;
-  const std::shared_future<Status> done =
-      session.interrupted.valid()
-          ? session.interrupted
-          : session.queue([&session, thread] { return session.threads.interrupt(thread); }).share();
-  lock.unlock();
-  session.await(done);
-  return stop;
-}
-
 Tracer::PtraceStop Tracer::stop(pid_t process, std::string_view purpose) {
   PtraceStop stop = begin_stop(process, purpose);
   stop.wait_until_begun();
@@ -278,14 +265,6 @@ std::optional<long> Tracer::PtraceStop::result_of_call(pid_t thread) const {
   // An earlier job may be waiting for our caller.
   const bool known = done.wait_for(kResultPatience) == std::future_status::ready && done.get();
   return known ? std::optional(*result) : std::nullopt;
-}
-
-void Tracer::PtraceStop::repeat_advice(pid_t thread) const {
-  const std::lock_guard lock(session_->tracer.mutex_);
-  session_->queue([&threads = session_->threads, thread] {
-    threads.repeat_advice(thread);
-    return Status();
-  });
 }
 
 void Tracer::PtraceStop::finish_filling(pid_t thread) const {

@@ -52,8 +52,6 @@ class Tracer {
     Status with_each_thread(Duration patience, const std::function<Status(pid_t)>& job) const;
     // What the call has returned at whose end the thread stops. Nothing unless that is soon known.
     std::optional<long> result_of_call(pid_t thread) const;
-    // See TracedThreads::repeat_advice().
-    void repeat_advice(pid_t thread) const;
     // See TracedThreads::finish_filling().
     void finish_filling(pid_t thread) const;
     // Keeps the process stopped for at least this long, even if every PtraceStop ends sooner.
@@ -84,9 +82,6 @@ class Tracer {
   PtraceStop begin_stop(pid_t process, std::string_view purpose);
   // Both at once.
   PtraceStop stop(pid_t process, std::string_view purpose = "while its pages or mappings change");
-  // Stops only this thread of the process, at the end of its call. The result is good for nothing
-  // but repeat_advice().
-  PtraceStop stop_thread(pid_t process, pid_t thread);
   // The processes that are stopped. It waits for none of them.
   std::vector<StoppedProcess> stopped_processes();
   // Whether a PtraceStop on it exists.
