@@ -102,11 +102,11 @@ def _turn_swap_on(host):
 
 
 def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
-    swaps = engine == "swap"
+    may_swap = engine != "userfaultfd"  # Another build may have another default.
     trial = replace(trial, settings={"engine": engine} | trial.settings)
-    with (machine_swap.reserved() if swaps else contextlib.nullcontext(),
+    with (machine_swap.reserved() if may_swap else contextlib.nullcontext(),
           trial.start_cluster(program) as cluster):
-        if swaps:
+        if may_swap:
             _turn_swap_on(cluster[0])
         idle = {host: agent_usage(host) for host in cluster.hosts[1:]}
         start = time.monotonic()
@@ -123,7 +123,7 @@ def run_spillway(trial, program=SPILLWAY, kill_donor=False, engine=None):
         if kill_donor and not killed:
             verdict["failure"] = verdict["failure"] or "ended before the kill"
         usage = usage_since(idle)
-        if swaps and outcome.report:
+        if outcome.report.get("engine") == "swap":
             usage |= _swap_engine_usage(cluster[0])
     return outcome.report | verdict | usage | {"seconds": seconds, "log": outcome.log}
 

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from harness import KIB, MIB, Cluster
+from harness import GIB, KIB, MIB, Cluster, machine_swap
 from harness.container import Container
 
 from .catalog import WORKLOADS
@@ -48,7 +48,7 @@ def watch_and_kill_a_donor(cluster, container, peak, halfway_seconds):
     victim = None
     while container.running:
         seconds = time.monotonic() - start
-        remote = container.borrowed()
+        remote = sum(area["remote_bytes"] for area in cluster[0].status()["borrowers"])
         donors = "  ".join(f"{host}: {host.lent_bytes() // MIB if host.serving else 'dead'}"
                            for host in cluster.hosts[1:])
         show_progress(seconds, "on other hosts", remote, peak, donors)
@@ -62,7 +62,7 @@ def watch_and_kill_a_donor(cluster, container, peak, halfway_seconds):
 
 def main():
     if os.geteuid() != 0:
-        sys.exit("The demo sets a cgroup limit and serves page faults, so it needs root.")
+        sys.exit("The demo sets a cgroup limit and turns swap on, so it needs root.")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     command = WORKLOADS[PROGRAM].command(random.randrange(1, 10**6), PERCENT)
 
@@ -72,8 +72,9 @@ def main():
     limit_mib = int(peak / OVERRUN) // MIB
     say(f"   {base_seconds:.1f} s, with a peak of {peak // MIB} MiB.")
 
-    say(f"2. Starting {HOSTS} hosts on this machine, 10 µs apart.")
-    with Cluster(hosts=HOSTS, lend="1G", delay_us=10, engine="userfaultfd") as cluster:
+    say(f"2. Starting {HOSTS} hosts on this machine, 10 µs apart. The machine swaps to them until the end.")
+    with machine_swap.reserved(), Cluster(hosts=HOSTS, lend="1G", delay_us=10) as cluster:
+        cluster[0].command("run", "--memory", GIB, "--", "true")  # The first container turns swap on.
         say(f"3. spillway run --memory {limit_mib}M -- {PROGRAM}")
         with Container(cluster[0], f"{limit_mib}M", command) as container:
             victim = watch_and_kill_a_donor(cluster, container, peak, base_seconds / 2)
@@ -89,13 +90,13 @@ def main():
         + (f"with {victim} killed midway" if victim else "but it ended before a donor was killed"))
     say(f"   paged out, in               {report['paged_out_bytes'] // MIB} MiB, "
         f"{report['paged_in_bytes'] // MIB} MiB")
-    say(f"   wait for a page             {report['fault_wait_us']['p50']:.0f} µs typically, "
-        f"{report['fault_wait_us']['max'] / 1000:.1f} ms at worst")
     return 0 if matches and victim else 1
 
 
 if __name__ == "__main__":
     try:
         sys.exit(main())
+    except machine_swap.SwapUnavailable as reason:
+        sys.exit(f"The demo cannot turn swap on: {reason}.")
     except KeyboardInterrupt:
         sys.exit("\nInterrupted; the job and the cluster are stopped.")

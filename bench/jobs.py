@@ -75,9 +75,9 @@ def parse_options():
                    | set(options.rivals) - {OWN_SPILL, *RIVALS}):
         parser.error(f"unknown: {', '.join(unknown)}")
     options.engine = options.set.pop("engine", options.engine)
-    swaps = options.engine == "swap" or set(options.rivals) & set(RIVALS)
+    swaps = options.engine != "userfaultfd" or set(options.rivals) & set(RIVALS)
     if options.parallel > 1 and (options.confine or swaps):
-        parser.error("--parallel goes with neither --confine nor swap")
+        parser.error("--parallel needs --engine userfaultfd, and goes with neither --confine nor a rival's swap")
     options.workloads = [workload for workload in PROGRAMS.values()
                          if {workload.name, workload.kind} & set(options.programs)]
     most_threads = max(workload.threads for workload in options.workloads)

@@ -66,6 +66,9 @@ std::function<void(const Status&)> answer_with(const ControlServer::Reply& reply
 
 Result<std::unique_ptr<Agent>> Agent::start(EventLoop& loop, AgentConfig config) {
   std::unique_ptr<Agent> agent(new Agent(loop, std::move(config)));
+  if (agent->has_to_do_with_swap()) {
+    TRY(agent->swap_fitness_.take_privileges());
+  }
   if (!agent->config_.pid_file.empty()) {
     TRY_ASSIGN(agent->pid_file_, claim_pid_file(agent->config_.pid_file));
   }
@@ -128,23 +131,36 @@ Status Agent::start_lending() {
   return {};
 }
 
-Status Agent::start_discovery() {
-  swap_.emplace(loop_, config_.swap);
-  // A modelled host takes the machine's swap only when asked, but a discovered container cannot
-  // ask.
-  const bool is_asked_first = config_.swap.modelled && config_.attach_scope.roots.empty();
-  if (config_.terms.engine == EngineKind::kSwap && !is_asked_first) {
+bool Agent::has_to_do_with_swap() const {
+  return config_.terms.engine == EngineKind::kSwap || has_the_swap(config_.socket);
+}
+
+void Agent::start_swap_engine() {
+  // Other hosts take the machine's swap only when asked, but a discovered container cannot ask.
+  const bool is_wanted_now =
+      !config_.attach_scope.roots.empty() ||
+      (!config_.swap.modelled && (config_.names_engine || config_.swap.page_whole_host));
+  if (config_.terms.engine != EngineKind::kSwap) {
+    swap_->turn_off_once_unused();
+  } else if (is_wanted_now) {
     swap_->need_swap([](const Status&) {});  // Each container is told again if this fails.
+  }
+  swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
+    const uint32_t areas = swap_->areas();
+    for (uint32_t area = 0; area < areas; ++area) {
+      roster_->send_to(swap::folder::volume_of(area), grant);
+    }
+  });
+  dead_page_watch_.emplace(loop_, *roster_, *swap_containers_, *swap_);
+}
+
+Status Agent::start_discovery() {
+  swap_.emplace(loop_, config_.swap, swap_fitness_);
+  if (has_to_do_with_swap()) {
+    start_swap_engine();
   }
   ContainerDiscovery::Found found;
   if (config_.terms.engine == EngineKind::kSwap) {
-    swap_containers_.emplace(loop_, config_, *swap_, local_loans_, [this](const LoanGrant& grant) {
-      const uint32_t areas = swap_->areas();
-      for (uint32_t area = 0; area < areas; ++area) {
-        roster_->send_to(swap::folder::volume_of(area), grant);
-      }
-    });
-    dead_page_watch_.emplace(loop_, *roster_, *swap_containers_, *swap_);
     found = std::bind_front(&SwapContainers::admit_if_new, &*swap_containers_);
   } else {
     launcher_.emplace(loop_, config_);
@@ -261,7 +277,10 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   }
   if (const auto* attach = std::get_if<AttachRequest>(&request)) {
     const auto done = answer_with<Attached>(reply);
-    return launcher_ ? launcher_->launch(*attach, done) : swap_containers_->admit(*attach, done);
+    // Only a `run` or an `attach` of the swap engine has a supervisor.
+    const bool is_for_swap =
+        !launcher_ || (swap_containers_ && attach->supervisor != Supervisor::kNone);
+    return is_for_swap ? swap_containers_->admit(*attach, done) : launcher_->launch(*attach, done);
   }
   if (const auto* detach = std::get_if<DetachRequest>(&request); detach && swap_containers_) {
     return swap_containers_->let_go(detach->cgroup, answer_with<Detached>(reply));
@@ -292,6 +311,11 @@ std::vector<std::string> Agent::needs_restart() const {
   return settings;
 }
 
+std::string Agent::swap_obstacle() const {
+  const Status fit = swap_fitness_.check_quickly();
+  return fit ? "" : fit.error().message;
+}
+
 void Agent::report(std::function<void(const HostStatus&)> done) {
   roster_->survey([this, done = std::move(done)](const std::vector<BorrowerStatus>& borrowers) {
     const std::vector<TenantStats> tenants = donor_->tenants();
@@ -308,6 +332,7 @@ void Agent::report(std::function<void(const HostStatus&)> done) {
          .draining = offer_->is_draining(),
          .swap_lacks_server = swap_->lacks_server(),
          .swap_lacks_standby = swap_->lacks_standby(),
+         .swap_obstacle = swap_obstacle(),
          .needs_restart = needs_restart(),
          .needs_swap_off = swap_->holds_back(wanted_swap_),
          .donor = donor_->stats(),

@@ -45,11 +45,14 @@ class Agent {
   void hear_rack(const std::string& rack);
   Status start_lending();
   Status start_serving();
+  bool has_to_do_with_swap() const;
+  void start_swap_engine();
   Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
   void obey(const Message& request, const ControlServer::Reply& reply);
   std::vector<std::string> needs_restart() const;
+  std::string swap_obstacle() const;
   void report(std::function<void(const HostStatus&)> done);
 
   EventLoop& loop_;
@@ -67,8 +70,10 @@ class Agent {
   std::optional<VolumeFolderCleanup> folder_cleanup_;
   std::optional<Membership> membership_;
   std::unique_ptr<MetricsServer> metrics_;
+  SwapFitness swap_fitness_{config_};
   std::optional<SwapHost> swap_;
-  std::optional<Launcher> launcher_;  // This or the next, by the engine.
+  // This or the next, by the engine. Both, if the swap has outlasted a change to the pager.
+  std::optional<Launcher> launcher_;
   std::optional<SwapContainers> swap_containers_;
   std::optional<DeadPageWatch> dead_page_watch_;
   std::vector<std::unique_ptr<ContainerDiscovery>> discoveries_;

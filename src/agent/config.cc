@@ -209,6 +209,8 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   swap::Settings& swap = config.swap;
   swap.host = config.donor.site.host;
   swap.agent_socket = config.socket;
+  config.names_engine = in.has("engine");
+  in.flag("kubelet_allows_swap", config.kubelet_allows_swap);
   swap.size = std::max<uint64_t>(kLeastDefaultSwap, ::sysconf(_SC_PHYS_PAGES) * kPageSize);
   in.number("swap_areas", swap.areas, 1, kMaxSwapAreas);
   in.size("swap_size", swap.size);

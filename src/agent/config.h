@@ -21,7 +21,9 @@ struct AgentConfig {
   std::optional<Address> metrics;
   DonorOptions donor;  // With no rack, if Serf is to supply it.
   uint64_t park_limit = 1024 * kGiB;
-  Terms terms;  // But for the candidates, which membership supplies.
+  Terms terms{.engine = EngineKind::kSwap};  // But for the candidates, which membership supplies.
+  bool names_engine = false;                 // Otherwise the host may be meant only to lend.
+  bool kubelet_allows_swap = false;          // Believed only while no kubelet can be examined.
   swap::Settings swap;
   MembershipOptions membership;
   Governor::Settings governor;

@@ -8,6 +8,7 @@
 #include <climits>
 #include <csignal>
 
+#include "adviser/record.h"
 #include "container/cgroups/cgroup.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
@@ -118,7 +119,7 @@ void Launcher::launch_if_new(const AttachRequest& request) {
   const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = loop_.now()](const auto& entry) { return entry.second <= now; });
   const Result<CgroupId> id = identify(cgroup);
-  if (!id || retry_at_.contains(*id)) {
+  if (!id || retry_at_.contains(*id) || adviser::has_record(cgroup)) {
     return;
   }
   if (const auto earlier = children_.find(*id); earlier != children_.end()) {

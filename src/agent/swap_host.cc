@@ -1,18 +1,22 @@
 #include "agent/swap_host.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
+#include "adviser/record.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
 #include "swap/folder.h"
+#include "swap/kernel_swap.h"
 #include "swap/switch.h"
 
 namespace spillway {
 namespace {
 
 constexpr Duration kServerCheckInterval = 500ms;
+constexpr Duration kUseCheckInterval = 5s;
 
 bool swap_has_lost_its_server() {
   return swap::folder::is_created() && !swap::folder::has_server();
@@ -24,13 +28,19 @@ bool all_areas_are_on() {
 
 }  // namespace
 
-SwapHost::SwapHost(EventLoop& loop, swap::Settings settings)
+bool has_the_swap(const Path& agent_socket) {
+  const Result<swap::Settings> present = swap::folder::read_settings();
+  return present && present->agent_socket == agent_socket;
+}
+
+SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& fitness)
     : loop_(loop),
       settings_(std::move(settings)),
+      fitness_(fitness),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       server_check_(loop.new_timer([this] { check_server(); })) {
   if (is_ours()) {
-    run(turning_on_, {"on", "--settings", settings_.to_string()}, [](const Status&) {});
+    turn_on([](const Status&) {});
   } else if (swap_has_lost_its_server()) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
@@ -40,7 +50,29 @@ void SwapHost::need_swap(Done done) {
   if (turning_on_.pid == 0 && is_ours() && swap::folder::has_server() && all_areas_are_on()) {
     return done({});
   }
+  turn_on(std::move(done));
+}
+
+// A swap that is on already needs its server, whatever the host has become.
+void SwapHost::turn_on(Done done) {
+  server_check_->set(loop_.now() + kServerCheckInterval);
+  if (const Status fit = is_ours() && swap::count_areas() != 0 ? Status() : fitness_.check();
+      !fit) {
+    spdlog::error("this host lends, but pages no container: {}", fit.error().message);
+    return done(fit);
+  }
   run(turning_on_, {"on", "--settings", settings_.to_string()}, std::move(done));
+}
+
+void SwapHost::turn_off_if_unused() {
+  next_turning_off_ = loop_.now() + kUseCheckInterval;
+  const auto is_running = [](const adviser::Record& container) {
+    const Result<Cgroup> cgroup = Cgroup::open(container.cgroup);
+    return cgroup && !cgroup->is_empty();
+  };
+  if (std::ranges::none_of(adviser::find_records(settings_.agent_socket), is_running)) {
+    run(turning_off_, {"off", "--only-of", settings_.agent_socket}, [](const Status&) {});
+  }
 }
 
 void SwapHost::stop_renewing() const {
@@ -65,11 +97,6 @@ bool SwapHost::lacks_standby() const {
   return is_ours() && !pid_file_owner(swap::folder::kStandbyPid);
 }
 
-bool SwapHost::is_ours() const {
-  const Result<swap::Settings> present = swap::folder::read_settings();
-  return present && present->agent_socket == settings_.agent_socket;
-}
-
 void SwapHost::keep_descriptors() {
   if (is_ours() && !swap::folder::has(swap::folder::kClosed)) {
     keeper_.keep(areas());
@@ -86,6 +113,10 @@ bool SwapHost::needs_recovery() const {
 
 void SwapHost::check_server() {
   keep_descriptors();
+  if (next_turning_off_ <= loop_.now() && turning_on_.pid == 0 && turning_off_.pid == 0 &&
+      is_ours()) {
+    turn_off_if_unused();
+  }
   if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }

@@ -3,11 +3,15 @@
 #include <functional>
 #include <vector>
 
+#include "agent/swap_fitness.h"
 #include "os/event_loop.h"
 #include "swap/descriptor_keeper.h"
 #include "swap/settings.h"
 
 namespace spillway {
+
+// Whether the machine has a swap that was made for the agent with this socket.
+bool has_the_swap(const Path& agent_socket);
 
 // The agent's hold on this host's swap. It has `spillway swap on` and `spillway swap recover` do
 // all that blocks. The swap stays on when this is destroyed, so that the agent can be restarted.
@@ -16,14 +20,17 @@ class SwapHost {
   using Done = std::function<void(const Status&)>;
 
   // Recovers a swap that has lost its server: anybody's now, and from then on this host's. If this
-  // host's is on, its server is replaced by this program. The loop must outlive this.
-  SwapHost(EventLoop& loop, swap::Settings settings);
+  // host's is on, its server is replaced by this program. The loop and `fitness` must outlive this.
+  SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& fitness);
 
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
   // Areas that go off, other than by a `spillway swap off` that succeeds, are turned on again.
   void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
+
+  // Turns it off as soon as no container has it.
+  void turn_off_once_unused() { next_turning_off_ = loop_.now(); }
 
   // As swap::renew_areas().
   void renew(Done done) { run(renewing_, {"renew"}, std::move(done)); }
@@ -49,7 +56,9 @@ class SwapHost {
     std::vector<Done> waiters;
   };
 
-  bool is_ours() const;
+  bool is_ours() const { return has_the_swap(settings_.agent_socket); }
+  void turn_on(Done done);
+  void turn_off_if_unused();
   bool needs_recovery() const;
   void check_server();
   void keep_descriptors();
@@ -59,10 +68,13 @@ class SwapHost {
 
   EventLoop& loop_;
   const swap::Settings settings_;
+  const SwapFitness& fitness_;
   const std::string program_;
   swap::DescriptorKeeper keeper_;
   std::function<bool()> is_needed_ = [] { return false; };
   Command turning_on_;
+  Command turning_off_;
+  Instant next_turning_off_ = Instant::max();
   Command recovering_;
   Command renewing_;
   std::unique_ptr<Timer> server_check_;

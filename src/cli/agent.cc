@@ -10,7 +10,6 @@
 #include "os/limits.h"
 #include "os/service_manager.h"
 #include "os/signal_watch.h"
-#include "os/swap_safety.h"
 
 namespace spillway {
 namespace {
@@ -23,12 +22,6 @@ Result<int> run_agent(const Path& config_file) {
   ::mallopt(M_MMAP_THRESHOLD, kLargeBuffer);
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the slabs.
   TRY_ASSIGN(AgentConfig config, load_config(config_file));
-  // Two hosts that lend to each other would wait for ever if either swapped out a slab, or
-  // waited for its own swap before it took in the other's pages.
-  if (config.terms.engine == EngineKind::kSwap) {
-    TRY(lock_all_memory());
-    TRY(config.swap.modelled ? Status() : never_wait_for_swap());
-  }
   // Whatever the limit, strangers must leave descriptors for borrowers, the disk and the operator.
   config.donor.max_strangers =
       std::min<size_t>(config.donor.max_strangers, ::sysconf(_SC_OPEN_MAX) / 4);

@@ -1,4 +1,6 @@
 #include "agent/config.h"
+#include "agent/kubelet.h"
+#include "agent/swap_host.h"
 #include "cli/commands.h"
 #include "cli/engines.h"
 #include "control/client.h"
@@ -58,6 +60,15 @@ Finding describe_agent(const HostStatus& status) {
                                   format_size(status.donor.offer_bytes)));
 }
 
+Findings check_kubelet() {
+  const Status allowed = check_kubelet_allows_swap();
+  if (allowed) {
+    return {};
+  }
+  const Error& why = allowed.error();
+  return {why.code == ESRCH ? doctor::warning(why.message, "") : doctor::failed(why.message, "")};
+}
+
 void examine_agent(const DoctorOptions& options, Report& report) {
   const auto status = ask_agent<HostStatus>(options.agent, StatusRequest{});
   if (std::error_code absent; !options.config.empty()) {
@@ -75,7 +86,11 @@ void examine_agent(const DoctorOptions& options, Report& report) {
     return report.add("agent", {doctor::failed("the disk and the peers have not been checked",
                                                terms.error().message)});
   }
-  if (terms->engine == EngineKind::kSwap) {
+  if (terms->engine == EngineKind::kSwap || has_the_swap(options.agent)) {
+    report.add("kubelet", check_kubelet());
+    if (!status->swap_obstacle.empty()) {
+      report.add("swap", {doctor::failed(status->swap_obstacle, "")});
+    }
     report.add("swap", doctor::check_swap(options.agent));
     report.add("swap", doctor::check_swap_settings(*status, *terms));
     report.add("sweep", {doctor::check_sweep()});

@@ -68,6 +68,9 @@ void print_for_people(const HostStatus& status) {
     fmt::print("swap     has no {}: see the log\n",
                status.swap_lacks_server ? "server" : "standby");
   }
+  if (!status.swap_obstacle.empty()) {
+    fmt::print("swap     is refused: {}\n", status.swap_obstacle);
+  }
   fmt::print("listen   {}\n", status.listen);
   if (!status.metrics.empty()) {
     fmt::print("metrics  http://{}/metrics\n", status.metrics);

@@ -158,6 +158,7 @@ void describe(HostStatus& status, auto&& field) {
   field("draining", status.draining);
   field("swap_lacks_server", status.swap_lacks_server);
   field("swap_lacks_standby", status.swap_lacks_standby);
+  field("swap_obstacle", status.swap_obstacle);
   field("needs_restart", status.needs_restart);
   field("needs_swap_off", status.needs_swap_off);
   for (const auto& figure : kDonorFigures) {

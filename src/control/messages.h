@@ -117,6 +117,7 @@ struct HostStatus {
   bool draining = false;
   bool swap_lacks_server = false;  // Both are false unless this host has the swap.
   bool swap_lacks_standby = false;
+  std::string swap_obstacle;               // Why it would not turn swap on, apart from a kubelet.
   std::vector<std::string> needs_restart;  // Changed settings that the last reload could not apply.
   std::vector<std::string> needs_swap_off;  // Those that differ from what the swap was made with.
   DonorStats donor;
@@ -148,7 +149,7 @@ struct Terms {
   Duration read_deadline = VolumeOptions().read_deadline;
   Duration refusal_grace = VolumeOptions().refusal_grace;
   bool lends_locally = false;
-  EngineKind engine = EngineKind::kUserfaultfd;
+  EngineKind engine = EngineKind::kUserfaultfd;  // That of an agent which is too old to say.
 };
 
 // Sent again whenever any of it changes.

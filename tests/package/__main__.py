@@ -30,7 +30,8 @@ def main():
     subprocess.run(["lintian", "--allow-root", "--fail-on", "error,warning", deb], check=True)
     depends = re.findall(r"(?:^|, )([^ ,\n]+)", run("dpkg-deb", "--field", deb, "Depends"))
     return run_in_debian(PACKAGES + depends, lambda root: furnish(root, deb),
-                         " ".join(["bash /root/guest.sh", *options.checks]), seconds=1800, memory="4G")
+                         " ".join(["bash /root/guest.sh", *options.checks]), seconds=1800, memory="4G",
+                         kernel="7.x")
 
 
 sys.exit(main())

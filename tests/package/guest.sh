@@ -66,6 +66,11 @@ all_are_intact() {
   for name in "${!to[@]}"; do tell "$name" check; done
 }
 
+run_the_guides_job() {
+  local job='seq 6000000 | sort -rS1G --parallel 1 | tail -n 1'
+  [ "$(spillway run --memory 256M -- sh -c "$job")" = 1 ] || fail "the guide's first job"
+}
+
 install_and_configure() {
   apt-get install --yes --quiet=2 ./spillway.deb >/dev/null
   if systemctl is-active spillway; then fail "the service started without a secret"; fi
@@ -77,15 +82,11 @@ install_and_configure() {
   peers=$(sed -n 's/^listen = \(.*\)/{ address = \1 },/p' $others/host*/agent.toml | tr -d '\n')
   sed --in-place $config -e 's/^#rack = .*/rack = "ours"/' -e 's/^#lend = .*/lend = "256M"/' \
     -e 's/^#listen = .*/listen = "127.0.0.1:7460"/' -e "s/^#peers = .*/peers = [$peers]/" \
-    -e 's/^#engine = .*/engine = "userfaultfd"/' \
     -e 's|^#attach_under =.*|attach_under = "/sys/fs/cgroup/spillway.slice"|'
   systemctl start spillway
   spillway doctor || fail "the doctor found fault"
-  [[ $(setpriv --bounding-set -sys_resource spillway doctor) == *CAP_SYS_RESOURCE* ]] ||
-    fail "the doctor missed a capability"
   systemctl reload spillway
-  local job='seq 6000000 | sort -rS1G --parallel 1 | tail -n 1'
-  [ "$(spillway run --memory 256M -- sh -c "$job")" = 1 ] || fail "the guide's first job"
+  run_the_guides_job
 
   install image/bin/puppet /usr/local/bin
   tar --create --directory image . | podman import --quiet - puppets >/dev/null
@@ -214,8 +215,7 @@ start_service() {
 # switch_to_swap TRANSPORT
 switch_to_swap() {
   systemctl stop spillway
-  sed --in-place --regexp-extended $config -e 's/^#?engine = .*/engine = "swap"/' \
-    -e "s/^#?swap_transport =.*/swap_transport = \"$1\"/"
+  sed --in-place --regexp-extended $config -e "s/^#?swap_transport =.*/swap_transport = \"$1\"/"
   systemctl start spillway
   eventually "the swap is on" has_areas "$1" 4
   spillway doctor || fail "the doctor found fault"
@@ -303,9 +303,13 @@ removal_turns_swap_off() {
   swap_is_off
   all_are_intact
   end_all
-  sed --in-place 's/^engine = .*/engine = "userfaultfd"/' $config
+  sed --in-place 's/^#engine = .*/engine = "userfaultfd"/' $config
   apt-get install --yes --quiet=2 ./spillway.deb >/dev/null
   systemctl start spillway
+  spillway doctor || fail "the doctor found fault"
+  [[ $(setpriv --bounding-set -sys_resource spillway doctor) == *CAP_SYS_RESOURCE* ]] ||
+    fail "the doctor missed a capability"
+  run_the_guides_job
 }
 
 (($# > 0)) || set -- stopping_turns_swap_off pages_outlive_every_process removal_turns_swap_off \

@@ -13,7 +13,8 @@ def install():
     """Installs or upgrades the agent, and has containerd call its hook."""
     agent.install()
     containerd.install()
-    print("the node is ready")
+    objection = agent.kubelets_objection()
+    print(f"the node lends, but pages no pod: {objection}" if objection else "the node is ready")
 
 
 def follow():
@@ -33,7 +34,7 @@ def follow():
 
 
 def uninstall():
-    """Undoes `install`. Running pagers go on until their containers end."""
+    """Undoes `install`. Pages in swap come home, and pagers go on until their containers end."""
     agent.uninstall()
     containerd.uninstall()
     print("Spillway has been removed from the node")

@@ -3,6 +3,7 @@
 import hashlib
 import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
@@ -116,6 +117,12 @@ def install():
         host.link(SHORTCUT, PROGRAM)
     except OSError as error:
         print(f"the node's command is {PROGRAM}, since {SHORTCUT} cannot be made: {error}")
+
+
+def kubelets_objection() -> str:
+    """Why the agent will not turn swap on under this node's kubelet. Empty if it will."""
+    doctor = subprocess.run(host.command(PROGRAM, "doctor"), capture_output=True, text=True)
+    return "".join(re.findall(r"(?m)^FAIL +kubelet +(.*)", doctor.stdout))
 
 
 def write_peers_and_secret():

@@ -1,4 +1,4 @@
-"""Usage: checks.py CGROUP_DRIVER [CHECK...]. Runs in the guest, as root."""
+"""Usage: checks.py CGROUP_DRIVER ENGINE [CHECK...]. Runs in the guest, as root."""
 
 import json
 import os
@@ -18,6 +18,9 @@ import cluster
 from cluster import NODE, NODE_IP, OTHER_IPS, api, eventually, sh
 from pods import MIB, Pod, container
 
+DRIVER, ENGINE, *CHOSEN_CHECKS = sys.argv[1:]
+SWAPS = ENGINE == "swap"
+ENGINE_SETTING = "" if SWAPS else f'engine = "{ENGINE}"\n'
 ENABLED = {"spillway.enable": "true"}
 KILLED = 128 + signal.SIGKILL
 EVICTION_THRESHOLD = 100 * MIB  # The kubelet's default.
@@ -28,8 +31,27 @@ def status():
     return json.loads(sh("spillway status --json"))
 
 
-def pagers():
-    return {borrower["name"]: borrower["pid"] for borrower in status()["borrowers"]}
+def paged():
+    """Gives each container's pager, or under the swap engine a process of its own."""
+    return {each["name"]: each["pid"] for each in status()["containers" if SWAPS else "borrowers"]}
+
+
+def resident_size(puppet):
+    if not SWAPS:
+        return puppet.setting("memory.max")
+    [size] = (each["limit_bytes"] for each in status()["containers"] if each["name"] == puppet.name)
+    eventually("the kernel holds it", lambda: (puppet.cgroup / "memory.high").read_text() != "max\n")
+    assert puppet.setting("memory.high") <= size
+    return size
+
+
+def swap_is_on():
+    return len(Path("/proc/swaps").read_text().splitlines()) > 1
+
+
+def restart_kubelet():
+    sh("systemctl restart kubelet")
+    Pod(f"after-kubelet-{time.time_ns()}").puppet().pod.delete()
 
 
 def main_pid(service):
@@ -51,7 +73,7 @@ def await_rollout():
 
 
 def change_settings(text):
-    patch = json.dumps({"data": {"agent.toml": text}})
+    patch = json.dumps({"data": {"agent.toml": ENGINE_SETTING + text}})
     sh(f"kubectl -n spillway patch configmap spillway --patch '{patch}'")
     sh("kubectl -n spillway rollout restart daemonset/spillway")
 
@@ -84,9 +106,21 @@ def confinement_of(puppet):
             "limits": (puppet.process / "limits").read_text()}
 
 
+def swap_waits_until_the_kubelet_allows_it():
+    """Bug 827."""
+    assert "failSwapOn: false" in sh("kubectl -n spillway logs daemonset/spillway --container install")
+    assert "failSwapOn: false" in Pod("too-early", ENABLED).await_state("terminated")["message"]
+    assert not swap_is_on() and status()["offer_bytes"] > 0
+    restart_kubelet()
+    settings = json.loads(cluster.KUBELET_CONFIG.read_text())
+    cluster.KUBELET_CONFIG.write_text(json.dumps(settings | {"failSwapOn": False}))
+
+
 def install():
     """The commands are the guide's."""
     earlier = Pod("earlier").puppet()
+    manifest = Path("spillway.yaml")
+    manifest.write_text(manifest.read_text().replace("agent.toml: |\n", f"agent.toml: |\n    {ENGINE_SETTING}\n"))
     sh("kubectl apply -f spillway.yaml")
     sh("openssl rand -hex 32 | kubectl -n spillway create secret generic spillway "
        "--from-file=secret=/dev/stdin")
@@ -96,6 +130,8 @@ def install():
     await_rollout()
     assert (status()["host"], status()["rack"]) == (NODE, "r1")
     start_other_nodes()
+    if SWAPS:
+        swap_waits_until_the_kubelet_allows_it()
     print(sh(f"kubectl -n spillway exec {installer()['metadata']['name']} -- "
              "nsenter -t 1 -m spillway doctor"))
 
@@ -118,28 +154,32 @@ def the_guides_pod_outgrows_its_resident_size():
     pod = Pod(example["metadata"]["name"], example["metadata"]["annotations"],
               [container(given["name"], resources=given["resources"])])
     puppet = pod.puppet(given["name"]).spill()
-    assert (puppet.limit_seen(), puppet.limit_enforced()) == (384 * MIB, 256 * MIB)
+    assert (puppet.limit_seen(), resident_size(puppet)) == (384 * MIB, 256 * MIB)
     assert sh(f"kubectl exec {pod.name} -- /bin/busybox id -u") == "1000\n"
     lasting.append(puppet)
 
     names = f'namespace="default",pod="{pod.name}",container="{given["name"]}"'
     metrics = urllib.request.urlopen(f"http://{NODE_IP}:7461/metrics").read().decode()
-    assert re.search(rf"^spillway_volume_remote_bytes{{.*,{names}}} [1-9]", metrics, re.MULTILINE)
+    series = "spillway_container_swapped_bytes" if SWAPS else "spillway_volume_remote_bytes"
+    assert re.search(rf"^{series}{{.*,{names}}} [1-9]", metrics, re.MULTILINE)
     for command in ("spillway status", "spillway top", "kubectl -n spillway logs daemonset/spillway"):
         print(output := sh(command))
         assert puppet.name in output, f"`{command}` does not name the container"
 
 
 def each_container_has_its_own_settings():
-    pod = Pod("several", {**ENABLED, "spillway.total/main": "0.5Gi", "spillway.protection": "3",
+    """Under the swap engine, protection and the place of pages are the host's."""
+    pod = Pod("several", {**ENABLED, "spillway.total/main": "0.5Gi", "spillway.protection": "2" if SWAPS else "3",
                           "spillway.borrow-limit": "96Mi", "spillway.enable/shy": "false"},
               [container(securityContext={}), container("shy"), container("unlimited", limit=None)])
     puppet, *others = (pod.puppet(name) for name in ("main", "shy", "unlimited"))
     puppet.spill()
-    assert (puppet.limit_seen(), puppet.limit_enforced()) == (512 * MIB, 252 * MIB)
-    [borrower] = (each for each in status()["borrowers"] if each["pod"] == pod.name)
-    assert (borrower["container"], borrower["protection"]) == ("main", "3")
-    assert borrower["disk_bytes"] > 0
+    assert (puppet.limit_seen(), resident_size(puppet)) == (512 * MIB, (256 if SWAPS else 252) * MIB)
+    assert [name for name in paged() if pod.name in name] == [puppet.name]
+    if not SWAPS:
+        [borrower] = (each for each in status()["borrowers"] if each["pod"] == pod.name)
+        assert (borrower["container"], borrower["protection"]) == ("main", "3")
+        assert borrower["disk_bytes"] > 0
     for other in others:
         other.do("grow 8")
     lasting.append(puppet)
@@ -168,10 +208,11 @@ def a_kill_is_explained():
     assert ended["exitCode"] == KILLED and "its total is 320" in ended["message"]
     assert "its total is 320" in sh(f"kubectl logs --previous {pod.name}")
 
-    os.kill(pagers()[pod.puppet().name], signal.SIGKILL)
-    eventually("the pager's death is explained", lambda: any(
-        "the pager has died" in pod.status("main")[when].get("terminated", {}).get("message", "")
-        for when in ("state", "lastState")))
+    if not SWAPS:
+        os.kill(paged()[pod.puppet().name], signal.SIGKILL)
+        eventually("the pager's death is explained", lambda: any(
+            "the pager has died" in pod.status("main")[when].get("terminated", {}).get("message", "")
+            for when in ("state", "lastState")))
     pod.delete()
 
 
@@ -220,17 +261,17 @@ def a_whole_class_is_paged():
         pods["own"] = Pod(f"own-beside-{wanted}", {**ENABLED, "spillway.total": "512Mi"},
                           [container(guaranteed=wanted == "guaranteed")])
         puppets = {kind: pod.puppet() for kind, pod in pods.items()}
-        eventually("it has a pager", lambda: puppets[wanted].name in pagers())
+        eventually("it is paged", lambda: puppets[wanted].name in paged())
         puppets[wanted].spill()
         assert puppets["own"].spill().limit_seen() == 512 * MIB
-        assert [name for name in pagers() if f"under-{wanted}" in name] == [puppets[wanted].name]
+        assert [name for name in paged() if f"under-{wanted}" in name] == [puppets[wanted].name]
         for pod in pods.values():
             pod.delete()
-        eventually("its pager has ended", lambda: puppets[wanted].name not in pagers())
+        eventually("it is paged no more", lambda: puppets[wanted].name not in paged())
 
 
-def pagers_survive_restarts_and_upgrades():
-    before = {puppet.name: pagers()[puppet.name] for puppet in lasting}
+def pages_survive_restarts_and_upgrades():
+    before = {puppet.name: paged()[puppet.name] for puppet in lasting}
     agent, containerd = main_pid("spillway"), main_pid("containerd")
     sh("kubectl -n spillway rollout restart daemonset/spillway")
     await_rollout()
@@ -242,11 +283,13 @@ def pagers_survive_restarts_and_upgrades():
     assert main_pid("containerd") == containerd, "the upgrade restarted containerd"
     all_are_intact()
 
-    sh("systemctl restart containerd kubelet")
+    sh("systemctl restart containerd")
+    assert swap_is_on() == SWAPS
+    restart_kubelet()
     sh("systemctl daemon-reload")
     all_are_intact()
-    assert before.items() <= pagers().items()
-    assert all(puppet.limit_enforced() <= 256 * MIB for puppet in lasting)
+    assert before.items() <= paged().items()
+    assert all(resident_size(puppet) <= 256 * MIB for puppet in lasting)
     Pod("after-upgrade", ENABLED).puppet().spill().pod.delete()
 
 
@@ -268,27 +311,27 @@ def a_bad_setting_leaves_the_agent_running():
     all_are_intact()
 
 
-def removal_leaves_pagers_running():
-    before = [pagers()[puppet.name] for puppet in lasting]
+def pages_survive_removal():
+    before = [paged()[puppet.name] for puppet in lasting]
     containerd = main_pid("containerd")
     sh(f"kubectl -n spillway exec {installer()['metadata']['name']} -- spillway-node uninstall")
     eventually("containerd has restarted", lambda: main_pid("containerd") not in (0, containerd))
     sh(f"kubectl label node {NODE} spillway.rack-")
     eventually("the installer's pod has gone", lambda: not installer())
     assert "spillway" not in json.dumps(tomllib.loads(cluster.CONTAINERD_CONFIG.read_text()))
-    assert not Path("/opt/spillway").exists() and main_pid("spillway") == 0
+    assert not Path("/opt/spillway").exists() and main_pid("spillway") == 0 and not swap_is_on()
     assert "hooks" not in Pod("after-removal", ENABLED).puppet().spec
     all_are_intact()
     for puppet in lasting:
         puppet.pod.delete()
-    eventually("the pagers have ended", lambda: not any(Path(f"/proc/{pid}").exists() for pid in before))
+    eventually("they have ended", lambda: not any(Path(f"/proc/{pid}").exists() for pid in before))
 
 
 CHECKS = [the_guides_pod_outgrows_its_resident_size, each_container_has_its_own_settings,
           programs_that_burst_and_fork_finish, a_mistake_is_in_the_pods_status, a_kill_is_explained,
           the_agent_offers_only_what_the_kubelet_can_spare, a_new_secret_reaches_the_agent,
-          a_whole_class_is_paged, pagers_survive_restarts_and_upgrades,
-          a_bad_setting_leaves_the_agent_running, removal_leaves_pagers_running]
+          a_whole_class_is_paged, pages_survive_restarts_and_upgrades,
+          a_bad_setting_leaves_the_agent_running, pages_survive_removal]
 
 
 def explain_failure():
@@ -300,12 +343,12 @@ def explain_failure():
         subprocess.run(f"echo '--- {command}'; {command} | cut -c 1-400", shell=True)
 
 
-def main(cgroup_driver, *names):
+def main():
     os.environ["HOME"] = "/root"
     start = time.monotonic()
     try:
-        cluster.start(cgroup_driver)
-        for check in (install, *([globals()[name] for name in names] or CHECKS)):
+        cluster.start(DRIVER)
+        for check in (install, *([globals()[name] for name in CHOSEN_CHECKS] or CHECKS)):
             print(f"=== {check.__name__} (at {time.monotonic() - start:.0f} s)")
             check()
     except Exception:
@@ -314,4 +357,4 @@ def main(cgroup_driver, *names):
     print(f"All passed in {time.monotonic() - start:.0f} s.")
 
 
-main(*sys.argv[1:])
+main()

@@ -15,6 +15,7 @@ DNS_IP = "10.96.0.10"
 TOKEN = "administrator"
 STATE = Path("/etc/kubernetes")
 KUBECONFIG = "/root/.kube/config"
+KUBELET_CONFIG = STATE / "kubelet.json"
 DNS_RECORDS = STATE / "hosts"
 CONTAINERD_CONFIG = Path("/etc/containerd/config.toml")
 PATIENCE_SECONDS = 300
@@ -105,13 +106,13 @@ def _start_node(cgroup_driver):
     sh("systemctl restart containerd")
     for archive in sorted(Path("/root/images").iterdir()):
         sh(f"ctr --namespace k8s.io images import {archive}")
-    _write(STATE / "kubelet.json", {
+    _write(KUBELET_CONFIG, {
         "kind": "KubeletConfiguration", "apiVersion": "kubelet.config.k8s.io/v1beta1",
         "cgroupDriver": cgroup_driver, "clusterDNS": [DNS_IP], "clusterDomain": "cluster.local",
         "makeIPTablesUtilChains": False, "authorization": {"mode": "AlwaysAllow"},
         "authentication": {"anonymous": {"enabled": True}, "webhook": {"enabled": False}}})
     start_service("kubelet", (
-        f"--config {STATE}/kubelet.json --kubeconfig {KUBECONFIG} --hostname-override {NODE} "
+        f"--config {KUBELET_CONFIG} --kubeconfig {KUBECONFIG} --hostname-override {NODE} "
         f"--node-ip {NODE_IP} --container-runtime remote "
         "--container-runtime-endpoint unix:///run/containerd/containerd.sock"))
 

@@ -85,5 +85,5 @@ class Puppet:
     def limit_seen(self):
         return int((self.process / "root/sys/fs/cgroup/memory.max").read_text())
 
-    def limit_enforced(self):
-        return int((self.cgroup / "memory.max").read_text())
+    def setting(self, file):
+        return int((self.cgroup / file).read_text())

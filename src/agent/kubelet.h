@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace spillway {
+
+// A kubelet does not start on a host that has swap, unless `failSwapOn` is false. This fails if the
+// host's would not, by its command line and by its files as they are now. On a node where no
+// kubelet runs it cannot tell, and fails with the code ESRCH. Errors give remedies.
+Status check_kubelet_allows_swap();
+
+}  // namespace spillway

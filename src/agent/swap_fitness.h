@@ -1,0 +1,27 @@
+#pragma once
+
+#include "agent/config.h"
+
+namespace spillway {
+
+// Whether this host may turn swap on. One that may not goes on lending, and refuses containers.
+class SwapFitness {
+ public:
+  // The configuration must outlive this.
+  explicit SwapFitness(const AgentConfig& config) : config_(config) {}
+
+  // Makes this process fit to lend beside its own host's swap. Call it before any thread is
+  // started. It fails only if the settings name the swap engine.
+  Status take_privileges();
+
+  // Errors give remedies.
+  Status check() const;
+  // The same but for the kubelet, which takes a search of all processes.
+  Status check_quickly() const;
+
+ private:
+  const AgentConfig& config_;
+  Status privileges_;
+};
+
+}  // namespace spillway
