@@ -9,6 +9,7 @@
 #include "os/pidfd.h"
 #include "os/spawn.h"
 #include "swap/folder.h"
+#include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/switch.h"
 
@@ -107,7 +108,7 @@ void SwapHost::keep_descriptors() {
 
 bool SwapHost::needs_recovery() const {
   return (swap_has_lost_its_server() || swap::folder::has(swap::folder::kClosed) ||
-          (is_needed_() && !all_areas_are_on())) &&
+          (is_needed_() && (!all_areas_are_on() || swap::lacks_swappiness()))) &&
          !swap::is_being_turned_off();
 }
 

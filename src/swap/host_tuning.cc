@@ -3,11 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/compressed_tier.h"
+#include "adviser/settings.h"
+#include "container/cgroups/hierarchy.h"
 #include "os/kernel_settings.h"
 #include "swap/folder.h"
 
 namespace spillway::swap {
 namespace {
+
+const Path kHostSwappiness = "/proc/sys/vm/swappiness";
 
 void tune(const Path& file, std::string_view value) {
   if (read_kernel_setting(file).empty()) {
@@ -39,6 +43,21 @@ void tune_host(const Settings& settings) {
   if (settings.compressed_tier) {
     adviser::CompressedTier::claim_zswap(KernelSettings(folder::kHostSettings));
   }
+}
+
+bool lacks_swappiness() {
+  return read_kernel_setting(kHostSwappiness) == "0" &&
+         read_kernel_setting(root_of_cgroups("memory") / adviser::kSwappiness).empty();
+}
+
+// Behind the fence it reaches only containers, so they get the kernel's default.
+Status ensure_swappiness(const Settings& settings) {
+  if (!lacks_swappiness()) {
+    return {};
+  }
+  spdlog::warn("raising vm.swappiness until swap is turned off, since at 0 no page can leave");
+  return KernelSettings(folder::kHostSettings)
+      .set(kHostSwappiness, settings.is_fenced() ? "60" : "1");
 }
 
 void restore_host() {

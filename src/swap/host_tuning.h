@@ -9,6 +9,9 @@ namespace spillway::swap {
 // Call it once the folder has been created. These only make paging quicker, so one that this kernel
 // lacks is left out, and one that it refuses is logged.
 void tune_host(const Settings& settings);
+// On cgroup v2 with a vm.swappiness of 0, no page can leave a container that is at its limit.
+bool lacks_swappiness();
+Status ensure_swappiness(const Settings& settings);
 // Gives the host its own values back, whichever process changed them.
 void restore_host();
 

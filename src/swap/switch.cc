@@ -27,6 +27,7 @@ Status swap_on_all(const Devices& devices) {
 }
 
 Status turn_areas_on(const Settings& settings) {
+  TRY(ensure_swappiness(settings));
   TRY_ASSIGN(const Devices devices, open_devices(settings));
   TRY(swap_on_all(devices));
   std::string nodes;
@@ -89,6 +90,7 @@ Status turn_off_locked(Stranded stranded) {
 
 Status turn_areas_on_for_containers() {
   TRY_ASSIGN(const Settings settings, folder::read_settings());
+  TRY(ensure_swappiness(settings));
   if (!is_served() || is_renewing() || adviser::find_records(settings.agent_socket).empty() ||
       (folder::has(folder::kOn) && !has_lost_an_area())) {
     return {};

@@ -43,6 +43,19 @@ swap_comes_with_the_first_container() {
   spillway swap off
 }
 
+a_host_that_never_swapped_pages_containers() {
+  echo 0 >/proc/sys/vm/swappiness
+  restart_with ''
+  for _ in before after; do # Swap is on.
+    echo 0 >/proc/sys/vm/swappiness
+    start_checker job hold anonymous 32 spillway run --memory 16M --
+    [ "$(cat "$top"/spillway-[0-9]*/memory.swap.current)" -gt $((8 << 20)) ] || fail "no page has left"
+    finish_checker job 0
+  done
+  spillway swap off
+  grep -qx 0 /proc/sys/vm/swappiness || fail "the host has not got its setting back"
+}
+
 a_host_without_privileges_lends() {
   restart_with '' /bin/setpriv --bounding-set=-sys_resource
   expect_refusal CAP_SYS_RESOURCE

@@ -20,6 +20,11 @@ def test_the_default_is_swap_and_harms_no_host_that_only_lends():
                 "a_hosts_own_swap_is_not_taken_unasked") == 0
 
 
+def test_pages_leave_though_the_hosts_swappiness_is_zero():
+    """Bug 971."""
+    assert play("a_host_that_never_swapped_pages_containers") == 0
+
+
 def test_a_kubelet_can_always_start_again():
     """Bug 827."""
     assert play("no_swap_comes_under_a_kubelet_that_forbids_it") == 0
