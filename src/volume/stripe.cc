@@ -49,7 +49,11 @@ Stripe::Stripe(StripeRecord record, Members members)
 }
 
 void Stripe::record_damage() {
-  record_.set_damaged_members(members_where(std::mem_fn(&Member::damaged)));
+  const auto is_gone_from_donor = [](const Member& one) {
+    return one.link() != nullptr && one.standing == Standing::kGone;
+  };
+  record_.set_bad_members(members_where(std::mem_fn(&Member::damaged)),
+                          members_where(is_gone_from_donor));
 }
 
 MemberMask Stripe::holders_of(uint32_t column) const {

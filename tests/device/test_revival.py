@@ -295,3 +295,20 @@ def test_the_secret_is_rotated_beside_a_dead_volume(tight_cluster, state, start_
     for host in tight_cluster.hosts:
         host.command("reload")
     assert_same(start_device(tight_cluster[0], SIZE, state=state).read(), data)
+
+
+def test_lost_pages_stay_lost_while_their_donors_are_away(tight_cluster, state, start_device):
+    device = start_device(tight_cluster[0], MIB, state=state)
+    device.fill()
+    for donor in tight_cluster[1:]:
+        donor.pause()
+    for donor in tight_cluster[1:]:
+        donor.restart()
+    wait_until(lambda: device.status()["lost_bytes"] == MIB, "the pages are lost")
+    for donor in tight_cluster[1:]:
+        donor.kill()
+    device.kill()
+    device = start_device(tight_cluster[0], MIB, state=state)
+    assert device.status()["lost_bytes"] == MIB
+    with pytest.raises(nbd.Error, match="EIO"):
+        device.read()
