@@ -70,3 +70,23 @@ def test_a_write_that_hangs_there_holds_up_no_drain(cluster, start_device, freez
         host.lend("64M")
     cluster[1].command("drain", "--timeout", "20")
     assert_same(device.read(), data)
+
+
+@needs_root
+def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_device, freezable_disk):
+    freeze = freezable_disk(cluster[0])
+    hung = start_device(cluster[0], MIB // 2, state=state)
+    data = hung.fill()
+    freeze()
+    client = hung.connect()
+    client.aio_pwrite(data[:4 * PAGE], 0)
+    wait_until(lambda: "local disk does not answer" in hung.log.read_text(), "the write hangs")
+    hung.process.kill()
+    device = start_device(cluster[0], MIB // 2, state=state)
+    try:
+        assert_same(device.read(), data)
+        with pytest.raises(RuntimeError, match="another process is using"):
+            start_device(cluster[0], MIB // 2, state=state)
+    finally:
+        device.kill()  # Closing would wait for the disk.
+    assert hung.process.poll() is None
