@@ -1,6 +1,7 @@
 #include "volume/racks.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/messages.h"
@@ -10,16 +11,18 @@ namespace {
 
 // With so many heard, the rest are not searched for another zone.
 constexpr size_t kHostsThatShowAllZones = 64;
+constexpr Duration kOwnNameCheckInterval = 10s;
 
 }  // namespace
 
 bool Racks::note(const Address& address, const Site& site) {
   bool is_news = false;
   if (site.host == own_.host) {
-    is_news = own_addresses_.insert(address).second;
+    is_news = own_addresses_.try_emplace(address).second;
   } else {
     const auto [entry, is_new] = heard_.try_emplace(address, site);
     is_news = is_new || std::exchange(entry->second, site) != site;
+    is_news |= own_addresses_.erase(address) != 0;
   }
   const std::pair before(count_, known_outside_);
   if (is_news && is_own_rack(site) != (std::ranges::count(neighbours_, address) > 0)) {
@@ -28,6 +31,18 @@ bool Racks::note(const Address& address, const Site& site) {
     recount();
   }
   return std::pair(count_, known_outside_) != before;
+}
+
+bool Racks::take_turn_to_be_probed(const Address& address, Instant now) {
+  const auto own = own_addresses_.find(address);
+  if (own == own_addresses_.end()) {
+    return true;
+  }
+  if (now < own->second) {
+    return false;
+  }
+  own->second = now + kOwnNameCheckInterval;
+  return true;
 }
 
 void Racks::refresh() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +31,8 @@ class Racks {
   bool are_all_listed() const { return all_listed_; }
   // Whether this candidate has turned out to be the borrower's own host.
   bool is_own(const Address& address) const { return own_addresses_.contains(address); }
+  // Such a one is still worth a call now and then: it may be another host, and get another name.
+  bool take_turn_to_be_probed(const Address& address, Instant now);
   bool is_own_rack(const Site& donor) const { return donor.rack == own_.rack; }
   // Whether these donors are in one zone, whose loss a stripe of this shape must survive. The
   // borrower's own counts only if enough hosts are `outside` it. A borrower or a donor that names
@@ -48,8 +49,8 @@ class Racks {
   const VolumeOptions& options_;
   Site own_;  // As a donor there would name it.
   std::vector<Address> neighbours_;
-  std::set<Address> own_addresses_;
-  std::map<Address, Site> heard_;  // Where each host last said that it is.
+  std::map<Address, Instant> own_addresses_;  // With the next turn of each.
+  std::map<Address, Site> heard_;             // Where each host last said that it is.
   size_t count_ = 1;
   bool all_listed_ = true;
   // How many members of a stripe the other zones could hold: for certain, and with unheard hosts.

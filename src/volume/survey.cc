@@ -128,7 +128,7 @@ void Survey::probe(size_t count) {
   for (const size_t goal = offers_.size() + count; offers_.size() < goal && !is_exhausted();) {
     const Candidate& candidate = draw();
     probed_racks_.insert(candidate.rack);
-    if (!context_.racks.is_own(candidate.address)) {
+    if (context_.racks.take_turn_to_be_probed(candidate.address, context_.now())) {
       add_offer(candidate.address);
     }
   }

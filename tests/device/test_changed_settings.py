@@ -121,3 +121,17 @@ def test_larger_slabs_count_in_full_towards_the_borrow_limit(start_cluster, star
         host.restart()
     device.fill()
     assert cluster.lent_bytes() <= 8 * MIB
+
+
+@pytest.mark.idle
+def test_a_donor_that_once_had_the_borrowers_name_is_used_again(start_cluster, start_device):
+    cluster = start_cluster(hosts=3, slab="1M")
+    cluster[2].configure(host="host0")
+    cluster[2].restart()
+    device = start_device(cluster[0], 4 * MIB)
+    data = device.fill()
+    assert device.status()["disk_bytes"] == 4 * MIB
+    cluster[2].configure(host="host2")
+    cluster[2].restart()
+    wait_until(lambda: device.status()["disk_bytes"] == 0, "the pages leave local disk", seconds=60)
+    assert_same(device.read(), data)
