@@ -331,6 +331,12 @@ void Roster::send_to(const Path& state_folder, const Message& message) {
   }
 }
 
+bool Roster::lists(VolumeId volume) const {
+  return std::ranges::any_of(members_, [volume](const Member& member) {
+    return member.record.enrolled && volume_id_for(member.record.enrolment.credential) == volume;
+  });
+}
+
 void Roster::survey(Surveyed done) {
   awaiting_next_survey_.push_back(std::move(done));
   start_survey();

@@ -35,6 +35,8 @@ class Roster {
   // To the borrower whose volume's state is in this folder, if it is connected.
   void send_to(const Path& state_folder, const Message& message);
 
+  bool lists(VolumeId volume) const;
+
   // Calls `done`, later, with figures no older than this call, from all who answer promptly.
   void survey(Surveyed done);
   // The counters of all borrowers so far, as last heard.

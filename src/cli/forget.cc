@@ -85,6 +85,40 @@ std::set<VolumeId> living_volumes(const HostStatus& here, const Inquiries& surve
   return living;
 }
 
+// Donors know a paused volume by the name that its host had when it last called.
+Status add_those_of_renamed_hosts(const std::string& secret, const Inquiries& survey,
+                                  std::set<VolumeId>& living) {
+  std::set<VolumeId> doubtful;
+  for (const HostInquiry& inquiry : survey) {
+    for (const VolumeReport& report : inquiry.volumes) {
+      if (!living.contains(report.volume)) {
+        doubtful.insert(report.volume);
+      }
+    }
+  }
+  Inquiries search;
+  for (const HostInquiry& inquiry : survey) {
+    if (inquiry.problem.empty() && !doubtful.empty()) {
+      search.push_back({.donor = inquiry.donor, .to_look_for = {doubtful.begin(), doubtful.end()}});
+    }
+  }
+  TRY(inquire_about_host("", secret, search));
+  for (const HostInquiry& inquiry : search) {
+    if (!inquiry.problem.empty()) {
+      return failure("{} has stopped answering. Nothing was deleted; run this again",
+                     inquiry.donor.to_string());
+    }
+    for (const VolumeReport& report : inquiry.volumes) {
+      if (report.is_silent == 0 && doubtful.contains(report.volume) &&
+          living.insert(report.volume).second) {
+        fmt::print("A volume is spared, since it lives on the host that is now called {}.\n",
+                   inquiry.donor_name);
+      }
+    }
+  }
+  return {};
+}
+
 Inquiries plan_deletions(const Inquiries& survey, const std::set<VolumeId>& living) {
   Inquiries deletions;
   std::set<std::pair<std::string, VolumeId>> planned;  // A donor may be known by two addresses.
@@ -106,7 +140,7 @@ Inquiries plan_deletions(const Inquiries& survey, const std::set<VolumeId>& livi
 // Fails unless all that was asked for is deleted.
 Status report_deletions(const std::string& host, const Inquiries& deletions) {
   uint64_t total = 0;
-  size_t unfinished = 0;
+  std::vector<std::string> unfinished;
   for (const HostInquiry& deletion : deletions) {
     uint64_t bytes = 0;
     for (const VolumeReport& report : deletion.volumes) {
@@ -117,13 +151,18 @@ Status report_deletions(const std::string& host, const Inquiries& deletions) {
                  count_of(deletion.volumes.size(), "volume"));
     }
     total += bytes;
-    unfinished += deletion.volumes.size() < deletion.to_forget.size() ? 1 : 0;
+    if (deletion.volumes.size() < deletion.to_forget.size()) {
+      unfinished.push_back(deletion.donor_name.empty() ? deletion.donor.to_string()
+                                                       : deletion.donor_name);
+    }
   }
   fmt::print("Freed {} that was held for {}.\n", format_size(total), host);
   name_unanswered(deletions);
-  if (unfinished != 0) {
-    return failure("{} did not delete all that was listed: run this again",
-                   count_of(unfinished, "donor"));
+  if (!unfinished.empty()) {
+    return failure(
+        "some slabs are left, and a donor takes no third host's word that {0} is gone. Run "
+        "`spillway forget {0}` on {1}",
+        host, fmt::join(unfinished, ", "));
   }
   return {};
 }
@@ -146,7 +185,9 @@ Result<int> forget(const ForgetOptions& options) {
   } else {
     TRY(check_that_host_is_gone(host, survey));
   }
-  Inquiries deletions = plan_deletions(survey, living_volumes(here, survey));
+  std::set<VolumeId> living = living_volumes(here, survey);
+  TRY(add_those_of_renamed_hosts(terms.secrets.front(), survey, living));
+  Inquiries deletions = plan_deletions(survey, living);
   if (deletions.empty()) {
     fmt::print("No donor that answered holds slabs of a dead volume of {}.\n", host);
     return 0;
@@ -161,7 +202,7 @@ Result<int> forget(const ForgetOptions& options) {
 void add_forget_command(Command program) {
   const auto options = std::make_shared<ForgetOptions>();
   Command command =
-      program.subcommand("forget", "Have every donor delete the slabs of a host that is gone");
+      program.subcommand("forget", "Have donors delete the slabs of a host that is gone");
   const auto take_host = [options](std::string_view name) -> Status {
     options->host = name;
     return name.empty() ? failure("expected the name of a host") : Status();

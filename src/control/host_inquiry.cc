@@ -37,10 +37,8 @@ class Inquirer final : private Call::Caller {
   Status on_welcome(Site donor, std::span<const SlabReport> /*slabs*/) override {
     inquiry_.donor_name = std::move(donor.host);
     inquiry_.donor_key = call_.donor_key();
-    if (flag_ == kFlagListHost) {
-      ask_about({});
-    }
-    for (const VolumeId volume : inquiry_.to_forget) {
+    for (const VolumeId volume :
+         flag_ == kFlagListHost ? inquiry_.to_look_for : inquiry_.to_forget) {
       ask_about(volume);
     }
     return {};

@@ -15,6 +15,8 @@ namespace spillway {
 struct HostInquiry {
   Address donor;
   std::vector<VolumeId> to_forget;  // With none, the donor only lists them.
+  // Each that lives on the donor's own host is listed as heard. Zero stands for no volume.
+  std::vector<VolumeId> to_look_for = {VolumeId{}};
 
   // What came of it.
   std::string donor_name;             // Empty if the donor never said.

@@ -16,6 +16,10 @@ VolumeReport report_on(const Tenant& tenant) {
 }  // namespace
 
 std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name& subject) {
+  if (const auto& is_own = ledger.options().is_own_volume;
+      is_own && subject.id_part() != VolumeId{} && is_own(subject.id_part())) {
+    return {{.volume = subject.id_part()}};
+  }
   const std::string host = subject.host_part().escaped();
   std::vector<VolumeReport> volumes;
   for (const auto& [token, tenant] : ledger.tenants()) {
@@ -28,15 +32,16 @@ std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name&
   return volumes;
 }
 
-std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject,
-                                        const Address& caller) {
+std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, const Address& caller,
+                                        const std::optional<Address>& called) {
   const std::string host = subject.host_part().escaped();
-  const bool is_host_silent =
+  const bool is_donors_decision =
+      called && caller.ip == called->ip &&
       std::ranges::all_of(list_volumes_of_host(ledger, subject), &VolumeReport::is_silent);
   std::vector<VolumeReport> deleted;
   for (auto& [token, tenant] : ledger.tenants()) {
     if (tenant.host == host && tenant.volume_id == subject.id_part() && tenant.expired &&
-        !tenant.slabs.empty() && (is_host_silent || caller.ip == tenant.origin)) {
+        !tenant.slabs.empty() && (is_donors_decision || caller.ip == tenant.origin)) {
       spdlog::warn("told by {} to forget {} of {}: deleting its {}", caller.to_string(),
                    tenant.name, host, format_size(tenant.held_bytes()));
       deleted.push_back(report_on(tenant));

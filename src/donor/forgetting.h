@@ -9,10 +9,13 @@
 namespace spillway {
 
 // Those that hold slabs here or are connected, as many as fit in a reply. The silent come last.
+// If the subject's volume is one that this donor's own agent lists, there is only that.
 std::vector<VolumeReport> list_volumes_of_host(const Ledger& ledger, const Name& subject);
 
 // Deletes the volume's slabs, and returns what it deleted. That is nothing unless its lease has run
-// out. While other volumes of its host are talking, only a caller on that host is obeyed.
-std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, const Address& caller);
+// out. A caller on the volume's host is obeyed, and one on the donor's while all that host's
+// volumes are silent. No other is: the secret alone must not destroy a paused host's pages.
+std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, const Address& caller,
+                                        const std::optional<Address>& called);
 
 }  // namespace spillway

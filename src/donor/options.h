@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/clock.h"
 #include "base/size.h"
 #include "env/address.h"
 #include "protocol/cluster.h"
+#include "protocol/messages.h"
 
 namespace spillway {
 
@@ -54,6 +56,9 @@ struct DonorOptions {
   uint64_t save_size = 4 * kMiB;  // Of all the writes through at once, or one save of a quiet slab.
   // How much parking to have under way at once, if that is more than a few slabs.
   uint64_t parking_window = 64 * kMiB;
+
+  // Whether a volume lives on this host, by whatever name its donors know that.
+  std::function<bool(VolumeId)> is_own_volume;
 
   bool writes_through() const { return has_disk && unsaved_limit == 0; }
 };

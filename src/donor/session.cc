@@ -263,9 +263,10 @@ Status Session::serve_operator(const Header& request, Bytes body) {
   if (!subject) {
     return failure("it sent a malformed request to forget a host");
   }
-  const std::vector<VolumeReport> volumes = (request.flags & kFlagForget) != 0
-                                                ? forget_volume(ledger_, *subject, peer())
-                                                : list_volumes_of_host(ledger_, *subject);
+  const std::vector<VolumeReport> volumes =
+      (request.flags & kFlagForget) != 0
+          ? forget_volume(ledger_, *subject, peer(), channel_.own_address())
+          : list_volumes_of_host(ledger_, *subject);
   channel_.send({.kind = Kind::kReply, .flags = request.flags, .request = request.request},
                 std::as_bytes(std::span(volumes)));
   return {};

@@ -147,3 +147,43 @@ def test_it_refuses_on_a_host_whose_name_another_has_too(cleanup, start_cluster,
     paused.process.send_signal(signal.SIGCONT)
     assert_same(paused.read(), data)
     assert result.returncode == 1 and cluster[0].status()["listen"] in result.stderr
+
+
+@pytest.fixture
+def paused_device(cleanup, cluster, start_device):
+    """One on the first host whose leases have run out. Gives a call that resumes and checks it."""
+    device = start_device(cluster[0], SIZE)
+    data = device.fill()
+    device.process.send_signal(signal.SIGSTOP)
+    cleanup.callback(device.process.send_signal, signal.SIGCONT)
+    await_silence(cluster)
+
+    def check():
+        device.process.send_signal(signal.SIGCONT)
+        assert_same(device.read(), data)
+
+    return check
+
+
+def test_another_hosts_secret_deletes_nothing(cleanup, cluster, paused_device):
+    secret = (cluster.directory / "secret").read_bytes().strip()
+    [borrower] = cluster[0].status()["borrowers"]
+
+    def is_obeyed(donor, source):
+        caller = wire.Caller(donor, secret, source, role=wire.WITNESS)
+        cleanup.callback(caller.socket.close)
+        caller.send(wire.FAREWELL, flags=wire.FORGET,
+                    body=struct.pack("<120sq", b"\0host0", borrower["volume_id"]))
+        return caller.receive().body != b""
+
+    assert not any([is_obeyed(donor, "127.254.0.1") for donor in cluster[1:]])
+    assert is_obeyed(cluster[1], wire.address_of(cluster[1].status()["listen"])[0])
+    paused_device()
+
+
+def test_it_spares_the_volumes_of_a_host_that_has_been_renamed(cluster, paused_device):
+    cluster[0].configure(host="renamed")
+    cluster[0].restart()
+    said = cluster[1].command("forget", "host0").stdout
+    paused_device()
+    assert "renamed" in said
