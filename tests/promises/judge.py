@@ -79,7 +79,8 @@ class Verdicts:
 
 
 def in_force(record, borrower, figures):
-    """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so.
+    """From each time on, the promises that forbid this volume to lose a page. Once lapsed, a promise stays so
+    for a program, and for a device until that is whole again.
 
     Faults add up until a status that was asked for after them has said that the volume is whole.
     Where hosts have zones, a zone takes the place of a rack.
@@ -88,9 +89,10 @@ def in_force(record, borrower, figures):
     (most, racks_needed), name = SURVIVES[borrower["protection"]], borrower["name"]
     allowed, tried = {"B1", "B4", "B6", "F1", "F2", "F9", "M2", "M4", "S1", "S3"}, {"B1"}
     allowed |= ON_TRIAL
+    at_first = set(allowed)
     lost, reclaimed, drained, slow, last_fault = set(), set(), set(), set(), 0
     wholes = [
-        {"e": "whole", "t": status["done"], "asked": status["t"]}
+        {"e": "whole", "t": status["done"], "asked": status["t"], "lost": own["lost_bytes"]}
         for status, own in figures
         if own["responsive"] and not own["degraded_bytes"]
     ]
@@ -119,6 +121,9 @@ def in_force(record, borrower, figures):
             continue
         if kind == "whole" and e["asked"] > last_fault:
             lost, reclaimed = set(), set()
+            # A program may yet touch a page that it was told of as lost.
+            if "size" in borrower and not e["lost"]:
+                allowed = set(at_first)
         elif kind == "let go" and e["name"] == name:
             return timeline + [(e["t"], {"G8"})]
         elif kind == "rewritten" and name in e["names"]:
@@ -192,6 +197,8 @@ class Client:
 
 
 class DeviceClient(Client):
+    steady_by = ["B2"]
+
     def lines(self):
         return self.record.requests.get(self.name, [])
 
@@ -201,6 +208,7 @@ class DeviceClient(Client):
         Time is the line number. `floor` has, for each cell, when the latest such write began, and
         `zeroed` when the last trim was answered.
         """
+        self.judge_steadiness()
         floor = numpy.zeros(self.borrower["size"] // CELL, numpy.int32)
         zeroed, writes, pending, errors = floor.copy(), {}, {}, []
         for line, text in enumerate(self.lines(), 1):
@@ -261,6 +269,36 @@ class DeviceClient(Client):
                 ["F14"], self.end["status"] is None, f"{self.label} ends with {self.end['status']}"
             )
 
+    def judge_steadiness(self):
+        """Of writes that overlap, or were cut off, the first read settles which has happened.
+
+        So a read must not get a write that had ended before an earlier read got another. `seen` has
+        what the last read of each cell got, and `seen_at` when that read began.
+        """
+        lines = [text.split() for text in self.lines()]
+        ends = {int(words[1]): at for at, words in enumerate(lines) if words[0] == "<"}
+        seen, seen_at, trim_ends = numpy.zeros((3, self.borrower["size"] // CELL), numpy.int64)
+        reads = {}
+        for at, (sign, number, _, *rest) in enumerate(lines):
+            if sign == ">":
+                cells = slice(int(rest[1]) // CELL, (int(rest[1]) + int(rest[2])) // CELL)
+                if rest[0] == "T":
+                    trim_ends[cells] = trim_ends[cells].clip(ends.get(int(number), len(lines)))
+                elif rest[0] == "R":
+                    reads[number] = cells, at, seen[cells].copy(), seen_at[cells].copy()
+            elif number in reads and rest[0] == "0":
+                cells, began, earlier, earlier_at = reads.pop(number)
+                counts, writers = numpy.array([run.split(":") for run in rest[1:]], numpy.int64).T
+                got = writers.repeat(counts)
+                ended = numpy.repeat([ends.get(each, len(lines)) for each in writers], counts)
+                ended = numpy.where(got == 0, trim_ends[cells], ended)
+                self.verdicts.add(
+                    self.steady_by,
+                    not ((got != earlier) & (ended < earlier_at)).any(),
+                    f"{self.label} reads other bytes than before, with no write between, in line {at}",
+                )
+                seen[cells], seen_at[cells] = got, began
+
     @staticmethod
     def wrong(runs, first, floor_then, floor, zeroed, writes, pending):
         at = first
@@ -290,6 +328,8 @@ class DeviceClient(Client):
 class RevivedDeviceClient(DeviceClient):
     """A device whose record has a line `x 0 TIME` after each kill, once its clients have gone."""
 
+    steady_by = ["B2", "R1"]
+
     def lines(self):
         """The record, with an answer for each request that a kill cut off, and without its hangups."""
         lines, pending, hangups = [], set(), []
@@ -305,37 +345,6 @@ class RevivedDeviceClient(DeviceClient):
                 pending ^= {number}
                 lines.append(text)
         return lines + hangups
-
-    def judge(self):
-        """A write that was cut off has happened or not, and the first read settles which.
-
-        So a read must not get a write that had ended before an earlier read got another. `seen` has
-        what the last read of each cell got, and `seen_at` when that read began.
-        """
-        super().judge()
-        lines = [text.split() for text in self.lines()]
-        ends = {int(words[1]): at for at, words in enumerate(lines) if words[0] == "<"}
-        seen, seen_at, trim_ends = numpy.zeros((3, self.borrower["size"] // CELL), numpy.int64)
-        reads = {}
-        for at, (sign, number, _, *rest) in enumerate(lines):
-            if sign == ">":
-                cells = slice(int(rest[1]) // CELL, (int(rest[1]) + int(rest[2])) // CELL)
-                if rest[0] == "T":
-                    trim_ends[cells] = trim_ends[cells].clip(ends.get(int(number), len(lines)))
-                elif rest[0] == "R":
-                    reads[number] = cells, at, seen[cells].copy(), seen_at[cells].copy()
-            elif number in reads and rest[0] == "0":
-                cells, began, earlier, earlier_at = reads.pop(number)
-                counts, writers = numpy.array([run.split(":") for run in rest[1:]], numpy.int64).T
-                got = writers.repeat(counts)
-                ended = numpy.repeat([ends.get(each, len(lines)) for each in writers], counts)
-                ended = numpy.where(got == 0, trim_ends[cells], ended)
-                self.verdicts.add(
-                    ["B2", "R1"],
-                    not ((got != earlier) & (ended < earlier_at)).any(),
-                    f"{self.label} reads other bytes than before, with no write between, in line {at}",
-                )
-                seen[cells], seen_at[cells] = got, began
 
 
 class ProgramClient(Client):
@@ -441,6 +450,11 @@ def judge_reclaims(record, add):
             if e["all"]
             else after["lent_bytes"] - after["offer_bytes"]
         )
+        had, has = (each["lent_bytes"] + each["local_lent_bytes"] for each in (before, after))
+        # Leases that were granted between the two looks hide as much of what was freed.
+        granted = after.get("leases_granted", 0) - before.get("leases_granted", 0)
+        freed = had - has + granted * after.get("slab_bytes", 0)
+        left = max(left, min(e.get("asked", 1) - freed, has) if not e["all"] else 0)
         add(
             ["B3"]
             + ["L2"] * bool(before["local_lent_bytes"])
@@ -453,6 +467,42 @@ def judge_reclaims(record, add):
             e["resident"] <= after["lent_bytes"] + 64 * M,
             f"{e['host']} still has {e['resident'] // M} MiB resident",
         )
+
+
+def judge_lending_after_reclaims(record, add):
+    """Until a host is told to lend again, it lends no more than it has shown as its offer."""
+    most, since = {}, {}
+    for e in record.of("reclaim", "offer", "status"):
+        host = e["host"]
+        if e["e"] == "offer" or e["e"] == "reclaim" and e["status"]:
+            since.pop(host, None)
+        elif e["e"] == "reclaim":
+            most[host], since[host] = e["after"]["offer_bytes"], e["t"] + e["seconds"]
+        elif e["t"] >= since.get(host, math.inf):
+            most[host] = max(most[host], e["offer_bytes"])
+            add(["B3", "F13"], e["lent_bytes"] <= most[host], f"{host} lends again after a reclaim")
+
+
+def times_without_faults(record):
+    """Each lasts from a calm, or from when all faults since have ended, until the next fault."""
+    changes = [(e["t"], e["e"], (e.get("kind"), e.get("who"))) for e in record.of("calm", "fault", "over")]
+    for e in record.of("reclaim", "raw reclaim"):
+        changes.append((e["done"], "over", ("reclaim", e["host"])))
+    changes += [(e["t"], "over", ("drain", e["host"])) for e in record.of("drain", status=0)]
+    for e in record.of("loss"):
+        changes += [(e["t"], "fault", ("away", host)) for host in e["hosts"]]
+        changes.append((e["done"], "over", ("loss", None)))
+    changes += [(e["t"], "over", ("away", e["host"])) for e in record.of("status")]
+    times, under_way, since = [], Counter(), None
+    for t, change, fault in sorted(changes, key=operator.itemgetter(0)):
+        if change == "fault":
+            under_way[fault] += 1
+            times += [] if since is None else [(since, t)]
+            since = None
+        elif change == "calm" or fault in under_way:
+            under_way = Counter() if change == "calm" else under_way - Counter([fault])
+            since = t if since is None and not under_way else since
+    return times + ([] if since is None else [(since, record.events[-1]["t"])])
 
 
 def judge_statuses(record, add):
@@ -514,6 +564,7 @@ def judge(record, verdicts):
     verdicts.scenario, add = record.name, verdicts.add
     faults, finish = [e["t"] for e in record.of("fault")], record.events[-1]["t"]
     calms = [(e["t"], min([t for t in faults if t > e["t"]] + [finish])) for e in record.of("calm")]
+    faultless = times_without_faults(record)
     figures, statuses = defaultdict(list), record.of("status")
     for status in statuses:
         for own in status["borrowers"]:
@@ -525,7 +576,7 @@ def judge(record, verdicts):
             figures[name] = [(s, own) for s in statuses if (own := combined(s, name, volumes))]
         kind = DeviceClient if "size" in borrower else ProgramClient
         client = (RevivedDeviceClient if name in revived else kind)(
-            record, verdicts, borrower, figures[name], calms
+            record, verdicts, borrower, figures[name], faultless
         )
         client.judge()
         for since, to in calms[1:]:
@@ -538,6 +589,7 @@ def judge(record, verdicts):
                 first = next((t for t, degraded in seen if not degraded), seen[-1][0])
                 add(["F5"], first <= 30, f"{client.label} is still degraded after {first:.0f} s")
     judge_reclaims(record, add)
+    judge_lending_after_reclaims(record, add)
     judge_statuses(record, add)
     for e in record.of("drain", status=0):
         add(["M1"], not e["holds"], f"{e['host']} holds {e['holds']} bytes after its drain")

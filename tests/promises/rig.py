@@ -337,14 +337,14 @@ class Host(Node):
         self.rig.log("fault", kind="reclaim", who=self.name)
         answer, seconds = self.command("reclaim", size), now() - began
         resident = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * 4096
-        brief = lambda s: {
-            k: s[k] for k in ("lent_bytes", "local_lent_bytes", "offer_bytes", "volumes")
-        }
+        kept = "lent_bytes local_lent_bytes offer_bytes volumes leases_granted slab_bytes".split()
+        brief = lambda s: {k: s[k] for k in kept}
         self.rig.log(
             "reclaim",
             began,
             host=self.name,
             all=size == EVERYTHING,
+            asked=size,
             seconds=seconds,
             resident=resident,
             status=answer.returncode,
