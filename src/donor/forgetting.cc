@@ -36,7 +36,7 @@ std::vector<VolumeReport> forget_volume(Ledger& ledger, const Name& subject, con
                                         const std::optional<Address>& called) {
   const std::string host = subject.host_part().escaped();
   const bool is_donors_decision =
-      called && caller.ip == called->ip &&
+      called && (caller.ip == called->ip || ledger.env().network.calls_from(caller, *called)) &&
       std::ranges::all_of(list_volumes_of_host(ledger, subject), &VolumeReport::is_silent);
   std::vector<VolumeReport> deleted;
   for (auto& [token, tenant] : ledger.tenants()) {
