@@ -16,9 +16,9 @@ After one build, `scripts/run-tests ci` has three phases. Each cell has cores of
 
 | | | |
 |---|---|---|
-| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, seven at a time; then those that time a stall, four at a time |
+| 8: the machine's swap | 6: the shared parts, unit tests, sanitized builds | 18: the swap engine's guests, six at a time; then those that time a stall, four at a time |
 | 24: the pager, and lint | 8: sanitized tests, fuzzing, the soak | |
-| 12: tests with deadlines | 20: the pager's guests, eight at a time | |
+| 12: tests with deadlines | 20: the pager's guests, six at a time | |
 
 The pager's repeats run by themselves after the second, as they did before: in the first whole run, `sort` on a full pool shared the disk with all of that phase, and passed its 240 s.
 Other repeats and planted bugs are in the stage that their other marks give them. Guests are dealt out evenly from all files; before, the eight with four busy processors ran at once.

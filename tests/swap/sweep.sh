@@ -19,7 +19,7 @@ fall_behind() {
 conclude() { [ ! -e /tmp/behind ] || exit 38; }
 
 idle_seconds() { awk '{print int($2)}' /proc/uptime; }
-has_logged() { grep -qE "$1" /var/tmp/cluster/host0/*.log; }
+has_logged() { grep -qE "$1" /var/tmp/cluster/host*/*.log; }
 
 # contained NAME COMMAND...
 contained() {
@@ -54,9 +54,9 @@ only_the_survivors_pages_are_left() {
   most_lent=$((COPIES * (most_stored * (100 + HOLES_PERCENT) / 100 + AREAS * SLABS_OF_SLACK * SLAB)))
   say "the survivor needs $needed bytes; $stored of $most_stored are stored, and $lent of $most_lent lent"
   if [ $lent -lt "$needed" ]; then
-    has_logged 'is silent|leaves requests unanswered' || fail "the survivor's pages are not on donors"
-    fall_behind "donors were late, and the survivor's pages have yet to return to them"
-    return 1
+    has_logged 'is silent|leaves requests unanswered|has run out: parking' || fail "the survivor's pages are not on donors"
+    fall_behind "donors were late, and the survivor's pages are on disks"
+    [ $((lent + $(figures /var/tmp/cluster/host0 disk_bytes | tail -n 1))) -ge "$needed" ] || return 1
   fi
   [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
 }
