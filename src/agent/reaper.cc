@@ -53,7 +53,8 @@ Reaper::Reaper(const Environment& env, BorrowerRecords& records, const Terms& te
   timer_->set_soon();
 }
 
-void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death) {
+void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death,
+                     const std::vector<Address>& known) {
   if (death == Death::kKnown && !(dead.donors.empty() && dead.marker.empty())) {
     records_.save_death(key, dead);
   }
@@ -69,6 +70,9 @@ void Reaper::release(const BorrowerRecords::Key& key, const Enrolment& dead, Dea
   for (const Address& donor : dead.donors) {
     enqueue(donor, volume);
   }
+  const std::set<Address> first(known.begin(), known.end());
+  std::ranges::stable_partition(ready_,
+                                [&](const Address& donor) { return first.contains(donor); });
   timer_->set_soon();
 }
 
@@ -112,16 +116,15 @@ void Reaper::send_some() {
     const auto due = to_repeat_.extract(to_repeat_.begin());
     enqueue(due.mapped().first, due.mapped().second);
   }
-  for (; !resting_.empty() && resting_.front().first <= env_.clock.now(); resting_.pop_front()) {
-    ready_.push_back(resting_.front().second);
-  }
-  while (!ready_.empty()) {
+  const Instant now = env_.clock.now();
+  const auto one_has_rested = [&] { return !resting_.empty() && resting_.front().first <= now; };
+  while (!ready_.empty() || one_has_rested()) {
     const size_t calls = backlogs_.size() - ready_.size() - resting_.size();
     if (calls >= kMaxCalls || (calls >= kCallsWhenShort && is_short_of_descriptors())) {
       break;
     }
-    const Address donor = ready_.front();
-    ready_.pop_front();
+    const Address donor = ready_.empty() ? resting_.front().second : ready_.front();
+    ready_.empty() ? resting_.pop_front() : ready_.pop_front();
     Backlog& backlog = backlogs_.at(donor);
     const DeadVolume& volume = *backlog.volumes.front();
     backlog.message = ReleaseMessage::send(
@@ -131,7 +134,7 @@ void Reaper::send_some() {
   if (!to_repeat_.empty()) {
     timer_->set_no_later_than(to_repeat_.begin()->first);
   }
-  if (!resting_.empty()) {
+  if (!resting_.empty() && !one_has_rested()) {
     timer_->set_no_later_than(resting_.front().first);
   }
 }
@@ -163,7 +166,7 @@ void Reaper::on_message_ended(Address donor) {
   if (backlog.volumes.empty()) {
     backlogs_.erase(donor);
   } else if (confirmed) {
-    ready_.push_back(donor);
+    ready_.push_front(donor);
   } else {
     resting_.emplace_back(now + kRestAfterFailure, donor);
   }

@@ -19,8 +19,10 @@ class Reaper {
   // `terms` are read anew for each message.
   Reaper(const Environment& env, BorrowerRecords& records, const Terms& terms);
 
-  // Its record is removed when all its donors have been told.
-  void release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death);
+  // Its record is removed when all its donors have been told. Those that are `known` to have had
+  // slabs come first.
+  void release(const BorrowerRecords::Key& key, const Enrolment& dead, Death death,
+               const std::vector<Address>& known);
   // Says no more of a volume with a state folder that has enrolled, whatever it was taken for.
   void spare(const Enrolment& living);
 
@@ -50,7 +52,8 @@ class Reaper {
   Environment env_;
   BorrowerRecords& records_;
   const Terms& terms_;
-  // Each of these donors is ready, resting or being called.
+  // Each of these donors is ready, resting or being called. A call that fails takes seconds, so
+  // those that have rested after one give way to all that are ready.
   std::map<Address, Backlog> backlogs_;
   std::deque<Address> ready_;
   std::deque<std::pair<Instant, Address>> resting_;

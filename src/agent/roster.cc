@@ -282,6 +282,7 @@ void Roster::check_absent() {
 
 void Roster::reap(Members::iterator dead, Death death) {
   BorrowerRecord& record = dead->record;
+  const std::vector<Address> known_donors = record.enrolment.donors;
   if (record.enrolled && !std::exchange(record.exited, true)) {
     // Another process may have revived the volume, and died before it could enrol.
     if (dead->may_have_more_donors ||
@@ -294,7 +295,7 @@ void Roster::reap(Members::iterator dead, Death death) {
       records_.save_until_reboot(dead->key, record);
     }
   }
-  reaper_.release(dead->key, record.enrolment, death);
+  reaper_.release(dead->key, record.enrolment, death, known_donors);
   remove(dead);
 }
 
