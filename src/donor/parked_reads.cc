@@ -41,9 +41,9 @@ void ParkedReads::forget(const Slab& slab) {
 
 // Null if no read may start now.
 std::list<ParkedReads::Read>* ParkedReads::next_queue() {
-  std::list<Read>& queue = urgent_.empty() ? waiting_ : urgent_;
   const size_t most = yielding_ ? kMaxStartedWhenYielding : kMaxStarted;
-  return !queue.empty() && started_.size() < most ? &queue : nullptr;
+  const bool may_start = !(urgent_.empty() && waiting_.empty()) && started_.size() < most;
+  return may_start ? &turns_.next(urgent_, waiting_) : nullptr;
 }
 
 void ParkedReads::advance() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "donor/read_turns.h"
 #include "donor/slab.h"
 
 namespace spillway {
@@ -17,7 +18,7 @@ class ParkedReads {
 
   explicit ParkedReads(Clock& clock);
 
-  // An urgent read goes before the others that are waiting.
+  // An urgent read goes before most others that are waiting.
   void read(const void* asker, Slab& slab, std::vector<Extent> extents, bool urgent, Done done);
   // Meanwhile they go one at a time, and leave the disk to the parking.
   void set_yielding(bool yielding);
@@ -39,6 +40,7 @@ class ParkedReads {
 
   std::list<Read> urgent_;
   std::list<Read> waiting_;
+  ReadTurns turns_;
   std::list<Read> started_;
   std::list<Read> orphans_;
   bool yielding_ = false;

@@ -391,7 +391,7 @@ bool Session::may_start_disk_read() const {
 
 void Session::start_disk_reads() {
   while (may_start_disk_read()) {
-    std::list<QueuedRead>& queue = queued_demands_.empty() ? queued_reads_ : queued_demands_;
+    std::list<QueuedRead>& queue = read_turns_.next(queued_demands_, queued_reads_);
     queued_extents_ -= queue.front().extents.size();
     start_disk_read(std::move(queue.front()));
     queue.pop_front();

@@ -103,8 +103,9 @@ class Session final : public Owner, private Channel::Receiver, private WritePoli
   size_t writes_held_ = 0;
   size_t disk_reads_ = 0;  // Those that ParkedReads has.
   std::list<QueuedRead> queued_demands_;
-  std::list<QueuedRead> queued_reads_;  // Those go after the demands.
-  size_t queued_extents_ = 0;           // Of both.
+  std::list<QueuedRead> queued_reads_;
+  size_t queued_extents_ = 0;  // Of both.
+  ReadTurns read_turns_;
   std::unique_ptr<Timer> disk_read_timer_;
   std::shared_ptr<void> alive_ = std::make_shared<bool>();
   Channel channel_;

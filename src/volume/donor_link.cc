@@ -14,6 +14,7 @@ constexpr Duration kRememberTrouble = 30s;
 constexpr Duration kRememberDebts = 7 * 24h;  // A donor that restarts still has its slabs.
 // Trying such a donor again costs a fraction of a second.
 constexpr Duration kRememberSlowDisk = 10s;
+constexpr Duration kDonorsDiskStallsAfter = 1s;
 constexpr int kDiskReadsRemembered = 4;
 
 }  // namespace
@@ -87,6 +88,11 @@ void DonorLink::distrust(Duration time) {
 
 Duration DonorLink::disk_wait() const {
   return std::max(usual_disk_wait(), current_disk_wait());
+}
+
+bool DonorLink::has_stalled_disk() const {
+  return context_.now() >= last_disk_read_ + kDonorsDiskStallsAfter &&
+         current_disk_wait() >= kDonorsDiskStallsAfter;
 }
 
 // A slow disk gets no reads by which to show that it has recovered, so it is forgotten.

@@ -58,6 +58,8 @@ class DonorLink final : private Call::Caller {
   bool is_slow() const { return has_slow_disk() || speed_.is_slow(); }
   // How long reads of its parked slabs have lately taken, or the oldest has waited so far.
   Duration disk_wait() const;
+  // It has owed a read of a parked slab for a while, and ended none.
+  bool has_stalled_disk() const;
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
   void condemn();
   // The pages of a read or a write have changed on their way. It hangs up, and calls again.

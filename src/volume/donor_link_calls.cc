@@ -184,7 +184,7 @@ void DonorLink::on_end(const Channel::Ending& ending) {
     ++context_.totals.failed_handshakes;
   }
   if (ending.violation && !is_distrusted()) {
-    distrust();
+    distrust(kAvoidBadLink);
     spdlog::warn("{} is unusable: {}", describe(), ending.violation->message);
   } else if (turned_away_ == kTurnedAwayOnPurpose) {
     spdlog::warn(

@@ -18,6 +18,7 @@ constexpr size_t kYieldingMoves = 2;
 constexpr Duration kBurst = 1ms;
 constexpr size_t kUnpacedMoves = 3;
 constexpr size_t kMovesKeptForRescues = 4;
+constexpr size_t kMovesLeftToStalledDisks = 4;
 
 // Compaction starts when holes are this large a part of the live pages, beyond the open stripes.
 // A pager soon refills its holes, so those that it can are left alone for a while.
@@ -72,6 +73,7 @@ void Mover::step(bool look_around) {
     choose_at_ = Instant::max();
     release_useless_members();
     begin(choose(now));
+    abandon_stalled_moves();
   }
   if (job_) {
     work(now);
@@ -92,12 +94,31 @@ void Mover::release_useless_members() {
   });
 }
 
+// They make way for a job that can get on. The oldest stay, in case their disks are only slow.
+void Mover::abandon_stalled_moves() {
+  if (!job_ || job_->stripe->awaits_stalled_disk()) {
+    return;
+  }
+  std::vector<Move*> stalled;
+  for (Move& move : moves_) {
+    if (move.awaits_stalled_disk()) {
+      stalled.push_back(&move);
+    }
+  }
+  std::ranges::stable_sort(stalled, {}, &Move::began);
+  for (; stalled.size() > kMovesLeftToStalledDisks; stalled.pop_back()) {
+    page_ins_.abandon(*stalled.back());
+    context_.wake();
+  }
+}
+
 std::optional<Mover::Job> Mover::choose(Instant now) {
   const bool compact = should_compact(now);
   const auto rank = [this](const Job& job) {
     const bool begun = job_ && job_->stripe == job.stripe;
     // Among repairs the most endangered comes first. Otherwise, what was begun is finished.
-    return std::tuple(job.reason, job.reason < Reason::kRepair && begun, job.priority, begun);
+    return std::tuple(!job.stripe->awaits_stalled_disk(), job.reason,
+                      job.reason < Reason::kRepair && begun, job.priority, begun);
   };
   std::optional<Job> best;
   uint64_t backlog_pages = 0;
@@ -375,6 +396,12 @@ void Mover::Move::start(Mover& mover, std::span<const PageNumber> pages) {
   const auto client =
       job_.reason == Reason::kRescue ? PageIns::Client::kRescuer : PageIns::Client::kMover;
   CHECK(mover.page_ins_.submit(pages, data_.data(), Urgency::kReadAhead, client, *this));
+}
+
+bool Mover::Move::awaits_stalled_disk() const {
+  const Stripe* const source =
+      is_busy() && !writing_ ? mover_->layout_.stripe_at(source_) : nullptr;
+  return source != nullptr && source->awaits_stalled_disk();
 }
 
 void Mover::Move::complete(PageMask lost) {

@@ -60,6 +60,8 @@ class Mover {
     void start(Mover& mover, std::span<const PageNumber> pages);
     bool is_busy() const { return mover_ != nullptr; }
     bool is_from(const Stripe& stripe) const { return is_busy() && source_ == stripe.index(); }
+    bool awaits_stalled_disk() const;
+    Instant began() const { return began_; }
 
    private:
     void complete(PageMask lost) override;
@@ -77,6 +79,7 @@ class Mover {
   };
 
   void release_useless_members();
+  void abandon_stalled_moves();
   std::optional<Job> choose(Instant now);
   std::optional<Job> job_for(Stripe& stripe, bool compact) const;
   bool is_left_behind(const Stripe& stripe) const;

@@ -245,7 +245,8 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
   const bool awaits_more = patient && page.in_vain != 0 && (at_hand & ~page.in_vain) == 0 &&
                            ((usable | awaited(stripe)) & ~page.in_vain) != 0;
   const bool is_stranded = awaits_more || !can_read(page, location, at_hand);
-  batch.stranded = (batch.stranded & ~bit(index)) | (is_stranded ? bit(index) : 0);
+  const bool may_wait_long = is_stranded || stripe.awaits_stalled_disk();
+  batch.stranded = (batch.stranded & ~bit(index)) | (may_wait_long ? bit(index) : 0);
   const bool is_readable = can_read(page, location, usable);
   if (!is_readable &&
       (!patient || !can_read(page, location, usable | (awaited(stripe) & ~page.failed)))) {

@@ -55,7 +55,8 @@ class PageIns {
     PageMask wanted;
     PageMask lost;
     PageMask to_plan;
-    PageMask stranded;  // Those that wait for donors which are silent or refuse.
+    PageMask
+        stranded;  // Those that wait for donors which are silent, refuse or have stalled disks.
     Instant started;
     Instant check_at;
     Duration waited;

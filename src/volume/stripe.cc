@@ -96,6 +96,16 @@ bool Stripe::has_slow_donor() const {
   return members_where([](Member& one) { return one.link() && one.link()->is_slow(); }) != 0;
 }
 
+bool Stripe::awaits_stalled_disk() const {
+  const MemberMask stalled = members_where([](const Member& one) {
+    return one.standing >= Standing::kParked && !one.is_gone() && one.link()->has_stalled_disk();
+  });
+  const auto answers = [](const Member& one) {
+    return !one.is_gone() && one.reach() < Reach::kSilent;
+  };
+  return stalled != 0 && !is_enough(members_where(answers) & ~stalled);
+}
+
 bool Stripe::is_degraded() const {
   return exposed || std::ranges::any_of(members_, &Member::is_impaired);
 }

@@ -72,6 +72,7 @@ class Stripe {
 
   bool is_sound() const;  // Every member would take a write now.
   bool has_slow_donor() const;
+  bool awaits_stalled_disk() const;  // A donor's, without which it cannot be read.
   bool is_degraded() const;
   int64_t margin() const;  // How many more members it could do without.
   // It is not degraded, and each of its donors has answered a request from `time` or later.

@@ -154,5 +154,18 @@ TEST_F(BadLink, ThatAnswersAndIsThenResetIsRepairedAround) {
   EXPECT_GE(volume_.stats().pages_repaired, kAll.size());
 }
 
+TEST_F(BadLink, ToEveryDonorHoldsUpNoWriteFor10SecondsOnceItHasHealed) {
+  volume_.machine().disk().limit = 0;
+  world_.wiretap = [this](const sim::Machine&, const sim::Machine& to, MutableBytes bytes) {
+    if (&to == &volume_.machine() && !bytes.empty()) {
+      bytes.front() ^= std::byte{1};
+    }
+  };
+  ASSERT_TRUE(volume_.start_write(CheckedVolume::range(0, 1)));
+  world_.run_for(4s);
+  world_.wiretap = {};
+  EXPECT_TRUE(volume_.write(CheckedVolume::range(1, 4 * kAll.size()), 10s));
+}
+
 }  // namespace bad_link_test
 }  // namespace spillway
