@@ -82,7 +82,7 @@ class Waiter {
 
   // These return at once if it has ended.
   void stop() {
-    (void)threads_->interrupt(id_);
+    (void)threads_->interrupt_all(/*spared=*/0);
     for (; !threads_->empty() && !threads_->is_stopped(id_); std::this_thread::sleep_for(1ms)) {
       threads_->collect();
     }
