@@ -40,7 +40,7 @@ AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter m
     : cgroup_(std::move(cgroup)),
       id_(cgroup_->id()),
       meter_(std::move(meter)),
-      host_(host),
+      host_(std::move(host)),
       reclaimers_(reclaimers),
       policy_(cgroup_->version(), ::get_nprocs()),
       record_(std::move(record)),
@@ -52,7 +52,7 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
   TRY_ASSIGN(Cgroup opened, Cgroup::open(record.cgroup));
   const auto cgroup = std::make_shared<const Cgroup>(std::move(opened));
   TRY_ASSIGN(Meter meter, Meter::open(*cgroup));
-  const std::optional<Record> earlier = load_record(cgroup->folder());
+  const std::optional<Record> earlier = load_either_record(cgroup->folder());
   if (earlier) {
     record.original = earlier->original;
     record.configured = earlier->configured;
@@ -69,19 +69,27 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
     record.original = read_settings(*cgroup);
   }
   std::unique_ptr<AdvisedContainer> container(
-      new AdvisedContainer(cgroup, std::move(meter), std::move(record), host, reclaimers));
+      new AdvisedContainer(cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
   container->granted_ = host.lends_locally ? container->record_.loan : 0;
   container->notice_owners_limit();
   if (!earlier || earlier->sizes != container->record_.sizes) {
     TRY(container->record_.sizes.check(container->record_.configured));
   }
   TRY(create_record(*cgroup, container->record_));
+  remove_released_record(cgroup->folder());
   container->observe(monotonic_now(), /*swap_is_nearly_full=*/false);
   if (const Status applied = container->apply_settings(); !applied && !earlier) {
     restore(*cgroup, container->record_);
     return applied.error();
   }
   return container;
+}
+
+Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::watch(Record record, HostOptions host, Reclaimers& reclaimers) {
+  TRY_ASSIGN(Cgroup opened, Cgroup::open(record.cgroup));
+  const auto cgroup = std::make_shared<const Cgroup>(std::move(opened));
+  TRY_ASSIGN(Meter meter, Meter::open(*cgroup));
+  return std::unique_ptr<AdvisedContainer>(new AdvisedContainer(cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
 }
 
 Allowance AdvisedContainer::allowance() const {
@@ -171,14 +179,21 @@ void AdvisedContainer::stop_holding() {
   advice_ = {};
 }
 
-// `spillway swap off` has let go of it. Only a job that must not outlive its `run` is still
-// watched.
+// `spillway swap off` has let go of it. It must still not outlive its `run`, and its cgroup gets its
+// own limit back when it ends.
 bool AdvisedContainer::look_after_release(Instant now) {
   stop_holding();
   granted_ = record_.loan = 0;
   process_ = 0;
   next_look_ = now + kOwnerCheckInterval;
-  return record_.supervisor == Supervisor::kRun && end_if_orphaned();
+  const std::optional<Record> left = load_released_record(cgroup_->folder());
+  is_released_ = left.has_value();
+  if (left && cgroup_->is_empty() && !pid_file_owner(host_.swap_off_pid)) {
+    restore(*cgroup_, *left);
+    remove_released_record(cgroup_->folder());
+    fit_pod();
+  }
+  return (is_released_ || record_.supervisor == Supervisor::kRun) && end_if_orphaned();
 }
 
 // Whoever made the cgroup may have written over our settings, as systemd does, or may have died.
@@ -406,6 +421,10 @@ ContainerStatus AdvisedContainer::status() const {
 }
 
 Status AdvisedContainer::let_go() {
+  if (!has_record(cgroup_->folder())) {
+    remove_released_record(cgroup_->folder());
+    return {};
+  }
   notice_owners_limit();
   const uint64_t needed = meter_.usage().needed;
   if (needed > record_.configured) {

@@ -16,6 +16,7 @@ struct HostOptions {
   bool lends_locally = false;
   Path host_settings;  // The ledger of what turning swap on has changed.
   Path swap_off_pid;   // Locked while the swap is being turned off: see Homecoming.
+  std::function<bool()> has_swap;  // Called on the adviser's thread.
 };
 
 // One container in the adviser's care: it reads the cgroup, asks the policy, and does as advised.
@@ -27,10 +28,13 @@ class AdvisedContainer {
   // one says of the cgroup's own settings carries over.
   static Result<std::unique_ptr<AdvisedContainer>> take_on(Record record, HostOptions host,
                                                            Reclaimers& reclaimers);
+  // For a released record. It changes nothing while the container runs.
+  static Result<std::unique_ptr<AdvisedContainer>> watch(Record record, HostOptions host, Reclaimers& reclaimers);
   AdvisedContainer(const AdvisedContainer&) = delete;
   ~AdvisedContainer() { reclaimers_.assign(cgroup_, 0); }
 
   uint64_t id() const { return id_; }
+  bool is_released() const { return is_released_; }
   Instant next_look() const { return next_look_; }
   // Returns false once the cgroup or its record has been removed, and this object can go.
   bool look(Instant now, bool swap_is_nearly_full);
@@ -88,6 +92,7 @@ class AdvisedContainer {
   Observation seen_;
   Advice advice_;
   pid_t process_ = 0;
+  bool is_released_ = false;
   bool is_being_killed_ = false;
   bool has_started_aging_ = false;
   Instant next_look_{};

@@ -32,6 +32,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
       tier_(options_.host_settings, options_.compressed_tier),
       reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
   post([this, agent_socket] {
+    watch_released(agent_socket);
     for (const Record& record : find_records(agent_socket)) {
       if (const Status taken = take_on(record); !taken) {
         spdlog::warn("cannot take {} on again: {}", record.name, taken.error().message);
@@ -111,6 +112,31 @@ Status Adviser::take_on(Record record) {
   return {};
 }
 
+void Adviser::watch_released(const Path& agent_socket) {
+  for (Record& record : find_records(agent_socket, load_released_record)) {
+    if (auto container = AdvisedContainer::watch(std::move(record), options_, reclaimers_)) {
+      const uint64_t id = (*container)->id();
+      containers_[id] = *std::move(container);
+    }
+  }
+}
+
+void Adviser::take_released_on_again() {
+  const auto is_released = [](const auto& entry) { return entry.second->is_released(); };
+  if (std::ranges::none_of(containers_, is_released) || !options_.has_swap()) {
+    return;
+  }
+  for (const Path& cgroup : cgroups()) {
+    if (const std::optional<Record> record = load_released_record(cgroup)) {
+      fence_.admit(cgroup, cgroups());
+      if (const Status taken = take_on(*record); !taken) {
+        spdlog::warn("{} goes on without swap: {}", record->name, taken.error().message);
+        remove_released_record(cgroup);
+      }
+    }
+  }
+}
+
 Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
   const uint64_t id = container->first;
   reported_loans_.erase(id);
@@ -125,6 +151,7 @@ Instant Adviser::look_at_those_due() {
   const bool is_nearly_full = swap_is_nearly_full();
   if (fence_due_at_ <= now) {
     fence_due_at_ = now + kFenceInterval;
+    take_released_on_again();
     fence_.keep(cgroups());
   }
   Instant next = fence_due_at_;

@@ -48,6 +48,8 @@ class Adviser {
   // These belong to the thread.
   void work();
   Status take_on(Record record);
+  void watch_released(const Path& agent_socket);
+  void take_released_on_again();
   Containers::iterator drop(Containers::iterator container);
   Instant look_at_those_due();
   void steer_tier(Instant now);

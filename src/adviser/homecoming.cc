@@ -1,27 +1,18 @@
 #include "adviser/homecoming.h"
 
-#include <sys/xattr.h>
-
 #include <thread>
 
 #include "adviser/settings.h"
 
 namespace spillway::adviser {
-namespace {
-
-// Holds the limit that the container was left with if it needed room, or zero if that is its own.
-constexpr const char* kReleasedAttribute = "trusted.spillway.released";
-constexpr uint64_t kOddness = 2 * kPageSize;  // One page is killing_limit_for()'s.
-
-uint64_t total_of(const Record& record) {
-  return round_down(std::min(record.sizes.total_for(record.configured), Cgroup::kUnlimited),
-                    kPageSize);
-}
-
-}  // namespace
 
 uint64_t homecoming_limit(const Record& record) {
-  return std::min(total_of(record) + kOddness, Cgroup::kUnlimited - kOddness);
+  constexpr uint64_t kOddness = 2 * kPageSize;  // One page is killing_limit_for()'s.
+  return std::min(total_limit(record) + kOddness, Cgroup::kUnlimited - kOddness);
+}
+
+uint64_t total_limit(const Record& record) {
+  return round_down(std::min(record.sizes.total_for(record.configured), Cgroup::kUnlimited), kPageSize);
 }
 
 bool is_owners_limit(const Record& record, uint64_t limit) {
@@ -85,20 +76,6 @@ void Homecoming::call_off() const {
       (void)cgroup->set_limit(former.limit);
     }
   }
-}
-
-void mark_as_released(const Record& record) {
-  const uint64_t raised = total_of(record) > record.configured ? total_of(record) : 0;
-  ::setxattr(record.cgroup.c_str(), kReleasedAttribute, &raised, sizeof raised, 0);
-}
-
-bool stays_released(const Path& cgroup, bool swap_is_on) {
-  uint64_t raised = 0;
-  if (::getxattr(cgroup.c_str(), kReleasedAttribute, &raised, sizeof raised) < 0) {
-    return false;
-  }
-  const Result<Cgroup> opened = Cgroup::open(cgroup);
-  return !swap_is_on || (opened && opened->limit() == raised);
 }
 
 }  // namespace spillway::adviser

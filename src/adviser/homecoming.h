@@ -4,13 +4,15 @@
 
 #include "adviser/record.h"
 
-// What becomes of the paged containers when the host's swap is turned off. Any process may call,
+// What becomes of the paged containers while the host's swap is turned off. Any process may call,
 // whether or not their agent runs.
 namespace spillway::adviser {
 
 // A container's limit while its pages come home: its total, made so odd that nobody takes it for
 // the owner's. So whoever raises the limit to this may be killed at any point.
 uint64_t homecoming_limit(const Record& record);
+// And afterwards, so that it can run to its end without swap.
+uint64_t total_limit(const Record& record);
 // Whether neither the adviser nor a Homecoming has written this limit.
 bool is_owners_limit(const Record& record, uint64_t limit);
 
@@ -34,11 +36,5 @@ class Homecoming {
 
   std::map<Path, Former> former_;
 };
-
-// Call it before the record is removed.
-void mark_as_released(const Record& record);
-// Whether discovery must leave this cgroup alone: it is not to turn the swap on again, nor to take
-// the total that the container was left with for its limit.
-bool stays_released(const Path& cgroup, bool swap_is_on);
 
 }  // namespace spillway::adviser

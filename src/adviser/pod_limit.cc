@@ -21,7 +21,7 @@ struct PodLimits {
 uint64_t room_for_totals(const Path& pod) {
   uint64_t room = 0;
   for (const Path& member : list_folder(pod).value_or({})) {
-    if (const std::optional<Record> record = load_record(member)) {
+    if (const std::optional<Record> record = load_either_record(member)) {
       const uint64_t limit = record->configured;
       room += minus_or_zero(killing_limit_for(limit, record->sizes.total_for(limit)), limit);
     }

@@ -41,41 +41,46 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, agent, cgroup, name, pod
 namespace {
 
 constexpr const char* kAttribute = "trusted.spillway";
+constexpr const char* kReleasedAttribute = "trusted.spillway.released";
 
-Status write_record(const Cgroup& cgroup, const Record& record, int flags) {
+Status write_record(const Cgroup& cgroup, const char* attribute, const Record& record, int flags) {
   const std::string text = nlohmann::json(record).dump(-1, ' ', /*ensure_ascii=*/false,
                                                        nlohmann::json::error_handler_t::replace);
-  if (::setxattr(cgroup.folder().c_str(), kAttribute, text.data(), text.size(), flags) < 0) {
-    return errno_failure("set the attribute {} of {}", kAttribute, cgroup.path().string());
+  if (::setxattr(cgroup.folder().c_str(), attribute, text.data(), text.size(), flags) < 0) {
+    return errno_failure("set the attribute {} of {}", attribute, cgroup.path().string());
   }
   return {};
 }
 
-}  // namespace
-
-Status create_record(const Cgroup& cgroup, const Record& record) {
-  return write_record(cgroup, record, 0);
-}
-
-void save_record(const Cgroup& cgroup, const Record& record) {
-  (void)write_record(cgroup, record, XATTR_REPLACE);
-}
-
-std::optional<Record> load_record(const Path& cgroup) {
-  if (!has_record(cgroup)) {
+std::optional<Record> read_record(const Path& cgroup, const char* attribute) {
+  if (::getxattr(cgroup.c_str(), attribute, nullptr, 0) < 0) {
     return std::nullopt;
   }
   std::string text(XATTR_SIZE_MAX, '\0');
-  const ssize_t length = ::getxattr(cgroup.c_str(), kAttribute, text.data(), text.size());
+  const ssize_t length = ::getxattr(cgroup.c_str(), attribute, text.data(), text.size());
   if (length < 0) {
     return std::nullopt;
   }
   try {
     return nlohmann::json::parse(text.begin(), text.begin() + length).get<Record>();
   } catch (const nlohmann::json::exception& error) {
-    spdlog::warn("ignoring the attribute {} of {}: {}", kAttribute, cgroup.string(), error.what());
+    spdlog::warn("ignoring the attribute {} of {}: {}", attribute, cgroup.string(), error.what());
     return std::nullopt;
   }
+}
+
+}  // namespace
+
+Status create_record(const Cgroup& cgroup, const Record& record) {
+  return write_record(cgroup, kAttribute, record, 0);
+}
+
+void save_record(const Cgroup& cgroup, const Record& record) {
+  (void)write_record(cgroup, kAttribute, record, XATTR_REPLACE);
+}
+
+std::optional<Record> load_record(const Path& cgroup) {
+  return read_record(cgroup, kAttribute);
 }
 
 void remove_record(const Cgroup& cgroup) {
@@ -84,6 +89,22 @@ void remove_record(const Cgroup& cgroup) {
 
 bool has_record(const Path& cgroup) {
   return ::getxattr(cgroup.c_str(), kAttribute, nullptr, 0) >= 0;
+}
+
+void save_released_record(const Cgroup& cgroup, const Record& record) {
+  (void)write_record(cgroup, kReleasedAttribute, record, 0);
+}
+
+std::optional<Record> load_released_record(const Path& cgroup) {
+  return read_record(cgroup, kReleasedAttribute);
+}
+
+std::optional<Record> load_either_record(const Path& cgroup) {
+  return has_record(cgroup) ? load_record(cgroup) : load_released_record(cgroup);
+}
+
+void remove_released_record(const Path& cgroup) {
+  ::removexattr(cgroup.c_str(), kReleasedAttribute);
 }
 
 bool has_lost_its_run(const Cgroup& cgroup, const Record& record) {
@@ -95,12 +116,12 @@ std::string agent_name(const Path& agent_socket) {
   return std::filesystem::weakly_canonical(std::filesystem::absolute(agent_socket), ignored);
 }
 
-std::vector<Record> find_records(const Path& agent_socket) {
+std::vector<Record> find_records(const Path& agent_socket, decltype(&load_record) load) {
   const std::string agent = agent_name(agent_socket);
   std::vector<Record> records;
   for (const CgroupMount& mount : cgroup_mounts_of(::getpid(), "memory").value_or({})) {
     (void)for_each_cgroup(mount.point, [&](const Path& cgroup) {
-      std::optional<Record> record = load_record(cgroup);
+      std::optional<Record> record = load(cgroup);
       if (record && record->agent == agent &&
           std::ranges::count(records, record->cgroup, &Record::cgroup) == 0) {
         records.push_back(*std::move(record));

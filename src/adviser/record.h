@@ -48,12 +48,18 @@ std::optional<Record> load_record(const Path& cgroup);
 void remove_record(const Cgroup& cgroup);
 bool has_record(const Path& cgroup);
 
+// What `swap off` leaves in a record's place, so that the container can be taken on again.
+void save_released_record(const Cgroup& cgroup, const Record& record);
+std::optional<Record> load_released_record(const Path& cgroup);
+std::optional<Record> load_either_record(const Path& cgroup);
+void remove_released_record(const Path& cgroup);
+
 // Whether the cgroup was made by a `run` that has since been killed. Its job is then to be ended.
 bool has_lost_its_run(const Cgroup& cgroup, const Record& record);
 
 // The same for every way to spell the socket's path.
 std::string agent_name(const Path& agent_socket);
 // The records that the agent with this socket has left in the host's memory cgroups.
-std::vector<Record> find_records(const Path& agent_socket);
+std::vector<Record> find_records(const Path& agent_socket, decltype(&load_record) load = load_record);
 
 }  // namespace spillway::adviser

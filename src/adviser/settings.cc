@@ -5,8 +5,6 @@
 
 #include "adviser/growth_brake.h"
 #include "adviser/homecoming.h"
-#include "adviser/meter.h"
-#include "adviser/pod_limit.h"
 #include "adviser/tier_policy.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
@@ -118,37 +116,26 @@ void release_all(const Path& agent_socket) {
   std::vector<std::pair<Cgroup, Record>> released;
   for (Record& record : find_records(agent_socket)) {
     if (Result<Cgroup> cgroup = Cgroup::open(record.cgroup)) {
+      Record left = record;
+      left.imposed = left.imposed_before = total_limit(record);
+      left.loan = left.size_at_shortage = 0;
+      save_released_record(*cgroup, left);
       remove_record(*cgroup);
       released.emplace_back(*std::move(cgroup), std::move(record));
     }
   }
   std::this_thread::sleep_for(released.empty() ? 0s : kTimeToNotice);
-  std::map<Path, bool> pod_needs_room;
   for (auto& [cgroup, record] : released) {
-    const uint64_t owners_limit = record.configured;
-    const Result<Meter> meter = Meter::open(cgroup);
-    if (record.sizes.total != 0 || record.stats.swapped_bytes != 0 ||
-        (meter && (meter->charges().swap != 0 || meter->usage().needed > record.configured))) {
-      // Any lower limit is raised: the adviser's last look may have set one that is in no record.
-      record.imposed =
-          std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
-      record.configured = record.sizes.total_for(record.configured);
-      const auto [file, none] = without_second_limit(cgroup.version());
-      record.original[file] = none;
-    }
+    // Any lower limit is raised: the adviser's last look may have set one that is in no record.
+    record.imposed = std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
+    record.configured = total_limit(record);
+    const auto [file, none] = without_second_limit(cgroup.version());
+    record.original[file] = none;
     restore(cgroup, record);
-    if (!record.pod.empty()) {
-      pod_needs_room[cgroup.path().parent_path()] |= record.configured != owners_limit;
-    }
     GrowthBrake(cgroup, record.may_be_frozen).release();
     if (has_lost_its_run(cgroup, record)) {
       cgroup.signal_all(SIGKILL);
       (void)cgroup.remove();
-    }
-  }
-  for (const auto& [pod, needs_room] : pod_needs_room) {
-    if (!needs_room) {
-      fit_pod_limit(pod);
     }
   }
 }

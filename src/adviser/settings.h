@@ -47,8 +47,8 @@ void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& o
 void restore(const Cgroup& cgroup, const Record& record);
 
 // For turning the host's swap off, from any process, whether or not the agent with this socket
-// runs. Restores all its containers. One that had pages in swap, or that was given a total, gets
-// its total as its limit, so that it can run to its end without swap.
+// runs. Restores all its containers, but with their totals as their limits, and leaves each a
+// released record.
 void release_all(const Path& agent_socket);
 
 }  // namespace spillway::adviser

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/admission.h"
-#include "adviser/homecoming.h"
 #include "agent/launcher.h"
 #include "swap/folder.h"
 
@@ -18,9 +17,19 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       tell_areas_(std::move(tell_areas)),
       adviser_(loop, config.socket,
                {config.swap.compressed_tier, config.terms.lends_locally,
-                swap::folder::kHostSettings, swap::folder::kOffPid},
+                swap::folder::kHostSettings, swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
                std::bind_front(&SwapContainers::note_loan, this)) {
   swap_.keep_on_while([this] { return !list().empty(); });
+  if (config.terms.engine == EngineKind::kSwap && !config.swap.modelled &&
+      !adviser::find_records(config.socket, adviser::load_released_record).empty()) {
+    swap_.need_swap([](const Status&) {});
+  }
+}
+
+// Such a one does not turn the swap on again. The adviser takes it on when something else has.
+bool SwapContainers::is_released(const Path& cgroup) const {
+  const std::optional<adviser::Record> left = adviser::load_released_record(cgroup);
+  return left && left->agent == adviser::agent_name(config_.socket);
 }
 
 Result<adviser::Record> SwapContainers::draft(AttachRequest request, const Terms& terms) const {
@@ -60,7 +69,7 @@ void SwapContainers::admit_if_new(const AttachRequest& request) {
   // A claim may be that of a pager, which an earlier agent with the other engine has started.
   if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
       adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup) ||
-      adviser::stays_released(cgroup, swap::folder::has(swap::folder::kOn))) {
+      is_released(cgroup)) {
     return;
   }
   admit(request, [this, cgroup](const Status& admitted) {

@@ -33,6 +33,7 @@ class SwapContainers {
  private:
   Result<adviser::Record> draft(AttachRequest request, const Terms& terms) const;
   Terms terms_in_force() const;
+  bool is_released(const Path& cgroup) const;
   void note_loan(uint64_t id, const std::string& name, std::optional<LocalLoan> loan);
   void note_call(uint64_t id, const LoanGrant& grant);
 

@@ -12,6 +12,7 @@
 #include "swap/host_tuning.h"
 #include "swap/kernel_swap.h"
 #include "swap/switch.h"
+#include "swap/unit_limits.h"
 
 namespace spillway {
 namespace {
@@ -40,6 +41,9 @@ SwapHost::SwapHost(EventLoop& loop, swap::Settings settings, const SwapFitness& 
       fitness_(fitness),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       server_check_(loop.new_timer([this] { check_server(); })) {
+  if (swap::folder::has(swap::kRaisedUnits)) {
+    server_check_->set_soon();
+  }
   if (is_ours()) {
     turn_on([](const Status&) {});
   } else if (swap_has_lost_its_server()) {
@@ -74,6 +78,10 @@ void SwapHost::turn_off_if_unused() {
   if (std::ranges::none_of(adviser::find_records(settings_.agent_socket), is_running)) {
     run(turning_off_, {"off", "--only-of", settings_.agent_socket}, [](const Status&) {});
   }
+}
+
+bool SwapHost::is_on() const {
+  return is_ours() && swap::folder::has(swap::folder::kOn);
 }
 
 void SwapHost::stop_renewing() const {
@@ -118,7 +126,7 @@ void SwapHost::check_server() {
       is_ours()) {
     turn_off_if_unused();
   }
-  if (turning_on_.pid == 0 && is_ours() && needs_recovery()) {
+  if (turning_on_.pid == 0 && ((is_ours() && needs_recovery()) || swap::has_unit_limits_to_give_back())) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
   server_check_->set(loop_.now() + kServerCheckInterval);

@@ -26,6 +26,7 @@ class SwapHost {
   // Calls `done` once the host has swap, or with the reason why it cannot, perhaps from inside.
   void need_swap(Done done);
 
+  bool is_on() const;  // Any thread may call this.
   // Areas that go off, other than by a `spillway swap off` that succeeds, are turned on again.
   void keep_on_while(std::function<bool()> is_needed) { is_needed_ = std::move(is_needed); }
 

@@ -65,7 +65,6 @@ void release_containers(const Settings& settings) {
     fence.end_upkeep();
   }
   const std::vector<adviser::Record> containers = adviser::find_records(settings.agent_socket);
-  std::ranges::for_each(containers, adviser::mark_as_released);
   adviser::release_all(settings.agent_socket);
   tell_systemd_of_raised_limits(containers);
   if (settings.is_fenced()) {
@@ -200,6 +199,7 @@ bool is_being_turned_off() {
 
 Status recover() {
   TRY_ASSIGN(const Fd lock, folder::lock());
+  give_unit_limits_back();
   return recover_locked();
 }
 

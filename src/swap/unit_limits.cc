@@ -2,32 +2,129 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
+#include "adviser/settings.h"
 #include "os/run_to_end.h"
 
 namespace spillway::swap {
+namespace {
+
+using Properties = std::map<std::string, std::string>;
+
+struct RaisedUnit {
+  std::string cgroup;
+  uint64_t cgroup_id = 0;
+  Properties own;
+  // What the drop-in of each of those held before and after. Empty if there was none.
+  Properties drop_ins_before;
+  Properties drop_ins_after;
+
+  Path name() const { return Path(cgroup).filename(); }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, own, drop_ins_before, drop_ins_after)
+
+Path drop_in_of(const RaisedUnit& unit, const std::string& property) {
+  return fmt::format("/run/systemd/system.control/{}.d/50-{}.conf", unit.name().string(), property);
+}
+
+Properties read_drop_ins(const RaisedUnit& unit) {
+  Properties texts;
+  for (const auto& [property, value] : unit.own) {
+    texts[property] = read_file(drop_in_of(unit, property)).value_or("");
+  }
+  return texts;
+}
+
+// In one call, since each makes systemd write all of the unit's memory settings.
+Status set_properties(const RaisedUnit& unit, const Properties& properties) {
+  std::vector<std::string> words = {"/bin/systemctl", "set-property", "--runtime", "--", unit.name()};
+  for (const auto& [property, value] : properties) {
+    words.push_back(fmt::format("{}={}", property, value));
+  }
+  return run_to_end(words);
+}
+
+Status raise_unit(const adviser::Record& record, const Cgroup& cgroup) {
+  const std::optional<uint64_t> limit = cgroup.limit();
+  RaisedUnit unit{record.cgroup, cgroup.id()};
+  Properties raised;
+  if (limit.value_or(Cgroup::kUnlimited) > record.configured) {
+    unit.own["MemoryMax"] = std::to_string(record.configured);
+    raised["MemoryMax"] = limit ? std::to_string(*limit) : "infinity";
+  }
+  if (const auto high = record.original.find(adviser::kThrottleFile);
+      high != record.original.end() && high->second != "max") {
+    unit.own["MemoryHigh"] = high->second;
+    raised["MemoryHigh"] = "infinity";
+  }
+  if (raised.empty()) {
+    return {};
+  }
+  unit.drop_ins_before = read_drop_ins(unit);
+  TRY(set_properties(unit, raised));
+  unit.drop_ins_after = read_drop_ins(unit);
+  TRY(make_directories(kRaisedUnits));
+  const Path note = kRaisedUnits / unit.name();
+  const bool was_raised = unit.drop_ins_after == unit.drop_ins_before && read_file(note);
+  return was_raised ? Status() : replace_file(note, nlohmann::json(unit).dump());
+}
+
+bool can_have_its_own_limit(const RaisedUnit& unit) {
+  const Result<Cgroup> cgroup = Cgroup::open(unit.cgroup);
+  if (!cgroup || cgroup->id() != unit.cgroup_id || cgroup->is_empty()) {
+    return cgroup || cgroup.error().code == ENOENT;
+  }
+  const std::optional<adviser::Record> record = adviser::load_record(unit.cgroup);
+  return record && record->stats.waiting == 0 && cgroup->usage() <= record->configured;
+}
+
+std::vector<RaisedUnit> units_that_are_due() {
+  std::vector<RaisedUnit> units;
+  for (const Path& note : list_folder(kRaisedUnits).value_or({})) {
+    const auto json = nlohmann::json::parse(read_file(note).value_or(""), nullptr, /*allow_exceptions=*/false);
+    if (json.is_object() && can_have_its_own_limit(json.get<RaisedUnit>())) {
+      units.push_back(json.get<RaisedUnit>());
+    }
+  }
+  return units;
+}
+
+}  // namespace
 
 void tell_systemd_of_raised_limits(const std::vector<adviser::Record>& records) {
   if (::access("/run/systemd/system", F_OK) != 0) {
     return;
   }
   for (const adviser::Record& record : records) {
-    const Path unit = Path(record.cgroup).filename();
-    const Path type = unit.extension();
+    const Path type = Path(record.cgroup).extension();
     const Result<Cgroup> cgroup = Cgroup::open(record.cgroup);
     if (!cgroup || (type != ".service" && type != ".scope" && type != ".slice")) {
       continue;
     }
-    const uint64_t limit = cgroup->limit().value_or(Cgroup::kUnlimited);
-    if (limit <= record.configured) {
-      continue;
-    }
-    const std::string value = limit < Cgroup::kUnlimited ? std::to_string(limit) : "infinity";
-    const Status told = run_to_end(
-        {"/bin/systemctl", "set-property", "--runtime", "--", unit, "MemoryMax=" + value});
-    if (!told) {
+    if (const Status told = raise_unit(record, *cgroup); !told) {
       spdlog::warn("{}, so systemd's next reload may lower that limit", told.error().message);
     }
   }
+}
+
+bool has_unit_limits_to_give_back() {
+  return !units_that_are_due().empty();
+}
+
+void give_unit_limits_back() {
+  for (const RaisedUnit& unit : units_that_are_due()) {
+    if (read_drop_ins(unit) == unit.drop_ins_after) {  // Or its owner has set another since.
+      (void)set_properties(unit, unit.own);  // A transient unit may be gone.
+      for (const auto& [property, text] : unit.drop_ins_before) {
+        if (text.empty()) {
+          ::unlink(drop_in_of(unit, property).c_str());
+        }
+      }
+    }
+    ::unlink((kRaisedUnits / unit.name()).c_str());
+  }
+  ::rmdir(kRaisedUnits.c_str());
 }
 
 }  // namespace spillway::swap

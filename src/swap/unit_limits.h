@@ -10,4 +10,11 @@ namespace spillway::swap {
 // Its next reload would otherwise lower that again, and the kernel would kill. Failures are logged.
 void tell_systemd_of_raised_limits(const std::vector<adviser::Record>& records);
 
+// Has a file for each such unit, since systemd would keep the raised limit for its later runs too.
+inline const Path kRaisedUnits = "/run/spillway-raised-units";
+
+// For the units that have ended, or are paged again and within their own limits.
+bool has_unit_limits_to_give_back();
+void give_unit_limits_back();
+
 }  // namespace spillway::swap

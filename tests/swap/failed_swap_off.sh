@@ -68,7 +68,7 @@ a_short_host_refuses() {
   ends_with 0
 }
 
-# Bug 833. A container that comes later shows that the agent has looked again.
+# Bug 833.
 a_found_container_stays_released() {
   mkdir "$top/jobs"
   [ "$limit_file" != memory.max ] || echo +memory >"$top/jobs/cgroup.subtree_control"
@@ -80,12 +80,53 @@ a_found_container_stays_released() {
   spillway swap off
   sleep 3
   [ -z "$(areas)" ] || fail "the swap is on again"
-  (exec 3>&- && in_cgroup jobs/later 16 sleep 1000) &
-  await "is_listed later"
   has_limit 128 || fail "its limit is $(cat "$cgroup/$limit_file")"
+  (exec 3>&- && in_cgroup jobs/later 16 sleep 1000) &
+  await "is_listed later && is_listed first && is_held_to 16"
   perform check
   ends_with 0
   stop_host
+}
+
+stop_the_service() {
+  kill "$(cat /var/tmp/host/agent.pid)"
+  await "! kill -0 $(cat /var/tmp/host/agent.pid)"
+  spillway swap off
+}
+
+# Bugs 975 and 979.
+a_job_outlives_a_stop_and_a_start() {
+  start_lone_host
+  start_run --memory 16M
+  stop_the_service
+  perform "grow 20"
+  start_agent
+  await "is_listed puppet && is_held_to 16"
+  perform check
+  stop_the_service
+  start_agent
+  kill -KILL "$job"
+  await "[ ! -d $cgroup ]"
+  ends_with 137
+  stop_host
+}
+
+# Bugs 963 and 964, with a stand-in for systemd.
+a_unit_gets_its_own_limits_back() {
+  local unit=$top/job.service
+  mkdir -p /run/systemd/system "$unit"
+  printf '#!/bin/sh\necho "$*" >/tmp/told\n' >/bin/systemctl
+  chmod +x /bin/systemctl
+  echo 15M >"$unit/memory.high"
+  start_lone_host
+  in_cgroup job.service 16 sleep 1000 &
+  await "grep -q . $unit/cgroup.procs"
+  spillway attach --total 32M --cgroup "$unit" &
+  await "is_listed job.service"
+  stop_the_service
+  grep "MemoryHigh=infinity MemoryMax=$((32 * MIB))" /tmp/told || fail "systemd was told $(cat /tmp/told)"
+  start_agent
+  await "grep 'MemoryHigh=$((15 * MIB)) MemoryMax=$((16 * MIB))' /tmp/told"
 }
 
 # Bug 366.

@@ -30,3 +30,8 @@ def test_a_host_that_lacks_the_memory_refuses():
 def test_a_real_host_keeps_swap_off_and_refuses_loop_devices():
     scenes = "a_found_container_stays_released; only_a_modelled_host_may_use_a_loop_device"
     assert check(["real_host.sh"], scenes, "6.12", ["ublk", "loop"], cluster=None) == 0
+
+
+def test_containers_are_paged_again_after_a_stop_and_a_start():
+    scenes = "a_job_outlives_a_stop_and_a_start; a_unit_gets_its_own_limits_back"
+    assert check(["real_host.sh"], scenes, "6.12", ["ublk"], cluster=None) == 0

@@ -104,10 +104,11 @@ gives_a_pod_its_limit_back() {
   echo 16M >"$cgroup/memory.max"
   await "is_held_to 16"
   spillway swap off
-  pod_has_its_own_limit || fail "the pod's limit is $(cat "$pod/$limit_file")"
+  perform "grow 24"
   rm /dev/shm/sandbox
   ends_with 0
   wait $attach
+  await pod_has_its_own_limit
 }
 
 # Bug 364.
