@@ -68,8 +68,8 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
     record.imposed = record.imposed_before = record.configured;
     record.original = read_settings(*cgroup);
   }
-  std::unique_ptr<AdvisedContainer> container(
-      new AdvisedContainer(cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
+  std::unique_ptr<AdvisedContainer> container(new AdvisedContainer(
+      cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
   container->granted_ = host.lends_locally ? container->record_.loan : 0;
   container->notice_owners_limit();
   if (!earlier || earlier->sizes != container->record_.sizes) {
@@ -85,11 +85,13 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
   return container;
 }
 
-Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::watch(Record record, HostOptions host, Reclaimers& reclaimers) {
+Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::watch(Record record, HostOptions host,
+                                                                  Reclaimers& reclaimers) {
   TRY_ASSIGN(Cgroup opened, Cgroup::open(record.cgroup));
   const auto cgroup = std::make_shared<const Cgroup>(std::move(opened));
   TRY_ASSIGN(Meter meter, Meter::open(*cgroup));
-  return std::unique_ptr<AdvisedContainer>(new AdvisedContainer(cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
+  return std::unique_ptr<AdvisedContainer>(new AdvisedContainer(
+      cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
 }
 
 Allowance AdvisedContainer::allowance() const {
@@ -179,8 +181,8 @@ void AdvisedContainer::stop_holding() {
   advice_ = {};
 }
 
-// `spillway swap off` has let go of it. It must still not outlive its `run`, and its cgroup gets its
-// own limit back when it ends.
+// `spillway swap off` has let go of it. It must still not outlive its `run`, and its cgroup gets
+// its own limit back when it ends.
 bool AdvisedContainer::look_after_release(Instant now) {
   stop_holding();
   granted_ = record_.loan = 0;

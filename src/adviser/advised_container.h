@@ -14,8 +14,8 @@ namespace spillway::adviser {
 struct HostOptions {
   bool compressed_tier = false;
   bool lends_locally = false;
-  Path host_settings;  // The ledger of what turning swap on has changed.
-  Path swap_off_pid;   // Locked while the swap is being turned off: see Homecoming.
+  Path host_settings;              // The ledger of what turning swap on has changed.
+  Path swap_off_pid;               // Locked while the swap is being turned off: see Homecoming.
   std::function<bool()> has_swap;  // Called on the adviser's thread.
 };
 
@@ -29,7 +29,8 @@ class AdvisedContainer {
   static Result<std::unique_ptr<AdvisedContainer>> take_on(Record record, HostOptions host,
                                                            Reclaimers& reclaimers);
   // For a released record. It changes nothing while the container runs.
-  static Result<std::unique_ptr<AdvisedContainer>> watch(Record record, HostOptions host, Reclaimers& reclaimers);
+  static Result<std::unique_ptr<AdvisedContainer>> watch(Record record, HostOptions host,
+                                                         Reclaimers& reclaimers);
   AdvisedContainer(const AdvisedContainer&) = delete;
   ~AdvisedContainer() { reclaimers_.assign(cgroup_, 0); }
 

@@ -12,7 +12,8 @@ uint64_t homecoming_limit(const Record& record) {
 }
 
 uint64_t total_limit(const Record& record) {
-  return round_down(std::min(record.sizes.total_for(record.configured), Cgroup::kUnlimited), kPageSize);
+  return round_down(std::min(record.sizes.total_for(record.configured), Cgroup::kUnlimited),
+                    kPageSize);
 }
 
 bool is_owners_limit(const Record& record, uint64_t limit) {

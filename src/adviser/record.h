@@ -60,6 +60,7 @@ bool has_lost_its_run(const Cgroup& cgroup, const Record& record);
 // The same for every way to spell the socket's path.
 std::string agent_name(const Path& agent_socket);
 // The records that the agent with this socket has left in the host's memory cgroups.
-std::vector<Record> find_records(const Path& agent_socket, decltype(&load_record) load = load_record);
+std::vector<Record> find_records(const Path& agent_socket,
+                                 decltype(&load_record) load = load_record);
 
 }  // namespace spillway::adviser

@@ -127,7 +127,8 @@ void release_all(const Path& agent_socket) {
   std::this_thread::sleep_for(released.empty() ? 0s : kTimeToNotice);
   for (auto& [cgroup, record] : released) {
     // Any lower limit is raised: the adviser's last look may have set one that is in no record.
-    record.imposed = std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
+    record.imposed =
+        std::min(cgroup.limit().value_or(Cgroup::kUnlimited), homecoming_limit(record));
     record.configured = total_limit(record);
     const auto [file, none] = without_second_limit(cgroup.version());
     record.original[file] = none;

@@ -15,10 +15,11 @@ SwapContainers::SwapContainers(EventLoop& loop, const AgentConfig& config, SwapH
       swap_(swap),
       loans_(loans),
       tell_areas_(std::move(tell_areas)),
-      adviser_(loop, config.socket,
-               {config.swap.compressed_tier, config.terms.lends_locally,
-                swap::folder::kHostSettings, swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
-               std::bind_front(&SwapContainers::note_loan, this)) {
+      adviser_(
+          loop, config.socket,
+          {config.swap.compressed_tier, config.terms.lends_locally, swap::folder::kHostSettings,
+           swap::folder::kOffPid, [&swap] { return swap.is_on(); }},
+          std::bind_front(&SwapContainers::note_loan, this)) {
   swap_.keep_on_while([this] { return !list().empty(); });
   if (config.terms.engine == EngineKind::kSwap && !config.swap.modelled &&
       !adviser::find_records(config.socket, adviser::load_released_record).empty()) {
@@ -68,8 +69,7 @@ void SwapContainers::admit_if_new(const AttachRequest& request) {
   std::erase_if(retry_at_, [now = clock_.now()](const auto& entry) { return entry.second <= now; });
   // A claim may be that of a pager, which an earlier agent with the other engine has started.
   if (retry_at_.contains(cgroup) || being_admitted_.contains(cgroup) ||
-      adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup) ||
-      is_released(cgroup)) {
+      adviser::has_record(cgroup) || Cgroup::is_claimed(cgroup) || is_released(cgroup)) {
     return;
   }
   admit(request, [this, cgroup](const Status& admitted) {

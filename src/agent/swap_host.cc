@@ -126,7 +126,8 @@ void SwapHost::check_server() {
       is_ours()) {
     turn_off_if_unused();
   }
-  if (turning_on_.pid == 0 && ((is_ours() && needs_recovery()) || swap::has_unit_limits_to_give_back())) {
+  if (turning_on_.pid == 0 &&
+      ((is_ours() && needs_recovery()) || swap::has_unit_limits_to_give_back())) {
     run(recovering_, {"recover"}, [](const Status&) {});
   }
   server_check_->set(loop_.now() + kServerCheckInterval);

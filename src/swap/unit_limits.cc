@@ -22,7 +22,8 @@ struct RaisedUnit {
 
   Path name() const { return Path(cgroup).filename(); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, own, drop_ins_before, drop_ins_after)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, own, drop_ins_before,
+                                                drop_ins_after)
 
 Path drop_in_of(const RaisedUnit& unit, const std::string& property) {
   return fmt::format("/run/systemd/system.control/{}.d/50-{}.conf", unit.name().string(), property);
@@ -38,7 +39,8 @@ Properties read_drop_ins(const RaisedUnit& unit) {
 
 // In one call, since each makes systemd write all of the unit's memory settings.
 Status set_properties(const RaisedUnit& unit, const Properties& properties) {
-  std::vector<std::string> words = {"/bin/systemctl", "set-property", "--runtime", "--", unit.name()};
+  std::vector<std::string> words = {"/bin/systemctl", "set-property", "--runtime", "--",
+                                    unit.name()};
   for (const auto& [property, value] : properties) {
     words.push_back(fmt::format("{}={}", property, value));
   }
@@ -82,7 +84,8 @@ bool can_have_its_own_limit(const RaisedUnit& unit) {
 std::vector<RaisedUnit> units_that_are_due() {
   std::vector<RaisedUnit> units;
   for (const Path& note : list_folder(kRaisedUnits).value_or({})) {
-    const auto json = nlohmann::json::parse(read_file(note).value_or(""), nullptr, /*allow_exceptions=*/false);
+    const auto json =
+        nlohmann::json::parse(read_file(note).value_or(""), nullptr, /*allow_exceptions=*/false);
     if (json.is_object() && can_have_its_own_limit(json.get<RaisedUnit>())) {
       units.push_back(json.get<RaisedUnit>());
     }
@@ -115,7 +118,7 @@ bool has_unit_limits_to_give_back() {
 void give_unit_limits_back() {
   for (const RaisedUnit& unit : units_that_are_due()) {
     if (read_drop_ins(unit) == unit.drop_ins_after) {  // Or its owner has set another since.
-      (void)set_properties(unit, unit.own);  // A transient unit may be gone.
+      (void)set_properties(unit, unit.own);            // A transient unit may be gone.
       for (const auto& [property, text] : unit.drop_ins_before) {
         if (text.empty()) {
           ::unlink(drop_in_of(unit, property).c_str());
