@@ -6,8 +6,6 @@ Status: fixed. Found by: an independent check of the operator's tools.
 
 **Cause.** Discovery took a cgroup without a record for a new one.
 
-**Fix.** The command leaves the attribute `trusted.spillway.released`, with the raised limit. Discovery passes such a cgroup over while swap is off, and for as long as it has that limit.
-
-**Cost.** A container whose limit was raised is not paged again until its owner writes another.
+**Fix.** The command leaves a released record, with the owner's limit. Discovery passes such a cgroup over, and the adviser takes it on from that record once something else has turned swap on.
 
 **Test.** `a_found_container_stays_released` in `tests/swap/failed_swap_off.sh`.
