@@ -70,7 +70,7 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
   }
   std::unique_ptr<AdvisedContainer> container(new AdvisedContainer(
       cgroup, std::move(meter), std::move(record), std::move(host), reclaimers));
-  container->granted_ = host.lends_locally ? container->record_.loan : 0;
+  container->granted_ = container->host_.lends_locally ? container->record_.loan : 0;
   container->notice_owners_limit();
   if (!earlier || earlier->sizes != container->record_.sizes) {
     TRY(container->record_.sizes.check(container->record_.configured));
