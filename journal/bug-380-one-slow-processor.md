@@ -57,11 +57,24 @@ That stands for a busy machine. Three of four such runs failed: one ran out of i
 | On 7.3 a donor's loop slept for 2 to 14 s, waiting for its own `mmap_lock`. | The kernel preempts the threads that touch slabs and save them while they hold that lock. Each then waits for a whole round of the one processor. | None. Keeping khugepaged away was tried, and changed nothing. |
 | Where no sweep works, a renewal began 10 s after the kill. | The first sweep only began the search, and the next came 5 s later. | It looks again after 250 ms. `test_dead_pages.py` is then done in 13 s, with two busy loops on each core. |
 
-**So the bug stays open** for a processor that is too slow for server and donors together. The timed tests excuse just that, and go on to check every byte, that the pages do leave, and the kernel's log:
+With three guests on a core, 6.1 paged out 50 pages a second, and on 7.3 donors were called silent again and again, so that each repair fed the next.
+A donor's heap that never calls `mmap` or `brk` did not help (3 runs each way).
+
+**The tests thus measured the machine's load.** Their guests now count 8 ns for each instruction (qemu's `-icount`), which is the speed that they had on a quiet machine.
+
+| ns for an instruction; a memfd and a new server, one run each | the scene takes, by the guest's clock, s | by the machine's | pages gone after, s |
+|---|---|---|---|
+| 4, on 6.1 | 37 | 84 | 3 |
+| **8,** on 6.1 and 7.3 | 78 and 84 | 98 and 80 | 10 and 10 |
+| 16, on 7.3 | 182 | 106 | 22 |
+
+Then all 14 such guests ran at once on five cores, and all ended well. One took 251 s by the machine's clock, and so was an expected failure.
+
+**The bug stays open** for a processor that is too slow for server and donors together. The timed tests excuse just that, and go on to check every byte, that the pages do leave, and the kernel's log:
 
 | excused | only if |
 |---|---|
 | The pages take over 30 s to leave | The processor was busy for two thirds of that time, and they leave within 300 s. |
-| The survivor's pages are not on donors | A donor was logged as late, and they return. |
+| The survivor's pages are not on donors | A donor or a lease was logged as late, and they are on local disk or return. |
 | Sweeps free too few | They free some, and a renewal has begun. |
 | The guest takes over 240 s | It ends within 900 s. A hang or a crash is a failure. |

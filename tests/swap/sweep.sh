@@ -58,7 +58,8 @@ only_the_survivors_pages_are_left() {
     fall_behind "donors were late, and the survivor's pages are on disks"
     [ $((lent + $(figures /var/tmp/cluster/host0 disk_bytes | tail -n 1))) -ge "$needed" ] || return 1
   fi
-  [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
+  # Nothing is listed as stored while a new server starts.
+  [ "$stored" -gt 0 ] && [ "$stored" -le $most_stored ] && [ $lent -le $most_lent ]
 }
 
 # A page of 2 MiB gets a cluster of slots to itself, which the kernel discards with no need of a sweep.

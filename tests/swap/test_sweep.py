@@ -19,7 +19,8 @@ FELL_BEHIND = 38
 
 def run(kernel, commands, **guest):
     return run_checks("sweep.sh", f"{commands}; conclude", kernel, ["nbd" if kernel == "6.1" else "ublk"],
-                      memory="1G", cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'], **guest)
+                      memory="1G", fixed_speed=guest.get("processors") == 1,
+                      cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'], **guest)
 
 
 # There the two containers share nearly every cluster of slots.
