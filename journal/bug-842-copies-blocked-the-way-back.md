@@ -13,6 +13,6 @@ from page-outs until it has emptied enough stripes of copies for each of those d
 
 **Cost.** While too few donors have room for the code, one slab of each goes unused by that volume.
 
-**Left.** Another volume may take those last slabs. So may a repair after two losses, or after one with a code that has one spare.
+**Left.** Another volume may take those last slabs. `device/test_recoding` shows that, as an expected failure. So may a repair after two losses, or after one with a code that has one spare.
 
 **Test.** `recoding_test.cc`, whose 48 cases all fail without the fix. The check's case held, once.

@@ -1,0 +1,32 @@
+"""Copies that a coded volume made during a donor's pause are coded again."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from harness import MIB, wait_until
+from harness.checks import KnownFailure, assert_same, known_failure_if
+
+
+@pytest.mark.idle
+@pytest.mark.parametrize("pool", ["its own", pytest.param("shared", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 842: another volume takes the slabs that were kept free"))])
+def test_although_they_have_filled_the_other_donors(start_cluster, start_device, pool):
+    home, paused, *others = start_cluster(hosts=7, lend=0, slab="1M", disk_limit=0).hosts
+    for host in paused, *others:
+        host.lend("8M")
+    device = start_device(home, 16 * MIB, "4+2")
+    data = device.fill()
+    paused.pause()
+    wait_until(lambda: "Page-outs will wait" in device.log.read_text(), "copies have taken the room")
+    if pool == "shared":
+        rival = start_device(home, 8 * MIB)
+        client = rival.connect()
+        client.aio_zero(rival.size, 0, flags=nbd.CMD_FLAG_NO_HOLE)
+        wait_until(lambda: rival.status()["waiting_for_room"], "it has taken the rest")
+    paused.resume()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: device.status()["makeshift_bytes"] == 0, "all is coded")
+    assert_same(device.read(), data)
+    known_failure_if(device.status()["makeshift_bytes"] != 0)
