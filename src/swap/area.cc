@@ -69,7 +69,7 @@ void Area::close() {
 
 void Area::look_for_unreadable_pages(Borrower& borrower) {
   const VolumeStats stats = borrower.stats();
-  commons_.unreadable_pages.note(number_, stats.lost_bytes + stats.unreachable_bytes != 0);
+  commons_.unreadable_pages.note(number_, stats.lost_bytes != 0, stats.unreachable_bytes != 0);
   borrower.set_gives_up_stranded(stats.degraded_bytes + stats.unreachable_bytes != 0 &&
                                  commons_.marks.is_being_forced_off());
 }

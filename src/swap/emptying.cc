@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/text.h"
 #include "os/memory_gauge.h"
 #include "os/pid_file.h"
@@ -40,6 +42,22 @@ Status check_pages_fit_the_host(const std::vector<Path>& nodes, Stranded strande
       "bringing the pages home takes {}, and only {} is available; make room on the host, and try "
       "again",
       format_size(needed), format_size(host.available));
+}
+
+// A swapoff that waits for a donor cannot be called off, and no page can leave meanwhile. Without
+// sweeps, though, the pages that are out of reach may all be dead.
+Status await_pages_within_reach() {
+  const Instant deadline = monotonic_now() + kSwapOffPatience;
+  while (folder::has(folder::kUnreachable) && !folder::has(folder::kUnswept) &&
+         folder::has_server()) {
+    if (monotonic_now() > deadline) {
+      return failure("some pages are out of reach, and none has come back for {} s",
+                     kSwapOffPatience / 1s);
+    }
+    resume_server();
+    std::this_thread::sleep_for(50ms);
+  }
+  return {};
 }
 
 Status give_up_all_pages(const Devices& devices, const Error& reason) {
@@ -86,6 +104,9 @@ Status check_pages_can_come_home(const Devices& devices, Stranded stranded) {
   if (nodes.empty() || folder::has(folder::kClosed) ||
       (!folder::has_server() && !descriptors_for_a_new_server(devices))) {
     return {};  // None will come.
+  }
+  if (stranded == Stranded::kKeep && occupancy_of(nodes).used != 0) {
+    TRY(await_pages_within_reach());
   }
   // Pages that do not fit go on to any area that the host has besides.
   if (count_areas() == nodes.size()) {

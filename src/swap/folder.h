@@ -25,6 +25,8 @@ inline const Path kKept = kRoot / "kept";
 inline const Path kUnswept = kRoot / "unswept";
 // Exists while some page is lost or out of reach.
 inline const Path kUnreadable = kRoot / "unreadable";
+// Exists while some page is out of reach.
+inline const Path kUnreachable = kRoot / "unreachable";
 // Holds the id of the last server to have got as far as serving every area.
 inline const Path kServing = kRoot / "serving";
 // Holds the reason why the last server did not.

@@ -119,6 +119,12 @@ Status recover_locked() {
   return turn_off_locked(Stranded::kLose);
 }
 
+Result<bool> is_unused(const Settings& settings) {
+  TRY_ASSIGN(const Devices devices, open_devices(settings));
+  TRY_ASSIGN(const std::vector<Path> nodes, nodes_that_are_on(devices));
+  return occupancy_of(nodes).used == 0 && adviser::find_records(settings.agent_socket).empty();
+}
+
 // Takes up a swap that exists. If its settings are outdated and nobody uses it, it is turned off.
 Status take_up(const Settings& wanted) {
   TRY_ASSIGN(Settings present, folder::read_settings());
@@ -132,7 +138,7 @@ Status take_up(const Settings& wanted) {
   TRY(end_renewal());
   TRY_ASSIGN(present, folder::read_settings());  // The new server may have added to them.
   if (const std::vector<std::string> changes = present.changes_in(wanted); !changes.empty()) {
-    if (!present.page_whole_host && adviser::find_records(present.agent_socket).empty()) {
+    if (is_unused(present).value_or(false)) {
       spdlog::info("making the swap anew, since these settings have changed: {}",
                    fmt::join(changes, ", "));
       if (Status off = turn_off_locked(Stranded::kKeep); off || folder::has(folder::kClosed)) {

@@ -8,15 +8,18 @@
 namespace spillway::swap {
 
 UnreadablePages::UnreadablePages(EventLoop& loop) : loop_(loop) {
-  if (folder::has(folder::kUnreadable)) {  // An earlier server has left it.
+  // An earlier server may have left them.
+  if (folder::has(folder::kUnreadable) || folder::has(folder::kUnreachable)) {
     loop_.post([this] { apply(); });
   }
 }
 
-void UnreadablePages::note(uint32_t area, bool has_any) {
-  const uint32_t own = 1U << area;
-  if (((troubled_areas_ & own) != 0) != has_any) {
-    troubled_areas_ ^= own;
+void UnreadablePages::note(uint32_t area, bool has_lost, bool has_unreachable) {
+  const auto changes = [own = 1U << area](std::atomic<uint32_t>& areas, bool has) {
+    return (((has ? areas.fetch_or(own) : areas.fetch_and(~own)) & own) != 0) != has;
+  };
+  const bool lost_changed = changes(with_lost_, has_lost);
+  if (changes(with_unreachable_, has_unreachable) || lost_changed) {
     loop_.post([this] { apply(); });
   }
 }
@@ -25,13 +28,18 @@ void UnreadablePages::apply() const {
   const Path file = "/proc/sys/vm/page-cluster";
   const KernelSettings settings(folder::kHostSettings);
   Status set;
-  if (troubled_areas_ != 0) {
+  if ((with_lost_ | with_unreachable_) != 0) {
     (void)write_file(folder::kUnreadable, "");
     set = settings.set(file, "0");
   } else {
     const std::string original = settings.originals()[file];
     set = original.empty() ? Status() : settings.set(file, original);
     ::unlink(folder::kUnreadable.c_str());
+  }
+  if (with_unreachable_ != 0) {
+    (void)write_file(folder::kUnreachable, "");
+  } else {
+    ::unlink(folder::kUnreachable.c_str());
   }
   if (!set) {
     spdlog::warn("cannot set how many slots the kernel reads at once: {}", set.error().message);

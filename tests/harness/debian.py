@@ -1,6 +1,7 @@
 """Whole Debian 12 systems, with systemd, for guests under qemu."""
 
 import hashlib
+import os
 import re
 import shutil
 import subprocess
@@ -35,7 +36,7 @@ def fetch_debian(packages):
         archive.parent.mkdir(exist_ok=True)
         sources = [path for pattern in ("sources.list", "sources.list.d/debian.sources")
                    for path in Path("/etc/apt").glob(pattern)]
-        partial = archive.with_name("partial.tar")
+        partial = archive.with_name(f"partial-{os.getpid()}.tar")
         run("mmdebstrap", "--variant=apt", f"--include={names}", "bookworm", partial, *sources)
         partial.rename(archive)
     return archive

@@ -63,3 +63,17 @@ one_area_may_take_what_the_others_leave() {
   spillway swap off
   finish_checker job 0
 }
+
+# Bug 985. An ended job's file is on donors that are down, and the next job's pages go to local disk.
+pages_leave_though_others_are_out_of_reach() {
+  paged sh -c 'yes | head -c 24000000 >/dev/shm/left'
+  cat "$CLUSTER"/host[123]/agent.pid | xargs kill -KILL
+  restart_with 'swap_size = "1G"'
+  paged true
+  ! grep '^SwapFree: *0 ' /proc/meminfo || fail "the restart has left the areas in swapoff"
+  await "[ -e $SWAP/unreachable ]"
+  ! spillway swap off || fail "the swap went off"
+  ! grep '^SwapFree: *0 ' /proc/meminfo || fail "the areas are stuck in swapoff"
+  start_checker job hold anonymous 20 paged
+  finish_checker job 0
+}

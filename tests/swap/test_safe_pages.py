@@ -9,7 +9,7 @@ from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
 
-SMALL_AREA = 'swap_areas = 1\nswap_size = "64M"'
+SMALL_AREA = 'swap_areas = 1\nswap_size = "44M"'
 
 
 def check(scenes, kernel="6.12", transport="ublk", settings=""):
