@@ -137,3 +137,13 @@ only_a_modelled_host_may_use_a_loop_device() {
   kill $!
   [ -z "$(areas)" ] || fail "an area is on"
 }
+
+# Bug 986, on version 2, after waiting.sh. Ends with 3 if the pod's limit is the reason for a refusal.
+a_pod_without_a_total_gets_room() {
+  start_pod pod
+  mount -o remount,size=2G /dev/shm
+  sh -c "$enter" "$cgroup" dd if=/dev/zero of=/dev/shm/zeros bs=64k count=18000
+  spillway swap off 2>/tmp/refusal && return
+  grep "$pod has .* in swap and a limit" /tmp/refusal || fail "it says $(cat /tmp/refusal)"
+  exit 3
+}

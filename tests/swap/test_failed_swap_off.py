@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checks import KnownFailure, known_failure_if
 from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
@@ -30,6 +31,15 @@ def test_a_host_that_lacks_the_memory_refuses():
 def test_a_real_host_keeps_swap_off_and_refuses_loop_devices():
     scenes = "a_found_container_stays_released; only_a_modelled_host_may_use_a_loop_device"
     assert check(["real_host.sh"], scenes, "6.12", ["ublk", "loop"], cluster=None) == 0
+
+
+@pytest.mark.long
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 986: only the container is given room, and not its pod")
+def test_a_pod_without_a_total_gets_room():
+    status = check(["waiting.sh"], "a_pod_without_a_total_gets_room", "6.12", ["ublk"],
+                   cluster=["--set", 'engine = "swap"'])
+    known_failure_if(status == 3)
+    assert status == 0
 
 
 def test_containers_are_paged_again_after_a_stop_and_a_start():

@@ -1,0 +1,9 @@
+# Bug 986: `swap off` refuses for a pod's limit that Spillway has set
+
+Status: open. Found by: an independent check of the fix of bug 831.
+
+**How it showed.** A pod's container had no total, and 1.1 GiB in swap. The host had room, but `swap off` said to raise the pod's limit.
+
+**Cause.** Such a pod gets only 1 GiB more than its limit. `Homecoming` and `check_pages_fit_their_cgroups` give room to the container alone.
+
+**Test.** `a_pod_without_a_total_gets_room` in `tests/swap/failed_swap_off.sh` is expected to fail.
