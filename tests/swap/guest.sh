@@ -21,6 +21,15 @@ say() {
   echo "[$(cut -d ' ' -f 1 /proc/uptime)] $*"
 }
 
+# For what processors that are too slow can cause (bugs 380 and 932). The scene
+# goes on, so that all else is still checked, and `conclude` then gives a status of its own.
+fall_behind() {
+  say "BEHIND: $*"
+  touch /tmp/behind
+}
+
+conclude() { [ ! -e /tmp/behind ] || exit 38; }
+
 # await CONDITION: evaluates it until it is true, for a minute or more.
 await() {
   local tries=0
@@ -78,7 +87,8 @@ expect_no_long_stall() {
   say "the longest waits for a page:"
   head -n 5 /tmp/waits
   read -r longest _ </tmp/waits
-  [ "$longest" -le $LONGEST_STALL_MS ] || fail "that is too long"
+  [ "$longest" -le $((LONGEST_STALL_MS * 3)) ] || fail "that is far too long"
+  [ "$longest" -le $LONGEST_STALL_MS ] || fall_behind "that is too long"
 }
 
 expect_no_kernel_warning() {

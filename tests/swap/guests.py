@@ -1,11 +1,14 @@
 """Runs this folder's shell scripts in guests."""
 
+import time
 from pathlib import Path
 
+from harness.checks import known_failure_if
 from harness.vm import run_in_vm
 
 HERE = Path(__file__).parent
 MODULES = {"ublk": ["ublk_drv"], "nbd": ["nbd"], "loop": ["loop", "fuse"]}
+FELL_BEHIND = 38
 
 
 def run_checks(script, commands, kernel, transports, **options):
@@ -13,3 +16,11 @@ def run_checks(script, commands, kernel, transports, **options):
     text = "".join((HERE / name).read_text() for name in ("guest.sh", script)) + commands
     return run_in_vm(text, kernel=kernel, cgroup=1 if kernel in ("6.1", "6.1-generic") else 2,
                      loadable_modules=[module for name in transports for module in MODULES[name]], **options)
+
+
+def expect_in_time(run_guest):
+    """Falling behind, or taking over 240 s, is a KnownFailure. The scene must still end, in `conclude`."""
+    began = time.monotonic()
+    status = run_guest(seconds=900)
+    assert status in (0, FELL_BEHIND)
+    known_failure_if(status == FELL_BEHIND or time.monotonic() - began > 240)

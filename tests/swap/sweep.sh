@@ -9,15 +9,6 @@ SLOT_CACHES=$((512 * 1024))
 HOLES_PERCENT=35
 SLABS_OF_SLACK=3
 
-# For what a processor that is too slow for server and donors together can cause (bug 380). The scene
-# goes on, so that all else is still checked, and `conclude` then gives a status of its own.
-fall_behind() {
-  say "BEHIND: $*"
-  touch /tmp/behind
-}
-
-conclude() { [ ! -e /tmp/behind ] || exit 38; }
-
 idle_seconds() { awk '{print int($2)}' /proc/uptime; }
 has_logged() { grep -qE "$1" /var/tmp/cluster/host*/*.log; }
 

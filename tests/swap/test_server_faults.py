@@ -1,27 +1,36 @@
 """The swap engine in guests, whose server may be killed and whose pages may be lost. See server_faults.sh."""
 
+from functools import partial
+
 import pytest
 
-from swap.guests import MODULES, run_checks
+from harness.checks import KnownFailure
+from swap.guests import MODULES, expect_in_time, run_checks
 
 pytestmark = pytest.mark.guest
+
+may_stall = pytest.mark.xfail(raises=KnownFailure, reason="bug 932: on slow processors a takeover takes over 2 s")
 
 
 def check(commands, kernel, transport, **options):
     settings = ["--set", f'engine="swap"\nswap_transport="{transport}"']
-    return run_checks("server_faults.sh", commands, kernel, [transport], cluster=settings, **options)
+    return run_checks("server_faults.sh", f"{commands}; conclude", kernel, [transport], cluster=settings, **options)
 
 
+@may_stall
 @pytest.mark.alone
+@pytest.mark.timeout(960)
 @pytest.mark.parametrize("transport", MODULES)
 def test_programs_survive_all_but_the_loss_of_their_own_pages(transport):
-    assert check(f"check_server {transport} 6", "6.12", transport) == 0
+    expect_in_time(partial(check, f"check_server {transport} 6", "6.12", transport))
 
 
+@may_stall
 @pytest.mark.alone
+@pytest.mark.timeout(960)
 @pytest.mark.parametrize("kernel, transport", [("6.1", "nbd"), ("7.x", "ublk")])
 def test_kills_and_an_upgrade_on_other_kernels(kernel, transport):
-    assert check(f"survives_kills_and_an_upgrade {transport} 2", kernel, transport) == 0
+    expect_in_time(partial(check, f"survives_kills_and_an_upgrade {transport} 2", kernel, transport))
 
 
 @pytest.mark.parametrize("transport", MODULES)

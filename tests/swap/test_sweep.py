@@ -1,11 +1,11 @@
 """Donors are rid of the pages that the kernel has freed without a discard, and of no others."""
 
-import time
+from functools import partial
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
-from swap.guests import run_checks
+from harness.checks import KnownFailure
+from swap.guests import expect_in_time, run_checks
 
 pytestmark = pytest.mark.guest
 
@@ -14,7 +14,6 @@ on_one_kernel_unless_long = pytest.mark.parametrize(
     "kernel", ["6.12", *(pytest.param(kernel, marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
 may_fall_behind = pytest.mark.xfail(raises=KnownFailure,
                                     reason="bug 380: one slow processor is too little for server and donors")
-FELL_BEHIND = 38
 
 
 def run(kernel, commands, **guest):
@@ -25,10 +24,7 @@ def run(kernel, commands, **guest):
 
 # There the two containers share nearly every cluster of slots.
 def expect_in_time_on_one_processor(kernel, scene):
-    began = time.monotonic()
-    status = run(kernel, scene, processors=1, seconds=900)
-    assert status in (0, FELL_BEHIND)
-    known_failure_if(status == FELL_BEHIND or time.monotonic() - began > 240)
+    expect_in_time(partial(run, kernel, scene, processors=1))
 
 
 @may_fall_behind
