@@ -25,4 +25,4 @@ def test_dead_pages_leave_a_single_area():
 
 @pytest.mark.xfail(raises=KnownFailure, reason="bug 840: only a container's end starts a renewal")
 def test_a_jobs_own_dead_pages_leave_it_room():
-    play("rewrite_in_a_small_pool", 'borrow_limit="96M"\ndisk_limit="0"')
+    play("sift_in_a_small_pool", 'borrow_limit="160M"\ndisk_limit="0"')

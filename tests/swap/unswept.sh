@@ -25,13 +25,14 @@ kill_one_of_two_in_one_area() {
   exit $verdict
 }
 
-rewrite_in_a_small_pool() {
-  start_checker job churn anonymous 28 contained job
-  await "lacks_room || [ \$(awk '/pswpout/ {print \$2}' /proc/vmstat) -gt 60000 ] || ! sleep 1"
+sift_in_a_small_pool() {
+  spillway run --memory 16M -- sieve 8 &
+  local job=$!
+  await "lacks_room || ! kill -0 $job || ! sleep 1"
   if lacks_room; then
     note_if_many_are_dead
     spillway swap off
   fi
-  finish_checker job 0
+  wait $job || fail "the job ended with $?"
   exit $verdict
 }

@@ -22,3 +22,6 @@ target_link_libraries(unread_sockets PRIVATE program_kit)
 
 add_executable(memory_habits memory_habits.cc)
 target_link_libraries(memory_habits PRIVATE program_kit)
+
+add_executable(sieve sieve.cc)
+target_link_libraries(sieve PRIVATE program_kit)
