@@ -10,7 +10,7 @@ Status: fixed. Found by: an independent check of the operator's tools.
 alone while `off.pid` is locked, and so resumes after a failure and a kill alike. With no agent the command lowers the limits itself. Containers are let go of once every area is off,
 and the mark `closed` is written before that, so that `swap recover` finishes what a kill leaves.
 
-**Cost.** systemd hears of a raised limit only at the end.
+**Cost.** systemd hears of a raised limit only at the end. While the command runs, a container may grow to its total.
 
 **What is left.** A `swapoff` that waits for a silent donor cannot be called off, and up to Linux 6.12 it holds up every other `swapoff` and the end of each `swapon`. So no page leaves until that donor
 answers, and containers wait. `swapon` runs in a child for that reason.
