@@ -81,8 +81,13 @@ def unique_name(pid):
 
 
 def watchdog_of(pager):
-    (watchdog,) = (child for child in children(pager)
-                   if Path(f"/proc/{child}/comm").read_text() == "pager-watchdog\n")
+    """Waits for it, if the pager has only just been started."""
+    def found():
+        return [child for child in children(pager)
+                if Path(f"/proc/{child}/comm").read_text() == "pager-watchdog\n"]
+
+    wait_until(found, "the pager has a watchdog")
+    (watchdog,) = found()
     return watchdog
 
 

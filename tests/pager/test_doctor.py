@@ -44,7 +44,7 @@ def test_a_sound_host_passes(cluster):
 
 def test_an_old_kernel(cluster):
     report = examine(cluster[0], wrapper=[PROGRAMS / "old_kernel"])
-    assert says(report, "FAIL", "kernel") and "6.11" in report
+    assert says(report, "FAIL", "kernel") and "6.18" in report
 
 
 def test_an_ordinary_user(cluster):

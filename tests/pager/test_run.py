@@ -175,7 +175,7 @@ def test_a_missing_privilege_is_reported_first(cluster):
 
 
 def test_a_missing_kernel_feature_is_reported_first(cluster):
-    expect_refusal(cluster[0].socket, remedy=r"Linux 6\.11", wrapper=[PROGRAMS / "old_kernel"])
+    expect_refusal(cluster[0].socket, remedy=r"Linux 6\.18", wrapper=[PROGRAMS / "old_kernel"])
 
 
 def test_a_job_that_is_suspended_in_the_middle_of_a_fork_resumes(spilling):
