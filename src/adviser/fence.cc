@@ -63,6 +63,10 @@ void inherit_swappiness_anew(const Path& cgroup) {
 
 }  // namespace
 
+bool host_has_cgroup_v2() {
+  return read_setting(root_of_cgroups("memory") / kSwappiness).empty();
+}
+
 struct Fence::Openings {
   std::set<std::pair<dev_t, ino_t>> containers;
   std::set<std::pair<dev_t, ino_t>> their_ancestors;
@@ -71,7 +75,7 @@ struct Fence::Openings {
 Fence::Fence(const Path& agent_socket)
     : agent_(agent_name(agent_socket)),
       root_(root_of_cgroups("memory")),
-      is_version1_(!read_setting(root_ / kSwappiness).empty()) {}
+      is_version1_(!host_has_cgroup_v2()) {}
 
 Status Fence::raise() const {
   TRY(start_upkeep());

@@ -7,6 +7,8 @@
 
 namespace spillway::adviser {
 
+bool host_has_cgroup_v2();
+
 // Keeps the host's swap closed to every cgroup that is not opted in: see docs/swap.md. All that it
 // must remember is in attributes of the cgroups, so any process can take up another's work.
 class Fence {

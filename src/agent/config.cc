@@ -6,6 +6,7 @@
 #include <climits>
 #include <sstream>
 
+#include "adviser/fence.h"
 #include "agent/settings_reader.h"
 #include "block/kernel_device.h"
 
@@ -231,6 +232,7 @@ void read_swap(SettingsReader& in, AgentConfig& config) {
   }
   in.flag("page_whole_host", swap.page_whole_host);
   in.flag("modelled", swap.modelled);
+  swap.is_fenced_though_modelled = !config.names_engine && adviser::host_has_cgroup_v2();
 }
 
 void read_attach_scope(SettingsReader& in, AttachScope& scope) {

@@ -184,6 +184,9 @@ Findings check_swap(const Path& agent_socket) {
                                settings->agent_socket.string()),
                    "stop that cluster, or run `spillway swap off`")};
   }
+  if (!folder::has(folder::kServing) && !folder::has(folder::kFailure)) {
+    return {warning("it is being turned on, so its server has not been checked", "run this again")};
+  }
   const std::optional<pid_t> server = pid_file_owner(folder::kServerPid);
   if (!server) {
     return {failed("it has no server, so no page moves", "spillway swap recover")};

@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "adviser/compressed_tier.h"
-#include "adviser/settings.h"
-#include "container/cgroups/hierarchy.h"
+#include "adviser/fence.h"
 #include "os/kernel_settings.h"
 #include "swap/folder.h"
 
@@ -46,8 +45,7 @@ void tune_host(const Settings& settings) {
 }
 
 bool lacks_swappiness() {
-  return read_kernel_setting(kHostSwappiness) == "0" &&
-         read_kernel_setting(root_of_cgroups("memory") / adviser::kSwappiness).empty();
+  return read_kernel_setting(kHostSwappiness) == "0" && adviser::host_has_cgroup_v2();
 }
 
 // Behind the fence it reaches only containers, so they get the kernel's default.

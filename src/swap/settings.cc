@@ -10,8 +10,9 @@ constexpr int kSettingsVersion = 1;
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, size,
-                                                transport, modelled, page_whole_host,
-                                                huge_page_size, compressed_tier, of_volumes)
+                                                transport, modelled, is_fenced_though_modelled,
+                                                page_whole_host, huge_page_size, compressed_tier,
+                                                of_volumes)
 
 std::vector<std::string> Settings::changes_in(const Settings& wanted) const {
   std::vector<std::string> names;

@@ -25,6 +25,7 @@ struct Settings {
   // memory. Off because such a host could hang; `cluster up` turns it on, since it often runs in a
   // container. See journal/swap-server.md.
   bool modelled = false;
+  bool is_fenced_though_modelled = false;  // See journal/bug-991-modelled-swap-paged-bystanders.md.
   // Leaves swap open to every cgroup, so that the host itself can use more than its memory. Off
   // because system services would then wait for donors too; turn it on for a host that is given
   // over to one job. See journal/swap-fence.md.
@@ -43,7 +44,7 @@ struct Settings {
   // The names of the agent's settings in which `wanted` differs.
   std::vector<std::string> changes_in(const Settings& wanted) const;
   Result<Protection> protection() const;
-  bool is_fenced() const { return !modelled && !page_whole_host; }
+  bool is_fenced() const { return (!modelled || is_fenced_though_modelled) && !page_whole_host; }
   uint64_t area_size() const { return round_down(size / areas, kHugePageSize); }
 
   // One line of JSON, with the format's version.

@@ -56,6 +56,19 @@ a_host_that_never_swapped_pages_containers() {
   grep -qx 0 /proc/sys/vm/swappiness || fail "the host has not got its setting back"
 }
 
+the_doctor_may_come_at_once() {
+  for folder in /bin /sbin; do
+    mkdir -p $folder && rm -f $folder/modprobe
+    printf '#!/bin/sh\ntouch /tmp/loading\nuntil [ -e /tmp/go ]; do sleep 1; done\nexec busybox modprobe "$@"\n' >$folder/modprobe
+    chmod +x $folder/modprobe
+  done
+  restart_with 'engine = "swap"'
+  await "[ -e /tmp/loading ]"
+  ! spillway doctor | grep '^FAIL *swap' || fail "the doctor takes a start for a failure"
+  touch /tmp/go
+  expect_admission
+}
+
 a_host_without_privileges_lends() {
   restart_with '' /bin/setpriv --bounding-set=-sys_resource
   expect_refusal CAP_SYS_RESOURCE
