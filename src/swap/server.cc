@@ -19,6 +19,7 @@
 #include "swap/folder.h"
 #include "swap/oom_watchdog.h"
 #include "swap/standby.h"
+#include "swap/stuck_endings.h"
 
 namespace spillway::swap {
 namespace {
@@ -73,6 +74,7 @@ class Server {
     TRY(lock_all_memory());
     TRY(block::reserve_locked_buffers(settings_.areas));
     privileged_ = become_able_to_serve_swap();
+    start_freeing_stuck_endings(watchdog_.write_terms());
     if (settings_.modelled) {
       return {};
     }

@@ -9,6 +9,7 @@ constexpr Duration kPatienceCheckInterval = 20ms;
 constexpr Duration kTermsCheckInterval = 80ms;  // While writes may take any time.
 // Long enough for the writes that the kernel has queued behind ours.
 constexpr Duration kFailingLasts = 500ms;
+constexpr Duration kPatienceOfAnEnding = 1s;
 
 }  // namespace
 
@@ -65,7 +66,16 @@ void WriteGate::advance() {
 
 void WriteGate::check_patience() {
   const bool none_has_ended = is_writing_ && in_flight_bytes_ == pages_.pending_write_bytes();
-  if (none_has_ended && clock_.now() - last_progress_ >= terms_.patience.load()) {
+  if (!none_has_ended) {
+    return;
+  }
+  const Duration waited = clock_.now() - last_progress_;
+  const bool may_give_way =
+      waited >= kPatienceOfAnEnding && (terms_.failures_are_harmless || pages_.lacks_room());
+  if (may_give_way) {
+    terms_.have_stood_still = true;
+  }
+  if (waited >= terms_.patience.load() || (may_give_way && terms_.an_ending_is_stuck)) {
     fail_writes();
   }
 }

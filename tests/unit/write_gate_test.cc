@@ -51,6 +51,27 @@ TEST_F(WriteGateTest, SlowWritesKeepToTheWindowAndDoNotFail) {
   EXPECT_EQ(terms.areas_writing, 0);
 }
 
+// Bugs 829 and 830.
+TEST_F(WriteGateTest, WritesThatAreOnlyLateGiveWayToAnEndingWhereThatIsHarmless) {
+  terms.an_ending_is_stuck = true;
+  write_pages(10);
+  run_for(10s);
+  EXPECT_FALSE(terms.have_stood_still);
+  terms.an_ending_is_stuck = false;
+  terms.failures_are_harmless = true;
+  run_for(10s);
+  EXPECT_TRUE(terms.have_stood_still);
+  write_pages(1);
+  EXPECT_EQ(failed, 0);
+  terms.an_ending_is_stuck = true;
+  run_for(100ms);
+  write_pages(1);
+  EXPECT_GT(failed, 0);
+  while (store.complete_one()) {
+    run_for(1ms);
+  }
+}
+
 TEST_F(WriteGateTest, StuckWritesFailOnlyOnceThePatienceHasRunOut) {
   store.out_of_room = true;
   terms.window = 2 * kPageSize;

@@ -1,0 +1,47 @@
+#include "swap/stuck_endings.h"
+
+#include <csignal>
+
+#include "container/cgroups/hierarchy.h"
+#include "container/procfs.h"
+#include "os/threads.h"
+
+namespace spillway::swap {
+namespace {
+
+constexpr Duration kEndingsCheckInterval = 500ms;
+
+bool is_stuck_in_ending(pid_t thread) {
+  const std::optional<TaskStat> stat = thread_stat(thread);
+  if (!stat || stat->state != 'D') {
+    return false;
+  }
+  const std::string stack = read_file(proc_path(thread, "stack")).value_or("");
+  const auto is_in = [&](const char* function) {
+    return stack.find(function) != std::string::npos;
+  };
+  return (is_in("cgroup_rmdir") && is_in("kernfs_drain")) ||
+         (is_in("try_to_free_") && is_pending_for(thread, SIGKILL));
+}
+
+bool has_stuck_ending(pid_t process) {
+  return std::ranges::any_of(threads_of(process), is_stuck_in_ending);
+}
+
+}  // namespace
+
+void start_freeing_stuck_endings(WriteTerms& terms) {
+  const bool is_version2 =
+      ::access((root_of_cgroups("memory") / "cgroup.controllers").c_str(), F_OK) == 0;
+  terms.failures_are_harmless = is_version2;
+  start_thread("stuck-endings", [&terms] {
+    const sched_param ordinary{};
+    ::pthread_setschedparam(::pthread_self(), SCHED_OTHER, &ordinary);
+    for (; true; std::this_thread::sleep_for(kEndingsCheckInterval)) {
+      terms.an_ending_is_stuck = terms.have_stood_still.exchange(false) &&
+                                 std::ranges::any_of(all_processes(), has_stuck_ending);
+    }
+  }).detach();
+}
+
+}  // namespace spillway::swap

@@ -1,0 +1,45 @@
+"""Writes that wait do not keep a killed job from ending, nor a cgroup from being removed."""
+
+import pytest
+
+from swap.guests import run_checks
+
+pytestmark = pytest.mark.guest
+
+NO_DISK = ["--set", 'engine = "swap"\ndisk_limit = "0"']
+END = 'echo "script ended with status 0"; reboot -n -f'  # An orderly end could wait for the device.
+
+
+@pytest.mark.parametrize("kernel, transport", [("6.12", "ublk"), pytest.param("6.1", "nbd", marks=pytest.mark.long)])
+def test_a_job_that_is_killed_in_a_full_pool_ends(kernel, transport):
+    """Bug 829."""
+    commands = """
+        mkdir /tmp/hog
+        spillway run --memory 96M -- page_checker hold anonymous 320 /tmp/hog &
+        await "spillway status | grep -q 'waiting for room' || ! sleep 1"
+        program=$(pidof page_checker)
+        is_stuck() { grep -q try_to_free_ /proc/$program/stack; }
+        await "is_stuck && sleep 3 && is_stuck"
+        kill -KILL $program
+        await "! kill -0 $program"
+    """ + END
+    assert run_checks("adviser.sh", commands, kernel, [transport], cluster=[*NO_DISK, "--lend", "32M"], processors=2) == 0
+
+
+def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
+    """Bug 830. The shell stands in for the adviser's thread, which is caught there only by chance."""
+    commands = """
+        mkdir -p $top/ended
+        echo 256M >$top/ended/memory.max
+        start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && yes | head -c 67108864 >/dev/shm/left; exec "$@"' $top/ended
+        echo '{"pid": '$job', "id": "ended", "annotations": {"spillway.enable": "true"}}' | spillway hook
+        kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
+        ends_with 0
+        echo 64M >$top/ended/memory.reclaim &
+        reclaimer=$!
+        is_stuck() { grep -q rq_qos_wait /proc/$reclaimer/stack; }
+        await "is_stuck && sleep 2 && is_stuck"
+        (rmdir $top/ended && touch /tmp/removed) &
+        await "[ -e /tmp/removed ]"
+    """ + END
+    assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
