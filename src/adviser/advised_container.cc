@@ -33,6 +33,20 @@ uint64_t free_swap() {
   return host.freeswap * host.mem_unit;
 }
 
+// A container that is paged already loses none of its terms to an `attach` that names no others.
+void keep_unnamed_terms(Record& record, const Record& earlier) {
+  if (!record.sizes.has_total()) {
+    record.sizes = earlier.sizes;
+  }
+  if (record.swap_quota == Cgroup::kUnlimited) {
+    record.swap_quota = earlier.swap_quota;
+  }
+  if (record.pod.empty()) {
+    record.pod = earlier.pod;
+    record.termination_log = earlier.termination_log;
+  }
+}
+
 }  // namespace
 
 AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter meter, Record record,
@@ -62,6 +76,9 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
     record.may_be_frozen = earlier->may_be_frozen;
     record.size_at_shortage = earlier->size_at_shortage;
     record.stats = earlier->stats;
+    if (record.supervisor == Supervisor::kAttach) {
+      keep_unnamed_terms(record, *earlier);
+    }
   } else {
     TRY(check_surroundings(*cgroup));
     TRY_ASSIGN(record.configured, engine::limit_of(*cgroup));
@@ -276,14 +293,17 @@ void AdvisedContainer::apply_brake() {
 // when its container was frozen for want of swap. They get what memory the host can spare.
 void AdvisedContainer::choose_excess() {
   const uint64_t limit = allowance().limit;
-  const bool is_endangered = fallocate_.is_running(*cgroup_, seen_.usage, limit) ||
-                             (brake_.is_on() && seen_.swap_is_nearly_full);
-  if (!is_endangered) {
+  const std::optional<uint64_t> allocated = fallocate_.size_of_call(*cgroup_, seen_.usage, limit);
+  const bool is_frozen_in_a_call = brake_.is_on() && seen_.swap_is_nearly_full;
+  if (!allocated && !is_frozen_in_a_call) {
     excess_ = 0;
   } else if (const Result<MemoryReading> host = read_memory({})) {
     const uint64_t spare = minus_or_zero(host->available, host->total / kHostReserveDivisor);
     excess_ = round_down(minus_or_zero(seen_.charges.resident + spare / 2, limit + granted_),
                          kLoweringStep);
+    if (allocated && !is_frozen_in_a_call) {
+      excess_ = std::min(excess_, round_up(*allocated + limit, kLoweringStep));
+    }
   }
 }
 

@@ -14,6 +14,7 @@ constexpr size_t kFewestReclaimerThreads = 2;
 constexpr size_t kMostReclaimerThreads = 8;
 constexpr Duration kPublishInterval = 10ms;
 constexpr Duration kFenceInterval = 250ms;
+constexpr Duration kPodsInterval = 2s;
 
 bool swap_is_nearly_full() {
   struct sysinfo host {};
@@ -38,6 +39,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
         spdlog::warn("cannot take {} on again: {}", record.name, taken.error().message);
       }
     }
+    raised_pods_.find_all();
   });
   const SignalsBlocked blocked;
   thread_ = start_thread("adviser", [this] { work(); });
@@ -139,6 +141,9 @@ void Adviser::take_released_on_again() {
 
 Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
   const uint64_t id = container->first;
+  if (!container->second->status().pod.empty()) {
+    raised_pods_.add(container->second->path().parent_path());
+  }
   reported_loans_.erase(id);
   loop_.post([this, id] { on_loan_(id, "", std::nullopt); });
   published_at_ = {};
@@ -153,6 +158,10 @@ Instant Adviser::look_at_those_due() {
     fence_due_at_ = now + kFenceInterval;
     take_released_on_again();
     fence_.keep(cgroups());
+  }
+  if (pods_due_at_ <= now) {
+    pods_due_at_ = now + kPodsInterval;
+    raised_pods_.refit();
   }
   Instant next = fence_due_at_;
   for (auto each = containers_.begin(); each != containers_.end();) {

@@ -1,5 +1,8 @@
 #include "adviser/fallocate_watch.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "container/procfs.h"
 #include "os/threads.h"
 
@@ -9,6 +12,8 @@ namespace {
 // A call that has taken less than this part of the limit is in no danger yet.
 constexpr uint64_t kHarmlessShareDivisor = 8;
 constexpr int kMostVisits = 3;
+constexpr size_t kMostFilesRemembered = 4096;
+constexpr uint64_t kStatBlock = 512;
 
 // The kernel shows no stack of a thread that is on a processor, so we take its place there for a
 // moment. That would not work with a real-time thread. Empty if the stack cannot be had.
@@ -55,7 +60,8 @@ pid_t find_caller_of_fallocate(const Cgroup& cgroup) {
 }  // namespace
 
 // The search after a call seems to have ended also gives its thread a second reading.
-bool FallocateWatch::is_running(const Cgroup& cgroup, const Usage& usage, uint64_t limit) {
+std::optional<uint64_t> FallocateWatch::size_of_call(const Cgroup& cgroup, const Usage& usage,
+                                                     uint64_t limit) {
   const bool has_grown = usage.needed > needed_before_ + kKernelCountBatch;
   if (has_grown || usage.needed < needed_before_) {
     needed_before_ = usage.needed;
@@ -64,7 +70,38 @@ bool FallocateWatch::is_running(const Cgroup& cgroup, const Usage& usage, uint64
                    : has_grown && usage.unmapped_shared >= limit / kHarmlessShareDivisor) {
     caller_ = find_caller_of_fallocate(cgroup);
   }
-  return caller_ != 0;
+  if (caller_ == 0) {
+    return std::nullopt;
+  }
+  measure_call();
+  return call_size_ >= limit / kHarmlessShareDivisor ? std::optional(call_size_) : std::nullopt;
+}
+
+// The kernel does not tell a running call's arguments. But its file grows most, and keeps its time.
+void FallocateWatch::measure_call() {
+  if (files_.size() > kMostFilesRemembered) {
+    files_.clear();
+  }
+  uint64_t most_growth = kKernelCountBatch;
+  for (const Path& descriptor : list_folder(proc_path(caller_, "fd")).value_or({})) {
+    // This waits for no file server, as asking for the type of the file system would.
+    struct statx status {};
+    if (::statx(AT_FDCWD, descriptor.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) < 0 ||
+        !S_ISREG(status.stx_mode) || status.stx_dev_major != 0) {
+      continue;
+    }
+    const uint64_t bytes = status.stx_blocks * kStatBlock;
+    SharedFile& file = files_[{status.stx_dev_minor, status.stx_ino}];
+    const int64_t changed_at = status.stx_ctime.tv_sec * std::nano::den + status.stx_ctime.tv_nsec;
+    if (std::exchange(file.changed_at, changed_at) != changed_at) {
+      file.bytes_before_call = file.bytes;
+    }
+    const uint64_t growth = minus_or_zero(bytes, std::exchange(file.bytes, bytes));
+    if (growth > most_growth) {
+      most_growth = growth;
+      call_size_ = minus_or_zero(bytes, file.bytes_before_call);
+    }
+  }
 }
 
 }  // namespace spillway::adviser

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <optional>
+
 #include "adviser/usage.h"
 #include "container/cgroups/cgroup.h"
 
@@ -10,12 +13,23 @@ namespace spillway::adviser {
 // See journal/bug-370-one-large-fallocate.md.
 class FallocateWatch {
  public:
+  // How much the call has allocated, at most. Nothing unless one runs that is in danger.
   // It makes no system call unless shared memory that nobody has mapped is growing. Otherwise the
   // calling thread may visit the processors on which the container's threads run.
-  bool is_running(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
+  std::optional<uint64_t> size_of_call(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
 
  private:
+  struct SharedFile {
+    int64_t changed_at = 0;  // In nanoseconds. The end of each call sets it.
+    uint64_t bytes = 0;
+    uint64_t bytes_before_call = 0;
+  };
+
+  void measure_call();
+
+  std::map<std::pair<dev_t, ino_t>, SharedFile> files_;  // Those that callers have had open.
   pid_t caller_ = 0;
+  uint64_t call_size_ = 0;
   uint64_t needed_before_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <sys/xattr.h>
 
 #include "adviser/settings.h"
+#include "container/cgroups/cgroup_walk.h"
+#include "container/cgroups/hierarchy.h"
 
 namespace spillway::adviser {
 namespace {
@@ -29,6 +31,35 @@ uint64_t room_for_totals(const Path& pod) {
   return room;
 }
 
+PodLimits kept_limits(const Path& pod) {
+  PodLimits kept;
+  ::getxattr(pod.c_str(), kPodAttribute, &kept, sizeof kept);
+  return kept;
+}
+
+uint64_t limit_or_zero(const Path& path) {
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  return cgroup ? cgroup->limit().value_or(0) : 0;
+}
+
+bool is_raised(const Path& pod) {
+  const uint64_t limit = limit_or_zero(pod);
+  const PodLimits kept = kept_limits(pod);
+  return limit > kept.configured && (limit == kept.imposed || limit == kept.imposed_before);
+}
+
+// `spillway swap off` leaves containers running with raised limits, and their pods need the room.
+bool is_abandoned(const Path& pod) {
+  uint64_t limits = 0;
+  for (const Path& member : list_folder(pod).value_or({})) {
+    if (has_record(member)) {
+      return false;
+    }
+    limits += limit_or_zero(member);
+  }
+  return limits <= kept_limits(pod).configured;
+}
+
 }  // namespace
 
 void fit_pod_limit(const Path& pod) {
@@ -37,8 +68,7 @@ void fit_pod_limit(const Path& pod) {
   if (!limit) {
     return;
   }
-  PodLimits kept;
-  ::getxattr(pod.c_str(), kPodAttribute, &kept, sizeof kept);
+  const PodLimits kept = kept_limits(pod);
   const bool is_ours = *limit == kept.imposed || *limit == kept.imposed_before;
   const uint64_t configured = is_ours ? kept.configured : *limit;
   const uint64_t raised = std::min(configured + room_for_totals(pod), kHighestPodLimit);
@@ -48,6 +78,23 @@ void fit_pod_limit(const Path& pod) {
       (wanted.imposed > *limit ||
        cgroup->usage() < wanted.imposed)) {  // Or it could wait, or kill.
     (void)cgroup->set_limit(wanted.imposed);
+  }
+}
+
+void RaisedPods::find_all() {
+  (void)for_each_cgroup(root_of_cgroups("memory"), [this](const Path& pod) {
+    if (std::error_code gone; kept_limits(pod).configured != 0) {
+      add(std::filesystem::canonical(pod, gone));
+    }
+  });
+}
+
+void RaisedPods::refit() {
+  std::erase_if(pods_, std::not_fn(is_raised));
+  for (const Path& pod : pods_) {
+    if (is_abandoned(pod)) {
+      fit_pod_limit(pod);
+    }
   }
 }
 

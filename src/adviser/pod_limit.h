@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "os/file.h"
 
 namespace spillway::adviser {
@@ -8,5 +10,19 @@ namespace spillway::adviser {
 // it higher by what the totals of its paged containers add, so that each is held by its own cgroup.
 // With none left, the pod has its owner's limit again. Call it after any change, from any process.
 void fit_pod_limit(const Path& pod);
+
+// Gives pods their limits back that could not have them when their last paged container ended: no
+// agent ran, or the pod still held too much.
+class RaisedPods {
+ public:
+  // Looks through all of the host's cgroups.
+  void find_all();
+  void add(const Path& pod) { pods_.insert(pod); }
+  // Call it now and then.
+  void refit();
+
+ private:
+  std::set<Path> pods_;
+};
 
 }  // namespace spillway::adviser

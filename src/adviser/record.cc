@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "adviser/homecoming.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/hierarchy.h"
 
@@ -105,6 +106,16 @@ std::optional<Record> load_either_record(const Path& cgroup) {
 
 void remove_released_record(const Path& cgroup) {
   ::removexattr(cgroup.c_str(), kReleasedAttribute);
+}
+
+// The limit is read first, since the adviser saves the record before it writes one.
+std::optional<uint64_t> owners_limit_of(const Cgroup& cgroup) {
+  const std::optional<uint64_t> limit = cgroup.limit();
+  const std::optional<Record> record = load_either_record(cgroup.folder());
+  if (!record || is_owners_limit(*record, limit.value_or(Cgroup::kUnlimited))) {
+    return limit;
+  }
+  return record->configured < Cgroup::kUnlimited ? std::optional(record->configured) : std::nullopt;
 }
 
 bool has_lost_its_run(const Cgroup& cgroup, const Record& record) {

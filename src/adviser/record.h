@@ -54,6 +54,10 @@ std::optional<Record> load_released_record(const Path& cgroup);
 std::optional<Record> load_either_record(const Path& cgroup);
 void remove_released_record(const Path& cgroup);
 
+// The limit that the cgroup's owner gave it, whether or not the adviser has put another in its
+// place.
+std::optional<uint64_t> owners_limit_of(const Cgroup& cgroup);
+
 // Whether the cgroup was made by a `run` that has since been killed. Its job is then to be ended.
 bool has_lost_its_run(const Cgroup& cgroup, const Record& record);
 

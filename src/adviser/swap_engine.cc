@@ -7,6 +7,7 @@
 
 #include "adviser/meter.h"
 #include "adviser/record.h"
+#include "adviser/settings.h"
 #include "adviser/swap_in.h"
 #include "control/client.h"
 #include "engine/attaching.h"
@@ -161,7 +162,13 @@ class SwapEngine final : public engine::Engine {
       if (!record->kill_reason.empty()) {
         spdlog::critical("{}", record->kill_reason);
       }
-      (void)ask_agent<Detached>(agent, DetachRequest{request.cgroup});  // It may have been removed.
+      // It may have been removed, or be too full. But no later agent is to take it on.
+      const Result<Detached> answer = ask_agent<Detached>(agent, DetachRequest{request.cgroup});
+      const Result<Meter> meter = Meter::open(cgroup);
+      if (!answer && answer.error().code == kAgentAway && meter &&
+          meter->usage().needed <= record->configured) {
+        restore(cgroup, *record);
+      }
     }
     return {};
   }

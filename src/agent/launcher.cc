@@ -69,7 +69,7 @@ Status check_total(const AttachRequest& request, uint32_t total_multiple) {
     return {};
   }
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request.cgroup));
-  const std::optional<uint64_t> limit = cgroup.limit();
+  const std::optional<uint64_t> limit = adviser::owners_limit_of(cgroup);
   if (limit && request.total < *limit) {
     return failure("the total includes the container's limit of {}, so it cannot be less",
                    format_size(*limit));

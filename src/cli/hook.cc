@@ -49,8 +49,9 @@ Result<int> hook(const Path& socket) {
     return 0;
   }
   TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request->cgroup));
-  // The limit is read before the pager or the adviser lowers it.
-  const uint64_t total = request->resident != 0 ? cgroup.limit().value_or(0) : request->total;
+  // The limit is read before the pager lowers it. The adviser may have the container already.
+  const uint64_t total =
+      request->resident != 0 ? adviser::owners_limit_of(cgroup).value_or(0) : request->total;
   TRY(ask_patiently(socket, *request, cgroup));
   if (total != 0) {
     TRY(show_limit_to(request->process, total));

@@ -34,14 +34,3 @@ frozen_job_can_be_killed_without_an_agent() {
   signal_agent CONT
   ends_with 137
 }
-
-pod_has_its_limit_back_when_the_agent_missed_the_end() {
-  start_pod pod
-  signal_agent KILL
-  ends_with 0
-  await "rmdir $cgroup"
-  spillway agent --config /var/tmp/cluster/host0/agent.toml 2>>/var/tmp/cluster/host0/agent.log &
-  await "spillway status >/dev/null"
-  sleep 3
-  pod_has_its_own_limit || bug_shows "the pod's limit is $(cat "$pod/$limit_file")"
-}

@@ -17,7 +17,6 @@ def bug(number, kernel, check):
 @pytest.mark.parametrize("kernel, check", [
     bug(460, "6.12", "renewal_holds_the_limit"),
     bug(461, "6.1", "limit_can_be_raised_far_past_the_total"),
-    bug(462, "6.12", "pod_has_its_limit_back_when_the_agent_missed_the_end"),
     bug(463, "6.1", "frozen_job_can_be_killed_without_an_agent")])
 def test_an_open_bug(kernel, check):
     commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "open_bugs.sh")) + check

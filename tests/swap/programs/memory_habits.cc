@@ -2,6 +2,7 @@
 //
 //   zeros       clears that much
 //   leaderless  writes that much from a second thread, after the first has ended
+//   reserves    reserves that much of a memfd, by one small fallocate() after another
 //
 // These keep a table of that size, and never need more than twice as much:
 //
@@ -9,6 +10,7 @@
 //   lazily      fills one batch after another, and gives each back by MADV_FREE
 //   unmap       the same, by munmap()
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -48,6 +50,14 @@ int main(int count, char** words) {
   if (habit == "leaderless") {
     std::thread([pages] { Pages::map(pages).write_all(); }).detach();
     syscall(SYS_exit, 0);
+  }
+  if (habit == "reserves") {
+    constexpr size_t kPart = 64 * kPage;
+    const int file = SYS(memfd_create("store", 0));
+    for (size_t offset = 0; offset < pages * kPage; offset += kPart) {
+      SYS(fallocate(file, 0, offset, kPart));
+    }
+    return 0;
   }
   Pages table = Pages::map(pages);
   if (habit == "zeros") {

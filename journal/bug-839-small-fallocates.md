@@ -1,0 +1,14 @@
+# Bug 839: small `fallocate`s voided the limit
+
+Status: fixed for calls of under an eighth of the limit. Found by: an independent check of real programs.
+
+**How it showed.** A job reserved a memfd in parts of 1 MiB, and held 1,945 MiB under a limit of 256.
+
+**Cause.** The fix of [bug 370](bug-370-one-large-fallocate.md) lent half of the host's spare memory to any thread that it found in that call.
+
+**Fix.** The adviser measures the call. `/proc/TID/syscall` says only "running". But the file's time changes when a call ends, so what the file has gained since then
+is this call's. Nothing is lent for under an eighth of the limit, and never more than the call's size and the limit together.
+
+**What is left.** A larger call still passes the limit, even one that would have fitted. So can small ones, for a moment, when the adviser first sees them.
+
+**Test.** `holds_the_limit_through_small_fallocates` in `tests/swap/owners_limits.sh`.
