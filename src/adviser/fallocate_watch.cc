@@ -57,6 +57,10 @@ pid_t find_caller_of_fallocate(const Cgroup& cgroup) {
   return 0;
 }
 
+Duration since_epoch(const statx_timestamp& time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
 
 // The search after a call seems to have ended also gives its thread a second reading.
@@ -73,17 +77,19 @@ std::optional<uint64_t> FallocateWatch::size_of_call(const Cgroup& cgroup, const
   if (caller_ == 0) {
     return std::nullopt;
   }
-  measure_call();
-  return call_size_ >= limit / kHarmlessShareDivisor ? std::optional(call_size_) : std::nullopt;
+  read_files();
+  const uint64_t size = files_[growing_].bytes_of_call;
+  return size >= limit / kHarmlessShareDivisor ? std::optional(size) : std::nullopt;
 }
 
 // The kernel does not tell a running call's arguments. But its file grows most, and keeps its time.
-void FallocateWatch::measure_call() {
+void FallocateWatch::read_files() {
   if (files_.size() > kMostFilesRemembered) {
     files_.clear();
   }
   uint64_t most_growth = kKernelCountBatch;
   for (const Path& descriptor : list_folder(proc_path(caller_, "fd")).value_or({})) {
+    const Duration now = std::chrono::system_clock::now().time_since_epoch();
     // This waits for no file server, as asking for the type of the file system would.
     struct statx status {};
     if (::statx(AT_FDCWD, descriptor.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) < 0 ||
@@ -91,15 +97,22 @@ void FallocateWatch::measure_call() {
       continue;
     }
     const uint64_t bytes = status.stx_blocks * kStatBlock;
-    SharedFile& file = files_[{status.stx_dev_minor, status.stx_ino}];
-    const int64_t changed_at = status.stx_ctime.tv_sec * std::nano::den + status.stx_ctime.tv_nsec;
-    if (std::exchange(file.changed_at, changed_at) != changed_at) {
-      file.bytes_before_call = file.bytes;
-    }
+    const FileId id{status.stx_dev_minor, status.stx_ino};
+    SharedFile& file =
+        files_.try_emplace(id, SharedFile{.read_at = since_epoch(status.stx_btime)}).first->second;
+    const Duration unwatched = std::max<Duration>(now - std::exchange(file.read_at, now), 1ns);
+    const Duration changed_at = since_epoch(status.stx_ctime);
     const uint64_t growth = minus_or_zero(bytes, std::exchange(file.bytes, bytes));
+    if (std::exchange(file.changed_at, changed_at) == changed_at) {
+      file.bytes_of_call += growth;
+    } else {  // Earlier calls have had their share of that time.
+      const double share =
+          std::clamp(to_seconds(now - changed_at) / to_seconds(unwatched), 0.0, 1.0);
+      file.bytes_of_call = static_cast<uint64_t>(share * static_cast<double>(growth));
+    }
     if (growth > most_growth) {
       most_growth = growth;
-      call_size_ = minus_or_zero(bytes, file.bytes_before_call);
+      growing_ = id;
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "adviser/usage.h"
+#include "base/clock.h"
 #include "container/cgroups/cgroup.h"
 
 namespace spillway::adviser {
@@ -19,17 +20,21 @@ class FallocateWatch {
   std::optional<uint64_t> size_of_call(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
 
  private:
+  using FileId = std::pair<dev_t, ino_t>;
+
+  // Its times are those of the calendar.
   struct SharedFile {
-    int64_t changed_at = 0;  // In nanoseconds. The end of each call sets it.
+    Duration changed_at{};  // The end of each call sets it.
+    Duration read_at{};
     uint64_t bytes = 0;
-    uint64_t bytes_before_call = 0;
+    uint64_t bytes_of_call = 0;
   };
 
-  void measure_call();
+  void read_files();
 
-  std::map<std::pair<dev_t, ino_t>, SharedFile> files_;  // Those that callers have had open.
+  std::map<FileId, SharedFile> files_;  // Those that callers have had open.
+  FileId growing_;
   pid_t caller_ = 0;
-  uint64_t call_size_ = 0;
   uint64_t needed_before_ = 0;
 };
 

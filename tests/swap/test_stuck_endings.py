@@ -6,7 +6,7 @@ from swap.guests import run_checks
 
 pytestmark = pytest.mark.guest
 
-NO_DISK = ["--set", 'engine = "swap"\ndisk_limit = "0"']
+NO_DISK = ["--set", 'engine = "swap"\ndisk_limit = "0"\nswap_areas = 1']
 END = 'echo "script ended with status 0"; reboot -n -f'  # An orderly end could wait for the device.
 
 
@@ -31,15 +31,18 @@ def test_a_cgroup_that_is_being_reclaimed_from_can_be_removed():
     commands = """
         mkdir -p $top/ended
         echo 256M >$top/ended/memory.max
-        start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && yes | head -c 67108864 >/dev/shm/left; exec "$@"' $top/ended
+        start_puppet sh -c 'echo $$ >"$0/cgroup.procs" && yes | head -c 16777216 >/dev/shm/left; exec "$@"' $top/ended
         echo '{"pid": '$job', "id": "ended", "annotations": {"spillway.enable": "true"}}' | spillway hook
         kill -STOP $(cat /var/tmp/cluster/host[1-9]/agent.pid)
         ends_with 0
-        echo 64M >$top/ended/memory.reclaim &
+        (trap : USR1; echo 16M >$top/ended/memory.reclaim) &
         reclaimer=$!
         is_stuck() { grep -q rq_qos_wait /proc/$reclaimer/stack; }
         await "is_stuck && sleep 2 && is_stuck"
+        kill -USR1 $reclaimer
+        say "removing it"
         (rmdir $top/ended && touch /tmp/removed) &
         await "[ -e /tmp/removed ]"
+        say "it has gone"
     """ + END
     assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=NO_DISK, processors=2) == 0
