@@ -25,6 +25,8 @@ constexpr Duration kStuckForGood = 1s;
 constexpr Duration kUnstuckAfter = 200ms;
 
 constexpr Duration kPastTotalConfirmedAfter = 10ms;
+// A new file's inode cannot be dropped until it is written back, which is usually within 35 s.
+constexpr Duration kCachesPinnedAfter = 45s;
 
 constexpr uint64_t kLoanAhead = 512 * kMiB;
 constexpr uint64_t kLoanStep = 64 * kMiB;
@@ -60,8 +62,9 @@ Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
     advice.reclaimers = count_reclaimers(allowance, seen.charges);
   }
   // A waiter sleeps until some page is freed, however much room there is by now. And one that seems
-  // to be past its total is reclaimed from until its pages in transit no longer decide that.
-  if (seen.charges.has_oom_waiters ||
+  // to be past its total is reclaimed from until its caches and pages in transit no longer decide
+  // that.
+  if (seen.charges.has_oom_waiters || caches_resist_since_ ||
       (usage.in_transit != 0 && is_past_total(allowance, usage.kept()))) {
     advice.reclaimers = std::max(advice.reclaimers, 1U);
   }
@@ -152,11 +155,30 @@ bool Policy::is_past_total(const Allowance& allowance, uint64_t bytes) const {
   return bytes > allowance.total + std::min(kKernelCountBatch * cpus_, allowance.total / 16);
 }
 
+// Names that are in use, as those of a tmpfs are, pass for caches. Once they take a container past
+// its total and leave it few pages, it is reclaimed from, until some of them go.
+Duration Policy::time_caches_have_resisted(const Allowance& allowance, const Observation& seen) {
+  const Usage& usage = seen.usage;
+  if (usage.droppable == 0 || !is_past_total(allowance, usage.needed) ||
+      usage.evictable > allowance.resident() / 4) {
+    caches_resist_since_.reset();
+    return {};
+  }
+  if (!caches_resist_since_ || usage.droppable + kKernelCountBatch < most_droppable_ ||
+      time_without_progress(allowance, seen) >= kStuckForGood) {
+    caches_resist_since_ = seen.now;
+    most_droppable_ = 0;
+  }
+  most_droppable_ = std::max(most_droppable_, usage.droppable);
+  return seen.now - *caches_resist_since_;
+}
+
 // What the kernel might yet drop counts only once it has tried, and has given up.
 Verdict Policy::judge(const Allowance& allowance, const Observation& seen, Duration stuck) {
   const Usage& usage = seen.usage;
   const bool has_given_up =
-      seen.charges.has_oom_waiters && stuck >= kStuckForGood && usage.writeback == 0;
+      time_caches_have_resisted(allowance, seen) >= kCachesPinnedAfter ||
+      (seen.charges.has_oom_waiters && stuck >= kStuckForGood && usage.writeback == 0);
   if (!is_past_total(allowance,
                      minus_or_zero(has_given_up ? usage.needed : usage.kept(), usage.in_transit))) {
     past_total_since_.reset();

@@ -63,6 +63,7 @@ class Policy {
   Duration time_stuck(const Allowance& allowance, const Observation& seen);
   Duration time_without_progress(const Allowance& allowance, const Observation& seen);
   uint64_t overdraft(const Allowance& allowance, const Observation& seen, Duration stuck) const;
+  Duration time_caches_have_resisted(const Allowance& allowance, const Observation& seen);
   bool is_past_total(const Allowance& allowance, uint64_t bytes) const;
   Verdict judge(const Allowance& allowance, const Observation& seen, Duration stuck);
   uint64_t choose_loan(const Allowance& allowance, const Observation& seen);
@@ -77,6 +78,8 @@ class Policy {
   Instant last_stuck_{};
   Observation last_progress_;
   std::optional<Instant> past_total_since_;
+  std::optional<Instant> caches_resist_since_;
+  uint64_t most_droppable_ = 0;  // Since then.
   uint64_t wanted_loan_ = 0;
   Instant loan_needed_at_{};
 };

@@ -77,6 +77,21 @@ TEST(AdviserPolicy, CountsWhatTheKernelCanDropOnlyOnceItHasGivenUp) {
   EXPECT_EQ(watched.after(2s).verdict, Verdict::kPastTotal);
 }
 
+// Bug 990.
+TEST(AdviserPolicy, CountsCachesThatReclaimCannotShrink) {
+  Watched watched(2);
+  watched.hold(Watched::kLimit / 2, Watched::kTotal - 64 * kMiB);
+  watched.seen.usage.evictable = 0;
+  watched.seen.usage.droppable = Watched::kLimit / 2;
+  for (int round = 0; round < 3; ++round) {
+    watched.seen.usage.droppable -= kMiB;
+    const Advice advice = watched.after(40s);
+    EXPECT_EQ(advice.verdict, Verdict::kLive);
+    EXPECT_GT(advice.reclaimers, 0);
+  }
+  EXPECT_EQ(watched.after(10s).verdict, Verdict::kPastTotal);
+}
+
 // Bug 826.
 TEST(AdviserPolicy, ReclaimsPagesInTransitBeforeTheyDecideAKill) {
   Watched watched(2);
