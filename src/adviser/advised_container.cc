@@ -6,6 +6,7 @@
 #include "adviser/aging.h"
 #include "adviser/homecoming.h"
 #include "adviser/pod_limit.h"
+#include "adviser/unit_drop_in.h"
 #include "base/text.h"
 #include "container/supervision/kill_notice.h"
 #include "engine/attaching.h"
@@ -94,6 +95,10 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
   }
   TRY(create_record(*cgroup, container->record_));
   remove_released_record(cgroup->folder());
+  if (const Status added = add_drop_in(*cgroup); !added) {
+    spdlog::warn("{}, so a reload of systemd may kill {}", added.error().message,
+                 container->record_.name);
+  }
   container->observe(monotonic_now(), /*swap_is_nearly_full=*/false);
   if (const Status applied = container->apply_settings(); !applied && !earlier) {
     restore(*cgroup, container->record_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/sysinfo.h>
 
+#include "adviser/unit_drop_in.h"
 #include "os/poll_pacer.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
@@ -40,6 +41,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
       }
     }
     raised_pods_.find_all();
+    remove_stale_drop_ins();
   });
   const SignalsBlocked blocked;
   thread_ = start_thread("adviser", [this] { work(); });
@@ -141,6 +143,7 @@ void Adviser::take_released_on_again() {
 
 Adviser::Containers::iterator Adviser::drop(Containers::iterator container) {
   const uint64_t id = container->first;
+  remove_drop_in(container->second->path());
   if (!container->second->status().pod.empty()) {
     raised_pods_.add(container->second->path().parent_path());
   }

@@ -6,6 +6,7 @@
 #include "adviser/growth_brake.h"
 #include "adviser/homecoming.h"
 #include "adviser/tier_policy.h"
+#include "adviser/unit_drop_in.h"
 #include "base/text.h"
 #include "container/cgroups/cgroup_walk.h"
 
@@ -108,6 +109,7 @@ void restore(const Cgroup& cgroup, const Record& record) {
   }
   update_nested(cgroup, record.original, record.original);
   remove_record(cgroup);
+  remove_drop_in(cgroup.path());
 }
 
 void release_all(const Path& agent_socket) {

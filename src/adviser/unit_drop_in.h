@@ -1,0 +1,17 @@
+#pragma once
+
+#include "container/cgroups/cgroup.h"
+
+// At each reload systemd writes a unit's own limits back. A container with more in swap than its
+// MemorySwapMax= could then page nothing out, and the kernel would kill it at once. So a paged unit
+// has a drop-in under /run that lifts that limit, and that the reload itself reads.
+namespace spillway::adviser {
+
+// It does nothing but for a unit of the system's own manager, on cgroup v2.
+Status add_drop_in(const Cgroup& cgroup);
+// Unless a cgroup at that path has a record.
+void remove_drop_in(const Path& cgroup);
+// The same for all, since containers may have ended while no agent ran.
+void remove_stale_drop_ins();
+
+}  // namespace spillway::adviser
