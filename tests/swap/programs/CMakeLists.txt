@@ -25,3 +25,6 @@ target_link_libraries(memory_habits PRIVATE program_kit)
 
 add_executable(sieve sieve.cc)
 target_link_libraries(sieve PRIVATE program_kit)
+
+add_executable(host_habits host_habits.cc)
+target_link_libraries(host_habits PRIVATE program_kit)
