@@ -73,7 +73,9 @@ def main():
     say(f"   {base_seconds:.1f} s, with a peak of {peak // MIB} MiB.")
 
     say(f"2. Starting {HOSTS} hosts on this machine, 10 µs apart. The machine swaps to them until the end.")
-    with machine_swap.reserved(), Cluster(hosts=HOSTS, lend="1G", delay_us=10) as cluster:
+    # Such a machine would otherwise only lend. Its other programs keep the use of swap.
+    engine = "swap" if machine_swap.areas() else None
+    with machine_swap.reserved(), Cluster(hosts=HOSTS, lend="1G", delay_us=10, engine=engine) as cluster:
         cluster[0].command("run", "--memory", GIB, "--", "true")  # The first container turns swap on.
         say(f"3. spillway run --memory {limit_mib}M -- {PROGRAM}")
         with Container(cluster[0], f"{limit_mib}M", command) as container:

@@ -11,6 +11,6 @@ Status: partly fixed. Found by: an independent check of [the new default](defaul
 **What is left.** Cgroup v1. The fence there writes the whole machine's `vm.swappiness` and every cgroup, which a trial or a test in a container must not do.
 Turning swap off after the last job would shorten the exposure. That was not tried, since it races the next job's admission.
 
-**Cost.** From the first job until `cluster down`, other programs lose the use of any swap that the machine has of its own.
+**Cost.** [Bug 993](bug-993-trial-took-the-hosts-swap.md).
 
 **Test.** `swap/test_default_engine.py::test_a_trial_cluster_pages_no_bystander`. Its case for v1 is expected to fail.

@@ -19,8 +19,8 @@ Status SwapFitness::take_privileges() {
 
 Status SwapFitness::check_quickly() const {
   TRY(privileges_);
-  if (!config_.names_engine && !config_.swap.modelled && config_.swap.is_fenced() &&
-      !swap::folder::is_created() && swap::count_areas() != 0) {
+  if (!config_.names_engine && config_.swap.is_fenced() && !swap::folder::is_created() &&
+      swap::count_areas() != 0) {
     return failure(
         "this host has swap of its own, which all but the paged containers would lose the use of; "
         R"(to accept that, set `engine = "swap"` in the agent's settings)");

@@ -82,6 +82,8 @@ a_hosts_own_swap_is_not_taken_unasked() {
   restart_with "attach_under = \"$top/found\""
   expect_refusal 'swap of its own'
   grep -q max "$top/agent/memory.swap.max" || fail "others have lost the host's swap"
+  restart_with 'modelled = true'
+  expect_refusal 'swap of its own'
   restart_with 'engine = "swap"'
   expect_admission
   swapoff /var/tmp/own
