@@ -34,6 +34,7 @@ an obituary a release message, and a signpost a read route; the undertaker and s
 
 | | |
 |---|---|
+| [default-engine](default-engine.md) | Why swap is the default, which hosts only lend, and what the change costs. |
 | [swap-server](swap-server.md) | Who restarts the server, and who turns swap on and off. |
 | [transports](transports.md) | ublk and NBD devices that outlive their server, and a hundred kills on each transport. |
 | [loop-over-fuse](loop-over-fuse.md) | A block device that outlives its server, without ublk or NBD. |

@@ -21,7 +21,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [58](bug-58-local-loan-is-late.md) | partly fixed | A local loan was not back in 2 s |
 | [59](bug-59-valid-calls-failed.md) | partly fixed | Valid calls failed or came back short |
 | [62](bug-62-what-cannot-be-paged.md) | partly fixed | What cannot be paged is killed at the limit, and some calls are banned |
-| [64](bug-64-discard-leaves-old-bytes.md) | partly fixed | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
 | [77](bug-77-rest-of-a-write-went-to-another-file.md) | partly fixed | The rest of a blocked write went to another file |
 | [78](bug-78-failed-mremap-took-data-away.md) | partly fixed | A failed mremap had moved part of the block away |
 | [97](bug-97-join-of-a-brief-thread-hung.md) | partly fixed | The join of a brief thread hung |
@@ -70,7 +69,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [328](bug-328-ring-workers-outrun-the-limit.md) | partly fixed | An io_uring's reads into new memory fail at the limit |
 | [331](bug-331-gdb-on-a-stopped-process.md) | partly fixed | `gdb` on a stopped process hung the container |
 | [337](bug-337-mlockall-cost-a-helper.md) | partly fixed | `mlockall` could cost a process its helper for good, and can fail with `EINTR` |
-| [339](bug-339-killed-after-a-lazy-free.md) | open | On Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect` |
 | [342](bug-342-smaller-reserve-lost-bursts.md) | partly fixed | Beside much locked memory, bursts met the limit and calls failed |
 | [343](bug-343-referral-outranks-a-tracer.md) | open | A referred call gets past the program's own `SECCOMP_RET_TRACE` |
 | [344](bug-344-spin-in-proc.md) | partly fixed | A process stayed "stopped with ptrace until the pager has attached" for ever, after it had exited |
@@ -79,23 +77,46 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [367](swap-engine-open-bugs.md) | partly fixed | `attach` lets go while pages are still in swap |
 | [369](swap-engine-open-bugs.md) | partly fixed | A modelled host's first discovered container is killed before swap is on |
 | [370](bug-370-one-large-fallocate.md) | partly fixed | Under the swap engine, one `fallocate` larger than the limit fails, and so can ZGC's start |
-| [372](bug-372-areas-went-off-unnoticed.md) | partly fixed | Containers waited for a swap that had been turned off behind Spillway's back |
 | [360](renewing-areas.md) | partly fixed | On a kernel that cannot be swept, dead pages stay on donors |
 | [362](unparking.md#torn-slabs-bug-362) | partly fixed | A restarted donor's slabs stayed parked in a full pool |
-| [363](swap-engine-open-bugs.md) | open | A lost page fails the reads that were merged with it |
 | [365](no-page-can-leave.md) | partly fixed | On cgroup v1, system calls fail when swap is full |
-| [366](swap-engine-open-bugs.md) | partly fixed | A loop device dies with the server and its standby |
 | [440](swap-engine-checked.md#bugs) | open | On cgroup v1, threads that burst at a small limit can get `SIGSEGV` |
 | [442](swap-engine-checked.md#bugs) | open | Under the swap engine, a total that is lowered to the resident size is ignored |
 | [443](swap-engine-checked.md#bugs) | open | Under the swap engine, buffered io_uring with more in flight than the limit does not end in time |
-| [381](test-changes.md#a-shortage-under-a-small-flood-is-an-expected-failure-on-v2) | open | A guest that was short of memory under a small flood had not recovered after 225 s |
-| [380](test-schedule.md#guests-of-one-processor) | open | In guests of one processor, donors fall behind, and dead pages can stay over 30 s. Probably a regression since 71c158e |
 | [444](promise-checks.md#42bb7f7-seed-440108-both-engines-side-by-side) | open | On a busy host that cannot be swept, dead pages stayed over 30 s beside a small survivor |
 | [410](transports.md#a-hundred-kills-on-61-and-73) | probably fixed | On Linux 7.3, a few pages waited over 2 s during a hundred kills of the server. Read-ahead passed `memory.high`, for which the kernel puts a program to sleep for up to 2 s. One run has passed since |
 | [460](limits-checked.md#bugs) | partly fixed | On cgroup v2, a renewal takes containers past their limits |
 | [461](limits-checked.md#bugs) | open | On cgroup v1, a limit cannot be raised far past the total |
-| [462](limits-checked.md#bugs) | partly fixed | A pod's limit stayed raised |
 | [463](limits-checked.md#bugs) | open | On cgroup v1, a frozen container cannot be killed while the agent is away |
+| [363](bug-363-merged-reads.md) | partly fixed | A lost page fails the reads that were merged with it |
+| [366](bug-366-loop-devices-are-mortal.md) | partly fixed | A loop device dies with the last of Spillway's processes |
+| [380](bug-380-one-slow-processor.md) | partly fixed | Donors fell behind on a host with one slow processor |
+| [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
+| [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
+| [814](bug-814-any-host-could-forget.md) | partly fixed | Any host with the secret could destroy a paused host's pages |
+| [830](bug-830-ending-container-blocks-all-cgroups.md) | partly fixed | A container that ended while page-outs waited blocked every cgroup |
+| [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
+| [840](bug-840-own-dead-pages-fill-the-pool.md) | open | A running job's dead pages fill the pool |
+| [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
+| [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
+| [845](bug-845-one-area-is-never-renewed.md) | open | A single swap area is never renewed |
+| [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
+| [902](bug-902-blind-spots-of-the-judge.md) | partly fixed | The promise checker missed planted breaches |
+| [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
+| [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
+| [955](bug-955-local-stripe-stays-open.md) | open | After a short outage, pages keep going to local disk alone |
+| [960](bug-960-daemon-reload-voids-the-limit.md) | open | A reload of systemd takes the limit and the total from every job of `spillway run` |
+| [966](bug-966-other-socket.md) | open | With another `socket`, stopping the service neither drains nor turns swap off |
+| [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
+| [972](bug-972-opting-out.md) | open | `attach_under` pages a container that says `spillway.enable=false` |
+| [973](bug-973-limit-raised-during-a-loan.md) | open | On cgroup v2, raising a limit during a local loan can get the container OOM-killed |
+| [974](bug-974-inner-ban-on-swap.md) | open | On cgroup v2, a container hangs if a cgroup inside it may not swap |
+| [976](bug-976-called-loan-with-locked-memory.md) | open | Under the swap engine, calling a loan kills a container whose pages cannot leave |
+| [978](bug-978-nested-run.md) | open | On cgroup v2, `run` fails inside a job of `run` |
+| [986](bug-986-swap-off-refuses-a-pod.md) | open | `swap off` refuses for a pod's limit that Spillway has set |
+| [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
+| [992](bug-992-leak-beside-a-hot-file.md) | open | With a full pool and a hot mapped file, a leak hangs the host |
+| [995](bug-995-busy-containers-keep-their-loans.md) | open | Under the swap engine, busy containers keep a called loan for 10 s |
 
 ## Fixed
 
@@ -402,3 +423,72 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [464](limits-checked.md#bugs) | The huge pages that the host got by default could get a sparse program killed |
 | [465](limits-checked.md#bugs) | Shared memory was given huge pages, and then hardly read ahead |
 | [466](limits-checked.md#bugs) | `swap off` did not raise a limit that had just changed, and the job was killed |
+| [64](bug-64-discard-leaves-old-bytes.md) | On Linux 6.12, `MADV_DONTNEED` returned 0 and left old bytes |
+| [339](bug-339-killed-after-a-lazy-free.md) | On Linux 6.12, a correct program was killed after `MADV_FREE` and `mprotect` |
+| [372](bug-372-areas-went-off-unnoticed.md) | Containers waited for a swap that had been turned off behind Spillway's back |
+| [381](bug-381-folder-lock.md) | The areas waited for the lock of the swap's folder |
+| [462](bug-462-pod-limit-after-a-missed-end.md) | A pod's limit stayed raised if its container ended while no agent ran |
+| [500](bug-500-waiter-with-room.md) | On cgroup v1, a thread could wait at the limit for good, though there was room |
+| [802](bug-802-moved-state.md) | A moved state folder was accepted, and the agent kept deleting the volume's slabs |
+| [804](bug-804-swap-ignored-raised-protection.md) | A job was admitted with three copies, and got two |
+| [805](bug-805-force-gave-up-reachable-pages.md) | `swap off --force` gave up pages that lay on a healthy disk |
+| [806](bug-806-deadlines-destroyed-swapped-pages.md) | With a read deadline, `swap off` destroyed safe pages |
+| [807](bug-807-one-failed-slab-of-a-failed-disk.md) | A volume counted on a local disk that it had logged as failed |
+| [808](bug-808-cache-was-the-last-copy.md) | With `disk_copy`, one reclaim destroyed last copies |
+| [809](bug-809-both-copies-in-the-own-zone.md) | Both copies went to the borrower's own zone |
+| [810](bug-810-fuse-timeout.md) | On a loop device, a FUSE timeout of the host's lost whole areas |
+| [811](bug-811-commented-out-secret.md) | A secret that was commented out stayed valid |
+| [812](bug-812-change-of-engine-paged-everybody.md) | After a change to the pager, cgroups that had not opted in were paged |
+| [813](bug-813-clean-stop-saved-nothing.md) | A clean restart of all holders lost unsaved pages |
+| [820](bug-820-watchdog-kills-while-page-cache-is-reclaimed.md) | The watchdog killed while the kernel was recycling page cache |
+| [821](bug-821-watchdog-kills-while-zeros-leave.md) | The watchdog killed a job that cleared its memory |
+| [822](bug-822-watchdog-kills-for-silent-donors.md) | The watchdog killed a bystander when donors paused |
+| [823](bug-823-watchdog-misses-a-hog.md) | The watchdog killed everybody but a hog whose main thread had ended |
+| [824](bug-824-killed-for-cached-names.md) | A job that fitted its total was killed for the kernel's cache of file names |
+| [825](bug-825-killed-for-freed-memory.md) | A job that fitted its total was killed for memory that it had given back |
+| [826](bug-826-killed-for-unmapped-pages.md) | A job that fitted its total was killed for pages that it had unmapped |
+| [827](bug-827-kubelet-beside-swap.md) | Swap was turned on under a kubelet that would not start again |
+| [829](bug-829-killed-job-keeps-a-full-pool.md) | In a full pool, a killed job never ended |
+| [831](bug-831-failed-swap-off-let-containers-go.md) | A `swap off` that failed had already let go of every container |
+| [832](bug-832-swap-off-on-a-short-host.md) | `swap off` on a host that lacked the memory got the job killed |
+| [833](bug-833-swap-off-undone-by-discovery.md) | Under `attach_under`, `swap off` was undone and limits grew eightfold |
+| [834](bug-834-fixed-parts-of-the-limits.md) | A job that fitted its host's limits hung, since each area had a fixed part |
+| [835](bug-835-swap-ignored-changed-limits.md) | Changed `borrow_limit` and `disk_limit` were ignored or misapplied |
+| [837](bug-837-hook-reads-the-raised-limit.md) | Beside `attach_under`, the hook showed a program eight times its total |
+| [841](bug-841-hang-up-when-room-returns.md) | The device hung up on a living client when a full pool got room |
+| [844](bug-844-revival-forgot-losses.md) | After a revival, reads of lost pages hung |
+| [846](bug-846-dead-pages-given-up-after-a-minute.md) | The agent gave up on dead pages after a minute |
+| [847](bug-847-no-metrics-after-a-revival.md) | After a revival a volume had no metrics |
+| [850](bug-850-attach-leaves-the-limit-raised.md) | `attach` left the limit raised if its job ended while the agent restarted |
+| [852](bug-852-status-hid-a-paused-donor.md) | Asking often for the status hid a paused donor |
+| [853](bug-853-drain-and-a-hung-local-disk.md) | A drain did not end while a borrower's disk hung |
+| [854](bug-854-donor-with-our-name.md) | A donor that once had the borrower's name was never used again |
+| [855](bug-855-full-disks-refused-caches.md) | With `disk_copy`, donors with full disks lent nothing |
+| [856](bug-856-slow-cache-never-left.md) | With `disk_copy`, a slow donor was never named or left |
+| [857](bug-857-silent-volumes-caches.md) | With `disk_copy`, a paused volume lost its copies on donors |
+| [858](bug-858-deep-queue-of-trims.md) | A deep queue of large trims stopped a volume until its leases ran out |
+| [859](bug-859-reload-beside-a-dead-volume.md) | Every `reload` failed while a killed device's state folder existed |
+| [860](bug-860-renamed-host-counted-twice.md) | After a rename, `top --cluster` counted a host that did not exist |
+| [901](bug-901-forget-after-a-rename.md) | `forget OLDNAME` after a rename deleted a paused borrower's slabs |
+| [920](bug-920-force-without-a-server.md) | `swap off --force` gave up sound pages if server and standby died meanwhile |
+| [921](bug-921-two-standbys.md) | A second standby began an endless line of failing servers |
+| [930](bug-930-guests-died-with-int3.md) | The tests' guests died with `Oops: int3` |
+| [931](bug-931-job-gave-up-while-swap-came-on.md) | A job gave up on an agent that was turning swap on |
+| [950](bug-950-all-donors-distrusted.md) | After a moment of flipped bits, no donor was used for 20 s |
+| [951](bug-951-hung-parked-reads-block-the-rest.md) | Reads that waited for a donor's hung disk blocked all others |
+| [952](bug-952-hung-disk-stops-all-repair.md) | One donor's hung disk stopped all of a volume's repair |
+| [953](bug-953-dead-zone-delays-releases.md) | While a zone is down, crashed containers' slabs stay on sound donors for minutes |
+| [954](bug-954-reads-starve-the-repair.md) | A busy reader starved the repair of parked pages |
+| [961](bug-961-stop-and-start-kills.md) | After the service is stopped and started, jobs that had not spilled yet are OOM-killed |
+| [962](bug-962-stop-without-an-agent.md) | Stopping or removing the service while its agent is down leaves swap on, in silence |
+| [963](bug-963-stop-with-memory-high.md) | Stopping the service leaves a paged unit with `MemoryHigh=` standing still |
+| [964](bug-964-raised-limit-outlasts-the-job.md) | A limit that `swap off` has raised stays for the unit's later runs |
+| [965](bug-965-daemon-reload-kills.md) | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
+| [971](bug-971-swappiness-of-zero.md) | With `vm.swappiness = 0`, every container hung at its limit |
+| [975](bug-975-swap-off-before-paging.md) | After `swap off`, a container that had not paged yet was killed at its resident size |
+| [977](bug-977-second-attach.md) | `attach` on a hook's container took its total away |
+| [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
+| [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
+| [990](bug-990-pinned-names-pass-the-total.md) | A job that leaked names in a tmpfs was never killed |
+| [993](bug-993-trial-took-the-hosts-swap.md) | A trial cluster took the machine's own swap from its other programs |
+| [996](bug-996-doctor-while-swap-comes-on.md) | Just after a start, `doctor` said that swap had no server |

@@ -19,3 +19,20 @@ A warning in place of the refusal would have let other programs be killed for wa
 **Cost.** Every agent that may do so locks its memory, and has the adviser's threads. A host's first container waits while swap is turned on.
 
 **Tests.** `swap/test_default_engine.py`. `make demo`, `make test-package` and `make test-kubernetes` name no engine, but for their checks of the pager.
+
+## What it costs in time
+
+Seconds under the limit, 20% over, in three rounds in which the commits took turns. One idle machine of 32 cores, with Linux 6.18, cgroup v1 and loop devices. Every output was right.
+
+```sh
+make bench OPTIONS="duckdb matmul graph --percent 35 --seed 190127 --engine ENGINE"
+```
+
+| | DuckDB | `matmul` | `graph` |
+|---|---|---|---|
+| ac820ce, pager: the old default | 12.6 14.1 15.6 | 7.4 7.6 7.7 | 6.5 5.9 6.0 |
+| 7bd27f6, swap: the new one | 8.0 7.7 7.5 | 13.2 13.5 13.0 | 8.6 8.9 8.9 |
+| ac820ce, swap | 7.7 7.9 8.3 | 13.1 13.6 13.2 | 8.5 8.4 9.1 |
+| 7bd27f6, pager | 13.4 14.5 13.5 | 7.4 7.7 7.2 | 5.5 7.2 5.9 |
+
+So the two loops take 1.7 and 1.5 times as long, and DuckDB 0.55 times. The fixes between those commits cost nothing that these runs can show. They were not timed one by one.
