@@ -6,7 +6,7 @@ Status: fixed. Found by: an independent check of the storage core.
 
 **Cause.** A trim ends within the call that submits it, and so set the connection's timer again at once. The loop ran that hundreds of times ahead of everything else.
 
-**Fix.** After a GiB of trims, a connection takes no more requests until the loop's next turn.
+**Fix.** After a GiB of trims, a connection takes no more requests until the loop's next turn. At first that dropped a write behind them if its client left meanwhile, as an independent check found.
 
 **Cost.** None measured. A trim still looks up each of its pages.
 

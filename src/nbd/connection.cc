@@ -291,6 +291,9 @@ void Connection::hang_up() {
 }
 
 void Connection::part() {
+  // Requests that only waited for their turn are still carried out, as far as the window goes.
+  while (std::exchange(trimmed_bytes_, 0) >= kTrimmedBytesPerTurn && parse()) {
+  }
   hang_up();
   device_.abandon_reads(this);
   deadline_->set(clock_.now() + kTimeForLastWrites);
