@@ -70,11 +70,11 @@ A donor's heap that never calls `mmap` or `brk` did not help (3 runs each way).
 
 Then all 14 such guests ran at once on five cores, and all ended well. One took 251 s by the machine's clock, and so was an expected failure.
 
-**The bug stays open** for a processor that is too slow for server and donors together. The timed tests excuse just that, and go on to check every byte, that the pages do leave, and the kernel's log:
+**The bug stays open** for a processor that is too slow for server and donors together. At 8 ns the timed tests excuse only the last row below. A long test at 32 ns excuses all four, and goes on to check every byte, that the pages do leave, and the kernel's log:
 
 | excused | only if |
 |---|---|
-| The pages take over 30 s to leave | The processor was busy for two thirds of that time, and they leave within 300 s. |
+| The pages take over 30 s to leave | The processor was busy for two thirds of that time, and they leave within 900 s. |
 | The survivor's pages are not on donors | A donor or a lease was logged as late, and they are on local disk or return. |
 | Sweeps free too few | They free some, and a renewal has begun. |
 | The guest takes over 240 s | It ends within 900 s. A hang or a crash is a failure. |

@@ -29,8 +29,6 @@ PROCESSOR = "Westmere,+rdrand"
 # With kernel.sched_autogroup_enabled, cores are shared out by session. All guests together would
 # otherwise get no more than any one agent or pager that another test has started.
 OWN_SESSION = ["setsid", "setpriv", "--pdeathsig", "KILL"]
-# The guest's clock counts 8 ns for each instruction, which is about what they take on a quiet machine.
-FIXED_SPEED = ["-accel", "tcg", "-icount", "shift=3"]
 MOST_BOOTS = 3  # Only a guest that dies before its init has begun is booted again.
 CLUSTER = {"--hosts": "4", "--racks": "4", "--lend": "256M", "--slab": "4M"}
 ROOT_DISK = "/dev/nvme0n1"
@@ -102,11 +100,12 @@ def _boot(qemu):
 
 
 def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=PROCESSOR, processors=None,
-         initrd=None, devices=(), fixed_speed=False):
+         initrd=None, devices=(), instruction_ns=None):
     """Prints the guest's console as it comes, and returns the status that its script reports."""
+    speed = ["tcg", "-icount", f"shift={instruction_ns.bit_length() - 1}"] if instruction_ns else ["tcg,thread=multi"]
     qemu = [
         "timeout", "--foreground", str(seconds), *OWN_SESSION, *qemu_command(),
-        *(FIXED_SPEED if fixed_speed else ["-accel", "tcg,thread=multi"]), "-cpu", processor, "-m", memory,
+        "-accel", *speed, "-cpu", processor, "-m", memory,
         "-smp", str(processors or min(4, len(os.sched_getaffinity(0)))), "-nodefaults", "-display", "none",
         "-serial", "stdio", "-no-reboot", "-kernel", kernel, *(["-initrd", initrd] if initrd else []),
         "-drive", f"file={disk},format=raw,if=none,id=disk,cache=unsafe",
@@ -126,12 +125,13 @@ def boot(kernel, disk, init, seconds, memory="2G", kernel_options="", processor=
 
 def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options="", modules=(),
               loadable_modules=(), memory="2G", processor=PROCESSOR, processors=None, cgroup=2, cluster=(),
-              ports=None, cable=None, fixed_speed=False):
+              ports=None, cable=None, instruction_ns=None):
     """Prints the guest's console as it comes, and returns the script's exit status.
 
     `modules` are loaded before the script runs; `loadable_modules` are only there for modprobe.
     `processors` defaults to the cores that this process may use, but four at most.
-    With `fixed_speed`, which is for one processor, a busy machine does not slow the guest by its own clock.
+    `instruction_ns`, a power of two, is what a guest of one processor counts for each instruction, however
+    busy the machine is. On a quiet one they take about 8.
     `cluster` lists options for `spillway cluster up`, or is None for no cluster.
     With a list of `ports` the guest has a network card, for which it must take the address 10.0.2.15.
     It then reaches our 127.0.0.1 as 10.0.2.2, and those ports of ours lead to its own.
@@ -157,7 +157,7 @@ def run_in_vm(script, programs=(), seconds=240, *, kernel="6.12", kernel_options
         subprocess.run(["mke2fs", "-q", "-t", "ext4", "-O", "^has_journal", "-d", root, disk, "2G"],
                        check=True, stdout=subprocess.DEVNULL)
         return boot(chosen.image, disk, "/init", seconds, memory, f"maxcpus=1 {kernel_options}", processor,
-                    processors, make_initrd(chosen, Path(folder)), devices, fixed_speed)
+                    processors, make_initrd(chosen, Path(folder)), devices, instruction_ns)
 
 
 def main():

@@ -18,9 +18,9 @@ def run_checks(script, commands, kernel, transports, **options):
                      loadable_modules=[module for name in transports for module in MODULES[name]], **options)
 
 
-def expect_in_time(run_guest):
+def expect_in_time(run_guest, may_fall_behind=True):
     """Falling behind, or taking over 240 s, is a KnownFailure. The scene must still end, in `conclude`."""
     began = time.monotonic()
     status = run_guest(seconds=900)
-    assert status in (0, FELL_BEHIND)
+    assert status == 0 or may_fall_behind and status == FELL_BEHIND
     known_failure_if(status == FELL_BEHIND or time.monotonic() - began > 240)

@@ -71,7 +71,7 @@ kill_one_of_two() {
   kill_victim
   killed=$(date +%s) idle=$(idle_seconds)
   until only_the_survivors_pages_are_left; do
-    [ $(($(date +%s) - killed)) -lt 300 ] || fail "donors still hold the victim's pages"
+    [ $(($(date +%s) - killed)) -lt 900 ] || fail "donors still hold the victim's pages"
     sleep 1
   done
   seconds=$(($(date +%s) - killed))

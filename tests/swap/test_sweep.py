@@ -12,22 +12,21 @@ pytestmark = pytest.mark.guest
 on_every_kernel = pytest.mark.parametrize("kernel", ["6.1", "6.12", "7.x"])
 on_one_kernel_unless_long = pytest.mark.parametrize(
     "kernel", ["6.12", *(pytest.param(kernel, marks=pytest.mark.long) for kernel in ("6.1", "7.x"))])
-may_fall_behind = pytest.mark.xfail(raises=KnownFailure,
-                                    reason="bug 380: one slow processor is too little for server and donors")
+may_take_long = pytest.mark.xfail(raises=KnownFailure, reason="bug 380: a busy machine needs over 240 s for it")
+ONE_PROCESSOR = {"processors": 1, "instruction_ns": 8}
 
 
 def run(kernel, commands, **guest):
     return run_checks("sweep.sh", f"{commands}; conclude", kernel, ["nbd" if kernel == "6.1" else "ublk"],
-                      memory="1G", fixed_speed=guest.get("processors") == 1,
-                      cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'], **guest)
+                      memory="1G", cluster=["--slab", "256K", "--delay-us", "0", "--set", 'engine="swap"'], **guest)
 
 
 # There the two containers share nearly every cluster of slots.
 def expect_in_time_on_one_processor(kernel, scene):
-    expect_in_time(partial(run, kernel, scene, processors=1))
+    expect_in_time(partial(run, kernel, scene, **ONE_PROCESSOR), may_fall_behind=False)
 
 
-@may_fall_behind
+@may_take_long
 @pytest.mark.lengthy
 @pytest.mark.timeout(960)
 @on_every_kernel
@@ -38,7 +37,7 @@ def test_a_killed_containers_pages_leave_the_donors_within_30_seconds(kernel, ki
 
 
 # How many of them the kernel discards, and how many it leaves to a sweep, is a matter of chance.
-@may_fall_behind
+@may_take_long
 @pytest.mark.timeout(960)
 @pytest.mark.repeats
 @pytest.mark.parametrize("kernel, kind, meanwhile", [
@@ -49,9 +48,17 @@ def test_so_do_its_huge_pages(kernel, kind, meanwhile):
     expect_in_time_on_one_processor(kernel, f"kill_one_of_two {kind} {meanwhile}; expect_swept 0")
 
 
+@pytest.mark.long
+@pytest.mark.timeout(960)
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 380: one slow processor is too little for server and donors")
+def test_so_they_do_on_a_processor_four_times_as_slow():
+    scene = "forbid_pages_as_large_as_a_cluster; kill_one_of_two memfd replace_server"
+    expect_in_time(partial(run, "6.12", scene, processors=1, instruction_ns=32))
+
+
 @on_every_kernel
 def test_pages_that_were_being_written_at_the_kill_give_up_their_slots(kernel):
-    assert run(kernel, "kill_while_writes_wait", processors=1) == 0
+    assert run(kernel, "kill_while_writes_wait", **ONE_PROCESSOR) == 0
 
 
 @on_one_kernel_unless_long
@@ -68,7 +75,7 @@ def test_they_leave_though_the_donors_were_paused_for_over_a_minute():
 
 @on_one_kernel_unless_long
 def test_pages_of_a_removed_cgroup_give_up_their_slots(kernel):
-    assert run(kernel, "remove_cgroup_while_writes_wait", processors=1) == 0
+    assert run(kernel, "remove_cgroup_while_writes_wait", **ONE_PROCESSOR) == 0
 
 
 @on_every_kernel
