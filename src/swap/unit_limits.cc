@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "adviser/settings.h"
 #include "os/run_to_end.h"
@@ -72,10 +73,31 @@ Status raise_unit(const adviser::Record& record, const Cgroup& cgroup) {
   return was_raised ? Status() : replace_file(note, nlohmann::json(unit).dump());
 }
 
+// Its owner may have edited its files meanwhile. A reload would have systemd read them, but would
+// also lower the limit of every other paged unit.
+Properties own_limits_now(const RaisedUnit& unit) {
+  if (unit.drop_ins_after == unit.drop_ins_before) {
+    return unit.own;  // It is transient, and so has no files of its owner's.
+  }
+  for (const auto& [property, text] : unit.drop_ins_before) {
+    (void)write_file(drop_in_of(unit, property), text);
+  }
+  Properties limits = unit.own;
+  std::istringstream files(output_of({"/bin/systemctl", "cat", "--", unit.name()}).value_or(""));
+  for (std::string line; std::getline(files, line);) {
+    std::erase_if(line, [](unsigned char letter) { return std::isspace(letter) != 0; });
+    const size_t sign = line.find('=');
+    if (const auto limit = limits.find(line.substr(0, sign)); limit != limits.end()) {
+      limit->second = line.substr(sign + 1);
+    }
+  }
+  return limits;
+}
+
 bool can_have_its_own_limit(const RaisedUnit& unit) {
   const Result<Cgroup> cgroup = Cgroup::open(unit.cgroup);
   if (!cgroup || cgroup->id() != unit.cgroup_id || cgroup->is_empty()) {
-    return cgroup || cgroup.error().code == ENOENT;
+    return cgroup || ::access(unit.cgroup.c_str(), F_OK) != 0;
   }
   const std::optional<adviser::Record> record = adviser::load_record(unit.cgroup);
   return record && record->stats.waiting == 0 && cgroup->usage() <= record->configured;
@@ -117,8 +139,8 @@ bool has_unit_limits_to_give_back() {
 
 void give_unit_limits_back() {
   for (const RaisedUnit& unit : units_that_are_due()) {
-    if (read_drop_ins(unit) == unit.drop_ins_after) {  // Or its owner has set another since.
-      (void)set_properties(unit, unit.own);            // A transient unit may be gone.
+    if (read_drop_ins(unit) == unit.drop_ins_after) {    // Or its owner has set another since.
+      (void)set_properties(unit, own_limits_now(unit));  // A transient unit may be gone.
       for (const auto& [property, text] : unit.drop_ins_before) {
         if (text.empty()) {
           ::unlink(drop_in_of(unit, property).c_str());

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Follows under_systemd.sh.
 
-# next_run_has_its_limit_after VERB VERB
+# next_run_has_its_limit_after VERB VERB MIB: its file is given that limit between the runs.
 next_run_has_its_limit_after() {
   local limit
   cat >/etc/systemd/system/job.service <<END
@@ -18,10 +18,12 @@ END
   eventually grep --quiet ok /run/answer
   systemctl "$1" spillway
   systemctl stop job
-  systemctl "$2" spillway
+  sed --in-place "s/MemoryMax=.*/MemoryMax=$3M/" /etc/systemd/system/job.service
   systemctl daemon-reload
+  systemctl "$2" spillway
+  eventually test ! -e /run/spillway-raised-units
   systemctl start job
   eventually status_says '.containers != []'
   limit=$(spillway status --json | jq '.containers[0].limit_bytes')
-  ((limit == 32 << 20)) || bug_shows "a new job with MemoryMax=32M has a limit of $((limit >> 20)) MiB"
+  ((limit == $3 << 20)) || bug_shows "a new job with MemoryMax=$3M has a limit of $((limit >> 20)) MiB"
 }

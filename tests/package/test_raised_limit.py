@@ -8,4 +8,4 @@ pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
 def test_a_units_next_run_has_its_own_limit():
-    check_scene("raised_limit.sh", "next_run_has_its_limit_after stop start")
+    check_scene("raised_limit.sh", "next_run_has_its_limit_after stop start 48")
