@@ -14,4 +14,5 @@ Status: open. Found by: a whole run of `.ci/run` on a busy machine.
 With four quiet cores, the later code's longest wait was 0.8 s. No fix was tried. A [fixed speed](bug-380-one-slow-processor.md) would have qemu run all four processors in one thread.
 
 **Tests.** The five guests of `test_server_faults.py` that time a stall are expected to fail if it takes 2 to 6 s, or the guest over 240 s. They go on to make every other check.
-**That is weaker:** a takeover that came to take 3 s on any machine would no longer fail CI. `test_a_hundred_kills`, among the long tests, still demands the 2 s.
+A stall is excused only in proportion to how much slower than on a quiet machine the guest filled its memory, before the first kill.
+**That is weaker** on a slow machine only. `test_a_hundred_kills`, among the long tests, still demands the 2 s.

@@ -82,13 +82,15 @@ finish_churning() {
   done
 }
 
+# expect_no_long_stall MILLISECONDS: as much may be put down to slow processors.
 expect_no_long_stall() {
   for kind in $KINDS; do sed "s/$/, $kind/" "/tmp/$kind/output"; done | sort -n -r >/tmp/waits
   say "the longest waits for a page:"
   head -n 5 /tmp/waits
   read -r longest _ </tmp/waits
-  [ "$longest" -le $((LONGEST_STALL_MS * 3)) ] || fail "that is far too long"
-  [ "$longest" -le $LONGEST_STALL_MS ] || fall_behind "that is too long"
+  [ "$longest" -gt $LONGEST_STALL_MS ] || return 0
+  { [ "$longest" -le "$1" ] && [ "$longest" -le $((LONGEST_STALL_MS * 3)) ]; } || fail "that is too long"
+  fall_behind "that is too long, but the processors are slow"
 }
 
 expect_no_kernel_warning() {

@@ -64,8 +64,11 @@ start_churning() {
 
 # survives_kills_and_an_upgrade TRANSPORT KILLS
 survives_kills_and_an_upgrade() {
+  local began seconds_to_fill # It is 13 on a quiet machine.
   say "four programs over their limits"
+  began=$(date +%s)
   start_churning
+  seconds_to_fill=$(($(date +%s) - began))
   expect_areas_on "$1"
   read_before=$(pages_read)
   say "$2 kills"
@@ -85,7 +88,7 @@ survives_kills_and_an_upgrade() {
   say "$(($(pages_read) - read_before)) pages came in meanwhile"
   [ $(($(pages_read) - read_before)) -gt $(($2 * 100)) ] || fail "that is too few"
   finish_churning
-  expect_no_long_stall
+  expect_no_long_stall $((LONGEST_STALL_MS * seconds_to_fill / 13))
 }
 
 lose_all_pages() {
