@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace spillway {
 namespace {
 
@@ -18,8 +20,11 @@ LocalDisk::LocalDisk(EventLoop& loop, DirectDisk& disk, StateFolder& state, std:
       retry_(loop.new_timer([this] { advance(); })) {}
 
 void LocalDisk::find_slabs() {
-  disk_.start_search();
   route_ = state_.disk_directories();
+  std::vector<Path> folders(route_.size());
+  std::ranges::transform(route_, folders.begin(),
+                         [this](const Path& one) { return state_.disk_folder_in(one); });
+  disk_.start_search(std::move(folders));
   advance();
 }
 
@@ -73,7 +78,12 @@ Status LocalDisk::start_move(const Path& disk_directory) {
 }
 
 void LocalDisk::end_move(const Status& outcome) {
+  const bool was_moving = state_.disk_directories().size() > 1;
   const Status settled = outcome ? state_.settle_in(agents_directory_) : outcome;
+  if (settled && was_moving) {
+    spdlog::info("{}: all its slabs on local disk are now in {}", name_,
+                 agents_directory_.string());
+  }
   if (settled) {
     return;
   }

@@ -25,6 +25,7 @@ class StateFolder {
 
   // Those in which the volume may have slabs, the oldest first. There are several during a move.
   const std::vector<Path>& disk_directories() const { return disk_directories_; }
+  Path disk_folder_in(const Path& disk_directory) const;
   bool has_disk_folder_in(const Path& disk_directory) const;
   // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
   // marker is gone.
@@ -49,7 +50,6 @@ class StateFolder {
   Status check_that_it_is_the_original(bool has_origin) const;
   Result<Path> read_origin() const;
   Status read_moves();
-  Path disk_folder_in(const Path& disk_directory) const;
   void call_witness();
   void remove_contents();
 

@@ -290,6 +290,13 @@ uint64_t DirectDisk::loading_bytes() const {
   return is_searching_ && lasting_folder_.empty() ? kPageSize : loading_.load();
 }
 
+bool DirectDisk::has_moved_on(const Path& file) const {
+  return std::ranges::any_of(searched_folders_, [&](const Path& folder) {
+    return folder != lasting_folder_ &&
+           SlabFile::arrival_of(folder / file.filename()) > SlabFile::arrival_of(file);
+  });
+}
+
 void DirectDisk::load_files() {
   for (const Path& path : files_in_private_directory(lasting_folder_)) {
     uint32_t size = 0;
@@ -298,7 +305,7 @@ void DirectDisk::load_files() {
     std::istringstream(path.filename()) >> size >> dot >> lane;
     if (size != 0 && size % kPageSize == 0 && lane < lanes_.size() &&
         path.filename() == lasting_file_name(size, lane) &&
-        !lanes_[lane].files.contains({size, true})) {
+        !lanes_[lane].files.contains({size, true}) && !has_moved_on(path)) {
       std::error_code unknown;
       const uint64_t found_bytes = std::filesystem::file_size(path, unknown);
       const uint64_t bytes = unknown ? size : std::max<uint64_t>(found_bytes, size);

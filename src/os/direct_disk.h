@@ -28,8 +28,12 @@ class DirectDisk final : public Disk {
   // In place of keep_in(), for a folder that may change. Each call takes the lasting files to this
   // one, and then calls `done`, unless it fails at once: with EWOULDBLOCK if the folder is in use.
   Status move_to(const Path& folder, std::function<void(Status)> done);
-  // Until end_search(), move_to() also reads the files that an earlier process has left there.
-  void start_search() { is_searching_ = true; }
+  // Until end_search(), move_to() also reads the files that an earlier process has left there,
+  // but for those that it has since moved to another of these folders.
+  void start_search(std::vector<Path> folders) {
+    is_searching_ = true;
+    searched_folders_ = std::move(folders);
+  }
   bool is_searching() const override { return is_searching_; }
   void end_search() override { is_searching_ = false; }
 
@@ -68,6 +72,7 @@ class DirectDisk final : public Disk {
   SlabFile& file_for(size_t lane, uint64_t size, bool lasting);
   Status claim(const Path& folder, Duration patience);
   void load_files();
+  bool has_moved_on(const Path& file) const;
   void load(Lane& lane, SlabFile& file);  // On its worker.
   Status check_for_open_failure(Lane& lane, SlabFile& file);
   Status open(SlabFile& file);                    // On its worker.
@@ -81,6 +86,7 @@ class DirectDisk final : public Disk {
   Path lasting_folder_;
   std::vector<Fd> folder_locks_;
   bool is_searching_ = false;
+  std::vector<Path> searched_folders_;
   uint64_t limit_;
   uint64_t allocated_ = 0;
   uint64_t most_room_ = 0;                // That the file system has been seen to have.

@@ -12,6 +12,8 @@
 #include <cstring>
 #include <set>
 
+#include "base/clock.h"
+#include "base/text.h"
 #include "os/direct_io.h"
 #include "os/slab_area.h"
 
@@ -19,6 +21,9 @@ namespace spillway {
 namespace {
 
 constexpr std::array<char, 8> kHeaderMagic = {'s', 'p', 'w', 's', 'l', 'a', 'b', '1'};
+
+// A note beside a file that has been moved: its path, which no copy of the two has, and the time.
+constexpr const char* kArrivalSuffix = ".arrival";
 
 // The first page of a header. The slots follow in the next.
 struct FirstPage {
@@ -57,6 +62,12 @@ bool is_open_elsewhere(const Fd& file) {
   }
   ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
   return false;
+}
+
+Status note_arrival(const Path& file) {
+  return replace_file(
+      Path(file) += kArrivalSuffix,
+      fmt::format("{}\n{}", file.string(), monotonic_now().time_since_epoch().count()));
 }
 
 uint64_t header_size_for(uint64_t slots) {
@@ -175,6 +186,14 @@ bool SlabFile::is_at(const Path& path) const {
   return std::filesystem::equivalent(path, path_to(file_), absent);
 }
 
+uint64_t SlabFile::arrival_of(const Path& file) {
+  const std::string note = read_file(Path(file) += kArrivalSuffix).value_or("");
+  const std::string path = file.string() + '\n';
+  return note.starts_with(path) && ::access(file.c_str(), F_OK) == 0
+             ? to_number(note.substr(path.size()))
+             : 0;
+}
+
 // A copy that somebody else has made lacks what was written since.
 Status SlabFile::move_to(const Path& directory) {
   const Path from = directory_ / name_;
@@ -186,9 +205,8 @@ Status SlabFile::move_to(const Path& directory) {
       return copied.error().within(
           fmt::format("cannot move {} to {}", from.string(), directory.string()));
     }
-    if (!is_at(from)) {
-      ::unlink(from.c_str());
-    }
+  } else if (is_open_ && directory != directory_) {
+    TRY(note_arrival(to));
   }
   const std::lock_guard lock(mutex_);
   directory_ = directory;
@@ -203,6 +221,7 @@ Status SlabFile::copy_to(const Path& draft, const Path& path) {
   if (::rename(draft.c_str(), path.c_str()) != 0) {
     return errno_failure("rename");
   }
+  TRY(note_arrival(path));
   is_read_only_ = false;
   return adopt(std::move(copy));
 }

@@ -52,8 +52,10 @@ class SlabFile {
   void give_back(uint64_t position);
 
   // From now on a named file has its name in this directory, whatever has become of the old one.
-  // It is copied if need be. After a failure it is where it was.
+  // It is copied if need be, and the old file then stays, since its disk may hang or have failed.
   Status move_to(const Path& directory);
+  // Of a file's copies, the one that it was last moved to has the highest. Zero for any other file.
+  static uint64_t arrival_of(const Path& file);
 
   // Opens a file that an earlier process has left, before any other call. Returns its sound
   // headers, and adds to `unused` the places that must be given back before they can be taken.

@@ -90,3 +90,31 @@ def test_a_write_that_hangs_there_holds_up_no_revival(cluster, state, start_devi
     finally:
         device.kill()  # Closing would wait for the disk.
     assert hung.process.poll() is None
+
+
+@needs_root
+@pytest.mark.parametrize("trouble", ["frozen", "failed"])
+def test_a_volume_leaves_a_bad_disk_for_a_sound_one(cluster, state, start_device, freezable_disk, trouble):
+    host = cluster[0]
+    freeze = freezable_disk(host)
+    cluster[1].lend("0")
+    device = start_device(host, SIZE, state=state)
+    try:
+        device.write(b"a" * 2 * MIB)
+        device.connect().trim(MIB, 0)
+        wait_until(lambda: any(file.stat().st_blocks < 64 for file in host.directory.glob("mount/volumes/*/*")),
+                   "one file is empty, and so can be copied even from a disk that has failed")
+        host.kill()
+        freeze() if trouble == "frozen" else fail_disk(host)
+        host.configure(disk_directory=str(host.directory / "sound"))
+        host.restart()
+        wait_until(lambda: any(host.directory.glob("sound/volumes/*/*.[0-7]")), "a file has moved")
+        client, data = device.connect(), os.urandom(SIZE)
+        write = client.aio_pwrite(data, 0)
+        wait_until(lambda: any(client.poll(1) and client.aio_command_completed(write) for _ in range(100)),
+                   "the sound disk takes writes")
+        device.kill()
+        device = start_device(host, SIZE, state=state)
+        assert_same(device.read(), data)
+    finally:
+        device.process.kill()  # Closing could wait for the old disk.
