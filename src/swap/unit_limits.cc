@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "adviser/settings.h"
+#include "base/text.h"
 #include "os/run_to_end.h"
 
 namespace spillway::swap {
@@ -96,8 +97,11 @@ Properties own_limits_now(const RaisedUnit& unit) {
 
 bool can_have_its_own_limit(const RaisedUnit& unit) {
   const Result<Cgroup> cgroup = Cgroup::open(unit.cgroup);
-  if (!cgroup || cgroup->id() != unit.cgroup_id || cgroup->is_empty()) {
+  if (!cgroup || cgroup->is_empty()) {
     return cgroup || ::access(unit.cgroup.c_str(), F_OK) != 0;
+  }
+  if (cgroup->id() != unit.cgroup_id) {  // A later run, which may have grown into the raised limit.
+    return unit.own.contains("MemoryMax") && cgroup->usage() <= to_number(unit.own.at("MemoryMax"));
   }
   const std::optional<adviser::Record> record = adviser::load_record(unit.cgroup);
   return record && record->stats.waiting == 0 && cgroup->usage() <= record->configured;

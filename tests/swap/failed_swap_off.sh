@@ -127,6 +127,16 @@ a_unit_gets_its_own_limits_back() {
   grep "MemoryHigh=infinity MemoryMax=$((32 * MIB))" /tmp/told || fail "systemd was told $(cat /tmp/told)"
   start_agent
   await "grep 'MemoryHigh=$((15 * MIB)) MemoryMax=$((16 * MIB))' /tmp/told"
+  say "bug 987: a later run has outgrown its own limit"
+  stop_the_service
+  echo 1 >"$unit/cgroup.kill"
+  await "rmdir $unit"
+  start_checker later hold anonymous 20 in_cgroup job.service 32
+  spillway swap recover
+  grep infinity /tmp/told || fail "its limit was lowered, which would kill it"
+  finish_checker later 0
+  spillway swap recover
+  grep "MemoryMax=$((16 * MIB))" /tmp/told || fail "it has not got its own limit back"
 }
 
 # Bug 366.
