@@ -7,7 +7,7 @@ Status: fixed for calls of under an eighth of the limit. Found by: an independen
 **Cause.** The fix of [bug 370](bug-370-one-large-fallocate.md) lent half of the host's spare memory to any thread that it found in that call.
 
 **Fix.** The adviser measures the call. `/proc/TID/syscall` says only "running". But the file's time changes when a call ends, so what the file has gained since then
-is this call's. Nothing is lent for under an eighth of the limit, and never more than the call's size and the limit together.
+is this call's. Nothing is lent while the running calls together have under an eighth of the limit.
 
 **What is left.** A larger call still passes the limit, even one that would have fitted. So can small ones, for a moment, when the adviser first sees them.
 

@@ -298,17 +298,14 @@ void AdvisedContainer::apply_brake() {
 // when its container was frozen for want of swap. They get what memory the host can spare.
 void AdvisedContainer::choose_excess() {
   const uint64_t limit = allowance().limit;
-  const std::optional<uint64_t> allocated = fallocate_.size_of_call(*cgroup_, seen_.usage, limit);
-  const bool is_frozen_in_a_call = brake_.is_on() && seen_.swap_is_nearly_full;
-  if (!allocated && !is_frozen_in_a_call) {
+  const bool is_endangered = fallocate_.is_running(*cgroup_, seen_.usage, limit) ||
+                             (brake_.is_on() && seen_.swap_is_nearly_full);
+  if (!is_endangered) {
     excess_ = 0;
   } else if (const Result<MemoryReading> host = read_memory({})) {
     const uint64_t spare = minus_or_zero(host->available, host->total / kHostReserveDivisor);
     excess_ = round_down(minus_or_zero(seen_.charges.resident + spare / 2, limit + granted_),
                          kLoweringStep);
-    if (allocated && !is_frozen_in_a_call) {
-      excess_ = std::min(excess_, round_up(*allocated + limit, kLoweringStep));
-    }
   }
 }
 

@@ -46,15 +46,16 @@ std::optional<bool> is_in_fallocate(pid_t thread) {
   return std::nullopt;
 }
 
-pid_t find_caller_of_fallocate(const Cgroup& cgroup) {
+std::vector<pid_t> find_callers_of_fallocate(const Cgroup& cgroup) {
+  std::vector<pid_t> callers;
   for (const pid_t process : cgroup.processes()) {
     for (const pid_t thread : threads_of(process)) {
       if (is_in_fallocate(thread).value_or(false)) {
-        return thread;
+        callers.push_back(thread);
       }
     }
   }
-  return 0;
+  return callers;
 }
 
 Duration since_epoch(const statx_timestamp& time) {
@@ -64,31 +65,42 @@ Duration since_epoch(const statx_timestamp& time) {
 }  // namespace
 
 // The search after a call seems to have ended also gives its thread a second reading.
-std::optional<uint64_t> FallocateWatch::size_of_call(const Cgroup& cgroup, const Usage& usage,
-                                                     uint64_t limit) {
+bool FallocateWatch::is_running(const Cgroup& cgroup, const Usage& usage, uint64_t limit) {
   const bool has_grown = usage.needed > needed_before_ + kKernelCountBatch;
   if (has_grown || usage.needed < needed_before_) {
     needed_before_ = usage.needed;
   }
-  if (caller_ != 0 ? !is_in_fallocate(caller_).value_or(true)
-                   : has_grown && usage.unmapped_shared >= limit / kHarmlessShareDivisor) {
-    caller_ = find_caller_of_fallocate(cgroup);
+  const uint64_t harmless = limit / kHarmlessShareDivisor;
+  const bool one_has_ended = 0 != std::erase_if(callers_, [](const auto& caller) {
+                               return !is_in_fallocate(caller.first).value_or(true);
+                             });
+  if (one_has_ended ||
+      (has_grown && usage.unmapped_shared >= harmless && size_of_calls() < harmless)) {
+    for (const pid_t caller : find_callers_of_fallocate(cgroup)) {
+      callers_.try_emplace(caller, last_grown_);
+    }
   }
-  if (caller_ == 0) {
-    return std::nullopt;
+  for (auto& [caller, growing] : callers_) {
+    read_files(caller, growing);
   }
-  read_files();
-  const uint64_t size = files_[growing_].bytes_of_call;
-  return size >= limit / kHarmlessShareDivisor ? std::optional(size) : std::nullopt;
+  return size_of_calls() >= harmless;
+}
+
+uint64_t FallocateWatch::size_of_calls() {
+  uint64_t size = 0;
+  for (const auto& [caller, growing] : callers_) {
+    size += files_[growing].bytes_of_call;
+  }
+  return size;
 }
 
 // The kernel does not tell a running call's arguments. But its file grows most, and keeps its time.
-void FallocateWatch::read_files() {
+void FallocateWatch::read_files(pid_t caller, FileId& growing) {
   if (files_.size() > kMostFilesRemembered) {
     files_.clear();
   }
   uint64_t most_growth = kKernelCountBatch;
-  for (const Path& descriptor : list_folder(proc_path(caller_, "fd")).value_or({})) {
+  for (const Path& descriptor : list_folder(proc_path(caller, "fd")).value_or({})) {
     const Duration now = std::chrono::system_clock::now().time_since_epoch();
     // This waits for no file server, as asking for the type of the file system would.
     struct statx status {};
@@ -112,7 +124,7 @@ void FallocateWatch::read_files() {
     }
     if (growth > most_growth) {
       most_growth = growth;
-      growing_ = id;
+      last_grown_ = growing = id;
     }
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "adviser/usage.h"
 #include "base/clock.h"
@@ -14,10 +13,10 @@ namespace spillway::adviser {
 // See journal/bug-370-one-large-fallocate.md.
 class FallocateWatch {
  public:
-  // How much the call has allocated, at most. Nothing unless one runs that is in danger.
+  // Whether calls run that together have allocated enough to be in danger.
   // It makes no system call unless shared memory that nobody has mapped is growing. Otherwise the
   // calling thread may visit the processors on which the container's threads run.
-  std::optional<uint64_t> size_of_call(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
+  bool is_running(const Cgroup& cgroup, const Usage& usage, uint64_t limit);
 
  private:
   using FileId = std::pair<dev_t, ino_t>;
@@ -30,11 +29,12 @@ class FallocateWatch {
     uint64_t bytes_of_call = 0;
   };
 
-  void read_files();
+  void read_files(pid_t caller, FileId& growing);
+  uint64_t size_of_calls();
 
   std::map<FileId, SharedFile> files_;  // Those that callers have had open.
-  FileId growing_;
-  pid_t caller_ = 0;
+  std::map<pid_t, FileId> callers_;     // Threads, and the file of each that last grew most.
+  FileId last_grown_;  // It stands for a new caller's, whose sibling may have been read first.
   uint64_t needed_before_ = 0;
 };
 

@@ -15,6 +15,13 @@ holds_the_limit_through_small_fallocates() {
   ends_with 0
 }
 
+# Bug 988.
+makes_four_large_fallocates_at_once() {
+  spillway run --memory 128M --total 600M -- sh -c '
+    for n in 1 2 3 4; do fallocate -l 120M /dev/shm/part$n || touch /tmp/refused & done; wait; rm /dev/shm/part?'
+  [ ! -e /tmp/refused ] || fail "a call has failed"
+}
+
 # hook_with ANNOTATIONS
 hook_with() {
   echo "{\"pid\": $job, \"id\": \"twice\", \"annotations\": {\"spillway.enable\": \"true\"$1}}" | spillway hook

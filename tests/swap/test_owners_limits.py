@@ -11,7 +11,10 @@ SCENES = ["holds_the_limit_through_small_fallocates", "hook_goes_by_the_owners_l
           "pod_has_its_limit_back_once_it_is_emptied", "limits_come_back_when_the_agent_missed_the_end"]
 
 
-def test_the_owners_limits():
+@pytest.mark.parametrize("scenes", [
+    pytest.param(SCENES, id="small"),
+    pytest.param(["makes_four_large_fallocates_at_once"], id="large", marks=pytest.mark.long)])
+def test_the_owners_limits(scenes):
     commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "owners_limits.sh"))
-    commands += "".join(f"say {scene}; {scene}\n" for scene in SCENES)
+    commands += "".join(f"say {scene}; {scene}\n" for scene in scenes)
     assert run_checks("adviser.sh", commands, "6.12", ["ublk"], cluster=["--set", 'engine = "swap"'], processors=2) == 0
