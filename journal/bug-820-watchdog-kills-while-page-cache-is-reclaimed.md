@@ -13,6 +13,7 @@ reader might only have been waiting for some lock in its survey of processes. Th
 
 **Tried in vain:** that one measure for floods too. Under a flood page-outs crawl, and reclaimers wait in the device and so stall only a few times a second.
 Two of six guests had not ended after four minutes. So beside a flood, while page-outs wait, reclaim must free 8 MiB in half a second of stalls.
+Nor need the host be exhausted throughout: on 6.1 it hovered around that mark, and one slow guest crawled until its time was up.
 
 **Cost.** A flood is killed later, after the host has paged out what it could. A host that thrashes its page cache is left to the kernel, as it is without swap.
 

@@ -51,6 +51,7 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   }
   const bool has_stalled = host.allocation_stalls != previous_.allocation_stalls;
   last_stall_ = has_stalled ? now : last_stall_;
+  last_exhausted_ = is_exhausted(host) ? now : last_exhausted_;
   if (is_exhausted(host) ||
       (has_stalled && host.available_bytes < host.total_bytes / kShortageDivisor)) {
     last_short_ = now;
@@ -76,8 +77,10 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
 }
 
 Kill ShortagePolicy::choose_kill(const HostReading& host) {
-  const Duration stood_still = follow(standstill_, host, kLeastProgress);
-  const Duration crawled = follow(crawl_, host, kLeastProgressUnderFlood);
+  const Duration stood_still = follow(standstill_, host, is_exhausted(host), kLeastProgress);
+  // A host that crawls is now just under the mark, and now just over it.
+  const Duration crawled =
+      follow(crawl_, host, host.now < last_exhausted_ + kShortageLingers, kLeastProgressUnderFlood);
   const bool has_kept_trying =
       host.allocation_stalls >= standstill_.start.allocation_stalls + kFewestFailedStalls;
   const bool is_flooded = host.socket_bytes > host.total_bytes / kFloodDivisor;
@@ -91,12 +94,12 @@ Kill ShortagePolicy::choose_kill(const HostReading& host) {
 
 // For how long allocations have been stalling in it. That is zero unless this very reading shows
 // another stall, so counters that stand still, or cannot be read, never cost a process.
-Duration ShortagePolicy::follow(Drought& drought, const HostReading& host,
+Duration ShortagePolicy::follow(Drought& drought, const HostReading& host, bool is_low,
                                 uint64_t least_progress) const {
   // A thread that waits for the device makes no new attempt until its write has ended or failed.
   const bool may_be_reclaiming =
       host.page_outs_wait || host.now < last_stall_ + kLongestGapBetweenStalls;
-  if (!is_exhausted(host) || !may_be_reclaiming ||
+  if (!is_low || !may_be_reclaiming ||
       host.paged_bytes >= drought.start.paged_bytes + least_progress ||
       host.reclaimed_bytes >= drought.start.reclaimed_bytes + least_progress) {
     drought = {host};

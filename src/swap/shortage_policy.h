@@ -46,13 +46,15 @@ class ShortagePolicy {
     std::optional<Instant> first_stall;
   };
 
-  Duration follow(Drought& drought, const HostReading& host, uint64_t least_progress) const;
+  Duration follow(Drought& drought, const HostReading& host, bool is_low,
+                  uint64_t least_progress) const;
   Kill choose_kill(const HostReading& host);
 
   HostReading previous_;
   Drought standstill_;
   Drought crawl_;
   Instant last_stall_ = Instant::min();
+  Instant last_exhausted_ = Instant::min();
   Instant last_short_ = Instant::min();
   Instant last_kill_ = Instant::min();
   Instant last_own_kill_ = Instant::min();

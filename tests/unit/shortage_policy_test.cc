@@ -94,6 +94,14 @@ TEST_F(ShortagePolicyTest, AFloodIsKilledIfReclaimWaitsForPageOutsThatCrawl) {
   EXPECT_THAT(run_for(1s, 1, 128 * kKiB, 128 * kKiB), ElementsAre(Kill::kMostInSockets));
 }
 
+TEST_F(ShortagePolicyTest, AFloodIsKilledThoughTheCrawlKeepsALittleAvailable) {
+  host.socket_bytes = 10 * kGiB;
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(300ms, 1), IsEmpty());
+  host.available_bytes = 300 * kMiB;
+  EXPECT_THAT(run_for(1s, 1), ElementsAre(Kill::kMostInSockets));
+}
+
 // Bugs 820 and 821.
 TEST_F(ShortagePolicyTest, ReclaimThatNeedsNoPageOutIsProgress) {
   EXPECT_THAT(run_for(1min, 10, 0, kMiB), IsEmpty());
