@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent check of the fix of bug 964, which cause
 
 **Cause.** A cgroup other than the one that was raised counted as an ended run, whatever it held.
 
-**Fix.** Such a run gets its own limit only once it fits that, or has ended.
+**Fix.** Such a run gets its own limit only once it fits that, or has ended. A limit that its owner has deleted meanwhile stays deleted.
 
-**Test.** `a_unit_gets_its_own_limits_back` in `tests/swap/failed_swap_off.sh`.
+**Test.** `a_unit_gets_its_own_limits_back` in `tests/swap/failed_swap_off.sh`, and `tests/package/test_removed_limit.py`.

@@ -83,8 +83,15 @@ Properties own_limits_now(const RaisedUnit& unit) {
   for (const auto& [property, text] : unit.drop_ins_before) {
     (void)write_file(drop_in_of(unit, property), text);
   }
-  Properties limits = unit.own;
-  std::istringstream files(output_of({"/bin/systemctl", "cat", "--", unit.name()}).value_or(""));
+  const Result<std::string> text = output_of({"/bin/systemctl", "cat", "--", unit.name()});
+  if (!text) {
+    return unit.own;
+  }
+  Properties limits;
+  for (const auto& [property, value] : unit.own) {
+    limits[property] = "infinity";
+  }
+  std::istringstream files(*text);
   for (std::string line; std::getline(files, line);) {
     std::erase_if(line, [](unsigned char letter) { return std::isspace(letter) != 0; });
     const size_t sign = line.find('=');
