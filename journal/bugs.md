@@ -94,18 +94,24 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [801](bug-801-restored-state.md) | partly fixed | A state folder that was put back from a copy gave stale pages |
 | [803](bug-803-moved-disk-directory.md) | partly fixed | After `disk_directory` had moved, the next revival lost the pages on local disk |
 | [814](bug-814-any-host-could-forget.md) | partly fixed | Any host with the secret could destroy a paused host's pages |
+| [828](bug-828-reader-of-an-ended-jobs-file.md) | open | Whoever reads an ended job's file in `/dev/shm` can be killed |
 | [830](bug-830-ending-container-blocks-all-cgroups.md) | partly fixed | A container that ended while page-outs waited blocked every cgroup |
+| [836](bug-836-lowering-the-limit-kills.md) | open | `runc update` to a lower limit gets the container killed |
+| [838](bug-838-waiting-container-grows.md) | open | A waiting container grows far past its limit |
 | [839](bug-839-small-fallocates.md) | partly fixed | Small `fallocate`s voided the limit |
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | open | A running job's dead pages fill the pool |
 | [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
 | [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
 | [845](bug-845-one-area-is-never-renewed.md) | open | A single swap area is never renewed |
+| [848](bug-848-borrows-past-its-two-limits.md) | open | A container borrows ten times its two limits |
 | [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
+| [851](bug-851-owners-ban-is-lifted.md) | open | An owner's `memory.swap.max = 0` is lifted |
 | [902](bug-902-blind-spots-of-the-judge.md) | partly fixed | The promise checker missed planted breaches |
 | [922](bug-922-migrating-buffers.md) | partly fixed | A killed server could fail a read while the kernel moved its buffer |
 | [932](bug-932-slow-takeover.md) | open | On slow processors, a takeover stalls pages for over 2 s |
 | [955](bug-955-local-stripe-stays-open.md) | open | After a short outage, pages keep going to local disk alone |
 | [960](bug-960-daemon-reload-voids-the-limit.md) | open | A reload of systemd takes the limit and the total from every job of `spillway run` |
+| [965](bug-965-daemon-reload-kills.md) | partly fixed | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
 | [966](bug-966-other-socket.md) | open | With another `socket`, stopping the service neither drains nor turns swap off |
 | [970](bug-970-callers-are-paged.md) | open | On cgroup v2, `run` gets its caller's neighbours paged to other hosts |
 | [972](bug-972-opting-out.md) | open | `attach_under` pages a container that says `spillway.enable=false` |
@@ -113,10 +119,12 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [974](bug-974-inner-ban-on-swap.md) | open | On cgroup v2, a container hangs if a cgroup inside it may not swap |
 | [976](bug-976-called-loan-with-locked-memory.md) | open | Under the swap engine, calling a loan kills a container whose pages cannot leave |
 | [978](bug-978-nested-run.md) | open | On cgroup v2, `run` fails inside a job of `run` |
+| [982](bug-982-only-the-own-zone-has-room.md) | open | With no local disk, writes wait while only the own zone has room |
 | [986](bug-986-swap-off-refuses-a-pod.md) | open | `swap off` refuses for a pod's limit that Spillway has set |
 | [991](bug-991-modelled-swap-paged-bystanders.md) | partly fixed | A trial cluster paged programs that had not opted in |
 | [992](bug-992-leak-beside-a-hot-file.md) | open | With a full pool and a hot mapped file, a leak hangs the host |
 | [995](bug-995-busy-containers-keep-their-loans.md) | open | Under the swap engine, busy containers keep a called loan for 10 s |
+| [1001](bug-1001-set-property-kills.md) | open | `systemctl set-property` kills a unit that is paging |
 
 ## Fixed
 
@@ -483,12 +491,15 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [962](bug-962-stop-without-an-agent.md) | Stopping or removing the service while its agent is down leaves swap on, in silence |
 | [963](bug-963-stop-with-memory-high.md) | Stopping the service leaves a paged unit with `MemoryHigh=` standing still |
 | [964](bug-964-raised-limit-outlasts-the-job.md) | A limit that `swap off` has raised stays for the unit's later runs |
-| [965](bug-965-daemon-reload-kills.md) | A reload of systemd, as in every upgrade, OOM-kills a container that is paging |
 | [971](bug-971-swappiness-of-zero.md) | With `vm.swappiness = 0`, every container hung at its limit |
 | [975](bug-975-swap-off-before-paging.md) | After `swap off`, a container that had not paged yet was killed at its resident size |
 | [977](bug-977-second-attach.md) | `attach` on a hook's container took its total away |
 | [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
+| [980](bug-980-leaving-a-failed-disk.md) | Leaving a failed disk lost new writes |
 | [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
+| [987](bug-987-unit-killed-by-its-own-limit.md) | A unit's later run was killed when it got its own limit back |
+| [988](bug-988-fallocates-side-by-side.md) | Large `fallocate`s that ran side by side failed |
+| [989](bug-989-unit-got-an-outdated-limit.md) | A unit whose file had been edited got its old limit back |
 | [990](bug-990-pinned-names-pass-the-total.md) | A job that leaked names in a tmpfs was never killed |
 | [993](bug-993-trial-took-the-hosts-swap.md) | A trial cluster took the machine's own swap from its other programs |
 | [996](bug-996-doctor-while-swap-comes-on.md) | Just after a start, `doctor` said that swap had no server |

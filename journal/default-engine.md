@@ -36,3 +36,8 @@ make bench OPTIONS="duckdb matmul graph --percent 35 --seed 190127 --engine ENGI
 | 7bd27f6, pager | 13.4 14.5 13.5 | 7.4 7.7 7.2 | 5.5 7.2 5.9 |
 
 So the two loops take 1.7 and 1.5 times as long, and DuckDB 0.55 times. The fixes between those commits cost nothing that these runs can show. They were not timed one by one.
+
+## What has been run
+
+On 223310e, `make test-package` passed, and so did the installation and five checks of `make test-kubernetes`. In an earlier run on a crowded machine, a sixth passed, and then the emulated
+API server stopped answering during `programs_that_burst_and_fork_finish`. The swap server's four real-time threads probably starved it, as in [bug 380](bug-380-one-slow-processor.md). The other four checks have not run on swap.

@@ -412,3 +412,34 @@ and a sweep that frees nothing after a change of server would pass. A printed `O
 
 **This is weaker, and has had no second reader.** `test_a_shortage_under_a_flood_within_the_usual_limit_ends[v2]` passed five times and then ran out of its 240 s, on a crowded machine, with no line after
 "the host has begun to swap" at 15 s. The cause is not known (bug 381). The case still runs unchanged; a hang or crash of its guest is excused, and a wrong verdict is not.
+
+## Since ac820ce
+
+A second reader, who wrote none of these changes, read each against its old form, up to 03bdda3. That reader ran none of them.
+
+| change | verdict |
+|---|---|
+| The sweep's timed test excuses only a guest that takes over 240 s by the machine's clock | Stricter: the 30 s, the bytes and the kernel's log are held, and a hang fails. At first it excused falling behind too. Only a new, long case on a slower processor still does. |
+| Its guests have a fixed speed | **Eased after failures,** since a busy machine no longer slows them. The reason holds: 8 ns is their speed on a quiet machine. Two tests that had no excuse got it too. |
+| It forbids huge pages, and a new test has them | **Weaker** with huge pages: that case demands no swept page, where it demanded 2,000, and two of its six guests left CI. The reason, that the kernel discards whole clusters itself, holds. |
+| "On donors" and "swept enough" in the sweep's other tests | As strict, since they still demand a status of 0. |
+| Guests: qemu 10, `tsc=reliable`, no `HRTICK`, a larger kernel log | No limit changed, and each answers a cost of emulation. No guest now runs Linux 7 with its own scheduling. |
+| Six guests at a time; five timed tests are `alone` | The same limits and scenes, under **less load from other tests.** Each is still in a stage of CI. |
+| The small flood on v2 | Stricter: it must pass. |
+| The flood that takes all memory has no case for a loop device | It follows the product: real hosts refuse loop devices, and modelled ones have no watchdog. |
+| A container that fits grows by 58 MiB on v2, not 59 | **Eased by 1 MiB,** rightly: 59 could pass the 61 that are promised. Its room and its own swap are now checked too. |
+| `gives_a_pod_its_limit_back` | It follows bug 975: the limit must return when the container ends, and the container must be able to grow. W8 still says that `swap off` gives every cgroup its own settings back. |
+| The watchdog's unit tests | **The kill of a flood comes later,** and none comes without a stall, as bugs 820 to 822 need. Both sides are checked, and the guests' floods are unchanged. |
+| Tests, scenarios and seeds of `disk_copy`; F27 | They went with the setting, whose refusal is tested. The referee lost an excuse for late reclaims. Other seeds draw as before. |
+| F26 and `zones` | Stricter: the borrower's own zone is lost too, and its donors keep their room. |
+| M11 | **A narrower promise:** from a third host, `forget` frees only that host's slabs. The old one contradicted X3. No test of it was eased. |
+| The judge | Stricter in five ways, with no rule removed. |
+| The pager's guests on 7.x, and Linux 6.18 for its other tests | Stricter on short discards, on a kernel that lacks the flaw. The product refuses 6.12, and that is tested. `attach_and_let_go` needs `--trust-io-uring`, as a user would. |
+| The package's test: ublk for loop devices, on 7.x | Stricter: pages must outlive every process. **Weaker** in that the package is no longer installed on Debian 12's own kernel. Podman and Docker are still checked there only with the pager, which is no longer the default. |
+| Kubernetes' test takes an engine | The pager's checks are the same, but run only when asked for. Under swap, nothing stands for a container's own protection and borrow limit. |
+| Moved fixtures, `lose_all_pages`, `signal_donors`, the timed wait's stop | The same. |
+| A takeover's stall of 2 to 6 s is an expected failure (bug 932) | **Weaker: eased after failures, with no fix tried.** The reason holds, since the release stalls as long on crowded cores. The excuse now goes only as far as the guest was slow to fill its memory. A change that slowed both would still pass. |
+| Bug 462's scene; a modelled host beside the host's own swap | Stricter: both must pass. |
+| `watchdog_of` waits; the pager's refusals name Linux 6.18 | As strict. |
+| A unit's next run has the limit of its edited file | Stricter in that. But no reload follows the agent's start now, so a drop-in that is left behind would pass. Both forms are of the same day. |
+| Moved slabs: the test waits for the log, not for an empty old directory | **Weaker, as the product is:** copied files now stay behind. Every byte must still survive that directory's removal. |

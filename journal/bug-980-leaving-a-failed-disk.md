@@ -1,8 +1,8 @@
-# Bugs 980 and 981: Leaving a failed disk lost new writes, and leaving a frozen one stopped reads
+# Bug 980: Leaving a failed disk lost new writes
 
 Status: fixed. Found by: an independent tester of the fix of [bug 803](bug-803-moved-disk-directory.md), before any release had it.
 
-**How they showed.** The agent was given a sound `disk_directory` in place of a bad one. If that had failed, the next revival lost pages that were written to the sound one. If it was frozen, reads hung.
+**How it showed.** The agent was given a sound `disk_directory` in place of a bad one. If that had failed, the next revival lost pages that were written to the sound one.
 
 **Cause.** A revival took the oldest file of each name, so a move had to delete the old file before it went on. That failed, or never returned.
 
