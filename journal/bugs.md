@@ -496,6 +496,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [977](bug-977-second-attach.md) | `attach` on a hook's container took its total away |
 | [979](bug-979-run-killed-after-a-stop.md) | After the service had been stopped and started, killing `run` left its job running |
 | [980](bug-980-leaving-a-failed-disk.md) | Leaving a failed disk lost new writes |
+| [981](bug-981-leaving-a-frozen-disk.md) | Leaving a frozen disk stopped reads |
 | [985](bug-985-restart-wedged-the-swap.md) | A restart with a changed setting stopped all of the host's page-outs |
 | [987](bug-987-unit-killed-by-its-own-limit.md) | A unit's later run was killed when it got its own limit back |
 | [988](bug-988-fallocates-side-by-side.md) | Large `fallocate`s that ran side by side failed |
