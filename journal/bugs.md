@@ -102,6 +102,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [840](bug-840-own-dead-pages-fill-the-pool.md) | open | A running job's dead pages fill the pool |
 | [842](bug-842-copies-blocked-the-way-back.md) | partly fixed | One donor's pause stopped a 4+2 volume's writes for good |
 | [843](bug-843-revival-beside-a-hung-disk.md) | partly fixed | A volume could not be revived while its local disk hung |
+| [844](bug-844-revival-forgot-losses.md) | open | After a revival, reads of lost pages hung |
 | [845](bug-845-one-area-is-never-renewed.md) | open | A single swap area is never renewed |
 | [848](bug-848-borrows-past-its-two-limits.md) | open | A container borrows ten times its two limits |
 | [849](bug-849-pod-limit-stays-raised.md) | partly fixed | A pod's limit stayed raised while the agent ran |
@@ -125,6 +126,8 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [992](bug-992-leak-beside-a-hot-file.md) | open | With a full pool and a hot mapped file, a leak hangs the host |
 | [995](bug-995-busy-containers-keep-their-loans.md) | open | Under the swap engine, busy containers keep a called loan for 10 s |
 | [1001](bug-1001-set-property-kills.md) | open | `systemctl set-property` kills a unit that is paging |
+| [1012](bug-1012-last-slabs-stay-unused.md) | open | A coded volume's writes wait beside its donors' last slabs |
+| [1013](bug-1013-coded-reads-wait-behind-hung-disks.md) | open | With a code, reads that wait for hung disks block those of other stripes |
 
 ## Fixed
 
@@ -464,7 +467,6 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [835](bug-835-swap-ignored-changed-limits.md) | Changed `borrow_limit` and `disk_limit` were ignored or misapplied |
 | [837](bug-837-hook-reads-the-raised-limit.md) | Beside `attach_under`, the hook showed a program eight times its total |
 | [841](bug-841-hang-up-when-room-returns.md) | The device hung up on a living client when a full pool got room |
-| [844](bug-844-revival-forgot-losses.md) | After a revival, reads of lost pages hung |
 | [846](bug-846-dead-pages-given-up-after-a-minute.md) | The agent gave up on dead pages after a minute |
 | [847](bug-847-no-metrics-after-a-revival.md) | After a revival a volume had no metrics |
 | [850](bug-850-attach-leaves-the-limit-raised.md) | `attach` left the limit raised if its job ended while the agent restarted |
@@ -504,3 +506,4 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [990](bug-990-pinned-names-pass-the-total.md) | A job that leaked names in a tmpfs was never killed |
 | [993](bug-993-trial-took-the-hosts-swap.md) | A trial cluster took the machine's own swap from its other programs |
 | [996](bug-996-doctor-while-swap-comes-on.md) | Just after a start, `doctor` said that swap had no server |
+| [1011](bug-1011-revival-released-returned-slabs.md) | A revival gave up slabs that had come back |

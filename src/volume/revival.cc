@@ -36,9 +36,6 @@ Revival::Revival(Context& context, DonorLinks& links, Layout& layout)
         members.push_back(std::make_unique<DiskMember>(context, std::move(id), nullptr));
       }
     }
-    for (const unsigned i : SetBits(record.gone_members())) {
-      members.at(i)->link()->release(*members[i]);
-    }
     layout.restore(std::move(record), std::move(members));
   }
   layout.restore_pages();

@@ -49,11 +49,7 @@ Stripe::Stripe(StripeRecord record, Members members)
 }
 
 void Stripe::record_damage() {
-  const auto is_gone_from_donor = [](const Member& one) {
-    return one.link() != nullptr && one.standing == Standing::kGone;
-  };
-  record_.set_bad_members(members_where(std::mem_fn(&Member::damaged)),
-                          members_where(is_gone_from_donor));
+  record_.set_damaged_members(members_where(std::mem_fn(&Member::damaged)));
 }
 
 MemberMask Stripe::holders_of(uint32_t column) const {

@@ -74,20 +74,12 @@ class StripeRecord {
   void fill(size_t cell, const CellRecord& contents);
   void vacate(size_t cell);
 
-  MemberMask damaged_members() const {
-    return totals_->bad_members.value() & low_bits(kFirstGoneBit);
-  }
-  MemberMask gone_members() const { return totals_->bad_members.value() >> kFirstGoneBit; }
-  void set_bad_members(MemberMask damaged, MemberMask gone) {
-    totals_->bad_members.set(damaged | (gone << kFirstGoneBit));
-  }
+  MemberMask damaged_members() const { return totals_->damaged_members.value(); }
+  void set_damaged_members(MemberMask members) { totals_->damaged_members.set(members); }
 
  private:
-  static constexpr unsigned kFirstGoneBit = 16;
-  static_assert(Protection::kMaxWidth <= kFirstGoneBit);
-
   struct Totals {
-    CheckedNumber bad_members;
+    CheckedNumber damaged_members;
     SetChecksum checksum;  // Of the live cells.
   };
 
