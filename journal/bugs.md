@@ -440,6 +440,7 @@ testers the rest, many by [attacking the fixes](attacks.md). [The known issues](
 | [381](bug-381-folder-lock.md) | The areas waited for the lock of the swap's folder |
 | [462](bug-462-pod-limit-after-a-missed-end.md) | A pod's limit stayed raised if its container ended while no agent ran |
 | [500](bug-500-waiter-with-room.md) | On cgroup v1, a thread could wait at the limit for good, though there was room |
+| [520](bug-520-slice-stayed-closed.md) | A slice stayed closed to swap for good |
 | [802](bug-802-moved-state.md) | A moved state folder was accepted, and the agent kept deleting the volume's slabs |
 | [804](bug-804-swap-ignored-raised-protection.md) | A job was admitted with three copies, and got two |
 | [805](bug-805-force-gave-up-reachable-pages.md) | `swap off --force` gave up pages that lay on a healthy disk |

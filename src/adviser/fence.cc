@@ -39,8 +39,13 @@ std::pair<dev_t, ino_t> identity_of(const Path& cgroup) {
   return {status.st_dev, status.st_ino};
 }
 
-Status close_swap(const Path& cgroup, const char* file) {
-  TRY(write_attribute(cgroup, kOwnSettingAttribute, read_setting(cgroup / file)));
+// It reads the setting once, so that another closer's zero is never taken for the owner's.
+Status close_swap(const Path& cgroup, std::string_view file) {
+  const std::string own = read_setting(cgroup / file);
+  if (own.empty() || (own == "0" && file == kSwapMax)) {
+    return {};
+  }
+  TRY(write_attribute(cgroup, kOwnSettingAttribute, own));
   return write_file(cgroup / file, "0");
 }
 
@@ -77,12 +82,17 @@ Fence::Fence(const Path& agent_socket)
       root_(root_of_cgroups("memory")),
       is_version1_(!host_has_cgroup_v2()) {}
 
+// The upkeep starts last, or the agent would close the same cgroups meanwhile.
 Status Fence::raise() const {
-  TRY(start_upkeep());
-  if (!is_version1_) {
-    return close_beneath(root_, {});
+  if (is_version1_) {
+    TRY(for_each_cgroup(root_, [](const Path& cgroup) { (void)close_swap(cgroup, kSwappiness); }));
+  } else {
+    TRY_ASSIGN(const std::vector<Path> entries, list_folder(root_));
+    for (const Path& child : entries) {
+      (void)close_swap(child, kSwapMax);
+    }
   }
-  return for_each_cgroup(root_, [](const Path& cgroup) { (void)close_swap(cgroup, kSwappiness); });
+  return start_upkeep();
 }
 
 void Fence::lift() const {

@@ -44,6 +44,11 @@ def test_the_doctor_finds_no_fault_while_swap_comes_on():
     assert play("the_doctor_may_come_at_once") == 0
 
 
+def test_no_cgroup_stays_closed_to_swap():
+    """Bug 520."""
+    assert play("many_cgroups_get_their_settings_back") == 0
+
+
 def test_a_kubelet_can_always_start_again():
     """Bug 827."""
     assert play("no_swap_comes_under_a_kubelet_that_forbids_it") == 0
