@@ -23,6 +23,12 @@ constexpr const char* kOriginFile = "origin";
 constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
 
+Error put_back_from_a_copy() {
+  return failure(
+      "it has been put back from a copy, and may give stale pages. Delete the folder to begin an "
+      "empty volume");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder) {
@@ -32,7 +38,7 @@ Result<std::unique_ptr<StateFolder>> StateFolder::open(const Path& folder) {
   std::unique_ptr<StateFolder> opened(new StateFolder(std::move(store)));
   const bool holds_volume = !names.empty() && std::ranges::count(names, kUnfinishedFile) == 0;
   TRY(holds_volume ? opened->read(names) : opened->begin());
-  opened->call_witness();
+  TRY(opened->call_witnesses());
   return opened;
 }
 
@@ -99,28 +105,43 @@ Result<Path> StateFolder::read_origin() const {
   Path folder = std::string(reinterpret_cast<const char*>(rest.data()), rest.size());
   TRY_ASSIGN(const uint64_t real_inode, store_->inode_of(kOriginFile));
   if (folder == store_->folder() && *inode != real_inode) {
-    return failure(
-        "it has been put back from a copy, and may give stale pages. Delete the folder to begin an "
-        "empty volume");
+    return put_back_from_a_copy();
   }
   return folder;
 }
 
 Status StateFolder::disown_copies() {
+  if (witness_file_) {
+    witness_file_->stamp();
+  }
   TRY_ASSIGN(const uint64_t inode, store_->next_inode());
   const std::string fixed =
       std::string(reinterpret_cast<const char*>(&inode), sizeof inode) + store_->folder().string();
   return StateFile::write(*store_, kOriginFile, std::as_bytes(std::span(fixed)));
 }
 
-// To refuse a revival for want of it would lose every page.
-void StateFolder::call_witness() {
+// To refuse a revival for want of one would lose every page.
+Status StateFolder::call_witnesses() {
+  const auto do_without = [this](const Error& error) {
+    spdlog::warn("files that are put back in {} may go unnoticed: {}", store_->folder().string(),
+                 error.message);
+  };
   if (Result<MappedFile> witness = attach_witness(marker())) {
     store_->set_witness(*std::move(witness));
   } else {
-    spdlog::warn("files that are put back in {} may go unnoticed: {}", store_->folder().string(),
-                 witness.error().message);
+    do_without(witness.error());
   }
+  Result<WitnessFile> file = WitnessFile::open(*store_);
+  if (!file) {
+    do_without(file.error());
+    return {};
+  }
+  if (file->has_been_overwritten() && is_blank(store_->witness())) {
+    return put_back_from_a_copy();
+  }
+  store_->set_inner_witness(file->witness());
+  witness_file_ = *std::move(file);
+  return {};
 }
 
 Status StateFolder::read_moves() {

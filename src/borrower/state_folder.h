@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "borrower/witness_file.h"
 #include "control/messages.h"
 #include "os/mapped_state_store.h"
 
@@ -50,10 +51,11 @@ class StateFolder {
   Status check_that_it_is_the_original(bool has_origin) const;
   Result<Path> read_origin() const;
   Status read_moves();
-  void call_witness();
+  Status call_witnesses();
   void remove_contents();
 
   std::unique_ptr<MappedStateStore> store_;
+  std::optional<WitnessFile> witness_file_;
   std::string marker_name_;
   std::optional<Terms> terms_;
   std::vector<Path> disk_directories_;

@@ -35,6 +35,8 @@ class StateStore {
   // Bytes that are kept apart from the files, so that putting those back does not put these back.
   // They are zeros at first, and each time in a store that has no such place.
   virtual MappedFile witness();
+  // A second one, which whoever has the files has too.
+  virtual MappedFile inner_witness() { return StateStore::witness(); }
 };
 
 // A store on the heap: for a volume that ends with its process, and for simulated processes.

@@ -24,8 +24,8 @@ void Sealer::Close::operator()(gcry_cipher_hd_t cipher) const {
 Seal Sealer::seal(PageNumber page, const std::byte* plain, std::byte* sealed) {
   if (last_write_number_ % kWritesPerBlock == 0) {
     CHECK(blocks_taken_ != nullptr);
-    if (blocks_witnessed_ != nullptr) {
-      blocks_witnessed_->increment();
+    for (CheckedNumber* witnessed : blocks_witnessed_) {
+      witnessed->increment();
     }
     last_write_number_ = blocks_taken_->increment() * kWritesPerBlock;
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "volume/page_store.h"
@@ -33,13 +34,13 @@ class Sealer {
   static constexpr uint64_t kWritesPerGeneration = bit(36);
 
   // All the sealers with one key must count in the same `blocks_taken`. Without it, it only
-  // unseals. They count in `blocks_witnessed` first, so that is never the lower.
+  // unseals. They count in `blocks_witnessed` first, so those are never the lower.
   Sealer(const SealKey& key, size_t page_size, CheckedNumber* blocks_taken = nullptr,
-         CheckedNumber* blocks_witnessed = nullptr)
+         std::vector<CheckedNumber*> blocks_witnessed = {})
       : key_(key),
         page_size_(page_size),
         blocks_taken_(blocks_taken),
-        blocks_witnessed_(blocks_witnessed) {}
+        blocks_witnessed_(std::move(blocks_witnessed)) {}
 
   // Another sealer, for another thread, that never uses the same write number. Thread-safe.
   Sealer sibling() const { return {key_, page_size_, blocks_taken_, blocks_witnessed_}; }
@@ -64,7 +65,7 @@ class Sealer {
   SealKey key_;
   size_t page_size_;
   CheckedNumber* blocks_taken_;
-  CheckedNumber* blocks_witnessed_;
+  std::vector<CheckedNumber*> blocks_witnessed_;
   uint64_t last_write_number_ = 0;
   // By the generation's low bits. Made on first use, since most volumes never store a page.
   std::array<Cipher, 16> ciphers_;

@@ -103,20 +103,22 @@ Result<StripeRecord> StripeRecord::open(StateStore& store, const std::string& na
 
 void StripeRecord::fill(size_t cell, const CellRecord& contents) {
   cells_[cell] = contents;
-  const uint64_t hash = hash_of(cell, contents);
-  totals_->checksum.will_add(hash);
-  all_cells_->will_add(hash * weight_);
-  store_in_order(live_[cell / 64], live_[cell / 64] | bit(cell % 64));
-  all_cells_->settle();
-  totals_->checksum.settle();
+  flip(cell, hash_of(cell, contents));
 }
 
 void StripeRecord::vacate(size_t cell) {
-  const uint64_t hash = hash_of(cell, cells_[cell]);
-  totals_->checksum.will_remove(hash);
-  all_cells_->will_remove(hash * weight_);
-  store_in_order(live_[cell / 64], live_[cell / 64] & ~bit(cell % 64));
-  all_cells_->settle();
+  flip(cell, -hash_of(cell, cells_[cell]));
+}
+
+void StripeRecord::flip(size_t cell, uint64_t change_of_sum) {
+  totals_->checksum.will_add(change_of_sum);
+  for (SetChecksum* all : all_cells_) {
+    all->will_add(change_of_sum * weight_);
+  }
+  store_in_order(live_[cell / 64], live_[cell / 64] ^ bit(cell % 64));
+  for (SetChecksum* all : all_cells_) {
+    all->settle();
+  }
   totals_->checksum.settle();
 }
 

@@ -45,37 +45,55 @@ Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOption
     TRY(StateFile::write(*state.store_, kRootFile, bytes_of(constants), bytes_of(Changing())));
   }
   TRY(state.open_root());
-  TRY(is_new ? state.agree_with_witness(0) : state.read_remains(names));
+  TRY(is_new ? state.agree_with_witnesses(0) : state.read_remains(names));
   return state;
 }
 
 Sealer VolumeState::new_sealer() const {
-  return {constants_.seal_key, constants_.page_size, &counters().write_blocks_taken,
-          &witness_->write_blocks_taken};
+  return {constants_.seal_key,
+          constants_.page_size,
+          &counters().write_blocks_taken,
+          {&witnesses_[0]->write_blocks_taken, &witnesses_[1]->write_blocks_taken}};
 }
 
-// Files that are ahead of the witness have since been used by a process that did not have it.
-Status VolumeState::agree_with_witness(uint64_t sum_of_cells) {
-  witness_memory_ = store_->witness();
-  witness_ = reinterpret_cast<Witness*>(witness_memory_.bytes.data());
-  const std::array pairs = {
-      std::pair(&witness_->write_blocks_taken, &counters().write_blocks_taken),
-      std::pair(&witness_->epoch, &counters().epoch)};
-  const bool has_seen_all =
-      witness_->is_set != 0 && std::ranges::all_of(pairs, [](const auto& pair) {
-        return pair.first->value() >= pair.second->value();
-      });
-  if (has_seen_all && !witness_->cells.vouches_for(sum_of_cells)) {
+void VolumeState::witness_epoch() {
+  for (Witness* witness : witnesses_) {
+    witness->epoch.set(counters().epoch.value());
+  }
+}
+
+// Files that are ahead of a witness have since been used by a process that did not have it.
+bool VolumeState::Witness::has_seen_all(const Counters& filed) const {
+  return is_set != 0 && write_blocks_taken.value() >= filed.write_blocks_taken.value() &&
+         epoch.value() >= filed.epoch.value();
+}
+
+Status VolumeState::agree_with_witnesses(uint64_t sum_of_cells) {
+  witness_memory_ = {store_->inner_witness(), store_->witness()};
+  std::ranges::transform(witness_memory_, witnesses_.begin(), [](const MappedFile& memory) {
+    return reinterpret_cast<Witness*>(memory.bytes.data());
+  });
+  Counters& filed = counters();
+  const auto* const judge =
+      std::ranges::find_if(witnesses_, [&](Witness* one) { return one->has_seen_all(filed); });
+  if (judge != witnesses_.end() && !(*judge)->cells.vouches_for(sum_of_cells)) {
     return failure(
         "its files have been put back from an older copy, and would give stale pages. Delete the "
         "folder to begin an empty volume");
   }
-  witness_->cells.settle_on(sum_of_cells);
-  for (const auto& [witnessed, filed] : pairs) {
-    witnessed->set(std::max(witnessed->value(), filed->value()));
-    filed->set(witnessed->value());
+  const auto catch_up = [](CheckedNumber& number, const CheckedNumber& other) {
+    number.set(std::max(number.value(), other.value()));
+  };
+  for (Witness* witness : witnesses_) {
+    witness->cells.settle_on(sum_of_cells);
+    catch_up(filed.write_blocks_taken, witness->write_blocks_taken);
+    catch_up(filed.epoch, witness->epoch);
   }
-  store_in_order(witness_->is_set, 1);
+  for (Witness* witness : witnesses_) {
+    catch_up(witness->write_blocks_taken, filed.write_blocks_taken);
+    catch_up(witness->epoch, filed.epoch);
+    store_in_order(witness->is_set, 1);
+  }
   return {};
 }
 
@@ -114,10 +132,10 @@ Status VolumeState::read_remains(const std::vector<std::string>& names) {
   if (!changing_->stripes.vouches_for(sum)) {
     return failure("its state lacks a stripe's file, or has one too many");
   }
-  TRY(agree_with_witness(sum_of_cells));
+  TRY(agree_with_witnesses(sum_of_cells));
   changing_->stripes.settle_on(sum);
   for (StripeRecord& stripe : remains_->stripes) {
-    stripe.settle(witness_->cells);
+    stripe.settle(witnessed_cells());
   }
   std::ranges::sort(remains_->stripes, {}, [](const auto& one) { return one.description().index; });
   return {};
@@ -152,7 +170,7 @@ Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
   changing_->stripes.settle();
   Result<StripeRecord> record = StripeRecord::open(*store_, name);
   if (record) {
-    record->settle(witness_->cells);
+    record->settle(witnessed_cells());
   } else {
     remove_stripe(stripe.index);
   }

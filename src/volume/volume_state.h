@@ -49,10 +49,10 @@ class VolumeState {
 
   const Constants& constants() const { return constants_; }
   Counters& counters() const { return changing_->counters; }
-  // One that counts in the witness too.
+  // One that counts in the witnesses too.
   Sealer new_sealer() const;
-  // Call it whenever the epoch may have risen, or the files pass for newer than the witness.
-  void witness_epoch() { witness_->epoch.set(counters().epoch.value()); }
+  // Call it whenever the epoch may have risen, or the files pass for newer than the witnesses.
+  void witness_epoch();
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
 
@@ -77,11 +77,14 @@ class VolumeState {
     CheckedNumber write_blocks_taken;
     CheckedNumber epoch;
     SetChecksum cells;
+
+    bool has_seen_all(const Counters& filed) const;
   };
   static_assert(sizeof(Witness) <= StateStore::kWitnessSize);
 
   Status open_root();
-  Status agree_with_witness(uint64_t sum_of_cells);
+  Status agree_with_witnesses(uint64_t sum_of_cells);
+  WitnessedCells witnessed_cells() const { return {&witnesses_[0]->cells, &witnesses_[1]->cells}; }
   Status read_remains(const std::vector<std::string>& names);
   Status read_donor(const std::string& name);
   bool fits(const StripeDescription& stripe) const;
@@ -91,8 +94,8 @@ class VolumeState {
   StateFile root_;
   Constants constants_{};
   Changing* changing_ = nullptr;  // In the root file.
-  MappedFile witness_memory_;
-  Witness* witness_ = nullptr;
+  std::array<MappedFile, 2> witness_memory_;
+  std::array<Witness*, 2> witnesses_{};  // The one that is less easily left behind comes first.
   std::optional<Remains> remains_;
 };
 

@@ -70,6 +70,38 @@ def test_a_copy_from_before_the_last_revival_is_refused_without_a_witness(cluste
         start()
 
 
+@pytest.mark.parametrize("put_back", ["every_file", "one_stripe", "without_truncating"])
+def test_a_later_copy_is_refused_in_a_new_ipc_namespace(cluster, state, start_device, tmp_path, put_back):
+    def start():
+        return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
+
+    device = start()
+    device.write(b"a" * MIB)
+    backup = tmp_path / "backup"
+    wait_until(lambda: subprocess.run(["cp", "-aT", state, backup]).returncode == 0, "it is copied")
+    device.write(b"b" * PAGE)
+    device.kill()
+    for file in backup.glob("stripe-0" if put_back == "one_stripe" else "*"):
+        keep_length = ["conv=notrunc"] * (put_back == "without_truncating")
+        subprocess.run(["dd", f"if={file}", f"of={state / file.name}", *keep_length], check=True)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="put back from"):
+            start()
+
+
+def test_new_attributes_are_not_taken_for_a_copy(cluster, state, start_device):
+    def start():
+        return start_device(cluster[0], SIZE, state=state, wrapper=["unshare", "--ipc"])
+
+    device = start()
+    data = device.fill()
+    device.kill()
+    for file in state.iterdir():
+        file.chmod(0o600)
+        file.touch()
+    assert_same(start().read(), data)
+
+
 @pytest.mark.idle
 def test_a_folder_that_has_been_away_is_refused_anywhere(cluster, state, start_device):
     device = start_device(cluster[0], SIZE, state=state)
