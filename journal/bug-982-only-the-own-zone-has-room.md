@@ -1,11 +1,14 @@
-# Bug 982: with no local disk, writes wait while only the own zone has room
+# Bug 982: with no local disk, writes waited while only the own zone had room
 
-Status: open. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which causes it.
+Status: fixed. Found by: an independent check of the fix of [bug 809](bug-809-both-copies-in-the-own-zone.md), which caused it.
 
-**How it shows.** With `disk_limit = 0`, the only other zone's donors die, or lend nothing. Page-outs and repairs wait, though several racks of the own zone have room.
+**How it showed.** With `disk_limit = 0`, the only other zone's donors died, or lent nothing. Page-outs and repairs waited, though several racks of the own zone had room.
 
-**Cause.** Once a host of another zone has been heard, no stripe may depend on the own zone. Racks have the same rule.
+**Cause.** Once a host of another zone had been heard, no stripe could depend on the own zone.
 
-**A possible fix,** not tried. Let such a stripe take writes as a last resort, while it counts as degraded. The fix of 809 stays, since that bug lost pages.
+**Fix.** If local disk has no room either, one may. It gets the lowest grade, so it is closed once a better one has been had, and its pages move only to a better one.
+They count as degraded until then, and may pass the borrow limit to get there. Marking it as in need of repair would have moved them round the zone for ever.
 
-**Test.** `device/test_one_zone_left`, an expected failure.
+**Cost.** Such pages do not survive the loss of the own zone's donors. A drain still waits for something better.
+
+**Test.** `device/test_one_zone_left` and `OwnZone.IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit`.

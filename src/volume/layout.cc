@@ -176,11 +176,12 @@ void Layout::end_reservations() {
   for_each_stripe([](Stripe& stripe) { stripe.only_for_moves = false; });
 }
 
-uint64_t Layout::leased_bytes_to_replace() const {
+uint64_t Layout::leased_bytes_to_replace(Grade floor) const {
   const auto is_leaving = [](Member& one) { return one.standing == Standing::kLeaving; };
   uint64_t bytes = 0;
   for_each_stripe([&](const Stripe& stripe) {
-    const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0;
+    const bool goes = stripe.is_degraded() || stripe.members_where(is_leaving) != 0 ||
+                      (stripe.is_last_resort() && stripe.grade() < floor);
     bytes += goes ? stripe.leased_bytes() : 0;
   });
   return bytes;

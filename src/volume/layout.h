@@ -50,8 +50,8 @@ class Layout {
   void reserve_for_moves(Stripe& stripe);
   bool has_reservations() const { return has_reservations_; }
   void end_reservations();
-  // Of the stripes that are degraded, or on a donor that drains.
-  uint64_t leased_bytes_to_replace() const;
+  // Of the stripes that are degraded, or on a donor that drains, or last resorts below `floor`.
+  uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
   std::vector<uint32_t> take_rows(Stripe& stripe, uint32_t count);
   void settle(Stripe& stripe, std::span<const uint32_t> rows);

@@ -190,7 +190,8 @@ std::optional<Mover::Job> Mover::job_for(Stripe& stripe, bool compact) const {
   }
   const auto better = static_cast<Grade>(static_cast<int>(stripe.grade()) + 1);
   if (stripe.grade() <= Grade::kPartlyLocal && is_possible(better)) {
-    return Job{&stripe, Reason::kOffLocalDisk, better, -static_cast<int>(better)};
+    const Reason reason = stripe.is_last_resort() ? Reason::kOutOfZone : Reason::kOffLocalDisk;
+    return Job{&stripe, reason, better, -static_cast<int>(better)};
   }
   const int64_t waste = int64_t{stripe.capacity()} - stripe.live_pages();
   const bool fits = layout_.room(stripe.grade()) >= stripe.offered_pages + stripe.live_pages();

@@ -30,6 +30,7 @@ class Mover {
     kCompaction,
     kOffLocalDisk,
     kRecoding,
+    kOutOfZone,
     kLeaving,
     kRepair,
     kRescue
@@ -42,9 +43,10 @@ class Mover {
     int64_t priority;
 
     bool has_deadline() const { return reason >= Reason::kOffLocalDisk; }
-    bool replaces_slabs() const { return reason >= Reason::kLeaving; }
+    bool replaces_slabs() const { return reason >= Reason::kOutOfZone; }
     bool seeks_better_grade() const {
-      return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk;
+      return reason == Reason::kUpgrade || reason == Reason::kOffLocalDisk ||
+             reason == Reason::kOutOfZone;
     }
   };
 

@@ -321,8 +321,8 @@ bool PageOuts::is_too_slow_for_hurry(const Attempt& attempt) {
   if (attempt.batch->is_move || !context_.hurry.sends_to_disk(context_.now())) {
     return false;
   }
-  return attempt.stripe.grade() == Grade::kLocal ? urgent_.is_overdue(attempt.sent_at)
-                                                 : attempt.sent_at < context_.hurry.to_disk_at;
+  return attempt.stripe.member(0).link() == nullptr ? urgent_.is_overdue(attempt.sent_at)
+                                                    : attempt.sent_at < context_.hurry.to_disk_at;
 }
 
 // Two stalls in a row may be one dead rack. Each one after that doubles the wait.

@@ -38,10 +38,12 @@ constexpr size_t kCrowd = 3;
 constexpr Duration kHurriedSearch = 200ms;
 constexpr Duration kHurriedSearchAgain = 10ms;
 
-const char* describe(Grade grade) {
-  switch (grade) {
+const char* describe(const Plan& plan) {
+  switch (plan.grade) {
     case Grade::kLocal:
-      return "no donor has room, so pages go to local disk";
+      return plan.needs_disk() ? "no donor has room, so pages go to local disk"
+                               : "neither other zones nor local disk have room: the loss of this "
+                                 "zone's donors would lose pages";
     case Grade::kPartlyLocal:
       return "too few donors or racks have room, so local disk holds a copy of each page";
     case Grade::kUncoded:
@@ -91,7 +93,7 @@ uint64_t Placer::bytes_on_disk() const {
 }
 
 // False if another volume has taken the room since this search began.
-bool Placer::claim_leases(const Plan& plan) const {
+bool Placer::claim_leases(const Plan& plan, Grade floor) const {
   uint64_t more = 0;
   for (const Offer* offer : plan.donors) {
     more += offer->stage == Offer::Stage::kOpen ? offer->load.slab_size : 0;
@@ -100,7 +102,7 @@ bool Placer::claim_leases(const Plan& plan) const {
   if (more == 0 || !share.has_others()) {
     return true;
   }
-  if (replacing_ && layout_.leased_bytes_to_replace() != 0) {
+  if (replacing_ && layout_.leased_bytes_to_replace(floor) != 0) {
     share.hold(links_.leased_bytes() + more);
     return true;
   }
@@ -164,7 +166,7 @@ void Placer::start(Grade floor, bool replacing) {
   replacing_ = replacing;
   const uint64_t allowance = borrow_allowance();
   highest_limit_ = std::max(highest_limit_, allowance);
-  const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace() : 0;
+  const uint64_t to_replace = replacing ? layout_.leased_bytes_to_replace(floor) : 0;
   const uint64_t borrowed = minus_or_zero(links_.leased_bytes(), to_replace);
   const uint64_t limit = to_replace != 0 ? highest_limit_ : allowance;
   max_bytes_ = layout_.is_short_of_stripes() ? 0 : minus_or_zero(limit, borrowed);
@@ -210,7 +212,7 @@ void Placer::advance(Grade floor, bool only_quick) {
     scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
     plan = planner.makeshift(recoding_.keeps_last_slabs());
     if (plan->needs_disk() && plan->grade >= floor && !reserve_disk(*plan)) {
-      plan.reset();
+      plan = planner.last_resort(recoding_.keeps_last_slabs());
     }
   }
   if (plan && plan->grade >= floor && layout_.can_add()) {
@@ -278,7 +280,7 @@ bool Placer::reserve_disk(const Plan& plan) {
 }
 
 void Placer::carry_out(Plan plan, Grade floor) {
-  if (!claim_leases(plan)) {
+  if (!claim_leases(plan, floor)) {
     return end_search();
   }
   bool leased = true;
@@ -367,7 +369,7 @@ void Placer::report(const Plan& plan) {
                              ? ". This volume is at its borrow limit"
                              : ". `spillway top --cluster` shows who could lend more";
     spdlog::log(whole ? spdlog::level::info : spdlog::level::warn, "{}: {}{}",
-                context_.options.name, describe(plan.grade), whole ? "" : advice);
+                context_.options.name, describe(plan), whole ? "" : advice);
   }
 }
 

@@ -50,7 +50,7 @@ class Placer {
   bool may_decide(Instant now);
   bool may_settle() const;
   uint64_t bytes_on_disk() const;
-  bool claim_leases(const Plan& plan) const;
+  bool claim_leases(const Plan& plan, Grade floor) const;
   bool reserve_disk(const Plan& plan);
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);

@@ -186,13 +186,12 @@ std::optional<Plan> Planner::ideal() const {
   return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
-Plan Planner::makeshift(bool keeps_last_slabs) const {
+std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside, bool keeps_last_slabs) const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
-    std::vector<Offer*> donors =
-        pick_of_any_size({shape, shape.width(), per_rack, Racks::Outside::kKnown,
-                          keeps_last_slabs && !shape.is_coded()});
+    std::vector<Offer*> donors = pick_of_any_size(
+        {shape, shape.width(), per_rack, outside, keeps_last_slabs && !shape.is_coded()});
     if (donors.size() == shape.width()) {
       const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
       // Even in distinct racks it is short of the ideal, so they share a zone.
@@ -200,6 +199,22 @@ Plan Planner::makeshift(bool keeps_last_slabs) const {
       return Plan{shape, std::min(grade, most), std::move(donors)};
     }
   }
+  return std::nullopt;
+}
+
+std::optional<Plan> Planner::last_resort(bool keeps_last_slabs) const {
+  std::optional<Plan> plan = on_donors_alone(Racks::Outside::kNone, keeps_last_slabs);
+  if (plan) {
+    plan->grade = kAnyGrade;
+  }
+  return plan;
+}
+
+Plan Planner::makeshift(bool keeps_last_slabs) const {
+  if (std::optional<Plan> plan = on_donors_alone(Racks::Outside::kKnown, keeps_last_slabs)) {
+    return *std::move(plan);
+  }
+  const Protection copies{1, shape_.spare};
   std::vector<Offer*> donors =
       pick_of_any_size({copies, copies.spare, 1, Racks::Outside::kKnown, keeps_last_slabs});
   const Protection shape{1, static_cast<unsigned>(donors.size())};

@@ -36,6 +36,8 @@ class Planner {
   // disk's help, unless the cluster has too few of them.
   // See Recoding for `keeps_last_slabs`.
   Plan makeshift(bool keeps_last_slabs) const;
+  // For when that needs local disk, which has no room. It may depend on the borrower's own zone.
+  std::optional<Plan> last_resort(bool keeps_last_slabs) const;
 
  private:
   // How many donors are wanted for a stripe, and how far apart.
@@ -47,6 +49,7 @@ class Planner {
     bool keeps_last_slabs = false;
   };
 
+  std::optional<Plan> on_donors_alone(Racks::Outside outside, bool keeps_last_slabs) const;
   std::vector<Offer*> pick(const std::vector<Offer*>& among, Spread spread) const;
   std::vector<Offer*> pick_of_one_size(Spread spread) const;
   std::vector<Offer*> pick_of_any_size(Spread spread) const;

@@ -106,7 +106,7 @@ bool Racks::share_a_zone(const Site& one, const Site& other, Protection shape,
                          Outside outside) const {
   const size_t places = outside == Outside::kKnown ? known_outside_ : possible_outside_;
   return !own_.zone.empty() && !one.zone.empty() && one.zone == other.zone &&
-         (one.zone != own_.zone || places >= shape.data);
+         (one.zone != own_.zone || (outside != Outside::kNone && places >= shape.data));
 }
 
 size_t Racks::needed() const {

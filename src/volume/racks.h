@@ -14,7 +14,7 @@ namespace spillway {
 class Racks {
  public:
   // Which hosts count as outside the borrower's zone.
-  enum class Outside : uint8_t { kKnown, kPossible };
+  enum class Outside : uint8_t { kNone, kKnown, kPossible };
 
   // `options` must outlive it.
   explicit Racks(const VolumeOptions& options) : options_(options) { refresh(); }

@@ -1,13 +1,8 @@
 """Only the borrower's own zone has room, and it has no local disk."""
 
-import pytest
-
 from harness import PAGE
-from harness.checks import KnownFailure, known_failure_if
 
 
-@pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 982: two copies may not share the own zone")
 def test_writes_go_on_when_the_only_other_zone_is_lost(start_cluster, start_device):
     cluster = start_cluster(hosts=4, slab="1M", disk_limit=0, zone="here")
     cluster[3].configure(zone="there")
@@ -19,4 +14,4 @@ def test_writes_go_on_when_the_only_other_zone_is_lost(start_cluster, start_devi
     client = device.connect()
     write = client.aio_pwrite(data, 0)
     while not client.aio_command_completed(write):
-        known_failure_if(client.poll(10_000) == 0)
+        assert client.poll(10_000) != 0

@@ -155,6 +155,20 @@ TEST_P(OwnZone, IsLeftOnceTheOthersAnswer) {
   EXPECT_TRUE(volume.read_all());
 }
 
+TEST_P(OwnZone, IsTheLastResortWithoutLocalDiskAndIsLeftEvenAtTheBorrowLimit) {
+  volume.machine().disk().limit = 0;
+  for_each_donor(false, [this](size_t i) { cluster.donor(i).set_offer(0); });
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kPages)));
+  cluster.world().run_for(10s);
+  EXPECT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
+  EXPECT_EQ(volume.stats().pages_moved + volume.stats().pages_repaired, 0);
+  volume.volume().set_limits({volume.stats().leased_bytes, Duration::max(), Duration::max()});
+  for_each_donor(false, [this](size_t i) { cluster.donor(i).set_offer(kGiB); });
+  ASSERT_TRUE(volume.becomes_whole());
+  lose_own_zone();
+  EXPECT_TRUE(volume.read_all());
+}
+
 TEST(Zones, OneAloneIsAsGoodAsNone) {
   TestCluster cluster({.zones = 1});
   CheckedVolume volume(cluster);
