@@ -91,8 +91,11 @@ Duration DonorLink::disk_wait() const {
 }
 
 bool DonorLink::has_stalled_disk() const {
-  return context_.now() >= last_disk_read_ + kDonorsDiskStallsAfter &&
-         current_disk_wait() >= kDonorsDiskStallsAfter;
+  return context_.now() >= last_disk_read_ + kDonorsDiskStallsAfter && has_crawling_disk();
+}
+
+bool DonorLink::has_crawling_disk() const {
+  return current_disk_wait() >= kDonorsDiskStallsAfter;
 }
 
 // A slow disk gets no reads by which to show that it has recovered, so it is forgotten.

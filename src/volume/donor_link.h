@@ -60,6 +60,8 @@ class DonorLink final : private Call::Caller {
   Duration disk_wait() const;
   // It has owed a read of a parked slab for a while, and ended none.
   bool has_stalled_disk() const;
+  // It has owed one for as long, though it may have ended others.
+  bool has_crawling_disk() const;
   // It has spoiled a page, so all its slabs count as damaged: the rest may just not have been read.
   void condemn();
   // The pages of a read or a write have changed on their way. It hangs up, and calls again.

@@ -23,7 +23,7 @@ constexpr Duration kHedgeMovesAfter = 2s;
 constexpr Duration kHedgeDisksAfter = 1s;
 // Bounds the memory for decoding, and with it how fast a code is repaired from busy disks.
 constexpr size_t kMaxRowsGathering = 256;
-// Pages that wait for absent donors may keep only these, since they may wait for ever.
+// Pages that wait for absent donors or hung disks may keep only these: they may wait for ever.
 constexpr size_t kMaxRowsStranded = kMaxRowsGathering / 2;
 constexpr Duration kLossLogPause = 1s;
 
@@ -254,17 +254,21 @@ void PageIns::plan_page(Batch& batch, unsigned index) {
     give_up(batch, index, "every copy is gone, damaged, or has been refused for too long");
   } else if (is_stranded && patient && context_.options.gives_up_stranded) {
     give_up(batch, index, "no copy can be reached, and the operator has given it up");
-  } else if (is_stranded && page.row && rows_gathering_ > kMaxRowsStranded) {
+  } else if (may_wait_long && page.row && rows_gathering_ > kMaxRowsStranded) {
     const MemberMask in_vain = awaits_more ? page.in_vain : page.gathered | page.failed;
     restart(page, page.write_number);
-    page.in_vain = in_vain;
+    page.in_vain = is_stranded ? in_vain : 0;
+    page.has_given_row_up = true;
     batch.to_plan |= bit(index);
     context_.wake();
   } else if (is_readable) {
     const MemberMask worth_asking = is_long_overdue(batch.client, batch.waited)
                                         ? usable
                                         : without_slow_copies(page, location, usable);
-    for (const unsigned member : SetBits(choose(page, location, worth_asking, is_stranded))) {
+    // Or each answer of a disk that crawls would have it asked for the same rows once more.
+    const bool holds_back =
+        may_wait_long || (page.has_given_row_up && stripe.awaits_crawling_disk());
+    for (const unsigned member : SetBits(choose(page, location, worth_asking, holds_back))) {
       page.asked |= bit(member);
       add_request(stripe, member, index, location.cell.row, page.is_asked_alone);
     }
@@ -305,7 +309,7 @@ MemberMask PageIns::without_slow_copies(const Page& page, const Layout::Location
 
 // Whom to ask now. A request to a member that is not among the usable is not waited for.
 MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberMask usable,
-                           bool is_stranded) {
+                           bool may_wait_long) {
   const Stripe& stripe = location.stripe;
   const MemberMask connected = usable & stripe.members_where(std::mem_fn(&Member::can_ask));
   const MemberMask fresh = connected & ~page.asked & ~page.gathered;
@@ -326,7 +330,7 @@ MemberMask PageIns::choose(Page& page, const Layout::Location& location, MemberM
     return fresh;
   }
   if (!stripe.is_enough(connected & ~bit(location.cell.column)) ||
-      (is_stranded && rows_gathering_ >= kMaxRowsStranded)) {
+      (may_wait_long && rows_gathering_ >= kMaxRowsStranded)) {
     return holders;
   }
   if (rows_were_short_ || rows_gathering_ == kMaxRowsGathering) {

@@ -41,6 +41,7 @@ class PageIns {
     MemberMask gathered = 0;
     MemberMask in_vain = 0;  // Those that were not enough, when it gave its row up.
     bool widened = false;
+    bool has_given_row_up = false;
     bool is_asked_alone = false;  // Since a disk failed to read it among others.
     Buffer row;                   // What has been gathered, for decoding.
   };
@@ -95,7 +96,7 @@ class PageIns {
   static MemberMask without_slow_copies(const Page& page, const Layout::Location& location,
                                         MemberMask usable);
   MemberMask choose(Page& page, const Layout::Location& location, MemberMask usable,
-                    bool is_stranded);
+                    bool may_wait_long);
   void add_request(Stripe& stripe, unsigned member_index, unsigned page_index, uint32_t row,
                    bool alone);
 

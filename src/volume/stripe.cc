@@ -93,13 +93,21 @@ bool Stripe::has_slow_donor() const {
 }
 
 bool Stripe::awaits_stalled_disk() const {
-  const MemberMask stalled = members_where([](const Member& one) {
-    return one.standing >= Standing::kParked && !one.is_gone() && one.link()->has_stalled_disk();
+  return needs_a_disk_that(&DonorLink::has_stalled_disk);
+}
+
+bool Stripe::awaits_crawling_disk() const {
+  return needs_a_disk_that(&DonorLink::has_crawling_disk);
+}
+
+bool Stripe::needs_a_disk_that(bool (DonorLink::*is_late)() const) const {
+  const MemberMask late = members_where([is_late](const Member& one) {
+    return one.standing >= Standing::kParked && !one.is_gone() && (one.link()->*is_late)();
   });
   const auto answers = [](const Member& one) {
     return !one.is_gone() && one.reach() < Reach::kSilent;
   };
-  return stalled != 0 && !is_enough(members_where(answers) & ~stalled);
+  return late != 0 && !is_enough(members_where(answers) & ~late);
 }
 
 bool Stripe::is_degraded() const {

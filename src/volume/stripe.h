@@ -75,6 +75,7 @@ class Stripe {
   bool is_sound() const;  // Every member would take a write now.
   bool has_slow_donor() const;
   bool awaits_stalled_disk() const;  // A donor's, without which it cannot be read.
+  bool awaits_crawling_disk() const;
   bool is_degraded() const;
   int64_t margin() const;  // How many more members it could do without.
   // It is neither degraded nor a last resort, and each of its donors has answered a request from
@@ -149,6 +150,7 @@ class Stripe {
 
  private:
   size_t position_of(Cell cell) const { return size_t{cell.column} * rows_ + cell.row; }
+  bool needs_a_disk_that(bool (DonorLink::*is_late)() const) const;
   std::optional<uint32_t> find_run(uint32_t count) const;
   void free_if_vacant(uint32_t row);
 
