@@ -6,6 +6,6 @@ Status: fixed. Found by: an independent check of the fix of [bug 844](bug-844-re
 
 **Cause.** The state remembered those slabs as gone, and the revival released them.
 
-**Fix.** That fix is undone. The cost is bug 844.
+**Fix.** That fix is undone. Bug 844 has since been fixed in another way.
 
 **Test.** `test_a_revival_finds_slabs_whose_disks_were_missing_for_a_while`.

@@ -272,6 +272,9 @@ Status DonorLink::on_welcome(Site donor, std::span<const SlabReport> slabs) {
   context_.changed |= context_.racks.note(address_, site_);
   refused_ = owes_releases_ = false;
   awaited_for_.reset();
+  for (const auto& [slab, member] : members_) {
+    member->was_missing = false;
+  }
   welcomed_at_ = last_sent_ = last_heard_ = context_.now();
   call_silence_ = {};
   std::map<SlabId, Member*> missing = members_;

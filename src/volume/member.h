@@ -56,8 +56,12 @@ class Member {
   virtual DonorLink* link() const = 0;
   virtual std::optional<FilePlace> place_on_disk() const { return std::nullopt; }
 
+  // Whether its donor's last word was that it does not have it, and there is no newer to wait for.
+  bool is_lost() const {
+    return standing == Standing::kGone || (was_missing && reach() >= Reach::kSilent);
+  }
   // Whether nothing may be staked on it. Only its standing is final: a refusal may yet end.
-  bool is_gone() const { return standing == Standing::kGone || reach() == Reach::kRefused; }
+  bool is_gone() const { return is_lost() || reach() == Reach::kRefused; }
   // Whether its stripe is less protected than it was made to be.
   bool is_impaired() const {
     return damaged || standing >= Standing::kRecalled || reach() >= Reach::kSilent;
@@ -67,6 +71,8 @@ class Member {
   bool damaged = false;  // It has returned a bad page or failed a request, or is torn.
   // It has been torn, or may have been, so a bad page there is not its holder's fault.
   bool may_be_stale = false;
+  // An earlier process heard that it was gone, and its donor has yet to speak to this one.
+  bool was_missing = false;
 
   Instant standing_since{};
   RecallAnswer answer = RecallAnswer::kNone;

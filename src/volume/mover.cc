@@ -35,7 +35,9 @@ constexpr unsigned kMaxRestDoublings = 7;
 // be decoded again, those without pages of their own. And all, if only a write that hangs on local
 // disk keeps the stripe.
 MemberMask useless_members_of(const Stripe& stripe) {
-  const MemberMask left = stripe.members_left();
+  // One that was merely missing may turn up, and need the others.
+  const MemberMask left =
+      stripe.members_where([](Member& one) { return one.standing != Standing::kGone; });
   const auto is_hung_disk = [](Member& one) {
     return !one.link() && one.reach() == Reach::kSilent;
   };

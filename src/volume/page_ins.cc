@@ -52,8 +52,7 @@ uint64_t next_combination(uint64_t bits) {
 // The members behind a refusal whose grace has not run out. Asking starts it.
 MemberMask awaited(const Stripe& stripe) {
   return stripe.members_where([](const Member& member) {
-    return member.standing != Standing::kGone && member.reach() == Reach::kRefused &&
-           member.link()->await_return();
+    return !member.is_lost() && member.reach() == Reach::kRefused && member.link()->await_return();
   });
 }
 
@@ -287,6 +286,9 @@ void PageIns::note_failure(const Page& page, Client client) {
     return can_read(page, location, members | page.gathered);
   };
   const MemberMask left = stripe.members_left();
+  if (stripe.members_where(std::mem_fn(&Member::was_missing)) != 0 && !stripe.is_enough(left)) {
+    return;  // All its pages count as lost, but only until such a member turns up.
+  }
   if (left != 0 && !would_do(left & (~page.failed | page.erred))) {
     stripe.note_unreadable(location.cell, Stripe::Outlook::kLost);
   } else if (!would_do(left & ~page.failed)) {

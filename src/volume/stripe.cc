@@ -36,6 +36,9 @@ Stripe::Stripe(StripeRecord record, Members members)
   for (const unsigned i : SetBits(record_.damaged_members() & low_bits(members_.size()))) {
     members_[i]->damaged = members_[i]->may_be_stale = true;
   }
+  for (const unsigned i : SetBits(record_.missing_members() & low_bits(members_.size()))) {
+    members_[i]->was_missing = true;
+  }
   // A record that was made with `disk_copy` calls such a stripe whole. Its pages must move too.
   if (members_where([](const Member& one) { return one.link() == nullptr; }) != 0) {
     grade_ = std::min(grade_, Grade::kPartlyLocal);
@@ -49,7 +52,10 @@ Stripe::Stripe(StripeRecord record, Members members)
 }
 
 void Stripe::record_damage() {
-  record_.set_damaged_members(members_where(std::mem_fn(&Member::damaged)));
+  const auto is_missing = [](const Member& one) {
+    return one.was_missing || (one.link() != nullptr && one.standing == Standing::kGone);
+  };
+  record_.set_bad_members(members_where(std::mem_fn(&Member::damaged)), members_where(is_missing));
 }
 
 MemberMask Stripe::holders_of(uint32_t column) const {

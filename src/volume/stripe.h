@@ -58,9 +58,8 @@ class Stripe {
     }
     return mask;
   }
-  // Those that are not known to be gone for good.
   MemberMask members_left() const {
-    return members_where([](const Member& one) { return one.standing != Standing::kGone; });
+    return members_where([](const Member& one) { return !one.is_lost(); });
   }
   // The members that hold a column's pages as they are, without decoding.
   MemberMask holders_of(uint32_t column) const;
@@ -69,7 +68,7 @@ class Stripe {
   // The one that should be read first. `among` must not be empty.
   unsigned best_to_read(MemberMask among) const;
 
-  // Tells the record which members are damaged: unlike their standing, no donor could say.
+  // Tells the record which members are damaged or missing, since no donor may be there to say.
   void record_damage();
 
   bool is_sound() const;  // Every member would take a write now.

@@ -95,7 +95,7 @@ Result<StripeRecord> StripeRecord::open(StateStore& store, const std::string& na
     record.sum_when_opened_ += all_exist ? hash_of(cell, record.cells_[cell]) : 0;
   });
   if (!all_exist || !record.totals_->checksum.vouches_for(record.sum_when_opened_) ||
-      !record.totals_->damaged_members.is_sound()) {
+      !record.totals_->bad_members.is_sound()) {
     return damaged_state(name);
   }
   return record;

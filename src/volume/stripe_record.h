@@ -78,12 +78,20 @@ class StripeRecord {
   void fill(size_t cell, const CellRecord& contents);
   void vacate(size_t cell);
 
-  MemberMask damaged_members() const { return totals_->damaged_members.value(); }
-  void set_damaged_members(MemberMask members) { totals_->damaged_members.set(members); }
+  MemberMask damaged_members() const {
+    return totals_->bad_members.value() & low_bits(kFirstMissingBit);
+  }
+  MemberMask missing_members() const { return totals_->bad_members.value() >> kFirstMissingBit; }
+  void set_bad_members(MemberMask damaged, MemberMask missing) {
+    totals_->bad_members.set(damaged | (missing << kFirstMissingBit));
+  }
 
  private:
+  static constexpr unsigned kFirstMissingBit = 16;
+  static_assert(Protection::kMaxWidth <= kFirstMissingBit);
+
   struct Totals {
-    CheckedNumber damaged_members;
+    CheckedNumber bad_members;
     SetChecksum checksum;  // Of the live cells.
   };
 

@@ -14,7 +14,7 @@ import nbd
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 from harness.program import BUILD, PAGE
 from harness.reboot import PROMISED, cut_power, held_bytes
 
@@ -317,7 +317,29 @@ def test_a_revival_finds_slabs_whose_disks_were_missing_for_a_while(tight_cluste
     assert_same(start_device(tight_cluster[0], MIB, state=state).read(), data)
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 844: a revived volume waits to hear of a loss again")
+def test_slabs_that_count_as_lost_are_taken_back_if_they_turn_up(tight_cluster, state, start_device):
+    device = start_device(tight_cluster[0], MIB, state=state)
+    data = device.fill()
+    for donor in tight_cluster[1:]:
+        donor.pause()
+    for donor in tight_cluster[1:]:
+        donor.kill()
+        (donor.directory / "disk").rename(donor.directory / "unmounted")
+        donor.restart()
+    wait_until(lambda: device.status()["lost_bytes"] == MIB, "the pages seem lost")
+    device.kill()
+    for donor in tight_cluster[1:]:
+        donor.kill()
+    device = start_device(tight_cluster[0], MIB, state=state)
+    wait_until(lambda: device.status()["lost_bytes"] == MIB, "they still do")
+    for donor in tight_cluster[1:]:
+        (donor.directory / "disk").rename(donor.directory / "empty")
+        (donor.directory / "unmounted").rename(donor.directory / "disk")
+        donor.restart(keep_slabs=True)
+    wait_until(lambda: device.status()["lost_bytes"] == 0, "they are back")
+    assert_same(device.read(), data)
+
+
 def test_lost_pages_stay_lost_while_their_donors_are_away(tight_cluster, state, start_device):
     device = start_device(tight_cluster[0], MIB, state=state)
     device.fill()
@@ -330,7 +352,6 @@ def test_lost_pages_stay_lost_while_their_donors_are_away(tight_cluster, state, 
         donor.kill()
     device.kill()
     device = start_device(tight_cluster[0], MIB, state=state)
-    known_failure_if(device.status()["lost_bytes"] == 0)
     assert device.status()["lost_bytes"] == MIB
     with pytest.raises(nbd.Error, match="EIO"):
         device.read()
