@@ -43,6 +43,9 @@ class Layout {
   // Stripes of a lower grade take no writes and count as no room, so that a better one is leased
   // in time instead.
   void set_lowest_open_grade(Grade grade);
+  void close_grades_below(Grade grade) {
+    set_lowest_open_grade(std::max(grade, lowest_open_grade_));
+  }
   // Where to write next. Null if there is no room.
   Stripe* pick(Grade floor);
   // The same, but not a stripe that is reserved for moves, nor the RowPacker's row.

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, known_failure_if
 
 
 def stall(hosts, seconds):
@@ -18,8 +17,7 @@ def stall(hosts, seconds):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("outage", [0, pytest.param(2.2, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 955: the local stripe stays open, and takes every late write"))])
+@pytest.mark.parametrize("outage", [0, 2.2])
 def test_pages_have_left_it_after_30_seconds(cleanup, start_cluster, start_device, outage):
     borrower, *donors = start_cluster(hosts=3, lend="512M", slab="32M").hosts
     devices = [start_device(borrower, 8 * MIB) for _ in range(4)]  # Each may escape by luck.
@@ -37,4 +35,4 @@ def test_pages_have_left_it_after_30_seconds(cleanup, start_cluster, start_devic
         late_bytes += borrower.status()["totals"]["disk_bytes"] * (elapsed > 30)
         time.sleep(0.1)
     assert fio.poll() is None
-    known_failure_if(late_bytes)
+    assert late_bytes == 0
