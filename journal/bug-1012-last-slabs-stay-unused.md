@@ -1,9 +1,14 @@
 # Bug 1012: a coded volume's writes wait beside its donors' last slabs
 
-Status: open. Found by: an independent check of the fix of [bug 842](bug-842-copies-blocked-the-way-back.md), which causes it.
+Status: partly fixed. Found by: an independent check of the fix of [bug 842](bug-842-copies-blocked-the-way-back.md), which causes it.
 
 **How it shows.** One of a 4+2 volume's six donors dies, the others have one slab free each, and there is no local disk. Writes wait, where ac820ce stores copies in those slabs.
 
-**Cause.** Copies leave each donor its last slab. That fix stays, since without it a mere pause could stop writes for good. Nothing else has been tried.
+**Cause.** Copies leave each donor its last slab, through which they can be coded again.
 
-**Test.** `device/test_recoding.py::test_writes_go_on_in_the_last_slabs_after_a_donors_death` is expected to fail.
+**Fix.** They may take it if all the pages of a degraded stripe on that donor fit in them. That stripe is repaired first, and page-outs leave it the room, so the donor gets a slab back.
+
+**What is left.** If every degraded stripe holds more than one slab of pages, writes wait as before. With five donors, that is one stripe of copies early.
+To give the slabs up when the donor refuses connections was considered. But so does one whose agent restarts, and the volume would then stay as copies for good, at half its capacity.
+
+**Test.** `test_writes_go_on_in_the_last_slabs_after_a_donors_death`, whose case with a fuller stripe is expected to fail, and `LastSlabs` in `recoding_test.cc`.

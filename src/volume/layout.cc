@@ -164,7 +164,9 @@ Stripe* Layout::pick_for_page_out(Grade floor) {
 
 uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
   const Protection shape = context_.options.protection;
-  return minus_or_zero(room(kAnyGrade), shape.is_coded() ? shape.data : 0) / stripe.shape().data;
+  const uint32_t kept =
+      (shape.is_coded() ? shape.data : 0) + (pledge_ != nullptr ? pledge_->live_pages() : 0);
+  return minus_or_zero(room(kAnyGrade), kept) / stripe.shape().data;
 }
 
 void Layout::reserve_for_moves(Stripe& stripe) {
@@ -293,6 +295,10 @@ Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {
 }
 
 void Layout::review() {
+  if (pledge_ != nullptr &&
+      (!pledge_->is_degraded() || pledge_->margin() <= 0 || pledge_->unreadable_pages() != 0)) {
+    pledge_ = nullptr;
+  }
   for_each_stripe([this](Stripe& stripe) {
     stripe.record_damage();
     stripe.forget_overdue_if_all_are_back();
@@ -351,6 +357,9 @@ void Layout::free(Stripe& stripe) {
   set_offer(stripe, 0);
   if (current_ == &stripe) {
     current_ = nullptr;
+  }
+  if (pledge_ == &stripe) {
+    pledge_ = nullptr;
   }
   if (newest_ == &stripe) {
     newest_ = nullptr;

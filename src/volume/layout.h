@@ -53,6 +53,9 @@ class Layout {
   void reserve_for_moves(Stripe& stripe);
   bool has_reservations() const { return has_reservations_; }
   void end_reservations();
+  // Page-outs leave room for this stripe's pages, while it is degraded but has a spare.
+  void set_pledge(Stripe* stripe) { pledge_ = stripe; }
+  Stripe* pledge() const { return pledge_; }
   // Of the stripes that are degraded, or on a donor that drains, or last resorts below `floor`.
   uint64_t leased_bytes_to_replace(Grade floor) const;
   // It takes fewer if the rest are the last of the room, but at least one.
@@ -108,7 +111,8 @@ class Layout {
   void set_offer(Stripe& stripe, uint32_t pages);
   void note_disks(Stripe& stripe);
   uint64_t holes_being_filled() const;
-  // How many rows of this stripe can be taken and still leave the RowPacker room to begin in.
+  // How many rows of this stripe can be taken and still leave room for the pledge's pages, and for
+  // the RowPacker to begin in.
   uint64_t rows_to_spare(const Stripe& stripe) const;
   void free(Stripe& stripe);
 
@@ -125,6 +129,7 @@ class Layout {
   std::array<uint64_t, 2> roomy_pages_{};  // By whether their stripes are slow.
   Stripe* current_ = nullptr;
   Stripe* newest_ = nullptr;
+  Stripe* pledge_ = nullptr;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;
   bool has_reservations_ = false;

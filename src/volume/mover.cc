@@ -120,7 +120,8 @@ std::optional<Mover::Job> Mover::choose(Instant now) {
     const bool begun = job_ && job_->stripe == job.stripe;
     // Among repairs the most endangered comes first. Otherwise, what was begun is finished.
     return std::tuple(!job.stripe->awaits_stalled_disk(), job.reason,
-                      job.reason < Reason::kRepair && begun, job.priority, begun);
+                      job.reason < Reason::kRepair && begun, job.priority,
+                      job.stripe == layout_.pledge(), begun);
   };
   std::optional<Job> best;
   uint64_t backlog_pages = 0;

@@ -210,9 +210,10 @@ void Placer::advance(Grade floor, bool only_quick) {
     }
     history_.in_need = true;
     scarce_until_ = now < scarce_until_ ? scarce_until_ : now + kScarcity;
-    plan = planner.makeshift(recoding_.keeps_last_slabs());
+    recoding_.keep_last_slabs(survey_->usable());
+    plan = planner.makeshift();
     if (plan->needs_disk() && plan->grade >= floor && !reserve_disk(*plan)) {
-      plan = planner.last_resort(recoding_.keeps_last_slabs());
+      plan = planner.last_resort();
     }
   }
   if (plan && plan->grade >= floor && layout_.can_add()) {

@@ -186,12 +186,11 @@ std::optional<Plan> Planner::ideal() const {
   return Plan{shape_, grade_by_racks(donors, shape_), std::move(donors)};
 }
 
-std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside, bool keeps_last_slabs) const {
+std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside) const {
   const Protection copies{1, shape_.spare};
   for (const Protection shape : {shape_, copies}) {
     const size_t per_rack = std::max<size_t>(fair_share(shape), shape.spare);
-    std::vector<Offer*> donors = pick_of_any_size(
-        {shape, shape.width(), per_rack, outside, keeps_last_slabs && !shape.is_coded()});
+    std::vector<Offer*> donors = pick_of_any_size({shape, shape.width(), per_rack, outside});
     if (donors.size() == shape.width()) {
       const Grade grade = shape == shape_ ? grade_by_racks(donors, shape) : Grade::kUncoded;
       // Even in distinct racks it is short of the ideal, so they share a zone.
@@ -202,21 +201,20 @@ std::optional<Plan> Planner::on_donors_alone(Racks::Outside outside, bool keeps_
   return std::nullopt;
 }
 
-std::optional<Plan> Planner::last_resort(bool keeps_last_slabs) const {
-  std::optional<Plan> plan = on_donors_alone(Racks::Outside::kNone, keeps_last_slabs);
+std::optional<Plan> Planner::last_resort() const {
+  std::optional<Plan> plan = on_donors_alone(Racks::Outside::kNone);
   if (plan) {
     plan->grade = kAnyGrade;
   }
   return plan;
 }
 
-Plan Planner::makeshift(bool keeps_last_slabs) const {
-  if (std::optional<Plan> plan = on_donors_alone(Racks::Outside::kKnown, keeps_last_slabs)) {
+Plan Planner::makeshift() const {
+  if (std::optional<Plan> plan = on_donors_alone(Racks::Outside::kKnown)) {
     return *std::move(plan);
   }
   const Protection copies{1, shape_.spare};
-  std::vector<Offer*> donors =
-      pick_of_any_size({copies, copies.spare, 1, Racks::Outside::kKnown, keeps_last_slabs});
+  std::vector<Offer*> donors = pick_of_any_size({copies, copies.spare, 1, Racks::Outside::kKnown});
   const Protection shape{1, static_cast<unsigned>(donors.size())};
   const Grade grade = shape == copies ? Grade::kPartlyLocal : static_cast<Grade>(donors.size());
   return Plan{shape, grade, std::move(donors)};
@@ -227,7 +225,7 @@ std::vector<Offer*> Planner::pick(const std::vector<Offer*>& among, Spread sprea
   std::vector<Offer*> picked;
   uint64_t bytes_left = max_bytes_;
   for (Offer* offer : among) {
-    if (spread.keeps_last_slabs && offer->is_last_slab()) {
+    if (offer->is_kept_for_code && !spread.shape.is_coded()) {
       continue;
     }
     const auto same_host = [offer](const Offer* other) {

@@ -34,10 +34,9 @@ class Planner {
   std::optional<Plan> ideal() const;
   // The best that is left. It keeps the pages safe from the loss of a rack or a zone, with the
   // disk's help, unless the cluster has too few of them.
-  // See Recoding for `keeps_last_slabs`.
-  Plan makeshift(bool keeps_last_slabs) const;
+  Plan makeshift() const;
   // For when that needs local disk, which has no room. It may depend on the borrower's own zone.
-  std::optional<Plan> last_resort(bool keeps_last_slabs) const;
+  std::optional<Plan> last_resort() const;
 
  private:
   // How many donors are wanted for a stripe, and how far apart.
@@ -46,10 +45,9 @@ class Planner {
     size_t count;
     size_t per_rack;
     Racks::Outside outside = Racks::Outside::kKnown;
-    bool keeps_last_slabs = false;
   };
 
-  std::optional<Plan> on_donors_alone(Racks::Outside outside, bool keeps_last_slabs) const;
+  std::optional<Plan> on_donors_alone(Racks::Outside outside) const;
   std::vector<Offer*> pick(const std::vector<Offer*>& among, Spread spread) const;
   std::vector<Offer*> pick_of_one_size(Spread spread) const;
   std::vector<Offer*> pick_of_any_size(Spread spread) const;

@@ -10,12 +10,16 @@ namespace spillway {
 //
 // So copies leave each donor its last slab. A coded stripe that takes such slabs is first used to
 // empty stripes of copies, until each of those donors has a slab free again.
+//
+// Copies may have a last slab on a pledge: a coded stripe on that donor whose repair fits in them,
+// and so gives it a slab back.
 class Recoding {
  public:
-  explicit Recoding(const Layout& layout) : layout_(layout) {}
+  explicit Recoding(Layout& layout) : layout_(layout) {}
 
-  // False if the code has never been had, or if some pages have lost their last spare.
-  bool keeps_last_slabs() const;
+  // Marks those that copies may not have. None, if the code has never been had, or if some pages
+  // have lost their last spare.
+  void keep_last_slabs(const std::vector<Offer*>& offers) const;
   // Call it for each plan that is carried out.
   void note(const Plan& plan);
   bool is_under_way() const;
@@ -23,7 +27,10 @@ class Recoding {
   static int gain_from(const Stripe& stripe);
 
  private:
-  const Layout& layout_;
+  bool keeps_last_slabs() const;
+  Stripe* find_pledge() const;
+
+  Layout& layout_;
   bool has_had_code_ = false;
 };
 

@@ -23,10 +23,11 @@ struct Offer {
 
   std::shared_ptr<DonorLink> link;
   Stage stage = Stage::kConnecting;
-  Load load{};                // From kOpen on.
-  bool has_odd_size = false;  // Its slabs are not of the size that the volume began with.
-  uint64_t usable_size = 0;   // Of a slab of its, which is never more than that.
-  bool is_extra = false;      // It was asked only for being a neighbour, and not by chance.
+  Load load{};                    // From kOpen on.
+  bool has_odd_size = false;      // Its slabs are not of the size that the volume began with.
+  uint64_t usable_size = 0;       // Of a slab of its, which is never more than that.
+  bool is_extra = false;          // It was asked only for being a neighbour, and not by chance.
+  bool is_kept_for_code = false;  // See Recoding.
   unsigned times_outdated = 0;
   Instant leasing_since{};
   std::unique_ptr<Member> member;

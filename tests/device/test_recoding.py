@@ -32,13 +32,13 @@ def test_although_they_have_filled_the_other_donors(start_cluster, start_device,
     known_failure_if(device.status()["makeshift_bytes"] != 0)
 
 
-@pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1012: copies leave each donor its last slab")
-def test_writes_go_on_in_the_last_slabs_after_a_donors_death(start_cluster, start_device):
+@pytest.mark.parametrize("stored", [MIB, pytest.param(6 * MIB, marks=[pytest.mark.long, pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 1012: copies leave each donor its last slab")])])
+def test_writes_go_on_in_the_last_slabs_after_a_donors_death(start_cluster, start_device, stored):
     home, doomed, *others = start_cluster(hosts=7, lend=0, slab="4M", disk_limit=0).hosts
     for host in doomed, *others:
         host.lend("8M")
-    device = start_device(home, MIB, "4+2")
+    device = start_device(home, stored, "4+2")
     device.fill()
     doomed.kill()
     client = device.connect()
@@ -47,4 +47,4 @@ def test_writes_go_on_in_the_last_slabs_after_a_donors_death(start_cluster, star
     while not client.aio_command_completed(write):
         client.poll(100)
         known_failure_if(device.status()["waiting_for_room"])
-    assert_same(device.read(), data)
+    assert_same(device.read()[:MIB], data)

@@ -29,4 +29,22 @@ TEST_P(Recoding, FollowsOneDonorsPauseInAPoolThatWasHalfEmpty) {
   EXPECT_TRUE(volume.read_all());
 }
 
+TEST(LastSlabs, AreLentToARepairThatGivesThemBackHoweverMuchIsWritten) {
+  TestCluster cluster({.donors = 6, .racks = 6, .slabs_each = 2});
+  CheckedVolume volume(cluster, "4+2");
+  volume.machine().disk().limit = 0;
+  ASSERT_TRUE(volume.write(CheckedVolume::range(0, kTestSlabPages / 2)));
+  cluster.crash(0);
+  for (uint32_t page = kTestSlabPages; page < kStripePages; page += kMaxBatchPages) {
+    ASSERT_TRUE(volume.start_write(CheckedVolume::range(page, kMaxBatchPages)));
+  }
+  cluster.world().run_for(30s);
+  EXPECT_EQ(volume.stats().degraded_bytes, 0);
+  EXPECT_GT(volume.stats().stored_bytes, kTestSlabSize / 2);
+  cluster.start(0);
+  ASSERT_TRUE(volume.settle(30s));
+  EXPECT_TRUE(cluster.world().run_until([&] { return volume.stats().makeshift_bytes == 0; }, 1min));
+  EXPECT_TRUE(volume.read_all());
+}
+
 }  // namespace spillway::recoding_test
