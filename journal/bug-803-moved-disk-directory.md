@@ -1,6 +1,6 @@
 # Bug 803: After `disk_directory` had moved, the next revival lost the pages on local disk
 
-Status: fixed. Found by: an independent check of the operator's tools.
+Status: partly fixed. Found by: an independent check of the operator's tools.
 
 **How it showed.** Stop the agent, move the directory, change the setting, start it. The volume ran on. After the next upgrade or revival, every page that was only on local disk was `EIO`.
 
@@ -13,6 +13,9 @@ Only looking in the new directory, as first suggested, is not enough. `mv` to an
 
 **Cost.** Pages wait while their file is copied. With no agent, a page whose file has really gone waits for one instead of failing.
 
-**What is left.** If the files are deleted, as by `mv` to another file system, and the volume is killed before an agent is back, what it wrote to them in between is lost, visibly.
+**Deleted files.** A kill before the agent was back lost what had been written to them. Now the volume looks twice a second, and copies them to `DIRECTORY.rescued`.
+To put them back at their old path would spoil an `ln -s` or a mount that follows the `mv`. To refuse writes would stop the volume, and not save those made during the `mv`.
 
-**Test.** `device/test_moved_disk.py` fails without the fix.
+**What is left.** A kill before that copy has ended, or a parent directory with no room or no right to write. The bytes then have no name, and the loss is visible.
+
+**Test.** `device/test_moved_disk.py` fails without the fix. Its case of a kill at once is expected to fail.

@@ -8,6 +8,7 @@ namespace spillway {
 namespace {
 
 constexpr Duration kBusyFolderPoll = 10ms;
+constexpr Duration kDeletionPoll = 500ms;
 constexpr Duration kRestAfterFailedMove = 30s;
 
 }  // namespace
@@ -17,7 +18,10 @@ LocalDisk::LocalDisk(EventLoop& loop, DirectDisk& disk, StateFolder& state, std:
       disk_(disk),
       state_(state),
       name_(std::move(name)),
-      retry_(loop.new_timer([this] { advance(); })) {}
+      retry_(loop.new_timer([this] { advance(); })),
+      deletion_check_(loop.new_timer([this] { rescue_deleted_files(); })) {
+  deletion_check_->set(loop.now() + kDeletionPoll);
+}
 
 void LocalDisk::find_slabs() {
   route_ = state_.disk_directories();
@@ -95,6 +99,30 @@ void LocalDisk::end_move(const Status& outcome) {
   }
   route_ = {agents_directory_};
   retry_->set(loop_.now() + kRestAfterFailedMove);
+}
+
+// They would end with this process, and a copy that `mv` has made lacks what was written since.
+void LocalDisk::rescue_deleted_files() {
+  deletion_check_->set(loop_.now() + kDeletionPoll);
+  if (disk_.is_searching() || !disk_.has_deleted_files()) {
+    return;
+  }
+  const Path refuge = state_.refuge();
+  spdlog::warn(
+      "{}: its files on local disk have been deleted, and go to {} until the agent next starts",
+      name_, refuge.string());
+  const auto report = [name = name_](const Status& outcome) {
+    if (outcome) {
+      spdlog::info("{}: its deleted files are safe again", name);
+    } else {
+      spdlog::error("{}: a kill would lose pages: {}", name, outcome.error().message);
+    }
+  };
+  const Result<Path> folder = state_.link_disk_folder(refuge);
+  if (const Status started = folder ? disk_.move_to(*folder, report) : folder.error(); !started) {
+    report(started);
+  }
+  deletion_check_->set(loop_.now() + kRestAfterFailedMove);
 }
 
 }  // namespace spillway

@@ -25,6 +25,7 @@ class LocalDisk {
   void advance();
   Status start_move(const Path& disk_directory);
   void end_move(const Status& outcome);
+  void rescue_deleted_files();
 
   EventLoop& loop_;
   DirectDisk& disk_;
@@ -37,6 +38,7 @@ class LocalDisk {
   std::string last_complaint_;
   std::shared_ptr<LocalDisk*> latest_move_;  // The ends of the others are ignored.
   std::unique_ptr<Timer> retry_;
+  std::unique_ptr<Timer> deletion_check_;
 };
 
 }  // namespace spillway

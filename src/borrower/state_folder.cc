@@ -22,6 +22,7 @@ constexpr const char* kOriginFile = "origin";
 // The disk directories that have followed that of the terms, each ended by a zero byte.
 constexpr const char* kMovesFile = "moves";
 constexpr std::string_view kMarkerPrefix = "id-";
+constexpr const char* kRefugeSuffix = ".rescued";
 
 Error put_back_from_a_copy() {
   return failure(
@@ -180,6 +181,21 @@ Result<Path> StateFolder::link_disk_folder(const Path& disk_directory) {
   return disk_folder_in(disk_directory);
 }
 
+Path StateFolder::refuge() const {
+  return (disk_directories_.front() / "").parent_path() += kRefugeSuffix;
+}
+
+// No agent tidies up there. The last volume to leave removes it.
+void StateFolder::leave_refuge() const {
+  const Path directory = refuge();
+  if (std::ranges::count(disk_directories_, directory) == 0) {
+    return;
+  }
+  std::ignore = remove_volume_folder(disk_folder_in(directory));
+  ::rmdir(volume_folders_in(directory).c_str());
+  ::rmdir(directory.c_str());
+}
+
 Status StateFolder::settle_in(const Path& disk_directory) {
   if (disk_directories_.size() == 1) {
     return {};
@@ -187,6 +203,9 @@ Status StateFolder::settle_in(const Path& disk_directory) {
   terms_->system.disk_directory = disk_directory;
   TRY(save_terms(*terms_));
   store_->remove(kMovesFile);
+  if (disk_directory != refuge()) {
+    leave_refuge();
+  }
   disk_directories_ = {disk_directory};
   return {};
 }
@@ -215,6 +234,7 @@ void StateFolder::erase() {
   for (const Path& directory : disk_directories_) {
     std::ignore = remove_volume_folder(disk_folder_in(directory));  // Or the agent does.
   }
+  leave_refuge();
 }
 
 void StateFolder::remove_contents() {

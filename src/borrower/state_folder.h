@@ -31,6 +31,9 @@ class StateFolder {
   // Adds one. Returns the folder there for the volume's slabs, which the agent removes once the
   // marker is gone.
   Result<Path> link_disk_folder(const Path& disk_directory);
+  // The disk directory for files that have been deleted. It is beside the old one, whose own path
+  // the operator may be about to use, as for a link.
+  Path refuge() const;
   // All the slabs are now in this one.
   Status settle_in(const Path& disk_directory);
 
@@ -53,6 +56,7 @@ class StateFolder {
   Status read_moves();
   Status call_witnesses();
   void remove_contents();
+  void leave_refuge() const;
 
   std::unique_ptr<MappedStateStore> store_;
   std::optional<WitnessFile> witness_file_;

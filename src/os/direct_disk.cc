@@ -261,6 +261,7 @@ Status DirectDisk::move_to(const Path& folder, std::function<void(Status)> done)
     Status outcome;
   };
   const auto move = std::make_shared<Move>(Move{std::move(done)});
+  latest_move_ = move;
   const auto end_part = [&loop = loop_, move](const Status& outcome) {
     loop.post([move, outcome] {
       move->outcome = move->outcome ? outcome : move->outcome;
@@ -283,6 +284,13 @@ Status DirectDisk::move_to(const Path& folder, std::function<void(Status)> done)
     load_files();
   }
   return {};
+}
+
+bool DirectDisk::has_deleted_files() const {
+  return latest_move_.expired() && std::ranges::any_of(lanes_, [](const Lane& lane) {
+           return std::ranges::any_of(lane.files,
+                                      [](const auto& one) { return one.second.is_deleted(); });
+         });
 }
 
 // A search that has yet to be shown a folder cannot tell how much there is.

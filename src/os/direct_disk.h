@@ -28,6 +28,8 @@ class DirectDisk final : public Disk {
   // In place of keep_in(), for a folder that may change. Each call takes the lasting files to this
   // one, and then calls `done`, unless it fails at once: with EWOULDBLOCK if the folder is in use.
   Status move_to(const Path& folder, std::function<void(Status)> done);
+  // Whether a lasting file has been deleted, and no move is under way that would give it a name.
+  bool has_deleted_files() const;
   // Until end_search(), move_to() also reads the files that an earlier process has left there,
   // but for those that it has since moved to another of these folders.
   void start_search(std::vector<Path> folders) {
@@ -85,6 +87,7 @@ class DirectDisk final : public Disk {
   Path directory_;
   Path lasting_folder_;
   std::vector<Fd> folder_locks_;
+  std::weak_ptr<void> latest_move_;
   bool is_searching_ = false;
   std::vector<Path> searched_folders_;
   uint64_t limit_;

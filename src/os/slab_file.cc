@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -109,6 +110,13 @@ Result<uint64_t> SlabFile::take_position() {
   }
   end_ += stride();
   return end_ - slab_size_;
+}
+
+bool SlabFile::is_deleted() const {
+  struct statx found {};
+  return is_open_ && !name_.empty() &&
+         ::statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &found) == 0 &&
+         (found.stx_mask & STATX_NLINK) != 0 && found.stx_nlink == 0;
 }
 
 Status SlabFile::open() {

@@ -37,6 +37,8 @@ class SlabFile {
   // The same for as long as this object lasts. It is of use once a place has been prepared.
   int descriptor() const { return file_.get(); }
   bool is_open() const { return is_open_; }
+  // It should have a name, and has none left.
+  bool is_deleted() const;
   uint64_t slab_size() const { return slab_size_; }
 
   // A named file that is there already keeps its places, unread, for the next process.

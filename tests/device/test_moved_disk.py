@@ -1,13 +1,15 @@
 """A lasting volume's slabs on local disk follow the agent's `disk_directory`."""
 
 import shutil
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import assert_same
+from harness.checks import KnownFailure, assert_same, known_failure_if
 
 SIZE = 16 * MIB
 
@@ -35,6 +37,36 @@ def test_a_running_volume_takes_its_slabs_along(tight_cluster, state, start_devi
     device.kill()
     shutil.rmtree(old, ignore_errors=True)
     assert_same(start_device(host, SIZE, state=state).read(), data)
+
+
+@pytest.mark.parametrize("killed", ["later", pytest.param("at once", marks=pytest.mark.xfail(
+    raises=KnownFailure, reason="bug 803: deleted files end with the process that has them open"))])
+def test_deleted_files_outlast_a_kill_while_no_agent_runs(tight_cluster, state, start_device, killed):
+    host = tight_cluster[0]
+    for donor in tight_cluster[1:]:
+        donor.lend("0")
+    device = start_device(host, SIZE, state=state)
+    device.fill()
+    host.kill()
+    old, new = host.directory / "disk", state.with_name("ssd")
+    subprocess.run(["cp", "-a", old, new], check=True)  # The first half of `mv`.
+    data = device.fill()
+    if killed == "at once":
+        device.process.send_signal(signal.SIGSTOP)
+    shutil.rmtree(old)
+    if killed == "later":
+        wait_until(lambda: "are safe again" in device.log.read_text(), "it has noticed")
+        assert not old.exists()
+    device.kill()
+    host.configure(disk_directory=str(new))
+    host.restart(keep_slabs=True)
+    device = start_device(host, SIZE, state=state)
+    try:
+        assert_same(device.read(), data)
+    except nbd.Error as error:
+        known_failure_if(error.errno == "EIO")
+        raise
+    wait_until(lambda: not old.with_suffix(".rescued").exists(), "nothing is left behind")
 
 
 @pytest.mark.threaded
