@@ -17,6 +17,7 @@ constexpr Duration kRoundFarFromLimit = 100ms;
 // systemd resets memory.high whenever it reloads, or changes another setting of the cgroup.
 constexpr Duration kMemoryHighCheckInterval = 250ms;
 constexpr Duration kNestedCheckInterval = 250ms;
+constexpr Duration kSleeperCheckInterval = 100ms;
 
 // The kernel drops page cache as the limit falls, and this thread must not wait long for that.
 constexpr int64_t kLimitLoweringStep = 32 * kMiB;
@@ -262,20 +263,36 @@ void LimitMonitor::break_deadlock(const MemoryBudget::Reading& reading, Instant 
   if (free + limit_raised_by_ > reading.watermarks.exhausted || backing_.congested()) {
     had_room_at_ = now;
   }
-  int64_t wanted = free > reading.watermarks.exhausted ? 0 : limit_raised_by_;
+  const int64_t whole_steps = limit_raised_by_ / kLimitRaiseStep * kLimitRaiseStep;
+  int64_t wanted = free > reading.watermarks.exhausted ? 0 : whole_steps;
   if (call_thrashes(reading) && free > reading.watermarks.exhausted) {
     wanted = kLargestLimitRaise - kLimitRaiseStep;
   }
   // A call that is still running would use up the extra memory; without it, it will soon fail.
   const Duration patience = scanner_.waits_for_a_call() ? kPatienceWithCall : kDeadlockAfter;
   if (now - had_room_at_ > patience && (!scanner_.starved() || throttle_.applied())) {
-    wanted = std::min(limit_raised_by_ + kLimitRaiseStep, kLargestLimitRaise);
+    wanted = std::min(whole_steps + kLimitRaiseStep, kLargestLimitRaise);
     had_room_at_ = now;
+  }
+  if (limit_raised_by_ == whole_steps && sleeps_despite_room(reading, now)) {
+    wanted = std::max(wanted, limit_raised_by_ + static_cast<int64_t>(kPageSize));
   }
   if (wanted != limit_raised_by_ && write_limit(limit_ + wanted)) {
     spdlog::debug("the limit is now raised by {}", format_size(wanted));
     limit_raised_by_ = wanted;
   }
+}
+
+// On cgroup v1, a thread that sleeps at the limit wakes only when a page is freed or the limit
+// rises. It sleeps through room that comes just before, or from the charges that processors keep in
+// stock; and until it wakes, the pager cannot attach to its process and free a page.
+bool LimitMonitor::sleeps_despite_room(const MemoryBudget::Reading& reading, Instant now) {
+  if (reading.limit + limit_raised_by_ - reading.usage <= reading.watermarks.exhausted ||
+      now - sleepers_checked_at_ < kSleeperCheckInterval) {
+    return false;
+  }
+  sleepers_checked_at_ = now;
+  return cgroup_.has_oom_waiters();
 }
 
 // The pager cannot attach to a process until its call has ended. If that is a long read, and the

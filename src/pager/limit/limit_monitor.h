@@ -43,6 +43,7 @@ class LimitMonitor {
   void change_limit(int64_t limit);
   void keep_memory_high(const MemoryBudget::Reading& reading, Instant now);
   void break_deadlock(const MemoryBudget::Reading& reading, Instant now);
+  bool sleeps_despite_room(const MemoryBudget::Reading& reading, Instant now);
   bool call_thrashes(const MemoryBudget::Reading& reading);
   void give_up_if_hopeless(const MemoryBudget::Reading& reading, Instant now);
 
@@ -70,6 +71,7 @@ class LimitMonitor {
   bool gate_is_set_ = false;
   uint64_t refaulted_before_call_ = 0;
   bool cache_is_stuck_ = false;
+  Instant sleepers_checked_at_{};
   Instant had_room_at_ = monotonic_now();
   Instant pageable_at_ = monotonic_now();
   uint64_t pageable_at_round_ = 0;
