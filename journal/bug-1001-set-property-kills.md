@@ -1,9 +1,13 @@
 # Bug 1001: `systemctl set-property` kills a unit that is paging
 
-Status: open. Found by: an independent check of the fix of bug 965.
+Status: fixed. Found by: an independent check of the fix of bug 965.
 
 **How it shows.** A unit has more in swap than its `MemorySwapMax=`, and is given another `CPUWeight=`. The kernel killed a busy one in one run of two.
 
 **Cause.** As in [bug 965](bug-965-daemon-reload-kills.md), systemd writes all of the unit's limits. Until a reload it has not read Spillway's drop-in.
 
-**Test.** `tests/package/test_changed_property.py`. It pauses the agent, which would otherwise race the kernel.
+**Fix.** The guard of [bug 836](bug-836-lowering-the-limit-kills.md). It needs no drop-in, so it serves any unit.
+
+**What is left.** While the agent is paused or away, nobody raises `memory.max` between systemd's two writes. The guard then races the kernel, as the adviser did, though it is woken by the write itself.
+
+**Test.** `tests/package/test_changed_property.py`.

@@ -1,11 +1,16 @@
 # Bug 828: whoever reads an ended job's file in `/dev/shm` can be killed
 
-Status: open; no fix has been tried. Found by: an independent check of real programs.
+Status: fixed for the jobs of `run`. Found by: an independent check of real programs.
 
 **How it shows.** A paged job leaves a file of 640 MiB. `md5sum` reads it under a total of 256, and is killed. So is a reader with a plain limit.
 
 **Cause,** inferred. The writer's cgroup has been removed, so the kernel charges each page that comes back to its reader.
 
-**A possible fix.** Keep the cgroup of an ended `run` while it has pages in swap. A runtime's cgroup would need its pages brought back first.
+**Fix.** `run` leaves its cgroup while that has pages in swap. The adviser goes on holding it to its limit, with no total and no loan, and removes it once
+the files have gone or come home.
 
-**Test.** `reader_of_an_ended_jobs_file_lives` in `tests/swap/open_bugs.sh`, an expected failure.
+**Cost.** An empty cgroup outlives `run`, so whoever removes the one above must remove that too.
+
+**What is left.** [Bug 1021](bug-1021-file-of-a-removed-cgroup.md).
+
+**Test.** `reader_of_an_ended_jobs_file_lives` in `tests/swap/held_limits.sh`.

@@ -1,11 +1,19 @@
 # Bug 838: a waiting container grows far past its limit
 
-Status: open; no fix has been tried. Found by: an independent check of containers.
+Status: fixed while an agent runs. Found by: an independent check of containers.
 
 **How it shows.** With `swap_size` used up, 48 threads under a limit of 192 MiB reach 800. A reload of systemd, or the watchdog, then kills them.
 
 **Cause.** On cgroup v2 only `memory.high` holds it, and each of that throttle's delays buys a thread a huge page.
 
-**A possible fix.** Freeze it, as on v1. That must not undo an owner's `pause`, which writes the same file.
+**Fix.** The adviser freezes it on v2 too. It does so once the container has grown past what its limit and the free swap can hold; and, whatever the
+cause, once it has crept 8 MiB further while it waited. One that does not grow is not frozen, so it can still end. A write to `cgroup.freeze` by anybody
+else, which fanotify tells, makes the freeze theirs.
 
-**Test.** `waiting_container_keeps_to_its_limit` in `tests/swap/open_bugs.sh`, an expected failure.
+Version 1's rule was not taken over. It keeps a sixteenth of the swap free, so a job that fits today would have waited.
+
+**Cost.** A runtime shows such a container as paused, and may refuse `exec`. It stays frozen while the agent is away. A pause that its owner adds in that time is undone by the next agent.
+
+**What is left.** Each thread can still take a huge page past the limit, so see [bug 1020](bug-1020-limit-written-while-no-page-can-leave.md).
+
+**Tests.** `waiting_container_keeps_to_its_limit` and `owners_pause_outlasts_the_wait` in `tests/swap/held_limits.sh`.

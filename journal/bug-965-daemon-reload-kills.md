@@ -15,7 +15,7 @@ before it writes the limits, so nobody has to call systemd. Writing more quickly
 
 **Cost.** `systemctl status` may say that the unit has changed on disk. After a reload while no agent runs, the kernel no longer stops the container past its total.
 
-**What is left.** The reload still lowers `memory.max` for a moment, which kills a container that is past its limit while no page can leave (bug 838).
-A user's units, and a scope whose container is in a cgroup beneath it, get no drop-in.
+**What is left.** The reload still lowers `memory.max` for a moment, which kills a container that is past its limit while no page can leave (bug 1020).
+A user's units, and a scope whose container is in a cgroup beneath it, get no drop-in, and rely on [the guard](bug-836-lowering-the-limit-kills.md).
 
 **Test.** `tests/package/test_reload_kills.py`.

@@ -174,9 +174,11 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   if (is_time_to_start_aging(record_.stats) && !std::exchange(has_started_aging_, true)) {
     reclaimers_.run(cgroup_, mark_pages_unused);
   }
-  reclaimers_.assign(cgroup_, is_being_killed_ || brake_.is_frozen() ? 0 : advice_.reclaimers);
+  const bool may_page_out = !is_being_killed_ && !(is_out_of_swap_ && brake_.is_frozen());
+  reclaimers_.assign(cgroup_, may_page_out ? advice_.reclaimers : 0);
+  const Duration rest = room_for_fallocate_ == 0 ? advice_.next_look : kBusyInterval;
   // On a common beat, so that quiet containers share one wake-up.
-  next_look_ = now - now.time_since_epoch() % advice_.next_look + advice_.next_look;
+  next_look_ = now - now.time_since_epoch() % rest + rest;
   return true;
 }
 
@@ -240,7 +242,10 @@ bool AdvisedContainer::end_if_orphaned() {
     return true;
   }
   if (!cgroup_->signal_all(SIGKILL)) {
-    return !cgroup_->remove(/*patience=*/0s);
+    // A file that it has left in swap stays its own, or else whoever read it would be charged.
+    has_ended_ = true;
+    record_.sizes = {};
+    return cgroup_->has_pages_in_swap() || !cgroup_->remove(/*patience=*/0s);
   }
   if (!std::exchange(is_being_killed_, true)) {
     spdlog::warn("killing {}, because its `spillway run` was killed", record_.name);
@@ -268,25 +273,38 @@ void AdvisedContainer::note_imposed(uint64_t limit) {
   save_record(*cgroup_, record_);
 }
 
-// When swap is nearly full, each container may grow by as much as it leaves free. So swap never
-// runs out, and those that do not grow can go on paging, and end.
-void AdvisedContainer::apply_brake() {
-  if (cgroup_->version() != 1) {
-    return;
-  }
-  const uint64_t needed = seen_.usage.needed;
-  const uint64_t resident = allowance().limit + granted_;
-  uint64_t most = resident + record_.swap_quota - record_.swap_quota / kBrakingShareDivisor;
+void AdvisedContainer::note_shortage() {
   if (!seen_.swap_is_nearly_full) {
     record_.size_at_shortage = 0;
-  } else {
-    if (record_.size_at_shortage == 0) {
-      record_.size_at_shortage = needed;
-    }
-    most = std::min(most,
-                    std::max(record_.size_at_shortage, resident) + free_swap() - kLeastUsefulSwap);
+  } else if (record_.size_at_shortage == 0) {
+    record_.size_at_shortage = seen_.usage.needed;
   }
-  const bool must_stop = needed > most && process_ != 0 && !is_being_killed_;
+}
+
+// When swap is nearly full, containers that do not grow can go on paging, and end. On version 1 it
+// must never run out, so there each may grow by as much as it leaves free.
+bool AdvisedContainer::has_used_up_its_swap() const {
+  const uint64_t quota = record_.swap_quota;
+  if (cgroup_->version() == 1) {
+    const uint64_t needed = seen_.usage.needed;
+    const uint64_t resident = allowance().limit + granted_;
+    return needed > resident + quota - quota / kBrakingShareDivisor ||
+           (seen_.swap_is_nearly_full &&
+            needed + kLeastUsefulSwap > std::max(record_.size_at_shortage, resident) + free_swap());
+  }
+  const Allowance sizes = allowance();
+  const uint64_t kept = minus_or_zero(seen_.usage.kept(), seen_.usage.in_transit);
+  return kept > sizes.resident() + quota ||
+         (seen_.swap_is_nearly_full &&
+          kept > std::max(record_.size_at_shortage + kLeastUsefulSwap, sizes.resident()) &&
+          kept > sizes.throttle_from() + kKernelCountBatch + seen_.charges.swap + free_swap());
+}
+
+void AdvisedContainer::apply_brake() {
+  note_shortage();
+  is_out_of_swap_ = has_used_up_its_swap();
+  const bool must_stop = (is_out_of_swap_ || advice_.has_crept) && process_ != 0 &&
+                         !is_being_killed_ && !brake_.is_paused_by_owner();
   if (const bool flag = must_stop || !brake_.is_thawed(); flag != record_.may_be_frozen) {
     record_.may_be_frozen = flag;
     save_record(*cgroup_, record_);
@@ -298,14 +316,16 @@ void AdvisedContainer::apply_brake() {
 // when its container was frozen for want of swap. They get what memory the host can spare.
 void AdvisedContainer::choose_excess() {
   const uint64_t limit = allowance().limit;
-  const bool is_endangered = fallocate_.is_running(*cgroup_, seen_.usage, limit) ||
-                             (brake_.is_on() && seen_.swap_is_nearly_full);
-  if (!is_endangered) {
+  room_for_fallocate_ = fallocate_.room_needed(*cgroup_, seen_.usage, limit);
+  const bool may_be_in_a_call =
+      cgroup_->version() == 1 && brake_.is_on() && seen_.swap_is_nearly_full;
+  const uint64_t wanted = may_be_in_a_call ? Cgroup::kUnlimited : room_for_fallocate_;
+  if (wanted <= limit + granted_) {
     excess_ = 0;
   } else if (const Result<MemoryReading> host = read_memory({})) {
     const uint64_t spare = minus_or_zero(host->available, host->total / kHostReserveDivisor);
-    excess_ = round_down(minus_or_zero(seen_.charges.resident + spare / 2, limit + granted_),
-                         kLoweringStep);
+    const uint64_t room = std::min(wanted, seen_.charges.resident + spare / 2);
+    excess_ = round_down(minus_or_zero(room, limit + granted_), kLoweringStep);
   }
 }
 
@@ -428,7 +448,7 @@ void AdvisedContainer::grant(uint64_t bytes) {
 // A pod's own limit is the sum of its containers', so a loan would be of no use past that.
 LocalLoan AdvisedContainer::loan() const {
   const bool may_borrow =
-      host_.lends_locally && (record_.pod.empty() || record_.sizes.resident != 0);
+      host_.lends_locally && !has_ended_ && (record_.pod.empty() || record_.sizes.resident != 0);
   return {.wanted = may_borrow ? advice_.wanted_loan : 0,
           .held = record_.loan,
           .used = std::min(record_.loan, minus_or_zero(seen_.charges.resident, allowance().limit))};

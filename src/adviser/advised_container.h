@@ -64,6 +64,8 @@ class AdvisedContainer {
   bool check_on_owner();
   bool end_if_orphaned();
   void fit_pod() const;
+  void note_shortage();
+  bool has_used_up_its_swap() const;
   void apply_brake();
   void choose_excess();
   void notice_owners_limit();
@@ -88,12 +90,15 @@ class AdvisedContainer {
   PageInWatch page_ins_;
   uint64_t granted_ = 0;
   uint64_t withheld_ = 0;
+  uint64_t room_for_fallocate_ = 0;
   uint64_t excess_ = 0;         // What it may hold past its limit, so that a system call can end.
   std::future<void> lowering_;  // Valid while a reclaimer writes a limit.
   Observation seen_;
   Advice advice_;
   pid_t process_ = 0;
   bool is_released_ = false;
+  bool has_ended_ = false;
+  bool is_out_of_swap_ = false;
   bool is_being_killed_ = false;
   bool has_started_aging_ = false;
   Instant next_look_{};

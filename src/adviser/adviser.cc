@@ -31,6 +31,7 @@ Adviser::Adviser(EventLoop& loop, const Path& agent_socket, HostOptions options,
       options_(std::move(options)),
       on_loan_(std::move(on_loan)),
       fence_(agent_socket),
+      guard_(agent_socket),
       tier_(options_.host_settings, options_.compressed_tier),
       reclaimers_(std::clamp(usable_cpus(), kFewestReclaimerThreads, kMostReclaimerThreads)) {
   post([this, agent_socket] {
@@ -112,6 +113,8 @@ Status Adviser::take_on(Record record) {
     spdlog::info("opened swap to {} in {}, whose limit is {}", status.name, status.cgroup,
                  format_size(status.stats.limit_bytes));
     containers_[status.id] = std::move(container);
+    guard_.add(status.cgroup);
+    guard_.keep(cgroups());
   }
   return {};
 }
@@ -161,6 +164,7 @@ Instant Adviser::look_at_those_due() {
     fence_due_at_ = now + kFenceInterval;
     take_released_on_again();
     fence_.keep(cgroups());
+    guard_.keep(cgroups());
   }
   if (pods_due_at_ <= now) {
     pods_due_at_ = now + kPodsInterval;

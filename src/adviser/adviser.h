@@ -8,6 +8,7 @@
 #include "adviser/advised_container.h"
 #include "adviser/compressed_tier.h"
 #include "adviser/fence.h"
+#include "adviser/guard_process.h"
 #include "adviser/pod_limit.h"
 #include "base/guarded.h"
 #include "os/event_loop.h"
@@ -61,6 +62,7 @@ class Adviser {
   const HostOptions options_;
   const LoanListener on_loan_;
   const Fence fence_;
+  GuardProcess guard_;
   RaisedPods raised_pods_;
   Instant pods_due_at_{};
   Instant fence_due_at_{};

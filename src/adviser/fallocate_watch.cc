@@ -11,6 +11,9 @@ namespace {
 
 // A call that has taken less than this part of the limit is in no danger yet.
 constexpr uint64_t kHarmlessShareDivisor = 8;
+// What a call may allocate before a late adviser has looked again.
+constexpr uint64_t kRoomAhead = 256 * kMiB;
+constexpr size_t kMostClearers = 4;
 constexpr int kMostVisits = 3;
 constexpr size_t kMostFilesRemembered = 4096;
 constexpr uint64_t kStatBlock = 512;
@@ -65,7 +68,7 @@ Duration since_epoch(const statx_timestamp& time) {
 }  // namespace
 
 // The search after a call seems to have ended also gives its thread a second reading.
-bool FallocateWatch::is_running(const Cgroup& cgroup, const Usage& usage, uint64_t limit) {
+uint64_t FallocateWatch::room_needed(const Cgroup& cgroup, const Usage& usage, uint64_t limit) {
   const bool has_grown = usage.needed > needed_before_ + kKernelCountBatch;
   if (has_grown || usage.needed < needed_before_) {
     needed_before_ = usage.needed;
@@ -83,7 +86,37 @@ bool FallocateWatch::is_running(const Cgroup& cgroup, const Usage& usage, uint64
   for (auto& [caller, growing] : callers_) {
     read_files(caller, growing);
   }
-  return size_of_calls() >= harmless;
+  const uint64_t size = size_of_calls();
+  if (size < harmless) {
+    clearers_.clear();
+    return 0;
+  }
+  keep_clearers();
+  uint64_t cleared = 0;
+  for (const auto& [caller, growing] : callers_) {
+    const SharedFile& file = files_[growing];
+    cleared +=
+        std::min(file.bytes_of_call, minus_or_zero(cleared_of(growing), file.cleared_before_call));
+  }
+  return size - cleared + std::max(limit / 2, cleared == 0 ? kRoomAhead : 0);
+}
+
+void FallocateWatch::keep_clearers() {
+  std::erase_if(clearers_, [this](const auto& clearer) {
+    return std::ranges::none_of(callers_,
+                                [&](const auto& caller) { return caller.second == clearer.first; });
+  });
+  for (const auto& [caller, growing] : callers_) {
+    SharedFile& file = files_[growing];
+    if (clearers_.size() < kMostClearers && clearers_.try_emplace(growing, file.path).second) {
+      file.cleared_before_call = 0;
+    }
+  }
+}
+
+uint64_t FallocateWatch::cleared_of(FileId file) const {
+  const auto clearer = clearers_.find(file);
+  return clearer == clearers_.end() ? 0 : clearer->second.cleared_bytes();
 }
 
 uint64_t FallocateWatch::size_of_calls() {
@@ -121,7 +154,9 @@ void FallocateWatch::read_files(pid_t caller, FileId& growing) {
       const double share =
           std::clamp(to_seconds(now - changed_at) / to_seconds(unwatched), 0.0, 1.0);
       file.bytes_of_call = static_cast<uint64_t>(share * static_cast<double>(growth));
+      file.cleared_before_call = cleared_of(id);
     }
+    file.path = descriptor;
     if (growth > most_growth) {
       most_growth = growth;
       last_grown_ = growing = id;

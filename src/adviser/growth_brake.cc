@@ -25,6 +25,11 @@ void GrowthBrake::steer(bool wants_frozen, Instant now) {
     }
     state_ = change_.get();
   }
+  if (has_owner_written()) {
+    owners_writes_.reset();
+    state_ = kThawed;
+    return;
+  }
   const bool is_check_due = now >= next_check_;
   if (wants_frozen ? state_ != kThawed && !is_check_due : state_ == kThawed) {
     return;
@@ -36,19 +41,28 @@ void GrowthBrake::steer(bool wants_frozen, Instant now) {
   }
   const bool thaws = !wants_frozen || state_ == kFrozen;
   state_ = state_ == kThawed ? kFreezing : kUnknown;
-  change_ = start_task("growth-brake", [this, thaws] {
-    if (thaws) {
-      freezer_.thaw();
-      return kThawed;
-    }
-    return freezer_.freeze() ? kFrozen : kUnknown;
-  });
+  change_ = start_task("growth-brake", [this, thaws] { return thaws ? thaw() : freeze(); });
+}
+
+GrowthBrake::State GrowthBrake::freeze() {
+  if (shares_freezer()) {
+    owners_writes_.emplace(cgroup_.folder() / "cgroup.freeze");
+  }
+  return freezer_.freeze() ? kFrozen : kUnknown;
+}
+
+GrowthBrake::State GrowthBrake::thaw() {
+  if (!has_owner_written()) {
+    freezer_.thaw();
+  }
+  owners_writes_.reset();
+  return kThawed;
 }
 
 void GrowthBrake::release() {
   change_ = {};
   if (std::exchange(state_, kThawed) != kThawed) {
-    freezer_.thaw();
+    thaw();
   }
 }
 

@@ -3,12 +3,13 @@
 #include <future>
 #include <memory>
 
+#include "adviser/foreign_writes.h"
 #include "container/cgroups/freezer.h"
 
 namespace spillway::adviser {
 
-// Freezes a container that may put no more into swap. Cgroup v1 needs that: once its reclaim has
-// given up, it can make a page fault wait, but it fails a system call.
+// Freezes a container that can put no more into swap. Cgroup v1 would otherwise fail its system
+// calls, and cgroup v2 would let it grow past its limit.
 //
 // Freezing can take the kernel long, so a passing thread does it. Destroying this waits for that
 // thread, and leaves the container as it is, for the next agent.
@@ -27,12 +28,20 @@ class GrowthBrake {
   bool is_on() const { return state_ == kFreezing || state_ == kFrozen; }
   bool is_frozen() const { return state_ == kFrozen; }
   bool is_thawed() const { return state_ == kThawed; }
+  // Cgroup v2 has one cgroup.freeze for this and for the owner's `pause`. The last to write has it.
+  bool is_paused_by_owner() const { return is_thawed() && shares_freezer() && cgroup_.is_frozen(); }
 
  private:
   enum State : uint8_t { kThawed, kFreezing, kFrozen, kUnknown };
 
+  bool shares_freezer() const { return cgroup_.version() == 2; }
+  bool has_owner_written() const { return owners_writes_ && owners_writes_->take(); }
+  State freeze();
+  State thaw();
+
   const Cgroup& cgroup_;
   Freezer freezer_;
+  std::optional<ForeignWrites> owners_writes_;
   State state_;
   Instant next_check_{};
   std::future<State> change_;

@@ -7,7 +7,6 @@
 namespace spillway::adviser {
 namespace {
 
-constexpr Duration kBusyInterval = 1ms;
 constexpr Duration kQuietInterval = 20ms;
 
 // Demand is measured over spans of this length. It rises at once, and falls slowly.
@@ -23,6 +22,7 @@ constexpr unsigned kMostReclaimers = 4;
 constexpr Duration kOverdraftAfter = 50ms;
 constexpr Duration kStuckForGood = 1s;
 constexpr Duration kUnstuckAfter = 200ms;
+constexpr uint64_t kMostCreep = 8 * kMiB;
 
 constexpr Duration kPastTotalConfirmedAfter = 10ms;
 // A new file's inode cannot be dropped until it is written back, which is usually within 35 s.
@@ -54,6 +54,7 @@ Advice Policy::advise(const Allowance& allowance, const Observation& seen) {
                 .overdraft = overdraft(allowance, seen, stuck),
                 .waiting = std::max(stuck, time_without_progress(allowance, seen)) >= kStuckForGood,
                 .wanted_loan = choose_loan(allowance, seen)};
+  advice.has_crept = has_crept(allowance, seen.charges.resident, advice.waiting);
   // One that is full may still fit. Only the kernel's own first page-out shows that it does not.
   const bool is_spilling = advice.is_full && usage.swapped != 0;
   advice.has_no_room =
@@ -136,6 +137,15 @@ Duration Policy::time_without_progress(const Allowance& allowance, const Observa
     last_progress_ = seen;
   }
   return seen.now - last_progress_.now;
+}
+
+bool Policy::has_crept(const Allowance& allowance, uint64_t resident, bool is_waiting) {
+  if (cgroup_version_ == 1 || !is_waiting || resident <= allowance.resident()) {
+    least_while_waiting_.reset();
+    return has_crept_ = false;
+  }
+  least_while_waiting_ = std::min(least_while_waiting_.value_or(resident), resident);
+  return has_crept_ = has_crept_ || resident > *least_while_waiting_ + kMostCreep;
 }
 
 // When swap is full, the kernel gives up at once, so the limit has to be raised beforehand.

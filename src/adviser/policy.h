@@ -8,6 +8,9 @@
 
 namespace spillway::adviser {
 
+// Between looks at a container that is changing fast.
+constexpr Duration kBusyInterval = 1ms;
+
 // What one container may have, in bytes.
 struct Allowance {
   uint64_t limit = 0;  // To keep resident.
@@ -41,7 +44,8 @@ struct Advice {
   unsigned reclaimers = 0;   // How many threads should be reclaiming from it.
   // How far to raise the limit at which cgroup v2 kills, because no pages are leaving.
   uint64_t overdraft = 0;
-  bool waiting = false;  // It has been held at its limit for so long that people should be told.
+  bool waiting = false;    // It has been held at its limit for so long that people should be told.
+  bool has_crept = false;  // Cgroup v2's throttle has let it grow on meanwhile, past its limit.
   uint64_t wanted_loan = 0;
   Duration next_look{};
 };
@@ -62,6 +66,7 @@ class Policy {
   unsigned count_reclaimers(const Allowance& allowance, const Charges& charges);
   Duration time_stuck(const Allowance& allowance, const Observation& seen);
   Duration time_without_progress(const Allowance& allowance, const Observation& seen);
+  bool has_crept(const Allowance& allowance, uint64_t resident, bool is_waiting);
   uint64_t overdraft(const Allowance& allowance, const Observation& seen, Duration stuck) const;
   Duration time_caches_have_resisted(const Allowance& allowance, const Observation& seen);
   bool is_past_total(const Allowance& allowance, uint64_t bytes) const;
@@ -77,6 +82,8 @@ class Policy {
   std::optional<Instant> stuck_since_;
   Instant last_stuck_{};
   Observation last_progress_;
+  std::optional<uint64_t> least_while_waiting_;  // Resident bytes.
+  bool has_crept_ = false;
   std::optional<Instant> past_total_since_;
   std::optional<Instant> caches_resist_since_;
   uint64_t most_droppable_ = 0;  // Since then.

@@ -1,5 +1,7 @@
 #include "adviser/settings.h"
 
+#include <sys/xattr.h>
+
 #include <csignal>
 #include <thread>
 
@@ -15,12 +17,32 @@ namespace {
 
 constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
+// On a cgroup inside a container, on version 2: the memory.swap.max that it had.
+constexpr const char* kInnerLimitAttribute = "trusted.spillway.opened";
 
 std::string format_limit(int cgroup_version, uint64_t bytes) {
   if (bytes >= Cgroup::kUnlimited && cgroup_version == 2) {
     return "max";
   }
   return std::to_string(round_down(bytes < Cgroup::kUnlimited ? bytes : INT64_MAX, kPageSize));
+}
+
+// Pages that could not leave an inner cgroup would keep the whole container throttled.
+void lift_inner_limit(const Path& inner) {
+  const std::string own = read_setting(inner / kSwapMax);
+  if (!own.empty() && own != "max" &&
+      ::setxattr(inner.c_str(), kInnerLimitAttribute, own.data(), own.size(), 0) == 0) {
+    (void)write_file(inner / kSwapMax, "max");
+  }
+}
+
+void restore_inner_limit(const Path& inner) {
+  std::array<char, 32> own{};
+  const ssize_t length = ::getxattr(inner.c_str(), kInnerLimitAttribute, own.data(), own.size());
+  if (length > 0 && read_setting(inner / kSwapMax) == "max") {
+    (void)write_file(inner / kSwapMax, std::string_view(own.data(), length));
+  }
+  ::removexattr(inner.c_str(), kInnerLimitAttribute);
 }
 
 }  // namespace
@@ -50,21 +72,25 @@ uint64_t killing_limit_for(uint64_t limit, uint64_t total) {
   return most <= limit ? limit : round_down(most, kPageSize) + kPageSize;
 }
 
+// Any resident page may have a copy in swap, which counts there, so swap needs room for all.
+std::string swap_max_for(uint64_t total) {
+  return format_limit(2, backstop_for(total));
+}
+
 Settings settings_for(int cgroup_version, const SwapTerms& terms) {
   const auto limit = std::bind_front(format_limit, cgroup_version);
   const uint64_t resident = terms.allowance.resident();
-  const uint64_t backstop = backstop_for(terms.allowance.total);
   if (cgroup_version == 1) {
-    const uint64_t both = std::min(backstop, resident + terms.swap_quota);
+    const uint64_t both =
+        std::min(backstop_for(terms.allowance.total), resident + terms.swap_quota);
     // With 1 the kernel drops all page cache first. With 0 it would never swap.
     return {{kSwappiness, terms.is_full ? "60" : "1"},
             {kOomControl, "1"},
             {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }
-  // Any resident page may have a copy in swap, which counts there, so swap needs room for all.
   return {{kThrottleFile,
            limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
-          {kSwapMax, limit(backstop)},
+          {kSwapMax, swap_max_for(terms.allowance.total)},
           {"memory.swap.high", limit(terms.swap_quota)},
           {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }
@@ -85,11 +111,15 @@ Settings read_settings(const Cgroup& cgroup) {
 }
 
 void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& original) {
-  if (!ours.contains(kSwappiness) || !original.contains(kOomControl)) {
-    return;
-  }
   (void)for_each_cgroup(cgroup.folder(), [&](const Path& nested) {
-    if (!has_record(nested)) {
+    if (has_record(nested)) {
+      return;
+    }
+    if (cgroup.version() == 2) {
+      if (has_record(cgroup.folder())) {
+        lift_inner_limit(nested);
+      }
+    } else if (ours.contains(kSwappiness) && original.contains(kOomControl)) {
       (void)write_file(nested / kSwappiness, ours.at(kSwappiness));
       (void)write_file(nested / kOomControl, original.at(kOomControl));
     }
@@ -108,7 +138,11 @@ void restore(const Cgroup& cgroup, const Record& record) {
     (void)cgroup.set_limit(record.configured);
   }
   update_nested(cgroup, record.original, record.original);
+  (void)for_each_cgroup(cgroup.folder(), restore_inner_limit);
   remove_record(cgroup);
+  if (record.original.contains(kSwapMax)) {  // Until now the guard may have undone that write.
+    (void)write_file(cgroup.folder() / kSwapMax, record.original.at(kSwapMax));
+  }
   remove_drop_in(cgroup.path());
 }
 

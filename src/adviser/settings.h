@@ -21,6 +21,9 @@ Status check_surroundings(const Cgroup& cgroup);
 // its pod's. It is so high that a container whose pages cannot leave needs no agent to survive.
 uint64_t killing_limit_for(uint64_t limit, uint64_t total);
 
+// What cgroup v2's memory.swap.max is set to.
+std::string swap_max_for(uint64_t total);
+
 struct SwapTerms {
   Allowance allowance;
   uint64_t limit_in_force = 0;  // It may still have to come down to the allowance.
@@ -38,8 +41,8 @@ Settings::value_type without_second_limit(int cgroup_version);
 // What those files hold now, but for any that this kernel lacks.
 Settings read_settings(const Cgroup& cgroup);
 
-// Cgroup v1 copies some settings to a nested cgroup when that is made, and never again. This keeps
-// such a one able to swap, and has the kernel kill as before at any limit of its own.
+// Keeps the cgroups inside a container able to swap. On cgroup v1, which copies some settings to
+// them when they are made, it also has the kernel kill as before at any limit of their own.
 void update_nested(const Cgroup& cgroup, const Settings& ours, const Settings& original);
 
 // Puts the record's original settings and limit back, and removes it. If that lowers a limit, it

@@ -75,6 +75,16 @@ void drop_dead_swap_cache(const Cgroup& cgroup) {
   }
 }
 
+// The kernel may still be freeing the memory of a process that has left the cgroup's list.
+void await_freeing_of_slots(const Cgroup& cgroup, const Meter& meter) {
+  for (uint64_t before = UINT64_MAX; cgroup.has_pages_in_swap();
+       std::this_thread::sleep_for(50ms)) {
+    if (const uint64_t swap = meter.charges().swap; swap >= std::exchange(before, swap)) {
+      return;
+    }
+  }
+}
+
 // The figures come from the cgroup's record, so a job can end while no agent runs.
 Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
@@ -96,6 +106,7 @@ Result<int> run_in(const engine::RunOptions& options, const Cgroup& cgroup) {
   Record record = kept.value_or(Record());
   add_reading(record.stats, meter.usage());
   drop_dead_swap_cache(cgroup);
+  await_freeing_of_slots(cgroup, meter);
   if (!record.kill_reason.empty()) {
     spdlog::critical("{}", record.kill_reason);
   }

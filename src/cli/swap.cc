@@ -1,6 +1,8 @@
 #include <csignal>
 
+#include "adviser/guard.h"
 #include "cli/commands.h"
+#include "os/spawn.h"
 #include "swap/renewal.h"
 #include "swap/server.h"
 #include "swap/switch.h"
@@ -66,6 +68,17 @@ void add_swap_serve(Command swap) {
   });
 }
 
+void add_swap_guard(Command swap) {
+  const auto pid_file = std::make_shared<Path>();
+  Command guard = swap.subcommand(
+      "guard", "Keep it open to containers whose limits are being changed. The agent runs this");
+  guard.path("--pid-file", *pid_file, "Where the next guard finds this one", Presence::kRequired);
+  guard.on_run([pid_file] {
+    std::signal(SIGPIPE, SIG_IGN);  // It outlives the agent.
+    return exit_status_of(adviser::run_guard(Fd(kFirstPassedDescriptor), *pid_file));
+  });
+}
+
 }  // namespace
 
 void add_swap_command(Command program) {
@@ -78,6 +91,7 @@ void add_swap_command(Command program) {
       .on_run([] { return exit_status_of(swap::renew_areas()); });
   add_swap_on(swap);
   add_swap_serve(swap);
+  add_swap_guard(swap);
 }
 
 }  // namespace spillway

@@ -44,7 +44,8 @@ Result<int> in_new_cgroup(const RunOptions& options,
   cgroup.remove_abandoned_siblings(kCgroupPrefix);
   const Result<Fd> claim = cgroup.claim();
   const Result<int> wait_status = claim ? body(cgroup) : claim.error();
-  const Status removed = cgroup.remove();
+  // One whose job has left files in swap stays, until the adviser removes it.
+  const Status removed = cgroup.has_pages_in_swap() ? Status() : cgroup.remove();
   TRY(wait_status);
   TRY(removed);
   return *wait_status;

@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1001: systemd has not read the drop-in that keeps swap open")
 def test_a_paged_unit_survives_a_change_of_its_properties():
     check_scene("reload_kills.sh", "survives_without_agent systemctl set-property --runtime job CPUWeight=50")

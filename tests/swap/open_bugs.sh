@@ -35,54 +35,22 @@ frozen_job_can_be_killed_without_an_agent() {
   ends_with 137
 }
 
-reader_of_an_ended_jobs_file_lives() {
-  spillway run --memory 16M -- sh -c 'yes | head -c 100663296 >/dev/shm/left'
-  status=0
-  spillway run --memory 24M --total 30M -- md5sum /dev/shm/left || status=$?
-  [ $status != 137 ] || bug_shows "the reader was killed"
-  [ $status = 0 ] || fail "the status is $status"
-}
-
-# As `runc update` writes them. The pause stands for an adviser that loses the race.
-limit_can_be_lowered_by_a_runtime() {
-  start_run --memory 32M --total 128M
+limit_can_be_lowered_while_swap_is_full() {
+  hog_swap
+  start_run --memory 64M --total 128M
   perform "grow 56"
-  signal_agent STOP
-  echo 0 >"$cgroup/memory.swap.max"
-  echo 16M >"$cgroup/memory.max"
-  signal_agent CONT
+  echo 16M >"$cgroup/memory.max" || say "it is refused, which is fine"
   grep -q -x "oom_kill 0" /proc/vmstat || bug_shows "the kernel has killed it"
   ends_with 0
 }
 
-# start_crowd OPTIONS...: 24 processes that want 480 MiB.
-start_crowd() {
-  echo always >/sys/kernel/mm/transparent_hugepage/enabled
-  spillway run --memory 128M "$@" -- \
-    sh -c 'for n in $(seq 24); do mkdir /tmp/$n; page_checker hold anonymous 20 /tmp/$n & done; wait' &
-  job=$!
-  await "[ -d /tmp/1 ]"
-  cgroup=$(echo "$top"/spillway-"$job"-*)
-}
-
-# stays_under FILE MIB: for a minute. It ends the guest, in which a job may be waiting.
-stays_under() {
-  for _ in $(seq 60); do
-    [ "$(cat "$cgroup/$1")" -le $(($2 * MIB)) ] || bug_shows "its $1 is $(cat "$cgroup/$1")"
-    sleep 1
-  done
-  echo "script ended with status 0"
-  reboot -n -f
-}
-
-waiting_container_keeps_to_its_limit() {
-  start_crowd
-  stays_under memory.current 184 # A huge page for each process, and 8 MiB.
-}
-
-container_keeps_to_its_two_limits() {
-  start_crowd --borrow-limit 32M --disk-limit 16M
-  stays_under memory.swap.current 96
+reader_of_a_removed_cgroups_file_lives() {
+  spillway run --memory 16M -- sh -c 'yes | head -c 100663296 >/dev/shm/left'
+  rmdir "$top"/spillway-[0-9]*
+  status=0
+  spillway run --memory 24M --total 30M -- md5sum /dev/shm/left || status=$?
+  [ $status != 137 ] || bug_shows "the reader was killed"
+  [ $status = 0 ] || fail "the status is $status"
 }
 
 owners_ban_on_swap_stays() {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <array>
@@ -75,7 +76,8 @@ void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
     const Path& path = entry->path();
     if (path != path_ && path.filename().native().starts_with(prefix) &&
         maker_has_had_its_chance(path, prefix) && !is_claimed(path)) {
-      if (const auto sibling = open(path); sibling && sibling->processes().empty()) {
+      if (const auto sibling = open(path);
+          sibling && sibling->processes().empty() && !sibling->has_pages_in_swap()) {
         (void)remove_cgroups(path);
       }
     }
@@ -175,6 +177,17 @@ MemoryBreakdown Cgroup::breakdown() const {
               kPageSize * field("\ntotal_workingset_refault_anon ", "\nworkingset_refault_anon "),
           .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault "),
           .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable ")};
+}
+
+bool Cgroup::has_pages_in_swap() const {
+  constexpr uint64_t kUncertainPerProcessor = 128 * kPageSize;
+  const MemoryBreakdown parts = breakdown();
+  const uint64_t swapped =
+      version_ == 1
+          ? parts.swapped
+          : minus_or_zero(to_number(read_file(here_ / "memory.swap.current").value_or("")),
+                          parts.swap_cache);
+  return swapped > kUncertainPerProcessor * ::get_nprocs();
 }
 
 std::optional<uint64_t> Cgroup::limit() const {

@@ -59,6 +59,8 @@ class Cgroup {
   // Zero once the cgroup has been removed.
   uint64_t usage() const;
   MemoryBreakdown breakdown() const;
+  // More than the kernel's counts can be off by. With no process left, they are of tmpfs files.
+  bool has_pages_in_swap() const;
   std::optional<uint64_t> limit() const;
   Status set_limit(uint64_t bytes) const;
 

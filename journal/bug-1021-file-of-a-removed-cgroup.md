@@ -1,0 +1,11 @@
+# Bug 1021: whoever reads a swapped file of a removed cgroup is charged for it
+
+Status: open. Found by: the fix of [bug 828](bug-828-reader-of-an-ended-jobs-file.md), whose remainder it is.
+
+**How it shows.** As that bug, where a runtime or systemd removes the writer's cgroup. `run` removes its own too, if it has under 512 KiB in swap for each processor.
+
+**Cause.** The kernel charges a page that comes back for a removed cgroup to its reader, under any swap. Nothing can keep another program from removing an empty cgroup.
+
+**A possible fix,** not tried. Read such files in for a cgroup of the agent's. Nothing tells which files they are.
+
+**Test.** `reader_of_a_removed_cgroups_file_lives` in `tests/swap/open_bugs.sh`, an expected failure.

@@ -1,0 +1,207 @@
+#include "adviser/guard.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/fanotify.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <climits>
+#include <list>
+
+#include "adviser/homecoming.h"
+#include "adviser/settings.h"
+#include "os/pid_file.h"
+#include "os/pidfd.h"
+#include "os/swap_safety.h"
+#include "os/threads.h"
+
+namespace spillway::adviser {
+namespace {
+
+constexpr uint64_t kGuardedEvents = FAN_OPEN_PERM | FAN_MODIFY;
+constexpr Duration kPatienceWithAdviser = 500ms;
+constexpr Duration kWaitWhileHolding = 2ms;
+constexpr Duration kPruneInterval = 250ms;
+constexpr Duration kPatienceWithPredecessor = 5s;
+constexpr itimerspec kResumeAfter{.it_value = {.tv_sec = 1}};
+
+ino_t inode_of(const Fd& file) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 ? status.st_ino : 0;
+}
+
+// It may open no file that it has marked, since it would wait for its own answer.
+class Guard {
+ public:
+  Guard(Fd agent, Fd events) : agent_(std::move(agent)), events_(std::move(events)) {}
+
+  bool is_needed() const { return agent_ || !wards_.empty(); }
+  void take_turn();
+
+ private:
+  struct Ward {
+    Cgroup cgroup;
+    Fd limit;
+    Fd swap_limit;
+    ino_t limit_inode = inode_of(limit);
+    ino_t swap_limit_inode = inode_of(swap_limit);
+    Instant hold_until{};
+    std::vector<Fd> held;  // Openings of memory.swap.max.
+  };
+
+  void take_messages();
+  Status add(const Path& path);
+  void prune();
+  bool mark(const Ward& ward, unsigned action) const;
+  void take(const fanotify_event_metadata& event);
+  bool awaits_adviser(const Ward& ward) const;
+  void allow(const Fd& opened) const;
+
+  Fd agent_;
+  const pid_t agent_pid_ = ::getppid();
+  const Fd events_;
+  std::list<Ward> wards_;
+  Instant pruned_at_{};
+};
+
+void Guard::take_turn() {
+  const bool holds =
+      std::ranges::any_of(wards_, [](const Ward& ward) { return !ward.held.empty(); });
+  std::array waits{pollfd{events_.get(), POLLIN}, pollfd{agent_.get(), POLLIN}};
+  ::poll(waits.data(), waits.size(),
+         static_cast<int>((holds ? kWaitWhileHolding : kPruneInterval) / 1ms));
+  if (fanotify_event_metadata event{}; ::read(events_.get(), &event, sizeof event) > 0) {
+    take(event);
+  }
+  for (Ward& ward : wards_) {
+    if (!ward.held.empty() && !awaits_adviser(ward)) {
+      std::ranges::for_each(std::exchange(ward.held, {}), std::bind_front(&Guard::allow, this));
+    }
+  }
+  if (waits[1].revents != 0) {
+    take_messages();
+  }
+  if (monotonic_now() - pruned_at_ >= kPruneInterval) {
+    prune();
+  }
+}
+
+void Guard::take_messages() {
+  prune();
+  std::array<char, PATH_MAX> text{};
+  ssize_t length = 0;
+  while ((length = ::recv(agent_.get(), text.data(), text.size(), MSG_DONTWAIT)) > 0) {
+    const std::string path(text.data(), length);
+    if (const Status added = add(path); !added && has_record(path)) {
+      spdlog::warn("{}, so a change of its limits may kill {}", added.error().message, path);
+    }
+  }
+  if (length == 0 || errno != EAGAIN) {
+    agent_.reset();
+  }
+}
+
+Status Guard::add(const Path& path) {
+  TRY_ASSIGN(const Fd place, open_file(path / kSwapMax, O_PATH));
+  if (std::ranges::count(wards_, inode_of(place), &Ward::swap_limit_inode) != 0) {
+    return {};
+  }
+  TRY_ASSIGN(Cgroup cgroup, Cgroup::open(path));
+  TRY_ASSIGN(Fd limit, open_file(cgroup.limit_file(), O_RDONLY));
+  TRY_ASSIGN(Fd swap_limit, open_file(cgroup.folder() / kSwapMax, O_RDWR));
+  wards_.push_back({std::move(cgroup), std::move(limit), std::move(swap_limit)});
+  return mark(wards_.back(), FAN_MARK_ADD) ? Status() : errno_failure("use fanotify");
+}
+
+void Guard::prune() {
+  pruned_at_ = monotonic_now();
+  wards_.remove_if([this](const Ward& ward) {
+    if (!ward.held.empty() || (has_record(ward.cgroup.folder()) && !ward.cgroup.removed())) {
+      return false;
+    }
+    mark(ward, FAN_MARK_REMOVE);
+    return true;
+  });
+}
+
+bool Guard::mark(const Ward& ward, unsigned action) const {
+  return std::ranges::all_of(std::array{ward.limit.get(), ward.swap_limit.get()}, [&](int file) {
+    return ::fanotify_mark(events_.get(), action, kGuardedEvents, file, nullptr) == 0;
+  });
+}
+
+// Events come in order, so swap is open again before its closer can open memory.max.
+void Guard::take(const fanotify_event_metadata& event) {
+  Fd file(event.fd);
+  const ino_t inode = inode_of(file);
+  const auto ward = std::ranges::find_if(wards_, [&](const Ward& each) {
+    return each.limit_inode == inode || each.swap_limit_inode == inode;
+  });
+  const bool is_foreign =
+      ward != wards_.end() && event.pid != agent_pid_ && event.pid != ::getpid();
+  if (is_foreign && (event.mask & FAN_MODIFY) != 0) {
+    if (inode == ward->limit_inode) {
+      ward->hold_until = monotonic_now() + kPatienceWithAdviser;
+    } else if (const std::optional<Record> record = load_record(ward->cgroup.folder())) {
+      const std::string most = swap_max_for(total_limit(*record));
+      (void)!::pwrite(ward->swap_limit.get(), most.data(), most.size(), 0);
+    }
+  }
+  if ((event.mask & FAN_OPEN_PERM) == 0) {
+    return;
+  }
+  if (is_foreign && inode == ward->swap_limit_inode && awaits_adviser(*ward)) {
+    ward->held.push_back(std::move(file));
+  } else {
+    allow(file);
+  }
+}
+
+// Only the adviser raises memory.max again, since it must first record what the owner wrote there.
+bool Guard::awaits_adviser(const Ward& ward) const {
+  if (!agent_ || monotonic_now() >= ward.hold_until) {
+    return false;
+  }
+  const std::optional<uint64_t> limit = ward.cgroup.limit();
+  const std::optional<Record> record = load_record(ward.cgroup.folder());
+  return limit && record &&
+         (is_owners_limit(*record, *limit) ||
+          *limit < killing_limit_for(record->configured, total_limit(*record)));
+}
+
+void Guard::allow(const Fd& opened) const {
+  const fanotify_response response{opened.get(), FAN_ALLOW};
+  (void)!::write(events_.get(), &response, sizeof response);
+}
+
+void end_predecessor(const Path& pid_file) {
+  const std::optional<pid_t> earlier = pid_file_owner(pid_file);
+  if (const Result<Fd> handle = open_pidfd(earlier.value_or(0));
+      handle && pid_file_owner(pid_file) == earlier && send_signal(*handle, SIGKILL)) {
+    await_exit(*handle, kPatienceWithPredecessor);
+  }
+}
+
+}  // namespace
+
+Status run_guard(Fd agent, const Path& pid_file) {
+  Fd events(::fanotify_init(FAN_CLASS_CONTENT | FAN_UNLIMITED_QUEUE | FAN_CLOEXEC | FAN_NONBLOCK,
+                            O_RDONLY | O_CLOEXEC));
+  sigevent resumption{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
+  timer_t timer{};
+  if (!events || ::timer_create(CLOCK_MONOTONIC, &resumption, &timer) < 0) {
+    return errno_failure("guard the limits of containers with fanotify");
+  }
+  (void)lock_all_memory();
+  run_promptly(0);
+  end_predecessor(pid_file);
+  TRY_ASSIGN(const Fd claim, claim_pid_file(pid_file));
+  for (Guard guard(std::move(agent), std::move(events)); guard.is_needed(); guard.take_turn()) {
+    ::timer_settime(timer, 0, &kResumeAfter, nullptr);
+  }
+  return {};
+}
+
+}  // namespace spillway::adviser

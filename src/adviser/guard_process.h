@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "base/clock.h"
+#include "os/file.h"
+
+namespace spillway::adviser {
+
+// The agent's side of adviser/guard.h. It does nothing on cgroup v1. Calls must not overlap.
+class GuardProcess {
+ public:
+  explicit GuardProcess(const Path& agent_socket);
+
+  // Starts the guard for these cgroups, if there are any and it does not run.
+  void keep(const std::vector<Path>& containers);
+  // Tells one that runs of another cgroup, which has its record by now.
+  void add(const Path& container) const;
+
+ private:
+  Status start();
+
+  const bool is_of_use_;
+  const Path program_;
+  const Path pid_file_;
+  pid_t pid_ = 0;
+  Fd socket_;
+  Instant next_start_{};
+};
+
+}  // namespace spillway::adviser
