@@ -12,7 +12,7 @@ constexpr Duration kRememberFormerDonors = 7 * 24h;
 }  // namespace
 
 void DonorLinks::restore(const Address& address, const DonorRecord& donor) {
-  context_.racks.note(address, donor.site);
+  context_.racks.note_rack(address, donor.site);
   donor.is_former ? plan_visits(address) : open(address)->restore(donor);
 }
 

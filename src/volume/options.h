@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -23,6 +24,9 @@ struct Candidate {
   auto operator<=>(const Candidate&) const = default;
 };
 using Candidates = std::shared_ptr<const std::vector<Candidate>>;
+
+// The zones that some hosts have named. Empty for one that has none.
+using HostZones = std::map<Address, std::string>;
 
 // Whoever knows this can free the volume's slabs. It does not unseal pages.
 using VolumeCredential = std::array<std::byte, 32>;

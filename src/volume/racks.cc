@@ -13,24 +13,57 @@ namespace {
 constexpr size_t kHostsThatShowAllZones = 64;
 constexpr Duration kOwnNameCheckInterval = 10s;
 
+// Returns whether that has changed anything.
+template <typename Value>
+bool assign(std::map<Address, Value>& map, const Address& address, const Value& value) {
+  const auto [entry, is_new] = map.try_emplace(address, value);
+  return is_new || std::exchange(entry->second, value) != value;
+}
+
 }  // namespace
 
 bool Racks::note(const Address& address, const Site& site) {
+  const std::pair before(count_, known_outside_);
+  note_rack(address, site);
+  if (site.host != own_.host && assign(zones_, address, site.zone)) {
+    has_new_outsiders_ |= outsiders_.erase(address) != 0;
+    recount_zones();
+  }
+  return std::pair(count_, known_outside_) != before;
+}
+
+void Racks::restore_zones(const HostZones& outsiders) {
+  zones_ = outsiders_ = outsiders;
+  recount_zones();
+}
+
+std::optional<HostZones> Racks::take_new_outsiders() {
+  return std::exchange(has_new_outsiders_, false) ? std::optional(outsiders_) : std::nullopt;
+}
+
+// Earlier ones stay, since a host may be off the list of candidates only for a while.
+void Racks::remember(const HostZones& outsiders) {
+  for (const auto& [address, zone] : outsiders) {
+    has_new_outsiders_ |= assign(outsiders_, address, zone);
+  }
+  if (outsiders_.size() > kHostsThatShowAllZones) {
+    outsiders_ = outsiders;
+  }
+}
+
+void Racks::note_rack(const Address& address, const Site& site) {
   bool is_news = false;
   if (site.host == own_.host) {
     is_news = own_addresses_.try_emplace(address).second;
   } else {
-    const auto [entry, is_new] = heard_.try_emplace(address, site);
-    is_news = is_new || std::exchange(entry->second, site) != site;
+    is_news = assign(heard_, address, site);
     is_news |= own_addresses_.erase(address) != 0;
   }
-  const std::pair before(count_, known_outside_);
   if (is_news && is_own_rack(site) != (std::ranges::count(neighbours_, address) > 0)) {
     refresh();
   } else if (is_news) {
     recount();
   }
-  return std::pair(count_, known_outside_) != before;
 }
 
 bool Racks::take_turn_to_be_probed(const Address& address, Instant now) {
@@ -87,19 +120,22 @@ void Racks::recount_zones() {
   const Protection protection = options_.protection;
   std::map<std::string_view, size_t> hosts_by_zone;
   size_t unheard = 0;
-  known_outside_ = 0;
+  HostZones outsiders;
   for (const Candidate& candidate : *options_.candidates) {
-    if (own_.zone.empty() || known_outside_ == protection.data) {
+    if (own_.zone.empty() || outsiders.size() == protection.data) {
       break;
     }
-    const auto heard = heard_.find(candidate.address);
-    if (heard == heard_.end()) {
+    const auto heard = zones_.find(candidate.address);
+    if (heard == zones_.end()) {
       unheard += is_own(candidate.address) ? 0 : 1;
-    } else if (const std::string& zone = heard->second.zone; zone != own_.zone) {
-      known_outside_ += zone.empty() || ++hosts_by_zone[zone] <= protection.spare ? 1 : 0;
+    } else if (const std::string& zone = heard->second;
+               zone != own_.zone && (zone.empty() || ++hosts_by_zone[zone] <= protection.spare)) {
+      outsiders.insert(*heard);
     }
   }
-  possible_outside_ = known_outside_ + (heard_.size() < kHostsThatShowAllZones ? unheard : 0);
+  remember(outsiders);
+  known_outside_ = outsiders.size();
+  possible_outside_ = known_outside_ + (zones_.size() < kHostsThatShowAllZones ? unheard : 0);
 }
 
 bool Racks::share_a_zone(const Site& one, const Site& other, Protection shape,

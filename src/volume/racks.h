@@ -21,6 +21,12 @@ class Racks {
 
   // A host has said where it is. Returns whether that asks more or less of any stripe.
   bool note(const Address& address, const Site& site);
+  // The same without its zone, which a donor's record does not have.
+  void note_rack(const Address& address, const Site& site);
+  void restore_zones(const HostZones& outsiders);
+  // What the next process must know: the hosts that have counted as outside the borrower's zone.
+  // None if that is the same as at the last call.
+  std::optional<HostZones> take_new_outsiders();
   // Call it when the candidates have changed, or the borrower's site.
   void refresh();
 
@@ -42,6 +48,7 @@ class Racks {
   const std::vector<Address>& neighbours() const { return neighbours_; }
 
  private:
+  void remember(const HostZones& outsiders);
   void recount();
   void recount_zones();
   size_t needed() const;
@@ -51,6 +58,9 @@ class Racks {
   std::vector<Address> neighbours_;
   std::map<Address, Instant> own_addresses_;  // With the next turn of each.
   std::map<Address, Site> heard_;             // Where each host last said that it is.
+  HostZones zones_;
+  HostZones outsiders_;
+  bool has_new_outsiders_ = false;
   size_t count_ = 1;
   bool all_listed_ = true;
   // How many members of a stripe the other zones could hold: for certain, and with unheard hosts.

@@ -23,6 +23,7 @@ Revival::Revival(Context& context, DonorLinks& links, Layout& layout)
   if (!remains) {
     return;
   }
+  context.racks.restore_zones(remains->zones);
   for (const auto& [address, donor] : remains->donors) {
     links.restore(address, donor);
   }

@@ -249,6 +249,9 @@ class StripedVolume final : public Volume {
   void work(Parts& parts) {
     const Instant now = context_.now();
     parts.revival.step();
+    if (const std::optional<HostZones> outsiders = context_.racks.take_new_outsiders()) {
+      std::ignore = context_.state.save_zones(*outsiders);  // Or a revival must hear them again.
+    }
     parts.page_outs.collect();
     const bool changed = std::exchange(context_.changed, false);
     if (changed) {

@@ -6,6 +6,7 @@ namespace spillway {
 namespace {
 
 constexpr const char* kRootFile = "volume";
+constexpr const char* kZonesFile = "zones";
 constexpr std::string_view kStripeFilePrefix = "stripe-";
 constexpr std::string_view kDonorFilePrefix = "donor-";
 
@@ -15,6 +16,12 @@ struct StoredDonor {
   Suite suite;
   uint8_t is_former;
   uint32_t host_size;
+};
+
+// For each host, that file has one of these and then its zone's name.
+struct StoredZone {
+  Address address;
+  uint16_t name_size;
 };
 
 std::string stripe_file(uint32_t index) {
@@ -27,7 +34,7 @@ std::string donor_file(const Address& address) {
 
 // Whoever owns the volume may keep files of its own in the store.
 bool is_volumes_file(const std::string& name) {
-  return name == kRootFile || name.starts_with(kStripeFilePrefix) ||
+  return name == kRootFile || name == kZonesFile || name.starts_with(kStripeFilePrefix) ||
          name.starts_with(kDonorFilePrefix);
 }
 
@@ -119,6 +126,8 @@ Status VolumeState::read_remains(const std::vector<std::string>& names) {
   for (const std::string& name : names) {  // The donors come first.
     if (name.starts_with(kDonorFilePrefix)) {
       TRY(read_donor(name));
+    } else if (name == kZonesFile) {
+      TRY(read_zones());
     } else if (name.starts_with(kStripeFilePrefix)) {
       TRY_ASSIGN(StripeRecord stripe, StripeRecord::open(*store_, name));
       if (name != stripe_file(stripe.description().index) || !fits(stripe.description())) {
@@ -151,6 +160,21 @@ Status VolumeState::read_donor(const std::string& name) {
   const std::string text(reinterpret_cast<const char*>(rest.data()), rest.size());
   const Site site{text.substr(0, stored->host_size), text.substr(stored->host_size)};
   remains_->donors[stored->address] = {site, stored->suite, stored->is_former != 0};
+  return {};
+}
+
+Status VolumeState::read_zones() {
+  TRY_ASSIGN(const StateFile file, StateFile::open(*store_, kZonesFile));
+  for (Bytes rest = file.fixed(); !rest.empty();) {
+    const auto stored = decode_front<StoredZone>(rest);
+    if (!stored || sizeof *stored + stored->name_size > rest.size()) {
+      return damaged_state(kZonesFile);
+    }
+    const Bytes name = rest.subspan(sizeof *stored, stored->name_size);
+    remains_->zones[stored->address].assign(reinterpret_cast<const char*>(name.data()),
+                                            name.size());
+    rest = rest.subspan(sizeof *stored + name.size());
+  }
   return {};
 }
 
@@ -189,6 +213,15 @@ Status VolumeState::save_donor(const Address& address, const DonorRecord& donor)
   const std::string fixed = std::string(reinterpret_cast<const char*>(&stored), sizeof stored) +
                             donor.site.host + donor.site.rack;
   return StateFile::write(*store_, donor_file(address), std::as_bytes(std::span(fixed)));
+}
+
+Status VolumeState::save_zones(const HostZones& zones) {
+  std::string fixed;
+  for (const auto& [address, zone] : zones) {
+    const StoredZone stored{address, static_cast<uint16_t>(zone.size())};
+    fixed.append(reinterpret_cast<const char*>(&stored), sizeof stored).append(zone);
+  }
+  return StateFile::write(*store_, kZonesFile, std::as_bytes(std::span(fixed)));
 }
 
 void VolumeState::remove_donor(const Address& address) {

@@ -40,6 +40,7 @@ class VolumeState {
   // What an earlier process has left. Each member's donor is among the donors.
   struct Remains {
     std::map<Address, DonorRecord> donors;
+    HostZones zones;
     std::vector<StripeRecord> stripes;  // In the order of their indexes.
   };
 
@@ -56,9 +57,10 @@ class VolumeState {
   // None for a new volume, and after the first call.
   std::optional<Remains> take_remains() { return std::exchange(remains_, std::nullopt); }
 
-  // These two fail only for want of memory or descriptors, or if the store has been deleted.
+  // These fail only for want of memory or descriptors, or if the store has been deleted.
   Result<StripeRecord> add_stripe(const StripeDescription& stripe);
   Status save_donor(const Address& address, const DonorRecord& donor);
+  Status save_zones(const HostZones& zones);
 
   void remove_stripe(uint32_t index);
   void remove_donor(const Address& address);
@@ -87,6 +89,7 @@ class VolumeState {
   WitnessedCells witnessed_cells() const { return {&witnesses_[0]->cells, &witnesses_[1]->cells}; }
   Status read_remains(const std::vector<std::string>& names);
   Status read_donor(const std::string& name);
+  Status read_zones();
   bool fits(const StripeDescription& stripe) const;
 
   std::unique_ptr<HeapStateStore> own_store_;  // If the environment has none.

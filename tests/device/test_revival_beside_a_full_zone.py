@@ -5,13 +5,12 @@ import time
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 LONGER_THAN_A_SEARCH = 6  # Seconds. A volume with pages on local disk asks the donors every 2.
 
 
-@pytest.mark.parametrize("revived", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1071: a revival forgets a zone that lent nothing"))])
+@pytest.mark.parametrize("revived", [False, True])
 def test_pages_outlast_the_own_zones_donors(start_cluster, start_device, state, revived):
     cluster = start_cluster(hosts=4, slab="1M", zone="here")
     cluster[3].configure(zone="there", lend=0)
@@ -32,5 +31,5 @@ def test_pages_outlast_the_own_zones_donors(start_cluster, start_device, state, 
     for host in cluster[1:3]:
         host.restart()
     wait_until(lambda: device.status()["unreachable_bytes"] == 0, "its donors have answered")
-    known_failure_if(device.status()["lost_bytes"] > 0)
+    assert device.status()["lost_bytes"] == 0
     assert_same(device.read(), data)

@@ -3,11 +3,10 @@
 import pytest
 
 from harness import MIB, PAGE, wait_until
-from harness.checks import KnownFailure, assert_same, known_failure_if
+from harness.checks import assert_same
 
 
-@pytest.mark.parametrize("revived", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1070: an absent donor passes for another zone"))])
+@pytest.mark.parametrize("revived", [False, True])
 def test_writes_go_on_without_a_former_donor(start_cluster, start_device, state, revived):
     cluster = start_cluster(hosts=4, slab="1M", disk_limit=0, zone="here")
     device = start_device(cluster[0], MIB, state=state)
@@ -22,8 +21,9 @@ def test_writes_go_on_without_a_former_donor(start_cluster, start_device, state,
     write = client.aio_pwrite(data[:PAGE], 0)
 
     def is_written():
-        known_failure_if(device.status()["waiting_for_room"])
+        assert not device.status()["waiting_for_room"]
         client.poll(100)
         return client.aio_command_completed(write)
 
     wait_until(is_written, "the write is answered")
+    wait_until(lambda: device.status()["degraded_bytes"] == 0, "no page counts as degraded")

@@ -5,12 +5,11 @@ import subprocess
 import pytest
 
 from harness import MIB, PAGE, wait_until
-from harness.checks import KnownFailure, known_failure_if, needs_root
+from harness.checks import needs_root
 
 
 @needs_root
-@pytest.mark.parametrize("hidden", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=KnownFailure, reason="bug 1072: a device that closes removes its neighbour's witness"))])
+@pytest.mark.parametrize("hidden", [False, True])
 def test_a_copy_is_refused_after_a_neighbour_has_closed(cluster, state, start_device, tmp_path, hidden):
     device = start_device(cluster[0], MIB, state=state)
     hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none "$0" && exec "$@"', state]
@@ -25,5 +24,4 @@ def test_a_copy_is_refused_after_a_neighbour_has_closed(cluster, state, start_de
     device.kill()
     subprocess.run(["cp", "-aT", backup, state], check=True)
     with pytest.raises(RuntimeError, match="cannot use the volume"):
-        revived = start_device(cluster[0], MIB, state=state)
-        known_failure_if(revived.read() == b"a" * MIB)
+        start_device(cluster[0], MIB, state=state)
