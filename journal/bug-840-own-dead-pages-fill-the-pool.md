@@ -1,12 +1,26 @@
 # Bug 840: a running job's dead pages fill the pool
 
-Status: open. Found by: an independent check of the swap server.
+Status: fixed, but for hosts and containers that cannot take their pages back. Found by: an independent check of the swap server.
 
 **How it showed.** On a kernel that cannot be swept, a job with 30 MiB of slots had 190 MiB stored. That was all the room, and it waited for good.
 
-**Cause.** Only a container's end starts a renewal, and a full pool forbids one.
+**Cause.** Only a container's end started a renewal, and a full pool forbade one.
 
-**No fix was tried.** The plain one renews whenever several times as much is stored as is in use, before room runs out. A job that rewrites at random would then have
-its pages moved all the time, and each renewal can take it past its limit (bug 460). The other is to make areas small enough that the kernel must fill their holes.
+**Fix.** The agent compares what is stored with the slots in use for as long as there are any, and renews by [the rules of the manual](../docs/sweep.md#renewing-the-areas).
+A renewal now works in a full pool. The writes that `swapoff` waits for fail, as those do that hold up a killed process. On cgroup v2 it empties one area at a time,
+past the throttle. Cgroup v1 would refuse those pages, so there it turns all areas off at once, upon which the adviser freezes the containers and gives them room.
 
-**Test.** `test_a_jobs_own_dead_pages_leave_it_room`, among the long tests, is expected to fail.
+| other option | why not |
+|---|---|
+| Renew at an eighth, whoever left the pages | By calculation, a job that rewrites at random stores seven times what it uses. It would be renewed without end, and could map no memory meanwhile. |
+| Renew once half of `borrow_limit` is taken and half of that is dead | Tried. The pool was full first, at 61 MiB stored for 30 in use. |
+| Raise the limits as `swap off` does | A job with no total could take the host meanwhile. |
+| Areas so small that the kernel must fill their holes | Their size is fixed, and the pool's room is not. |
+
+**Cost.** A survey of the areas each second. Where no sweep works, running jobs now meet renewals too. In a full pool a container passes its limit for
+some seconds: on cgroup v1, 29 MiB under a limit of 16, for 5 s.
+
+**What is left.** The job still waits while the agent is away; if the host has not twice as much available as is in swap; or, on cgroup v2, if it has no total and one area holds
+over 1 GiB of its pages, and more than its limit.
+
+**Tests.** `test_a_jobs_own_dead_pages_leave_it_room` and `test_a_job_whose_dead_pages_have_filled_the_pool_goes_on`.

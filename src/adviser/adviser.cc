@@ -20,7 +20,7 @@ constexpr Duration kPodsInterval = 2s;
 bool swap_is_nearly_full() {
   struct sysinfo host {};
   ::sysinfo(&host);
-  return host.freeswap < host.totalswap / 8;
+  return host.freeswap <= host.totalswap / 8;
 }
 
 }  // namespace

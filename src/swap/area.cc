@@ -7,6 +7,7 @@
 #include "os/threads.h"
 #include "swap/folder.h"
 #include "swap/formatted_device.h"
+#include "swap/read_brake.h"
 #include "sweep/kernel_slot_reader.h"
 
 namespace spillway::swap {
@@ -15,12 +16,17 @@ namespace {
 constexpr Duration kSwapOffCheckInterval = 20ms;
 // It needs no timer: a volume that holds pages wakes the loop at least each second.
 constexpr Duration kLossCheckInterval = 200ms;
+constexpr Duration kPassingLackOfRoom = 500ms;
+// Writes that have failed wait no more, but the pool is still full.
+constexpr Duration kLackOfRoomLingers = 3s;
 
 // swapoff waits for every page that is being written, so in a full pool it would wait for ever.
 // The kernel keeps a page in memory if its write fails.
 void fail_writes_that_hold_up_swapoff(const block::BlockDevice& pages, WriteGate& gate,
-                                      FolderMarks& marks) {
-  if (pages.lacks_room() && marks.is_being_turned_off()) {
+                                      Commons& commons) {
+  if (pages.lacks_room() &&
+      (commons.marks.is_being_turned_off() ||
+       monotonic_now() < commons.renewal_signs.writes_may_fail_until.load())) {
     gate.fail_writes();
   }
 }
@@ -74,6 +80,14 @@ void Area::look_for_unreadable_pages(Borrower& borrower) {
                                  commons_.marks.is_being_forced_off());
 }
 
+void Area::note_whether_room_lacks(bool lacks_room) {
+  const Instant now = loop_->now();
+  lacks_room_since_ = lacks_room ? std::optional(lacks_room_since_.value_or(now)) : std::nullopt;
+  if (now - lacks_room_since_.value_or(now) >= kPassingLackOfRoom) {
+    commons_.renewal_signs.lacks_room_until = now + kLackOfRoomLingers;
+  }
+}
+
 // Returns only if it fails before it has set `serving`.
 Status Area::serve(std::promise<Status>& serving) {
   TRY_ASSIGN(const auto borrower,
@@ -95,13 +109,14 @@ Status Area::serve(std::promise<Status>& serving) {
       [&](PageNumber page) { swept.note_held(static_cast<uint64_t>(page), 1); });
   swept_ = &swept;
   WriteGate gate(*loop_, swept, pages, commons_.write_terms);
+  ReadBrake brake(*loop_, gate, commons_.renewal_signs.reads_wait_until.at(number_));
   // No area is turned on before a server has served them all.
-  FormattedDevice formatted(gate, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
-                                                                : FormattedDevice::Age::kNew);
+  FormattedDevice formatted(brake, folder::has(folder::kServing) ? FormattedDevice::Age::kInUse
+                                                                 : FormattedDevice::Age::kNew);
   TRY(device_->serve(*loop_, formatted));
   serving.set_value({});
   const auto swap_off_check =
-      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, commons_.marks); });
+      loop_->new_timer([&] { fail_writes_that_hold_up_swapoff(pages, gate, commons_); });
   Instant next_loss_check{};
   while (!is_closing_) {
     if (loop_->now() >= next_loss_check) {
@@ -110,6 +125,7 @@ Status Area::serve(std::promise<Status>& serving) {
     }
     loop_->turn(Duration::max());
     gate.advance();
+    note_whether_room_lacks(pages.lacks_room());
     if (pages.lacks_room()) {
       swap_off_check->set_no_later_than(loop_->now() + kSwapOffCheckInterval);
     }

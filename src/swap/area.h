@@ -8,6 +8,7 @@
 #include "block/kernel_device.h"
 #include "borrower/borrower.h"
 #include "swap/folder_marks.h"
+#include "swap/renewal_signs.h"
 #include "swap/settings.h"
 #include "swap/unreadable_pages.h"
 #include "swap/write_gate.h"
@@ -17,8 +18,9 @@ namespace spillway::swap {
 
 // What a server's areas have in common. It must outlive them.
 struct Commons {
-  Commons(EventLoop& servers_loop, WriteTerms& terms, uint32_t areas)
+  Commons(EventLoop& servers_loop, WriteTerms& terms, RenewalSigns& signs, uint32_t areas)
       : write_terms(terms),
+        renewal_signs(signs),
         marks(servers_loop),
         unreadable_pages(servers_loop),
         donors(areas),
@@ -26,6 +28,7 @@ struct Commons {
         all_counted(areas) {}
 
   WriteTerms& write_terms;
+  RenewalSigns& renewal_signs;
   FolderMarks marks;
   UnreadablePages unreadable_pages;
   // The kernel chooses the area for each page, so none can be given a fixed part of the limits.
@@ -55,6 +58,7 @@ class Area {
   Status serve(std::promise<Status>& serving);
   void start_sweeping();
   void look_for_unreadable_pages(Borrower& borrower);
+  void note_whether_room_lacks(bool lacks_room);
 
   const Settings settings_;
   const uint32_t number_;
@@ -63,7 +67,8 @@ class Area {
   std::once_flag counted_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<block::KernelDevice> device_;
-  sweep::SweptDevice* swept_ = nullptr;  // Only for the area's thread.
+  sweep::SweptDevice* swept_ = nullptr;      // Only for the area's thread.
+  std::optional<Instant> lacks_room_since_;  // Likewise.
   std::atomic<bool> is_closing_ = false;
   std::promise<void> closed_;
 };

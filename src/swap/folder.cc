@@ -6,6 +6,8 @@
 #include <sys/mount.h>
 #include <sys/vfs.h>
 
+#include "base/text.h"
+
 namespace spillway::swap::folder {
 namespace {
 
@@ -88,6 +90,12 @@ bool is_created() {
 Result<Settings> read_settings() {
   TRY_ASSIGN(const std::string text, read_file(kSettings));
   return Settings::parse(text);
+}
+
+std::vector<Path> listed_nodes() {
+  const std::string text = read_file(kOn).value_or("");
+  const std::vector<std::string_view> lines = split(text, '\n');
+  return {lines.begin(), lines.end()};
 }
 
 Result<Fd> claim_for_server() {

@@ -15,6 +15,9 @@ inline const Path kProgram = kRoot / "spillway-swap";
 inline const Path kServerPid = kRoot / "server.pid";
 inline const Path kStandbyPid = kRoot / "standby.pid";
 inline const Path kRenewalPid = kRoot / "renewal.pid";
+inline const Path kRenewalSigns = kRoot / "renewal-signs";
+// The agent's note of which containers ran when no ended one had left many pages.
+inline const Path kSettled = kRoot / "settled";
 // Locked by a command for as long as it is turning the swap off.
 inline const Path kOffPid = kRoot / "off.pid";
 // Likewise, while it wants the reads to fail whose pages are out of reach.
@@ -54,6 +57,8 @@ bool has(const Path& file);
 // Whether create() has run, and remove() has not.
 bool is_created();
 Result<Settings> read_settings();
+// The devices in kOn, by the areas' numbers.
+std::vector<Path> listed_nodes();
 
 // Gives a descriptor that the server and its standby inherit. has_server() is true for as long as
 // any process holds it, and so also in the moment between one's death and the other's takeover.

@@ -2,22 +2,32 @@
 
 #include <sys/prctl.h>
 #include <sys/swap.h>
-#include <sys/sysinfo.h>
 
 #include <atomic>
 #include <csignal>
+#include <list>
+#include <numeric>
 #include <span>
 #include <thread>
 
-#include "base/text.h"
+#include "adviser/fence.h"
+#include "os/local_socket.h"
 #include "os/pid_file.h"
 #include "os/swap_safety.h"
 #include "os/threads.h"
 #include "swap/folder.h"
+#include "swap/full_cgroups.h"
 #include "swap/kernel_swap.h"
+#include "swap/limit_keeper.h"
+#include "swap/renewal_signs.h"
 
 namespace spillway::swap {
 namespace {
+
+constexpr Duration kRenewalTick = 5ms;
+constexpr Duration kReadsWaitLapses = 200ms;
+constexpr Duration kFullPoolCheckInterval = 100ms;
+constexpr Duration kTimeToFreeze = 10s;
 
 std::atomic<bool> renewal_must_stop = false;
 
@@ -30,51 +40,159 @@ void stop_renewal_on_signal() {
   ::prctl(PR_SET_PDEATHSIG, SIGTERM);
 }
 
-// With room to spare, since containers go on paging out meanwhile.
-bool pages_fit_in(uint64_t bytes) {
-  struct sysinfo host {};
-  ::sysinfo(&host);
-  return (host.totalswap - host.freeswap) * 2 < bytes;
-}
+// One area on its way off, on a thread of its own: each swapoff reads only a few pages at a time.
+struct Emptying {
+  uint32_t area = 0;
+  std::thread thread;
+  Status outcome;
+  std::atomic<bool> has_ended = false;
+};
 
-Status renew_area(const Path& node) {
+class Renewal {
+ public:
+  Renewal(Settings settings, std::vector<Path> nodes, RenewalSigns& signs)
+      : settings_(std::move(settings)), nodes_(std::move(nodes)), signs_(signs) {}
+
+  Status run() {
+    std::vector<uint32_t> left(nodes_.size());
+    std::iota(left.begin(), left.end(), 0);
+    // The fullest first: they are the ones that an interrupted renewal did not get to.
+    std::vector<uint64_t> used;
+    std::ranges::transform(left, std::back_inserter(used),
+                           std::bind_front(&Renewal::used_in, this));
+    std::ranges::sort(left, std::greater(), [&](uint32_t area) { return used[area]; });
+    for (std::span areas(left); !areas.empty();) {
+      TRY_ASSIGN(const size_t width, choose_width(areas.front()));
+      const auto batch = areas.first(std::min(width, areas.size()));
+      TRY(renew_together(batch));
+      areas = areas.subspan(takes_all_ ? areas.size() : batch.size());
+    }
+    return {};
+  }
+
+ private:
+  uint64_t used_in(uint32_t area) const { return occupancy_of({nodes_[area]}).used; }
+
+  // How many areas can be off at once. Containers go on paging out meanwhile.
+  Result<size_t> choose_width(uint32_t next) const {
+    if (has_lacked_room_ || signs_.lacks_room()) {
+      TRY(is_version2_ ? check_pages_fit_present_limits(used_in(next))
+                       : check_pages_fit_their_cgroups());
+      return 1;
+    }
+    const uint64_t used = occupancy_of(nodes_).used;
+    const size_t half = nodes_.size() / 2;
+    if (2 * used < half * settings_.area_size()) {
+      return nodes_.size() - half;
+    }
+    if (used + used / 4 < (nodes_.size() - 1) * settings_.area_size()) {
+      return 1;
+    }
+    return failure("the other areas lack room for the pages of one; raise swap_size or swap_areas");
+  }
+
+  // The returning pages have to stay, and the writes that swapoff waits for have to fail. Cgroup
+  // v1's limit forbids that. But when no area is left, the adviser freezes the containers and lets
+  // them pass it.
+  void go_on_in_a_full_pool() {
+    has_lacked_room_ = true;
+    uint64_t returning = 0;
+    for (const Emptying& emptying : emptyings_) {
+      returning += emptying.has_ended ? 0 : used_in(emptying.area);
+    }
+    if (check_pages_fit_present_limits(returning) && (is_version2_ || takes_all_)) {
+      signs_.writes_may_fail_until = monotonic_now() + 2 * kFullPoolCheckInterval;
+    }
+    if (!is_version2_ && !takes_all_ && !renewal_must_stop && !folder::has(folder::kUnreachable) &&
+        connect_local(settings_.agent_socket, 0s) && check_pages_fit_their_cgroups()) {
+      takes_all_ = true;
+      for (uint32_t area = 0; area < nodes_.size(); ++area) {
+        begin_emptying(area);
+      }
+    }
+  }
+
+  Status renew_together(std::span<const uint32_t> areas) {
+    LimitKeeper limits(settings_.agent_socket);
+    std::ranges::for_each(areas, std::bind_front(&Renewal::begin_emptying, this));
+    Status outcome;
+    for (Instant next_check{}; !emptyings_.empty(); std::this_thread::sleep_for(kRenewalTick)) {
+      if (signs_.lacks_room() && monotonic_now() >= next_check) {
+        go_on_in_a_full_pool();
+        next_check = monotonic_now() + kFullPoolCheckInterval;
+      }
+      steer(limits.push_back(!signs_.lacks_room()));
+      if (std::ranges::all_of(emptyings_, &Emptying::has_ended)) {
+        outcome = turn_emptied_areas_on();
+      }
+    }
+    return outcome;
+  }
+
+  void begin_emptying(uint32_t area) {
+    const auto is_under_way = [area](const Emptying& each) {
+      return each.area == area && !each.has_ended;
+    };
+    if (std::ranges::any_of(emptyings_, is_under_way)) {
+      return;
+    }
+    Emptying& emptying = emptyings_.emplace_back();
+    emptying.area = area;
+    emptying.thread = start_thread("renew-area", [this, &emptying] {
+      const Path& node = nodes_[emptying.area];
+      emptying.outcome = empty_area(node);
+      if (emptying.outcome && !takes_all_) {
+        emptying.outcome = swap_on(node, Contents::kDiscard);
+      }
+      emptying.has_ended = true;
+    });
+  }
+
   // Cgroup v1 refuses a page to a container that is waiting at its limit.
-  constexpr int kMostRefusals = 50;
-  constexpr Duration kRestAfterRefusal = 20ms;
-  for (int refusals = 0; !renewal_must_stop; ++refusals) {
-    if (::swapoff(node.c_str()) == 0) {
-      return swap_on(node, Contents::kDiscard);
+  Status empty_area(const Path& node) const {
+    constexpr Duration kRestAfterRefusal = 20ms;
+    for (Duration refused_for{}; !renewal_must_stop; refused_for += kRestAfterRefusal) {
+      if (::swapoff(node.c_str()) == 0) {
+        return {};
+      }
+      const Duration patience = takes_all_ || signs_.lacks_room() ? kTimeToFreeze : 1s;
+      if (errno != EINTR && (errno != ENOMEM || refused_for >= patience)) {
+        return errno_failure("empty {}", node.string());
+      }
+      std::this_thread::sleep_for(kRestAfterRefusal);
     }
-    if (errno != EINTR && (errno != ENOMEM || refusals == kMostRefusals)) {
-      return errno_failure("empty {}", node.string());
-    }
-    std::this_thread::sleep_for(kRestAfterRefusal);
+    return failure("the renewal of the swap areas was called off");
   }
-  return failure("the renewal of the swap areas was called off");
-}
 
-// Each swapoff reads only a few pages at a time, so several are quicker than one.
-Status renew_together(std::span<const std::string_view> nodes) {
-  std::vector<std::thread> threads;
-  std::vector<Status> outcomes(nodes.size());
-  std::atomic<size_t> unfinished = nodes.size();
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    threads.push_back(start_thread("renew-area", [&, i] {
-      outcomes[i] = renew_area(nodes[i]);
-      --unfinished;
-    }));
-  }
-  for (; unfinished != 0; std::this_thread::sleep_for(10ms)) {
-    for (size_t i = 0; renewal_must_stop && i < threads.size(); ++i) {
-      ::pthread_kill(threads[i].native_handle(), SIGINT);
+  void steer(bool reads_must_wait) {
+    for (Emptying& emptying : emptyings_) {
+      signs_.reads_wait_until.at(emptying.area) =
+          reads_must_wait && !emptying.has_ended ? monotonic_now() + kReadsWaitLapses : Instant();
+      if (renewal_must_stop) {
+        ::pthread_kill(emptying.thread.native_handle(), SIGINT);
+      }
     }
   }
-  std::ranges::for_each(threads, &std::thread::join);
-  for (const Status& outcome : outcomes) {
-    TRY(outcome);
+
+  Status turn_emptied_areas_on() {
+    Status outcome;
+    for (Emptying& emptying : std::exchange(emptyings_, {})) {
+      emptying.thread.join();
+      const Status on =
+          emptying.outcome ? swap_on(nodes_[emptying.area], Contents::kDiscard) : emptying.outcome;
+      outcome = outcome ? on : outcome;
+    }
+    return outcome;
   }
-  return {};
-}
+
+  const Settings settings_;
+  const std::vector<Path> nodes_;  // By the areas' numbers.
+  RenewalSigns& signs_;
+  const bool is_version2_ = adviser::host_has_cgroup_v2();
+  std::list<Emptying> emptyings_;
+  bool has_lacked_room_ = false;
+  std::atomic<bool> takes_all_ = false;  // Then none comes on before the last is off.
+};
 
 }  // namespace
 
@@ -85,17 +203,12 @@ Status renew_areas() {
   if (!folder::has(folder::kOn) || !folder::has_server()) {
     return failure("the swap is not on");
   }
-  TRY_ASSIGN(const Settings settings, folder::read_settings());
-  TRY_ASSIGN(const std::string nodes, read_file(folder::kOn));
+  TRY_ASSIGN(Settings settings, folder::read_settings());
+  TRY_ASSIGN(const auto signs, RenewalSigns::map());
   TRY_ASSIGN(const Fd claim, claim_pid_file(folder::kRenewalPid));
+  Renewal renewal(std::move(settings), folder::listed_nodes(), *signs);
   lock.reset();
-  const std::vector<std::string_view> all = split(nodes, '\n');
-  const size_t half = all.size() / 2;
-  if (!pages_fit_in(half * settings.area_size())) {
-    return failure("half of the areas lack room for all pages; raise swap_size or swap_areas");
-  }
-  TRY(renew_together(std::span(all).first(half)));
-  return renew_together(std::span(all).subspan(half));
+  return renewal.run();
 }
 
 bool is_renewing() {

@@ -6,8 +6,7 @@
 // kernel then discards all of it. So dead pages go that no sweep can free. See docs/sweep.md.
 namespace spillway::swap {
 
-// Renews one half of the areas, and then the other. SIGTERM or the death of the parent stops it,
-// with every area on.
+// Renews every area, some at a time. SIGTERM or the death of the parent stops it, with all on.
 Status renew_areas();
 
 // If so, an area may be off for a moment.

@@ -68,6 +68,7 @@ class Server {
     enlarge_descriptor_table();
     std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the pages.
     TRY_ASSIGN(settings_, folder::read_settings());
+    TRY_ASSIGN(renewal_signs_, RenewalSigns::map());
     TRY_ASSIGN(loop_, EventLoop::create());
     TRY_ASSIGN(signals_, SignalWatch::start(*loop_, {SIGINT, SIGTERM, SIGHUP},
                                             std::bind_front(&Server::obey, this)));
@@ -115,7 +116,7 @@ class Server {
 
  private:
   Status start_areas() {
-    commons_.emplace(*loop_, watchdog_.write_terms(), settings_.areas);
+    commons_.emplace(*loop_, watchdog_.write_terms(), *renewal_signs_, settings_.areas);
     std::vector<std::future<Status>> starts;
     for (uint32_t number = 0; number < settings_.areas; ++number) {
       Area& area = areas_.emplace_back(settings_, number, *commons_);
@@ -155,6 +156,7 @@ class Server {
 
   const Inheritance& inheritance_;
   Settings settings_;
+  std::shared_ptr<RenewalSigns> renewal_signs_;
   Status privileged_;
   std::unique_ptr<EventLoop> loop_;
   SignalWatch signals_;

@@ -9,7 +9,7 @@ constexpr int kSettingsVersion = 1;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, size,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, areas, is_split, size,
                                                 transport, modelled, is_fenced_though_modelled,
                                                 page_whole_host, huge_page_size, compressed_tier,
                                                 of_volumes)
@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Settings, host, agent_socket, ar
 std::vector<std::string> Settings::changes_in(const Settings& wanted) const {
   std::vector<std::string> names;
   for (const auto& [name, is_same] :
-       {std::pair{"swap_areas", areas == wanted.areas},
+       {std::pair{"swap_areas", areas == wanted.areas || (is_split && wanted.areas == 1)},
         {"swap_size", size == wanted.size},
         {"swap_transport", transport == wanted.transport},
         {"modelled", modelled == wanted.modelled},

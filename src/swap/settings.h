@@ -19,6 +19,7 @@ struct Settings {
   std::string host;
   Path agent_socket;
   uint32_t areas = 4;
+  bool is_split = false;  // One area was asked for, and two were made.
   uint64_t size = 0;      // Of all areas together.
   std::string transport;  // Empty for the best that the kernel has.
   // Lets the server run without the privileges that keep it moving when the whole host is short of

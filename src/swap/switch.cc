@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <sstream>
-
 #include "adviser/fence.h"
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
@@ -15,6 +13,7 @@
 #include "swap/renewal.h"
 #include "swap/server_control.h"
 #include "swap/unit_limits.h"
+#include "sweep/kernel_slot_reader.h"
 
 namespace spillway::swap {
 namespace {
@@ -151,15 +150,25 @@ Status take_up(const Settings& wanted) {
   return turn_areas_on(present);
 }
 
+// Where no sweep frees dead pages, only a renewal does, and that needs a second area.
+Settings with_renewable_areas(Settings settings) {
+  if (settings.areas == 1 && !sweep::can_sweep()) {
+    settings.areas = 2;
+    settings.is_split = true;
+  }
+  return settings;
+}
+
 }  // namespace
 
-Status turn_on(const Settings& settings) {
+Status turn_on(const Settings& wanted) {
   TRY_ASSIGN(const Fd lock, folder::lock());
   TRY(recover_locked());
-  TRY(folder::is_created() ? take_up(settings) : Status());
+  TRY(folder::is_created() ? take_up(wanted) : Status());
   if (folder::is_created()) {
     return {};
   }
+  const Settings settings = with_renewable_areas(wanted);
   TRY(folder::create(settings));
   Status on = create_devices_and_server(settings);
   if (on && settings.is_fenced()) {
@@ -190,8 +199,7 @@ bool has_lost_an_area() {
   if (is_renewing()) {
     return false;
   }
-  std::istringstream nodes(read_file(folder::kOn).value_or(""));
-  for (std::string node; std::getline(nodes, node);) {
+  for (const Path& node : folder::listed_nodes()) {
     if (const auto used = used_bytes(node); used && !*used) {
       return !is_renewing();
     }

@@ -15,7 +15,7 @@ def bug(number, kernel, check):
 
 
 @pytest.mark.parametrize("kernel, check", [
-    bug(460, "6.12", "renewal_holds_the_limit"),
+    pytest.param("6.12", "renewal_holds_the_limit", id="renewal_holds_the_limit"),
     bug(461, "6.1", "limit_can_be_raised_far_past_the_total"),
     bug(1020, "6.12", "limit_can_be_lowered_while_swap_is_full"),
     bug(1021, "6.12", "reader_of_a_removed_cgroups_file_lives"),

@@ -1,5 +1,5 @@
 # shellcheck shell=dash
-# Open bugs of a kernel that cannot be swept, for test_unswept.py. They follow sweep.sh.
+# Scenes on a kernel that cannot be swept, for test_unswept.py. They follow sweep.sh.
 mount -t tmpfs tmpfs /sys/kernel/btf
 forbid_pages_as_large_as_a_cluster
 verdict=0
