@@ -124,9 +124,14 @@ void OomWatchdog::watch(pthread_t gatherer) {
 HostReading OomWatchdog::read_host() {
   std::array<char, kPageSize> text{};
   std::ignore = ::pread(meminfo_.get(), text.data(), text.size() - 1, 0);
+  const auto bytes = [&text](const char* label) {
+    return number_after(text.data(), label).value_or(0) * kKiB;
+  };
   return {.now = monotonic_now(),
-          .total_bytes = number_after(text.data(), "MemTotal:").value_or(0) * kKiB,
-          .available_bytes = number_after(text.data(), "MemAvailable:").value_or(0) * kKiB,
+          .total_bytes = bytes("MemTotal:"),
+          .available_bytes = bytes("MemAvailable:"),
+          .mapped_cache_bytes =
+              std::min(bytes("Mapped:"), bytes("Active(file):") + bytes("Inactive(file):")),
           .socket_bytes = victims_.socket_bytes(),
           .page_outs_wait = write_terms_.areas_writing != 0,
           .paged_bytes = paged_in_bytes_ + write_terms_.written_bytes,

@@ -22,6 +22,8 @@ constexpr Duration kLongestGapBetweenStalls = 1s;
 
 // Longer than the wait for a kill: once page-outs fail, the kernel may choose a victim itself.
 constexpr Duration kWritePatienceWhenShort = kStarvationBeforeKill + 1s;
+// By then page-outs have failed twice, and so those who reclaim could have got to the page cache.
+constexpr Duration kStarvationBesideCache = 10s;
 constexpr Duration kWritePatienceAfterKill = 100ms;
 constexpr Duration kTimeToExit = 1s;
 
@@ -37,8 +39,8 @@ constexpr uint64_t kWriteWindowDivisor = 64;
 constexpr uint64_t kLeastWriteWindow = 256 * kKiB;
 
 // A host that is swapping well has next to nothing available too, so this alone is no emergency.
-bool is_exhausted(const HostReading& host) {
-  return host.available_bytes < std::min(host.total_bytes / 32, 256 * kMiB);
+bool is_exhausted(const HostReading& host, uint64_t but_for_bytes = 0) {
+  return host.available_bytes < std::min(host.total_bytes / 32, 256 * kMiB) + but_for_bytes;
 }
 
 }  // namespace
@@ -47,12 +49,13 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   const Instant now = host.now;
   if (previous_.total_bytes == 0 || now > previous_.now + kLongestGapBetweenStalls) {
     previous_ = host;
-    standstill_ = crawl_ = {host};  // Time for which we were paused does not count.
+    standstill_ = standstill_beside_cache_ =
+        crawl_ = {host};  // Time for which we were paused does not count.
   }
   const bool has_stalled = host.allocation_stalls != previous_.allocation_stalls;
   last_stall_ = has_stalled ? now : last_stall_;
   last_exhausted_ = is_exhausted(host) ? now : last_exhausted_;
-  if (is_exhausted(host) ||
+  if (is_exhausted(host) || standstill_beside_cache_.first_stall ||
       (has_stalled && host.available_bytes < host.total_bytes / kShortageDivisor)) {
     last_short_ = now;
   }
@@ -65,7 +68,7 @@ ShortageResponse ShortagePolicy::respond(const HostReading& host) {
   }
   if (last_own_kill_ == now || (response.is_short && host.kernel_kills != previous_.kernel_kills)) {
     last_kill_ = now;
-    standstill_ = crawl_ = {host};
+    standstill_ = standstill_beside_cache_ = crawl_ = {host};
   }
   if (now < last_kill_ + kTimeToExit) {
     response.write_patience = kWritePatienceAfterKill;
@@ -81,15 +84,21 @@ Kill ShortagePolicy::choose_kill(const HostReading& host) {
   // A host that crawls is now just under the mark, and now just over it.
   const Duration crawled =
       follow(crawl_, host, host.now < last_exhausted_ + kShortageLingers, kLeastProgressUnderFlood);
-  const bool has_kept_trying =
-      host.allocation_stalls >= standstill_.start.allocation_stalls + kFewestFailedStalls;
+  const Duration stood_beside_cache = follow(
+      standstill_beside_cache_, host, is_exhausted(host, host.mapped_cache_bytes), kLeastProgress);
+  const auto has_kept_trying = [&host](const Drought& drought) {
+    return host.allocation_stalls >= drought.start.allocation_stalls + kFewestFailedStalls;
+  };
   const bool is_flooded = host.socket_bytes > host.total_bytes / kFloodDivisor;
-  if (is_flooded && crawled >= kStarvationUnderFlood && (host.page_outs_wait || has_kept_trying) &&
+  if (is_flooded && crawled >= kStarvationUnderFlood &&
+      (host.page_outs_wait || has_kept_trying(standstill_)) &&
       host.now >= last_own_kill_ + kTimeToExit) {
     return Kill::kMostInSockets;
   }
-  return has_kept_trying && stood_still >= kStarvationBeforeKill ? Kill::kMostMemory
-                                                                 : Kill::kNobody;
+  const bool is_starving =
+      (has_kept_trying(standstill_) && stood_still >= kStarvationBeforeKill) ||
+      (has_kept_trying(standstill_beside_cache_) && stood_beside_cache >= kStarvationBesideCache);
+  return is_starving ? Kill::kMostMemory : Kill::kNobody;
 }
 
 // For how long allocations have been stalling in it. That is zero unless this very reading shows

@@ -12,7 +12,8 @@ struct HostReading {
   Instant now;
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
-  uint64_t socket_bytes = 0;  // Taken by the sockets of processes that may be killed.
+  uint64_t mapped_cache_bytes = 0;  // It counts as available, but programs may be using it.
+  uint64_t socket_bytes = 0;        // Taken by the sockets of processes that may be killed.
   bool page_outs_wait = false;
   // These only grow.
   uint64_t paged_bytes = 0;        // In either direction, with success.
@@ -52,6 +53,7 @@ class ShortagePolicy {
 
   HostReading previous_;
   Drought standstill_;
+  Drought standstill_beside_cache_;
   Drought crawl_;
   Instant last_stall_ = Instant::min();
   Instant last_exhausted_ = Instant::min();

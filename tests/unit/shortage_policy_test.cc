@@ -53,6 +53,15 @@ TEST_F(ShortagePolicyTest, ATrickleOfPagesDoesNotPutOffAKill) {
   EXPECT_THAT(run_for(3s, 1, kPageSize), ElementsAre(Kill::kMostMemory));
 }
 
+TEST_F(ShortagePolicyTest, MappedFilesPutOffAKillOnlyWhileTheyAreReclaimed) {
+  host.available_bytes = host.mapped_cache_bytes = 100 * kGiB;
+  host.page_outs_wait = true;
+  EXPECT_THAT(run_for(1min, 1, 0, kMiB), IsEmpty());
+  EXPECT_THAT(run_for(9s, 1), IsEmpty());
+  EXPECT_LT(response.write_patience, 5s);
+  EXPECT_THAT(run_for(2s, 1), ElementsAre(Kill::kMostMemory));
+}
+
 TEST_F(ShortagePolicyTest, PageOutsFailAfterAKillAndForAWhileAfterTheShortage) {
   host.page_outs_wait = true;
   EXPECT_THAT(run_for(3500ms, 1), ElementsAre(Kill::kMostMemory));
