@@ -2,9 +2,19 @@
 
 #include <thread>
 
+#include "adviser/pod_limit.h"
 #include "adviser/settings.h"
 
 namespace spillway::adviser {
+namespace {
+
+void fit_pod_of(const Path& container) {
+  if (const std::optional<Record> record = load_record(container); record && !record->pod.empty()) {
+    fit_pod_limit(container.parent_path());
+  }
+}
+
+}  // namespace
 
 uint64_t homecoming_limit(const Record& record) {
   constexpr uint64_t kOddness = 2 * kPageSize;  // One page is killing_limit_for()'s.
@@ -59,6 +69,7 @@ bool Homecoming::make_room(const Path& path) {
   former_.emplace(path, Former{*limit, second});
   (void)write_file(cgroup->folder() / file, none);
   (void)cgroup->set_limit(homecoming_limit(*record));
+  fit_pod_of(path);
   return true;
 }
 
@@ -76,6 +87,7 @@ void Homecoming::call_off() const {
     if (cgroup->usage() < former.limit) {
       (void)cgroup->set_limit(former.limit);
     }
+    fit_pod_of(path);
   }
 }
 

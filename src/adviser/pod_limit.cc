@@ -2,6 +2,7 @@
 
 #include <sys/xattr.h>
 
+#include "adviser/homecoming.h"
 #include "adviser/settings.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/hierarchy.h"
@@ -20,10 +21,23 @@ struct PodLimits {
   uint64_t imposed_before = 0;
 };
 
+uint64_t limit_or_zero(const Path& path) {
+  const Result<Cgroup> cgroup = Cgroup::open(path);
+  return cgroup ? cgroup->limit().value_or(0) : 0;
+}
+
+// While its pages come home, that is: with no total, they can be any number.
+bool lifts_its_pods_limit(const Record& record) {
+  return !record.pod.empty() && total_limit(record) == Cgroup::kUnlimited;
+}
+
 uint64_t room_for_totals(const Path& pod) {
   uint64_t room = 0;
   for (const Path& member : list_folder(pod).value_or({})) {
     if (const std::optional<Record> record = load_either_record(member)) {
+      if (lifts_its_pods_limit(*record) && limit_or_zero(member) == homecoming_limit(*record)) {
+        return Cgroup::kUnlimited;
+      }
       const uint64_t limit = record->configured;
       room += minus_or_zero(killing_limit_for(limit, record->sizes.total_for(limit)), limit);
     }
@@ -35,11 +49,6 @@ PodLimits kept_limits(const Path& pod) {
   PodLimits kept;
   ::getxattr(pod.c_str(), kPodAttribute, &kept, sizeof kept);
   return kept;
-}
-
-uint64_t limit_or_zero(const Path& path) {
-  const Result<Cgroup> cgroup = Cgroup::open(path);
-  return cgroup ? cgroup->limit().value_or(0) : 0;
 }
 
 bool is_raised(const Path& pod) {
@@ -79,6 +88,13 @@ void fit_pod_limit(const Path& pod) {
        cgroup->usage() < wanted.imposed)) {  // Or it could wait, or kill.
     (void)cgroup->set_limit(wanted.imposed);
   }
+}
+
+bool is_lifted_for_a_homecoming(const Path& cgroup) {
+  return std::ranges::any_of(list_folder(cgroup).value_or({}), [](const Path& member) {
+    const std::optional<Record> record = load_record(member);
+    return record && lifts_its_pods_limit(*record);
+  });
 }
 
 void RaisedPods::find_all() {

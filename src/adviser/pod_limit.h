@@ -10,6 +10,8 @@ namespace spillway::adviser {
 // it higher by what the totals of its paged containers add, so that each is held by its own cgroup.
 // With none left, the pod has its owner's limit again. Call it after any change, from any process.
 void fit_pod_limit(const Path& pod);
+// Whether this is a pod that then has next to no limit, for a container that has no total.
+bool is_lifted_for_a_homecoming(const Path& cgroup);
 
 // Gives pods their limits back that could not have them when their last paged container ended: no
 // agent ran, or the pod still held too much.

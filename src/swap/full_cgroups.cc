@@ -2,6 +2,7 @@
 
 #include "adviser/homecoming.h"
 #include "adviser/meter.h"
+#include "adviser/pod_limit.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/hierarchy.h"
 
@@ -23,7 +24,8 @@ std::string describe_if_full(const Path& path, Limits limits, uint64_t returning
       limits == Limits::kRaised ? adviser::load_record(path) : std::nullopt;
   const uint64_t limit = std::max(cgroup->limit().value_or(Cgroup::kUnlimited),
                                   record ? adviser::homecoming_limit(*record) : 0);
-  if (usage.swapped == 0 || usage.needed <= limit + minus_or_zero(usage.swapped, returning_bytes)) {
+  if (usage.swapped == 0 || usage.needed <= limit + minus_or_zero(usage.swapped, returning_bytes) ||
+      (limits == Limits::kRaised && adviser::is_lifted_for_a_homecoming(path))) {
     return "";
   }
   return fmt::format(

@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.checks import KnownFailure, known_failure_if
 from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
@@ -34,11 +33,9 @@ def test_a_real_host_keeps_swap_off_and_refuses_loop_devices():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 986: only the container is given room, and not its pod")
 def test_a_pod_without_a_total_gets_room():
     status = check(["waiting.sh"], "a_pod_without_a_total_gets_room", "6.12", ["ublk"],
                    cluster=["--set", 'engine = "swap"'])
-    known_failure_if(status == 3)
     assert status == 0
 
 
