@@ -19,10 +19,20 @@ Status KernelSettings::set(const Path& file, std::string_view value) const {
     if (original.empty()) {
       return failure("this kernel has no {}", file.string());
     }
-    TRY(replace_file(ledger_, fmt::format("{}{}\t{}\n", read_file(ledger_).value_or(""),
-                                          file.string(), original)));
+    TRY(record(file, {original}));
   }
   return write_file(file, value);
+}
+
+Status KernelSettings::impose(const Path& file, std::string_view value) const {
+  const std::string present = read_kernel_setting(file);
+  if (present == value) {
+    return {};
+  }
+  if (!present.empty()) {
+    TRY(record(file, {present, std::string(value)}));
+  }
+  return set(file, value);
 }
 
 std::map<Path, std::string> KernelSettings::originals() const {
@@ -37,14 +47,49 @@ std::map<Path, std::string> KernelSettings::originals() const {
 
 void KernelSettings::restore() const {
   for (const auto& [file, value] : originals()) {
-    if (read_kernel_setting(file) == value) {
-      continue;
-    }
-    if (const Status written = write_file(file, value); !written) {
-      spdlog::warn("cannot give the host its setting {} back: {}", value, written.error().message);
-    }
+    restore(file);
   }
   ::unlink(ledger_.c_str());
+}
+
+void KernelSettings::restore(const Path& file) const {
+  const std::vector<std::string> values = values_of(file);
+  if (values.empty()) {
+    return;
+  }
+  const std::string present = read_kernel_setting(file);
+  if (present != values.front() && (values.size() == 1 || present == values.back())) {
+    if (const Status written = write_file(file, values.front()); !written) {
+      spdlog::warn("cannot give the host its setting {} back: {}", values.front(),
+                   written.error().message);
+    }
+  }
+  (void)record(file, {});
+}
+
+std::vector<std::string> KernelSettings::values_of(const Path& file) const {
+  const std::string text = read_file(ledger_).value_or("");
+  const std::string start = file.string() + '\t';
+  std::vector<std::string> values;
+  for (const std::string_view line : split(text, '\n')) {
+    if (line.starts_with(start)) {
+      values.emplace_back(line.substr(start.size()));
+    }
+  }
+  return values;
+}
+
+Status KernelSettings::record(const Path& file, const std::vector<std::string>& values) const {
+  const std::string earlier = read_file(ledger_).value_or("");
+  const std::string start = file.string() + '\t';
+  std::string text;
+  for (const std::string_view line : split(earlier, '\n')) {
+    text += line.starts_with(start) ? "" : fmt::format("{}\n", line);
+  }
+  for (const std::string& value : values) {
+    text += fmt::format("{}{}\n", start, value);
+  }
+  return replace_file(ledger_, text);
 }
 
 }  // namespace spillway

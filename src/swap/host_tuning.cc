@@ -16,7 +16,7 @@ void tune(const Path& file, std::string_view value) {
   if (read_kernel_setting(file).empty()) {
     return;
   }
-  if (const Status set = KernelSettings(folder::kHostSettings).set(file, value); !set) {
+  if (const Status set = KernelSettings(folder::kHostSettings).impose(file, value); !set) {
     spdlog::warn("paging may be slower: {}", set.error().message);
   }
 }
@@ -55,7 +55,7 @@ Status ensure_swappiness(const Settings& settings) {
   }
   spdlog::warn("raising vm.swappiness until swap is turned off, since at 0 no page can leave");
   return KernelSettings(folder::kHostSettings)
-      .set(kHostSwappiness, settings.is_fenced() ? "60" : "1");
+      .impose(kHostSwappiness, settings.is_fenced() ? "60" : "1");
 }
 
 void restore_host() {

@@ -30,10 +30,9 @@ void UnreadablePages::apply() const {
   Status set;
   if ((with_lost_ | with_unreachable_) != 0) {
     (void)write_file(folder::kUnreadable, "");
-    set = settings.set(file, "0");
+    set = settings.impose(file, "0");
   } else {
-    const std::string original = settings.originals()[file];
-    set = original.empty() ? Status() : settings.set(file, original);
+    settings.restore(file);
     ::unlink(folder::kUnreadable.c_str());
   }
   if (with_unreachable_ != 0) {
