@@ -115,24 +115,24 @@ std::vector<OomVictims::Victim> OomVictims::survey() {
   return all;
 }
 
-// A runtime moves a process to its cgroup before that runs a program of another name.
 std::shared_ptr<const OomVictims::OpenProcess> OomVictims::hold_open(pid_t pid,
                                                                      pid_t thread) const {
   const std::string line = read_file(fmt::format("/proc/{}/comm", pid)).value_or("\n");
   const std::string name = printable(line.substr(0, line.size() - 1));
+  const Path cgroup = Cgroup::path_of(thread).value_or("/");
   const auto known = std::ranges::find(victims_, pid, &Victim::pid);
   if (known != victims_.end() && known->thread == thread && known->process->name == name &&
-      !await_exit(known->process->pidfd, 0s)) {
+      known->process->cgroup == cgroup && !await_exit(known->process->pidfd, 0s)) {
     return known->process;
   }
   Result<Fd> pidfd = open_pidfd(pid);
   if (!pidfd) {
     return nullptr;
   }
-  const Path cgroup = Cgroup::path_of(thread).value_or("/");
   Fd usage = open_or_nothing(cgroup / "memory.current", O_RDONLY);
   auto process = std::make_shared<const OpenProcess>(OpenProcess{
       .name = name,
+      .cgroup = cgroup,
       .started = ProcessIdentity::of(pid).started,
       .is_the_agent = name == "spillway" && cgroup == Cgroup::path_of(::getpid()).value_or({}),
       .pidfd = *std::move(pidfd),

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "os/fd.h"
+#include "os/file.h"
 #include "swap/shortage_policy.h"
 
 namespace spillway::swap {
@@ -30,6 +30,7 @@ class OomVictims {
  private:
   struct OpenProcess {
     std::string name;
+    Path cgroup;
     uint64_t started = 0;
     bool is_the_agent = false;
     Fd pidfd;

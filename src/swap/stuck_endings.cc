@@ -20,8 +20,11 @@ bool is_stuck_in_ending(pid_t thread) {
   const auto is_in = [&](const char* function) {
     return stack.find(function) != std::string::npos;
   };
+  // Whether it sends a write, waits for one to end, or waits for the lock of a page that does. One
+  // that another device holds up would only cost the others their writes.
+  constexpr std::array kWaysToSwap = {"try_to_free_", "shmem_", "swap", "migrat"};
   return (is_in("cgroup_rmdir") && is_in("kernfs_drain")) ||
-         (is_in("try_to_free_") && is_pending_for(thread, SIGKILL));
+         (std::ranges::any_of(kWaysToSwap, is_in) && is_pending_for(thread, SIGKILL));
 }
 
 bool has_stuck_ending(pid_t process) {

@@ -4,7 +4,7 @@
 
 namespace spillway::swap {
 
-// A thread that reclaims waits for the swap device where no signal reaches it. So a killed process
+// A thread can wait for the swap device where no signal reaches it. So a killed process
 // cannot end and free its pages, and the removal of a cgroup that is being reclaimed from blocks
 // all others. This starts a thread that looks for both while writes stand still, and then has those
 // fail. `terms` must last until the process exits.

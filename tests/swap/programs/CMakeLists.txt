@@ -8,6 +8,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/programs)
 add_executable(file_disk file_disk.cc)
 target_link_libraries(file_disk PRIVATE spillway_block)
 
+add_executable(growing_table growing_table.cc)
+target_link_libraries(growing_table PRIVATE program_kit)
+
 add_executable(hold_folder hold_folder.cc)
 target_link_libraries(hold_folder PRIVATE program_kit)
 
