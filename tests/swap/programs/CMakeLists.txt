@@ -20,6 +20,9 @@ target_link_libraries(page_checker PRIVATE program_kit)
 add_executable(sparse_writer sparse_writer.cc)
 target_link_libraries(sparse_writer PRIVATE program_kit)
 
+add_executable(trimmed_buffers trimmed_buffers.cc)
+target_link_libraries(trimmed_buffers PRIVATE program_kit)
+
 add_executable(unread_sockets unread_sockets.cc)
 target_link_libraries(unread_sockets PRIVATE program_kit)
 
