@@ -47,6 +47,7 @@ Status turn_areas_off(const Settings& settings, const Devices& devices, Stranded
   TRY(check_pages_can_come_home(devices, stranded));
   ::unlink(folder::kOn.c_str());
   const adviser::Homecoming homecoming(settings.agent_socket);
+  tell_systemd_of_raised_limits(adviser::find_records(settings.agent_socket));
   Status home = bring_pages_home(devices, stranded);
   if (!home && is_served() && swap_on_all(devices)) {
     // Until the areas are marked as on, this cannot be held up by a write that lacks room.

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <sstream>
 
+#include "adviser/homecoming.h"
 #include "adviser/settings.h"
 #include "base/text.h"
 #include "os/run_to_end.h"
@@ -17,26 +19,41 @@ using Properties = std::map<std::string, std::string>;
 struct RaisedUnit {
   std::string cgroup;
   uint64_t cgroup_id = 0;
+  bool is_transient = false;
   Properties own;
-  // What the drop-in of each of those held before and after. Empty if there was none.
-  Properties drop_ins_before;
-  Properties drop_ins_after;
+  Properties drop_ins_before;  // What the drop-in of each of those held. Empty if there was none.
+  std::set<std::string>
+      raised;  // Each PROPERTY=VALUE that systemd has been told, or is about to be.
 
   Path name() const { return Path(cgroup).filename(); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, own, drop_ins_before,
-                                                drop_ins_after)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RaisedUnit, cgroup, cgroup_id, is_transient, own,
+                                                drop_ins_before, raised)
 
-Path drop_in_of(const RaisedUnit& unit, const std::string& property) {
-  return fmt::format("/run/systemd/system.control/{}.d/50-{}.conf", unit.name().string(), property);
+std::optional<RaisedUnit> read_note(const Path& note) {
+  const auto json =
+      nlohmann::json::parse(read_file(note).value_or(""), nullptr, /*allow_exceptions=*/false);
+  return json.is_object() ? std::optional(json.get<RaisedUnit>()) : std::nullopt;
 }
 
-Properties read_drop_ins(const RaisedUnit& unit) {
-  Properties texts;
-  for (const auto& [property, value] : unit.own) {
-    texts[property] = read_file(drop_in_of(unit, property)).value_or("");
-  }
-  return texts;
+// Where `set-property --runtime` writes.
+Path drop_in_of(const RaisedUnit& unit, const std::string& property) {
+  return fmt::format("/run/systemd/{}/{}.d/50-{}.conf",
+                     unit.is_transient ? "transient" : "system.control", unit.name().string(),
+                     property);
+}
+
+// A transient unit that lacks the drop-in is another of the same name.
+void forget_what_the_owner_has_set_since(RaisedUnit& unit) {
+  std::erase_if(unit.own, [&](const auto& property) {
+    const std::string text = read_file(drop_in_of(unit, property.first)).value_or("");
+    const auto is_there = [&](const std::string& line) {
+      return text.find(line + '\n') != text.npos;
+    };
+    return text.empty() ? unit.is_transient : std::ranges::none_of(unit.raised, is_there);
+  });
+  std::erase_if(unit.drop_ins_before,
+                [&](const auto& property) { return !unit.own.contains(property.first); });
 }
 
 // In one call, since each makes systemd write all of the unit's memory settings.
@@ -49,36 +66,43 @@ Status set_properties(const RaisedUnit& unit, const Properties& properties) {
   return run_to_end(words);
 }
 
+// The note goes first, so that this may be killed at any point.
 Status raise_unit(const adviser::Record& record, const Cgroup& cgroup) {
   const std::optional<uint64_t> limit = cgroup.limit();
-  RaisedUnit unit{record.cgroup, cgroup.id()};
-  Properties raised;
-  if (limit.value_or(Cgroup::kUnlimited) > record.configured) {
-    unit.own["MemoryMax"] = std::to_string(record.configured);
-    raised["MemoryMax"] = limit ? std::to_string(*limit) : "infinity";
+  Properties own{{"MemoryMax", std::to_string(record.configured)}};
+  Properties raised{{"MemoryMax", limit ? std::to_string(*limit) : "infinity"}};
+  if (record.configured >= Cgroup::kUnlimited) {
+    own["MemoryMax"] = "infinity";
   }
   if (const auto high = record.original.find(adviser::kThrottleFile);
       high != record.original.end() && high->second != "max") {
-    unit.own["MemoryHigh"] = high->second;
+    own["MemoryHigh"] = high->second;
     raised["MemoryHigh"] = "infinity";
-  }
-  if (raised.empty()) {
+  } else if (adviser::total_limit(record) <= record.configured) {
     return {};
   }
-  unit.drop_ins_before = read_drop_ins(unit);
-  TRY(set_properties(unit, raised));
-  unit.drop_ins_after = read_drop_ins(unit);
+  const Path name = cgroup.path().filename();
+  RaisedUnit unit = read_note(kRaisedUnits / name).value_or(RaisedUnit());
+  forget_what_the_owner_has_set_since(unit);
+  unit.cgroup = record.cgroup;
+  unit.cgroup_id = cgroup.id();
+  unit.is_transient = ::access(("/run/systemd/transient" / name).c_str(), F_OK) == 0;
+  for (const auto& [property, value] : raised) {
+    if (unit.own.emplace(property, own[property]).second) {
+      unit.drop_ins_before[property] = read_file(drop_in_of(unit, property)).value_or("");
+    }
+    unit.raised.insert(fmt::format("{}={}", property, value));
+  }
   TRY(make_directories(kRaisedUnits));
-  const Path note = kRaisedUnits / unit.name();
-  const bool was_raised = unit.drop_ins_after == unit.drop_ins_before && read_file(note);
-  return was_raised ? Status() : replace_file(note, nlohmann::json(unit).dump());
+  TRY(replace_file(kRaisedUnits / name, nlohmann::json(unit).dump()));
+  return set_properties(unit, raised);
 }
 
 // Its owner may have edited its files meanwhile. A reload would have systemd read them, but would
 // also lower the limit of every other paged unit.
 Properties own_limits_now(const RaisedUnit& unit) {
-  if (unit.drop_ins_after == unit.drop_ins_before) {
-    return unit.own;  // It is transient, and so has no files of its owner's.
+  if (unit.is_transient) {
+    return unit.own;  // It has no files of its owner's.
   }
   for (const auto& [property, text] : unit.drop_ins_before) {
     (void)write_file(drop_in_of(unit, property), text);
@@ -117,10 +141,9 @@ bool can_have_its_own_limit(const RaisedUnit& unit) {
 std::vector<RaisedUnit> units_that_are_due() {
   std::vector<RaisedUnit> units;
   for (const Path& note : list_folder(kRaisedUnits).value_or({})) {
-    const auto json =
-        nlohmann::json::parse(read_file(note).value_or(""), nullptr, /*allow_exceptions=*/false);
-    if (json.is_object() && can_have_its_own_limit(json.get<RaisedUnit>())) {
-      units.push_back(json.get<RaisedUnit>());
+    if (const std::optional<RaisedUnit> unit = read_note(note);
+        unit && can_have_its_own_limit(*unit)) {
+      units.push_back(*unit);
     }
   }
   return units;
@@ -149,8 +172,9 @@ bool has_unit_limits_to_give_back() {
 }
 
 void give_unit_limits_back() {
-  for (const RaisedUnit& unit : units_that_are_due()) {
-    if (read_drop_ins(unit) == unit.drop_ins_after) {    // Or its owner has set another since.
+  for (RaisedUnit& unit : units_that_are_due()) {
+    forget_what_the_owner_has_set_since(unit);
+    if (!unit.own.empty()) {
       (void)set_properties(unit, own_limits_now(unit));  // A transient unit may be gone.
       for (const auto& [property, text] : unit.drop_ins_before) {
         if (text.empty()) {

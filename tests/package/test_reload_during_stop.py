@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1082: systemd hears of the raised limit too late")
 def test_a_unit_survives_a_reload_while_its_pages_come_home():
     check_scene("disturbed_swap_off.sh", "unit_survives_stop_beside systemctl daemon-reload")
