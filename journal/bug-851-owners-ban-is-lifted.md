@@ -1,11 +1,13 @@
 # Bug 851: an owner's `memory.swap.max = 0` is lifted
 
-Status: open; no fix has been tried. Found by: an independent check of containers.
+Status: fixed while an agent runs. Found by: an independent check of containers.
 
 **How it shows.** An owner writes that while swap is on. A container beneath the ban is paged, and `swap off` sets the file to `max`.
 
 **Cause.** The fence has written the same zero, and cannot tell the two apart.
 
-**A possible fix.** Notice the write by inotify, which works only while an agent runs.
+**Fix.** The agent watches each file that the fence has closed, by fanotify. A zero that anybody else writes there becomes the cgroup's own. `swap off` waits for the agent's last look, for a second at most.
 
-**Test.** `owners_ban_on_swap_stays` in `tests/swap/open_bugs.sh`, an expected failure.
+**What is left.** A ban goes unnoticed while no agent runs, and for a quarter of a second after the fence has closed that cgroup again.
+
+**Test.** `tests/swap/test_owners_ban.py`; `owners_ban_stays_without_an_agent` in `tests/swap/open_bugs.sh` is an expected failure.

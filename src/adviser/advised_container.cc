@@ -27,6 +27,10 @@ constexpr uint64_t kBrakingShareDivisor = 32;
 constexpr uint64_t kLeastUsefulSwap = 1 * kMiB;
 // No container is let past its limit once the host has only this part of its memory available.
 constexpr uint64_t kHostReserveDivisor = 16;
+// Beside its locked pages, a container needs this much to work in.
+constexpr uint64_t kRoomBesideLocked = 16 * kMiB;
+// A busy container takes back the room that reclaim makes, so after this it is frozen.
+constexpr Duration kTimeToReturnLoan = 250ms;
 
 uint64_t free_swap() {
   struct sysinfo host {};
@@ -60,7 +64,11 @@ AdvisedContainer::AdvisedContainer(std::shared_ptr<const Cgroup> cgroup, Meter m
       policy_(cgroup_->version(), ::get_nprocs()),
       record_(std::move(record)),
       settings_(read_settings(*cgroup_)),
-      brake_(*cgroup_, record_.may_be_frozen) {}
+      brake_(*cgroup_, record_.may_be_frozen) {
+  if (cgroup_->version() == 1 && record_.sizes.resident != 0) {
+    same_limit_.emplace(cgroup_->limit_file(), host_.swap_off_pid);
+  }
+}
 
 Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record record, HostOptions host,
                                                                     Reclaimers& reclaimers) {
@@ -100,6 +108,7 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::take_on(Record recor
                  container->record_.name);
   }
   container->observe(monotonic_now(), /*swap_is_nearly_full=*/false);
+  container->choose_locked_loan();
   if (const Status applied = container->apply_settings(); !applied && !earlier) {
     restore(*cgroup, container->record_);
     return applied.error();
@@ -118,7 +127,7 @@ Result<std::unique_ptr<AdvisedContainer>> AdvisedContainer::watch(Record record,
 
 Allowance AdvisedContainer::allowance() const {
   return {.limit = record_.sizes.resident_for(record_.configured),
-          .loan = granted_ + excess_,
+          .loan = rightful_loan() + excess_,
           .total = std::min(record_.sizes.total_for(record_.configured), Cgroup::kUnlimited),
           .withheld = withheld_};
 }
@@ -161,7 +170,9 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
     lowering_.get();
   }
   notice_owners_limit();
+  choose_locked_loan();
   apply_brake();
+  drop_caches_once_frozen();
   choose_excess();
   advice_ = policy_.advise(allowance(), seen_);
   (void)apply_settings();  // What the kernel refuses now is tried again at the next look.
@@ -212,9 +223,12 @@ bool AdvisedContainer::look_after_release(Instant now) {
   granted_ = record_.loan = 0;
   process_ = 0;
   next_look_ = now + kOwnerCheckInterval;
-  const std::optional<Record> left = load_released_record(cgroup_->folder());
+  std::optional<Record> left = load_released_record(cgroup_->folder());
   is_released_ = left.has_value();
   if (left && cgroup_->is_empty() && !pid_file_owner(host_.swap_off_pid)) {
+    // The others are back already, and may have been the fence's.
+    const std::string second_limit = without_second_limit(cgroup_->version()).first;
+    std::erase_if(left->original, [&](const auto& each) { return each.first != second_limit; });
     restore(*cgroup_, *left);
     remove_released_record(cgroup_->folder());
     fit_pod();
@@ -257,12 +271,15 @@ void AdvisedContainer::notice_owners_limit() {
   if (lowering_.valid() && cgroup_->version() == 1) {
     return;
   }
+  const bool is_written = same_limit_ && same_limit_->is_written(monotonic_now());
   const uint64_t limit = cgroup_->limit().value_or(Cgroup::kUnlimited);
-  if (is_owners_limit(record_, limit)) {
+  const bool is_as_before = limit == record_.imposed && limit == record_.imposed_before;
+  const bool is_owners = is_owners_limit(record_, limit) || (is_written && is_as_before);
+  if (is_owners) {
     record_.configured = limit;
     settings_ = read_settings(*cgroup_);
   }
-  if (limit != record_.imposed || limit != record_.imposed_before) {
+  if (is_owners || !is_as_before) {
     record_.imposed = limit;
     note_imposed(limit);
   }
@@ -270,7 +287,31 @@ void AdvisedContainer::notice_owners_limit() {
 
 void AdvisedContainer::note_imposed(uint64_t limit) {
   record_.imposed_before = std::exchange(record_.imposed, limit);
+  if (same_limit_) {
+    same_limit_->note_change();
+  }
   save_record(*cgroup_, record_);
+}
+
+// To take that part back would get the container killed. So the loan is late instead.
+void AdvisedContainer::choose_locked_loan() {
+  const Allowance own{.limit = allowance().limit, .total = Cgroup::kUnlimited};
+  const uint64_t unpageable =
+      minus_or_zero(seen_.charges.resident, seen_.usage.evictable + seen_.usage.droppable);
+  const uint64_t margin = own.resident() - own.throttle_from();
+  const bool fills_limit = unpageable + margin > own.throttle_from();
+  locked_loan_ = fills_limit
+                     ? std::min(record_.loan,
+                                round_up(minus_or_zero(unpageable + kRoomBesideLocked, own.limit),
+                                         kLoweringStep))
+                     : 0;
+}
+
+bool AdvisedContainer::is_slow_to_return_loan() {
+  if (record_.loan <= rightful_loan() || excess_ != 0 || seen_.swap_is_nearly_full) {
+    loan_in_order_at_ = seen_.now;
+  }
+  return seen_.now - loan_in_order_at_ > kTimeToReturnLoan;
 }
 
 void AdvisedContainer::note_shortage() {
@@ -287,7 +328,7 @@ bool AdvisedContainer::has_used_up_its_swap() const {
   const uint64_t quota = record_.swap_quota;
   if (cgroup_->version() == 1) {
     const uint64_t needed = seen_.usage.needed;
-    const uint64_t resident = allowance().limit + granted_;
+    const uint64_t resident = allowance().limit + rightful_loan();
     return needed > resident + quota - quota / kBrakingShareDivisor ||
            (seen_.swap_is_nearly_full &&
             needed + kLeastUsefulSwap > std::max(record_.size_at_shortage, resident) + free_swap());
@@ -303,13 +344,24 @@ bool AdvisedContainer::has_used_up_its_swap() const {
 void AdvisedContainer::apply_brake() {
   note_shortage();
   is_out_of_swap_ = has_used_up_its_swap();
-  const bool must_stop = (is_out_of_swap_ || advice_.has_crept) && process_ != 0 &&
-                         !is_being_killed_ && !brake_.is_paused_by_owner();
+  const bool must_stop = (is_slow_to_return_loan() || is_out_of_swap_ || advice_.has_crept) &&
+                         process_ != 0 && !is_being_killed_ && !brake_.is_paused_by_owner();
   if (const bool flag = must_stop || !brake_.is_thawed(); flag != record_.may_be_frozen) {
     record_.may_be_frozen = flag;
     save_record(*cgroup_, record_);
   }
   brake_.steer(must_stop, seen_.now);
+}
+
+// Version 1 cannot tell cached names from the kernel's other memory, so they may be what has frozen
+// it. To be asked for a lower limit on memory and swap together has it drop them, and swap nothing.
+void AdvisedContainer::drop_caches_once_frozen() {
+  if (cgroup_->version() != 1 || !is_out_of_swap_ || !brake_.is_frozen()) {
+    has_dropped_caches_ = false;
+  } else if (!lowering_.valid() && seen_.usage.kept() > record_.imposed &&
+             !std::exchange(has_dropped_caches_, true)) {
+    lowering_ = reclaimers_.lower_limit(cgroup_, without_second_limit(1).first, record_.imposed);
+  }
 }
 
 // Two kinds of system call would fail at the limit: a large fallocate(), and one that was under way
@@ -320,12 +372,12 @@ void AdvisedContainer::choose_excess() {
   const bool may_be_in_a_call =
       cgroup_->version() == 1 && brake_.is_on() && seen_.swap_is_nearly_full;
   const uint64_t wanted = may_be_in_a_call ? Cgroup::kUnlimited : room_for_fallocate_;
-  if (wanted <= limit + granted_) {
+  if (wanted <= limit + rightful_loan()) {
     excess_ = 0;
   } else if (const Result<MemoryReading> host = read_memory({})) {
     const uint64_t spare = minus_or_zero(host->available, host->total / kHostReserveDivisor);
     const uint64_t room = std::min(wanted, seen_.charges.resident + spare / 2);
-    excess_ = round_down(minus_or_zero(room, limit + granted_), kLoweringStep);
+    excess_ = round_down(minus_or_zero(room, limit + rightful_loan()), kLoweringStep);
   }
 }
 
@@ -396,7 +448,8 @@ void AdvisedContainer::update_record() {
   const Allowance sizes = allowance();
   const uint64_t throttled_at = lowering_.valid() ? Cgroup::kUnlimited : seen_.charges.resident;
   const uint64_t may_hold = cgroup_->version() == 1 ? record_.imposed_before : throttled_at;
-  record_.loan = std::max(granted_, std::min(record_.loan, minus_or_zero(may_hold, sizes.limit)));
+  record_.loan =
+      std::max(rightful_loan(), std::min(record_.loan, minus_or_zero(may_hold, sizes.limit)));
   ContainerStats& stats = record_.stats;
   add_reading(stats, seen_.usage);
   stats.limit_bytes = sizes.limit;
@@ -404,7 +457,7 @@ void AdvisedContainer::update_record() {
   stats.resident_bytes = seen_.charges.resident;
   stats.overdrawn_bytes = minus_or_zero(seen_.charges.resident, sizes.limit + record_.loan);
   stats.peak_loan_bytes = std::max(stats.peak_loan_bytes, loan().used);
-  const bool lacks_room = advice_.waiting || brake_.is_frozen();
+  const bool lacks_room = advice_.waiting || (is_out_of_swap_ && brake_.is_frozen());
   const bool is_waiting = lacks_room || page_ins_.is_stalled(*cgroup_, seen_.usage, seen_.now);
   if (std::exchange(stats.waiting, is_waiting) == 0 && is_waiting) {
     spdlog::warn("{} is waiting, with {} in swap, for {}", record_.name,
@@ -466,7 +519,11 @@ ContainerStatus AdvisedContainer::status() const {
 
 Status AdvisedContainer::let_go() {
   if (!has_record(cgroup_->folder())) {
-    remove_released_record(cgroup_->folder());
+    if (std::optional<Record> left = load_released_record(cgroup_->folder())) {
+      left->is_let_go = true;
+      save_released_record(*cgroup_, *left);
+      look_after_release(monotonic_now());
+    }
     return {};
   }
   notice_owners_limit();

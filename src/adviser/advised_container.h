@@ -5,6 +5,7 @@
 #include "adviser/meter.h"
 #include "adviser/page_in_watch.h"
 #include "adviser/reclaimers.h"
+#include "adviser/same_limit_watch.h"
 #include "adviser/settings.h"
 #include "adviser/tier_policy.h"
 #include "readahead/pressure.h"
@@ -64,9 +65,13 @@ class AdvisedContainer {
   bool check_on_owner();
   bool end_if_orphaned();
   void fit_pod() const;
+  uint64_t rightful_loan() const { return std::max(granted_, locked_loan_); }
+  void choose_locked_loan();
+  bool is_slow_to_return_loan();
   void note_shortage();
   bool has_used_up_its_swap() const;
   void apply_brake();
+  void drop_caches_once_frozen();
   void choose_excess();
   void notice_owners_limit();
   Status apply_settings();
@@ -88,7 +93,10 @@ class AdvisedContainer {
   GrowthBrake brake_;
   FallocateWatch fallocate_;
   PageInWatch page_ins_;
+  std::optional<SameLimitWatch> same_limit_;
   uint64_t granted_ = 0;
+  uint64_t locked_loan_ =
+      0;  // What it keeps of a loan, granted or not, for pages that cannot leave.
   uint64_t withheld_ = 0;
   uint64_t room_for_fallocate_ = 0;
   uint64_t excess_ = 0;         // What it may hold past its limit, so that a system call can end.
@@ -99,11 +107,13 @@ class AdvisedContainer {
   bool is_released_ = false;
   bool has_ended_ = false;
   bool is_out_of_swap_ = false;
+  bool has_dropped_caches_ = false;
   bool is_being_killed_ = false;
   bool has_started_aging_ = false;
   Instant next_look_{};
   Instant usage_read_at_{};
   Instant saved_at_{};
+  Instant loan_in_order_at_ = monotonic_now();
   Instant owner_checked_at_{};
 };
 

@@ -71,7 +71,9 @@ void Adviser::let_go(const Path& cgroup, Done done) {
     TRY_ASSIGN(const Cgroup opened, Cgroup::open(cgroup));
     if (const auto container = containers_.find(opened.id()); container != containers_.end()) {
       TRY(container->second->let_go());
-      drop(container);
+      if (!container->second->is_released()) {
+        drop(container);
+      }
     }
     return {};
   };
@@ -134,7 +136,8 @@ void Adviser::take_released_on_again() {
     return;
   }
   for (const Path& cgroup : cgroups()) {
-    if (const std::optional<Record> record = load_released_record(cgroup)) {
+    if (const std::optional<Record> record = load_released_record(cgroup);
+        record && !record->is_let_go) {
       fence_.admit(cgroup, cgroups());
       if (const Status taken = take_on(*record); !taken) {
         spdlog::warn("{} goes on without swap: {}", record->name, taken.error().message);

@@ -61,7 +61,7 @@ class Adviser {
   EventLoop& loop_;
   const HostOptions options_;
   const LoanListener on_loan_;
-  const Fence fence_;
+  Fence fence_;
   GuardProcess guard_;
   RaisedPods raised_pods_;
   Instant pods_due_at_{};

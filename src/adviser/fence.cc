@@ -5,6 +5,7 @@
 
 #include <climits>
 #include <set>
+#include <thread>
 
 #include "adviser/record.h"
 #include "adviser/settings.h"
@@ -16,8 +17,12 @@ namespace {
 
 // On the root: the agent that keeps the fence up.
 constexpr const char* kKeeperAttribute = "trusted.spillway.fence";
+// On the root: it differs each time that the fence is raised. The agent removes it once its upkeep
+// has ended, and it has noticed the last bans.
+constexpr const char* kRaisingAttribute = "trusted.spillway.raising";
 // On each cgroup that the fence has closed: the setting that it had.
 constexpr const char* kOwnSettingAttribute = "trusted.spillway.closed";
+constexpr Duration kPatienceWithKeeper = 1s;
 
 std::optional<std::string> read_attribute(const Path& cgroup, const char* name) {
   std::array<char, PATH_MAX> text{};
@@ -84,6 +89,8 @@ Fence::Fence(const Path& agent_socket)
 
 // The upkeep starts last, or the agent would close the same cgroups meanwhile.
 Status Fence::raise() const {
+  TRY(write_attribute(root_, kRaisingAttribute,
+                      std::to_string(monotonic_now().time_since_epoch().count())));
   if (is_version1_) {
     TRY(for_each_cgroup(root_, [](const Path& cgroup) { (void)close_swap(cgroup, kSwappiness); }));
   } else {
@@ -96,6 +103,11 @@ Status Fence::raise() const {
 }
 
 void Fence::lift() const {
+  const Instant deadline = monotonic_now() + kPatienceWithKeeper;
+  while (!is_version1_ && read_attribute(root_, kRaisingAttribute) && monotonic_now() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  ::removexattr(root_.c_str(), kRaisingAttribute);
   const bool was_inherited = is_version1_ && read_attribute(root_, kOwnSettingAttribute);
   (void)for_each_cgroup(root_, [&](const Path& cgroup) {
     if (was_inherited) {
@@ -118,8 +130,10 @@ bool Fence::has_upkeep() const {
 }
 
 // Version 1 needs none: a cgroup's setting does not bind those beneath it, and new ones copy it.
-void Fence::keep(const std::vector<Path>& containers) const {
-  if (is_version1_ || !has_upkeep()) {
+void Fence::keep(const std::vector<Path>& containers) {
+  const bool is_kept_up = !is_version1_ && has_upkeep();
+  notice_bans(is_kept_up);
+  if (!is_kept_up) {
     return;
   }
   Openings openings;
@@ -130,9 +144,10 @@ void Fence::keep(const std::vector<Path>& containers) const {
     } while (openings.their_ancestors.insert(identity_of(cgroup)).second);
   }
   (void)close_beneath(root_, openings);
+  std::erase_if(closed_, [](const auto& entry) { return !entry.second.is_seen; });
 }
 
-void Fence::admit(const Path& newcomer, std::vector<Path> containers) const {
+void Fence::admit(const Path& newcomer, std::vector<Path> containers) {
   if (!is_version1_ && has_upkeep()) {
     (void)for_each_cgroup(newcomer, [](const Path& cgroup) { reopen_swap(cgroup, kSwapMax); });
     containers.push_back(newcomer);
@@ -141,7 +156,7 @@ void Fence::admit(const Path& newcomer, std::vector<Path> containers) const {
 }
 
 // An ancestor is opened only once its other children are closed. Any of them may go meanwhile.
-Status Fence::close_beneath(const Path& parent, const Openings& openings) const {
+Status Fence::close_beneath(const Path& parent, const Openings& openings) {
   TRY_ASSIGN(const std::vector<Path> entries, list_folder(parent));
   for (const Path& child : entries) {
     const std::string most = read_setting(child / kSwapMax);
@@ -151,11 +166,40 @@ Status Fence::close_beneath(const Path& parent, const Openings& openings) const 
     if (openings.their_ancestors.contains(identity_of(child))) {
       (void)close_beneath(child, openings);
       reopen_swap(child, kSwapMax);
-    } else if (most != "0" && has_upkeep()) {
-      (void)close_swap(child, kSwapMax);
+    } else {
+      keep_closed(child, /*is_open=*/most != "0");
     }
   }
   return {};
+}
+
+void Fence::keep_closed(const Path& cgroup, bool is_open) {
+  const auto [entry, is_new] = closed_.try_emplace(identity_of(cgroup), cgroup, kSwapMax);
+  entry->second.is_seen = true;
+  entry->second.was_just_opened = is_open && !is_new;
+  if (is_open && has_upkeep()) {
+    (void)close_swap(cgroup, kSwapMax);
+    entry->second.writes.take();
+  }
+}
+
+// Whoever lifts the fence, or raises it again, writes those files too.
+void Fence::notice_bans(bool is_kept_up) {
+  const std::string raising = read_attribute(root_, kRaisingAttribute).value_or("");
+  if (std::exchange(raising_, raising) != raising) {
+    closed_.clear();
+  }
+  for (auto& [identity, closed] : closed_) {
+    if (closed.writes.take() && !closed.was_just_opened &&
+        read_setting(closed.path / kSwapMax) == "0") {
+      ::removexattr(closed.path.c_str(), kOwnSettingAttribute);
+    }
+    closed.is_seen = false;
+  }
+  if (!is_kept_up && !closed_.empty()) {
+    closed_.clear();
+    ::removexattr(root_.c_str(), kRaisingAttribute);
+  }
 }
 
 }  // namespace spillway::adviser

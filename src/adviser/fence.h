@@ -1,9 +1,10 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
-#include "os/file.h"
+#include "adviser/foreign_writes.h"
 
 namespace spillway::adviser {
 
@@ -26,18 +27,32 @@ class Fence {
   bool has_upkeep() const;
 
   // Leaves swap open to these cgroups alone, whatever has been made or written since the last call.
-  void keep(const std::vector<Path>& containers) const;
+  void keep(const std::vector<Path>& containers);
   // The same with one more, which first gets its own setting back.
-  void admit(const Path& newcomer, std::vector<Path> containers) const;
+  void admit(const Path& newcomer, std::vector<Path> containers);
 
  private:
   struct Openings;
 
-  Status close_beneath(const Path& parent, const Openings& openings) const;
+  // Reading cannot tell an owner's zero from the fence's own, so keep() watches what is closed.
+  struct Closed {
+    Closed(Path cgroup, const char* file) : path(std::move(cgroup)), writes(path / file) {}
+
+    Path path;
+    ForeignWrites writes;
+    bool is_seen = true;
+    bool was_just_opened = false;  // By a write whose event may be late.
+  };
+
+  Status close_beneath(const Path& parent, const Openings& openings);
+  void keep_closed(const Path& cgroup, bool is_open);
+  void notice_bans(bool is_kept_up);
 
   const std::string agent_;
   const Path root_;
   const bool is_version1_;
+  std::map<std::pair<dev_t, ino_t>, Closed> closed_;
+  std::string raising_;
 };
 
 }  // namespace spillway::adviser

@@ -35,7 +35,7 @@ class GrowthBrake {
   enum State : uint8_t { kThawed, kFreezing, kFrozen, kUnknown };
 
   bool shares_freezer() const { return cgroup_.version() == 2; }
-  bool has_owner_written() const { return owners_writes_ && owners_writes_->take(); }
+  bool has_owner_written() { return owners_writes_ && owners_writes_->take(); }
   State freeze();
   State thaw();
 

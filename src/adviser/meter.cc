@@ -55,8 +55,9 @@ Usage Meter::usage() const {
   const uint64_t counted_twice = is_version1 ? 0 : parts.swap_cache + parts.compressed;
   const uint64_t of_files = minus_or_zero(parts.files, parts.shared);
   const uint64_t given_back = minus_or_zero(parts.page_cache, of_files);  // It is on their lists.
-  const uint64_t unmapped = minus_or_zero(std::max(before.resident, after.resident),
-                                          parts.anonymous + parts.files + caches);
+  const uint64_t unmapped =
+      minus_or_zero(std::max(before.resident, after.resident),
+                    parts.anonymous + parts.files + std::max(caches, parts.kernel));
   return {.needed = minus_or_zero(charged, of_files + counted_twice),
           .swapped = is_version1
                          ? parts.swapped
@@ -66,7 +67,7 @@ Usage Meter::usage() const {
           .compressed = parts.compressed,
           .unmapped_shared = minus_or_zero(parts.shared, parts.mapped_cache),
           .droppable = given_back + caches,
-          .in_transit = is_version1 ? unmapped : std::min(unmapped, parts.swap_cache),
+          .in_transit = unmapped,
           .paged_in = parts.swapped_in,
           .major_faults = parts.major_faults};
 }

@@ -36,7 +36,7 @@ namespace adviser {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Record, agent, cgroup, name, pod, termination_log,
                                                 supervisor, sizes, swap_quota, original, configured,
                                                 imposed, imposed_before, loan, may_be_frozen,
-                                                size_at_shortage, stats, kill_reason,
+                                                size_at_shortage, is_let_go, stats, kill_reason,
                                                 killed_past_total)
 
 namespace {

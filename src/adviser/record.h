@@ -35,6 +35,7 @@ struct Record {
   bool may_be_frozen = false;  // By a GrowthBrake.
   // What it needed when the host's swap became nearly full; zero while that has room.
   uint64_t size_at_shortage = 0;
+  bool is_let_go = false;  // Of a released record: it is kept only to give the limit back.
 
   ContainerStats stats;
   std::string kill_reason;  // Empty unless the adviser has killed the container.

@@ -32,7 +32,8 @@ struct Usage {
   // back by MADV_FREE, and caches of names and inodes. Cgroup v1 cannot tell those from the
   // kernel's other memory, so there it has all of that.
   uint64_t droppable = 0;
-  // Pages on their way to or from swap. Only reclaim shows which of them their process has freed.
+  // Pages on their way to or from swap, and the unmapped parts of huge pages. Only reclaim shows
+  // which of them their process has freed.
   uint64_t in_transit = 0;
   // Since the cgroup was made:
   uint64_t paged_in = 0;

@@ -99,3 +99,21 @@ holds_the_limit_through_one_large_fallocate() {
   rm /dev/shm/heap
   ends_with 0
 }
+
+# Bug 442, on version 1. Its own limit is written first, which must change nothing.
+total_can_be_lowered_to_the_resident_size() {
+  cgroup=$top/sized
+  mkdir "$cgroup"
+  echo 64M >"$cgroup/$limit_file"
+  start_puppet sh -c "$enter" "$cgroup"
+  spillway attach --cgroup "$cgroup" --memory 16M 3>&- &
+  await "has_limit 16"
+  for _ in $(seq 20); do
+    echo 64M >"$cgroup/$limit_file"
+    await "has_limit 16"
+  done
+  perform "grow 32" check
+  echo 16M >"$cgroup/$limit_file"
+  await "grep -q 'its total is 16.0 MiB' /var/tmp/cluster/host0/agent.log"
+  ends_with 137
+}

@@ -53,10 +53,11 @@ reader_of_a_removed_cgroups_file_lives() {
   [ $status = 0 ] || fail "the status is $status"
 }
 
-owners_ban_on_swap_stays() {
+owners_ban_stays_without_an_agent() {
   mkdir "$top/vault"
   start_lone_host
   await 'grep -q -x 0 "$top/vault/memory.swap.max"'
+  kill -KILL "$(cat /var/tmp/host/agent.pid)"
   echo 0 >"$top/vault/memory.swap.max"
   spillway swap off
   grep -q -x 0 "$top/vault/memory.swap.max" || bug_shows "the ban has been lifted"

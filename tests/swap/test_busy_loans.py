@@ -6,7 +6,6 @@ from contextlib import ExitStack
 import pytest
 
 from harness import MIB, wait_until
-from harness.checks import KnownFailure
 from harness.container import Container
 from harness.program import SPILLWAY
 from harness.puppet import PROGRAMS, Puppet
@@ -14,7 +13,6 @@ from harness.puppet import PROGRAMS, Puppet
 pytestmark = [pytest.mark.swap, pytest.mark.alone, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 995: busy containers keep a called loan")
 def test_busy_containers_give_their_loans_back_in_time(start_cluster):
     host = start_cluster(hosts=4, lend="1G", engine="swap", lend_locally="128M", loan_return_rate="100M")[0]
     with ExitStack() as stack:
@@ -24,7 +22,4 @@ def test_busy_containers_give_their_loans_back_in_time(start_cluster):
         for puppet in puppets:
             puppet.send(*["write", "check"] * 1000)
         wait_until(lambda: host.status()["local_used_bytes"] >= 80 * MIB, "the loans are in use")
-        try:
-            subprocess.run([SPILLWAY, "reclaim", "--agent", host.socket, "10G"], check=True, timeout=2)
-        except subprocess.TimeoutExpired:
-            raise KnownFailure from None
+        subprocess.run([SPILLWAY, "reclaim", "--agent", host.socket, "10G"], check=True, timeout=2)

@@ -23,6 +23,7 @@ def long(kernel, scene):
     long("7.x", "waiting_container_keeps_to_its_limit"),
     long("6.12", "container_keeps_to_its_two_limits"),
     long("7.x", "container_keeps_to_its_two_limits"),
+    long("6.1", "total_can_be_lowered_to_the_resident_size"),
     long("6.12", "owners_pause_outlasts_the_wait"),
     long("6.12", "holds_the_limit_through_one_large_fallocate")])
 def test_a_limit_holds(kernel, scene):

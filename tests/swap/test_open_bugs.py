@@ -28,9 +28,9 @@ def test_an_open_bug(kernel, check):
     assert status == 0
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 851: the fence takes the owner's zero for its own")
-def test_an_owners_ban_on_swap_stays():
-    commands = (HERE / "open_bugs.sh").read_text() + "owners_ban_on_swap_stays"
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 851: with no agent, the fence takes the owner's zero for its own")
+def test_an_owners_ban_on_swap_stays_without_an_agent():
+    commands = (HERE / "open_bugs.sh").read_text() + "owners_ban_stays_without_an_agent"
     status = run_checks("real_host.sh", commands, "6.12", ["nbd"], cluster=None)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

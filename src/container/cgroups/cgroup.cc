@@ -176,7 +176,8 @@ MemoryBreakdown Cgroup::breakdown() const {
           .swapped_in =
               kPageSize * field("\ntotal_workingset_refault_anon ", "\nworkingset_refault_anon "),
           .major_faults = field("\ntotal_pgmajfault ", "\npgmajfault "),
-          .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable ")};
+          .name_caches = field("\ntotal_slab_reclaimable ", "\nslab_reclaimable "),
+          .kernel = field("\ntotal_kernel ", "\nkernel ") + field("\ntotal_sock ", "\nsock ")};
 }
 
 bool Cgroup::has_pages_in_swap() const {

@@ -28,6 +28,7 @@ struct MemoryBreakdown {
   uint64_t swapped_in = 0;    // All that has ever come back from swap.
   uint64_t major_faults = 0;  // A count, since the cgroup was made.
   uint64_t name_caches = 0;   // Version 2 only: the kernel's caches, as of names and inodes.
+  uint64_t kernel = 0;        // Version 2 only: all the kernel's memory, with those and sockets.
 };
 
 // A cgroup of the memory controller, version 1 or 2, with everything beneath it. A handle only:
