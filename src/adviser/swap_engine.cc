@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "adviser/job_placement.h"
 #include "adviser/meter.h"
 #include "adviser/record.h"
 #include "adviser/settings.h"
@@ -18,6 +19,7 @@ namespace {
 
 AttachRequest request_for(const Cgroup& cgroup, const BorrowerOptions& options, Supervisor by) {
   return {.cgroup = std::filesystem::absolute(cgroup.path()),
+          .cgroup_id = cgroup.id(),
           .name = options.name,
           .protection = options.protection ? options.protection->to_string() : "",
           .borrow_limit = options.borrow_limit,
@@ -130,7 +132,7 @@ void swap_all_in(const Cgroup& cgroup) {
 // The limit may have to rise first, so the agent lets go before the pages come back.
 Status bring_home(const Cgroup& cgroup, const Path& agent, const AttachRequest& request) {
   TRY_ASSIGN(const Meter meter, Meter::open(cgroup));
-  TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup}));
+  TRY(ask_restarting_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id}));
   swap_all_in(cgroup);
   const uint64_t left = meter.usage().swapped;
   if (left <= 2 * kKernelCountBatch * ::get_nprocs()) {
@@ -147,7 +149,7 @@ class SwapEngine final : public engine::Engine {
     if (!options.trace.empty() || options.demand_only) {
       return failure(R"(--trace and --demand-only need an agent with engine = "userfaultfd")");
     }
-    return engine::in_new_cgroup(options, std::bind_front(run_in, options));
+    return engine::in_new_cgroup(options, std::bind_front(run_in, options), place_job);
   }
 
   Status attach(const engine::AttachOptions& options,
@@ -174,7 +176,8 @@ class SwapEngine final : public engine::Engine {
         spdlog::critical("{}", record->kill_reason);
       }
       // It may have been removed, or be too full. But no later agent is to take it on.
-      const Result<Detached> answer = ask_agent<Detached>(agent, DetachRequest{request.cgroup});
+      const Result<Detached> answer =
+          ask_agent<Detached>(agent, DetachRequest{request.cgroup, request.cgroup_id});
       const Result<Meter> meter = Meter::open(cgroup);
       if (!answer && answer.error().code == kAgentAway && meter &&
           meter->usage().needed <= record->configured) {

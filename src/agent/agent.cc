@@ -269,6 +269,23 @@ void Agent::publish_terms() {
   roster_->set_terms(std::move(terms));
 }
 
+void Agent::attach(AttachRequest request, const Launcher::Done& done) {
+  const Result<Path> cgroup = Cgroup::find(request.cgroup, request.cgroup_id);
+  if (!cgroup) {
+    return done(cgroup.error());
+  }
+  request.cgroup = *cgroup;
+  // Only a `run` or an `attach` of the swap engine has a supervisor.
+  const bool is_for_swap =
+      !launcher_ || (swap_containers_ && request.supervisor != Supervisor::kNone);
+  return is_for_swap ? swap_containers_->admit(request, done) : launcher_->launch(request, done);
+}
+
+void Agent::detach(const DetachRequest& request, const Launcher::Done& done) {
+  const Result<Path> cgroup = Cgroup::find(request.cgroup, request.cgroup_id);
+  return cgroup ? swap_containers_->let_go(*cgroup, done) : done(cgroup.error());
+}
+
 void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   if (const auto* reclaim = std::get_if<ReclaimRequest>(&request)) {
     return offer_->reclaim(std::min<uint64_t>(reclaim->bytes, INT64_MAX),
@@ -276,15 +293,11 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
                              reply(report ? Message(*report) : Refusal{report.error().message});
                            });
   }
-  if (const auto* attach = std::get_if<AttachRequest>(&request)) {
-    const auto done = answer_with<Attached>(reply);
-    // Only a `run` or an `attach` of the swap engine has a supervisor.
-    const bool is_for_swap =
-        !launcher_ || (swap_containers_ && attach->supervisor != Supervisor::kNone);
-    return is_for_swap ? swap_containers_->admit(*attach, done) : launcher_->launch(*attach, done);
+  if (const auto* container = std::get_if<AttachRequest>(&request)) {
+    return attach(*container, answer_with<Attached>(reply));
   }
-  if (const auto* detach = std::get_if<DetachRequest>(&request); detach && swap_containers_) {
-    return swap_containers_->let_go(detach->cgroup, answer_with<Detached>(reply));
+  if (const auto* container = std::get_if<DetachRequest>(&request); container && swap_containers_) {
+    return detach(*container, answer_with<Detached>(reply));
   }
   if (const auto* lend = std::get_if<LendRequest>(&request)) {
     spdlog::info("told to offer {}", format_size(lend->bytes));

@@ -50,6 +50,8 @@ class Agent {
   Status start_discovery();
   Status serve_metrics(const Address& address);
   void publish_terms();
+  void attach(AttachRequest request, const Launcher::Done& done);
+  void detach(const DetachRequest& request, const Launcher::Done& done);
   void obey(const Message& request, const ControlServer::Reply& reply);
   std::vector<std::string> needs_restart() const;
   std::string swap_obstacle() const;

@@ -36,6 +36,7 @@ void describe(ReclaimRequest& request, auto&& field) {
 
 void describe(AttachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
+  field("cgroup_id", request.cgroup_id);
   field("bundle", request.bundle);
   field("process", request.process);
   field("resident", request.resident);
@@ -52,6 +53,7 @@ void describe(AttachRequest& request, auto&& field) {
 
 void describe(DetachRequest& request, auto&& field) {
   field("cgroup", request.cgroup);
+  field("cgroup_id", request.cgroup_id);
 }
 
 void describe(RepairShare& share, auto&& field) {

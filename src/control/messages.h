@@ -49,6 +49,7 @@ enum class Supervisor : uint8_t { kNone, kRun, kAttach };
 // container is watched.
 struct AttachRequest {
   Path cgroup;
+  uint64_t cgroup_id = 0;  // See Cgroup::find().
   Path bundle;             // Only for a container of a Kubernetes pod.
   pid_t process = 0;       // The container's first, if it has yet to start its program.
   uint64_t resident = 0;   // If set, the cgroup's limit is the container's total.
@@ -68,6 +69,7 @@ struct Attached {};
 // Under the swap engine: has the agent give a cgroup its own settings back. Answered by Detached.
 struct DetachRequest {
   Path cgroup;
+  uint64_t cgroup_id = 0;
 };
 
 struct Detached {};

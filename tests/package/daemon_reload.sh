@@ -15,3 +15,24 @@ sizes_hold_after() {
   fi
   eventually grep --quiet "its total is" /tmp/log
 }
+
+# A scope as a login session is: `run` shares it with a shell.
+callers_limits_hold_beside_other_processes() {
+  start_host swap
+  start systemd-run --quiet --scope --unit session --property MemoryMax=500M --property MemorySwapMax=400M \
+    --property CPUQuota=150% --property TasksMax=99 --property IPAddressDeny=any \
+    sh -c 'spillway run --memory 64M --total 100M -- puppet; true'
+  tell grow 72
+  (($(ask out) > 0)) || fail "nothing is paged"
+  systemctl daemon-reload
+  local job limits
+  job=/sys/fs/cgroup$(cut -d : -f 3 "/proc/$(cat /tmp/pid)/cgroup")
+  limits=$(cat "$job"/../{memory.max,memory.swap.max,cpu.max,pids.max} | xargs)
+  [ "$limits" = "$((500 << 20)) $((400 << 20)) 150000 100000 99" ] || fail "the job is under the limits $limits"
+  timeout 5 bash -c ': </dev/tcp/127.0.0.1/7460' || fail "the agent does not listen"
+  if timeout 5 bash -c "echo 0 >$job/cgroup.procs; : </dev/tcp/127.0.0.1/7460"; then fail "the job has escaped IPAddressDeny="; fi
+  tell check
+  [ "$(ask grow 200)" != ok ] || fail "the job has passed its total"
+  eventually grep --quiet "its total is" /tmp/log
+  eventually test ! -e "${job%/*}"
+}

@@ -2,13 +2,11 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from swap.scene import play
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure,
-                   reason="bug 970: on cgroup v2, run gets its caller's neighbours paged to other hosts")
 def test_callers_are_paged():
+    """Bug 970."""
     play("callers_are_paged")

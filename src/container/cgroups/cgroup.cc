@@ -70,8 +70,15 @@ bool maker_has_had_its_chance(const Path& path, std::string_view prefix) {
 }  // namespace
 
 void Cgroup::remove_abandoned_siblings(std::string_view prefix) const {
+  for (const Path& parent : Delegation::parents_like(path_.parent_path())) {
+    remove_abandoned_in(parent, prefix);
+    Delegation::end_if_unused(parent);
+  }
+}
+
+void Cgroup::remove_abandoned_in(const Path& parent, std::string_view prefix) const {
   std::error_code gone;
-  fs::directory_iterator entry(path_.parent_path(), gone);
+  fs::directory_iterator entry(parent, gone);
   for (; !gone && entry != fs::directory_iterator(); entry.increment(gone)) {
     const Path& path = entry->path();
     if (path != path_ && path.filename().native().starts_with(prefix) &&
@@ -104,9 +111,9 @@ Result<Cgroup> Cgroup::open(const Path& path) {
   return cgroup;
 }
 
-Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
+Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit, Placement place) {
   TRY_ASSIGN(const Path own, path_of(::getpid()));
-  TRY_ASSIGN(const Delegation delegation, Delegation::begin(own));
+  TRY_ASSIGN(const Delegation delegation, place(own));
   const Path path = delegation.parent() / name;
   ::rmdir(path.c_str());  // In case a pager with our pid was killed together with its watchdog.
   if (::mkdir(path.c_str(), 0755) < 0) {
@@ -126,6 +133,22 @@ Result<Cgroup> Cgroup::create(std::string_view name, uint64_t limit) {
 
 Result<Path> Cgroup::path_of(pid_t process) {
   return cgroup_of(process, "memory");
+}
+
+Result<Path> Cgroup::find(const Path& path, uint64_t id) {
+  if (id == 0 || inode_of(path) == id) {
+    return path;
+  }
+  Path found;
+  TRY(for_each_cgroup(root_of_cgroups("memory"), [&](const Path& cgroup) {
+    if (std::error_code gone; inode_of(cgroup) == id) {
+      found = fs::canonical(cgroup, gone);
+    }
+  }));
+  if (found.empty()) {
+    return failure("the cgroup {} has gone, or is outside the agent's view", path.string());
+  }
+  return found;
 }
 
 bool Cgroup::is_claimed(const Path& path) {

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/result.h"
+#include "container/cgroups/delegation.h"
 #include "os/file.h"
 
 namespace spillway {
@@ -39,12 +40,17 @@ class Cgroup {
   // Stands for no limit, and is small enough to calculate with.
   static constexpr uint64_t kUnlimited = uint64_t{1} << 56;
 
+  using Placement = Result<Delegation> (*)(const Path& callers_cgroup);
+
   static Result<Cgroup> open(const Path& path);
-  // Makes one inside the caller's own, with a hard limit and no swap.
-  static Result<Cgroup> create(std::string_view name, uint64_t limit);
+  // Makes one for a job of the caller, with a hard limit and no swap.
+  static Result<Cgroup> create(std::string_view name, uint64_t limit, Placement place);
 
   // The directory of a process's memory cgroup.
   static Result<Path> path_of(pid_t process);
+  // Our path for a cgroup that another process, perhaps in other namespaces, knows by this path and
+  // id(). With an id of zero, the path is taken as it is.
+  static Result<Path> find(const Path& path, uint64_t id);
   // Whether a pager holds the claim on the cgroup at this path.
   static bool is_claimed(const Path& path);
 
@@ -129,6 +135,7 @@ class Cgroup {
  private:
   Cgroup() = default;
 
+  void remove_abandoned_in(const Path& parent, std::string_view prefix) const;
   const char* throttle_file() const;
   Status listen(const Fd& event, const char* file, std::string_view argument) const;
 

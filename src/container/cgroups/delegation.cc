@@ -4,12 +4,18 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <functional>
+
 #include "base/text.h"
+#include "container/cgroups/limit_copy.h"
 
 namespace spillway {
 namespace {
 
 constexpr const char* kLeaf = "spillway-callers";
+constexpr const char* kPin = "spillway-pin";
+constexpr std::string_view kJobsPrefix =
+    "spillway-jobs-of-";  // Then the id of the caller's cgroup.
 constexpr const char* kControl = "cgroup.subtree_control";
 // The processes may fork while they are being moved.
 constexpr int kAttempts = 20;
@@ -54,26 +60,78 @@ Status pass_memory_controller_down(const Path& parent) {
   return {};
 }
 
+// At every reload, systemd takes the controllers from the children of a unit that has no Delegate=,
+// and their limits with them. The kernel refuses that while a child passes the controller on.
+Status pin_memory_controller(const Path& parent) {
+  ::mkdir((parent / kPin).c_str(), 0755);
+  return write_file(parent / kPin / kControl, "+memory");
+}
+
+bool is_beside_its_callers(const Path& parent) {
+  return parent.filename().native().starts_with(kJobsPrefix);
+}
+
 }  // namespace
 
-Result<Delegation> Delegation::begin(const Path& own_cgroup) {
-  const Path parent = own_cgroup.filename() == kLeaf ? own_cgroup.parent_path() : own_cgroup;
+Path Delegation::origin_of(const Path& own_cgroup) {
+  return own_cgroup.filename() == kLeaf ? own_cgroup.parent_path() : own_cgroup;
+}
+
+Result<Delegation> Delegation::inside(const Path& own_cgroup) {
+  const Path parent = origin_of(own_cgroup);
   if (!std::filesystem::exists(parent / kControl)) {
     return Delegation(parent, Fd());
   }
   TRY_ASSIGN(Fd lock, lock_controllers(parent));
   TRY(pass_memory_controller_down(parent));
+  TRY(std::filesystem::exists(parent / kLeaf) ? pin_memory_controller(parent) : Status());
+  return Delegation(parent, std::move(lock));
+}
+
+Result<Delegation> Delegation::beside(const Path& own_cgroup) {
+  const Path origin = origin_of(own_cgroup);
+  TRY_ASSIGN(Fd lock, lock_controllers(origin.parent_path()));
+  struct stat status {};
+  ::stat(origin.c_str(), &status);
+  const Path parent = origin.parent_path() / fmt::format("{}{}", kJobsPrefix, status.st_ino);
+  TRY(make_directories(parent));
+  Status ready = write_file(parent / kControl, "+memory");
+  if (ready) {
+    ready = copy_limits(origin, parent);
+  }
+  if (!ready) {
+    ::rmdir(parent.c_str());
+    return ready.error();
+  }
   return Delegation(parent, std::move(lock));
 }
 
 void Delegation::end_if_unused(const Path& parent) {
+  if (is_beside_its_callers(parent)) {
+    const auto lock = lock_controllers(parent.parent_path());
+    ::rmdir(parent.c_str());
+    return;
+  }
   constexpr nlink_t kLinksWithOneChild = 3;
   const auto lock = lock_controllers(parent);
+  const nlink_t pins = std::filesystem::exists(parent / kPin) ? 1 : 0;
   struct stat status {};
   if (lock && std::filesystem::exists(parent / kLeaf) && ::stat(parent.c_str(), &status) == 0 &&
-      status.st_nlink == kLinksWithOneChild && write_file(parent / kControl, "-memory")) {
-    move_back(parent);
+      status.st_nlink == kLinksWithOneChild + pins) {
+    ::rmdir((parent / kPin).c_str());
+    if (write_file(parent / kControl, "-memory")) {
+      move_back(parent);
+    }
   }
+}
+
+std::vector<Path> Delegation::parents_like(const Path& parent) {
+  if (!is_beside_its_callers(parent)) {
+    return {parent};
+  }
+  std::vector<Path> all = list_folder(parent.parent_path()).value_or({});
+  std::erase_if(all, std::not_fn(is_beside_its_callers));
+  return all;
 }
 
 }  // namespace spillway
