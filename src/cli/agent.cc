@@ -17,11 +17,31 @@ namespace {
 // Buffers for reading parked slabs go straight back to the system, which has just asked for memory.
 constexpr int kLargeBuffer = 128 * kKiB;
 
-Result<int> run_agent(const Path& config_file) {
+struct AgentOptions {
+  Path config_file;
+  Path environment_file;
+};
+
+// Quoted so that systemd and a shell read the same.
+Status write_environment_file(const Path& file, const Path& socket) {
+  std::string quoted;
+  for (const char character : std::filesystem::absolute(socket).string()) {
+    if (std::string_view("\\\"$`").find(character) != std::string_view::npos) {
+      quoted += '\\';
+    }
+    quoted += character;
+  }
+  return replace_file(file, fmt::format("SPILLWAY_AGENT=\"{}\"\n", quoted));
+}
+
+Result<int> run_agent(const AgentOptions& options) {
   raise_descriptor_limit();
   ::mallopt(M_MMAP_THRESHOLD, kLargeBuffer);
   std::signal(SIGPIPE, SIG_IGN);  // Losing the reader of the log must not lose the slabs.
-  TRY_ASSIGN(AgentConfig config, load_config(config_file));
+  TRY_ASSIGN(AgentConfig config, load_config(options.config_file));
+  if (!options.environment_file.empty()) {
+    TRY(write_environment_file(options.environment_file, config.socket));
+  }
   // Whatever the limit, strangers must leave descriptors for borrowers, the disk and the operator.
   config.donor.max_strangers =
       std::min<size_t>(config.donor.max_strangers, ::sysconf(_SC_OPEN_MAX) / 4);
@@ -51,10 +71,12 @@ Result<int> run_agent(const Path& config_file) {
 }  // namespace
 
 void add_agent_command(Command program) {
-  const auto config_file = std::make_shared<Path>();
+  const auto options = std::make_shared<AgentOptions>();
   Command agent = program.subcommand("agent", "Run this host's agent, in the foreground");
-  agent.path("--config", *config_file, "Its settings, in TOML", Presence::kRequired);
-  agent.on_run([config_file] { return run_agent(*config_file); });
+  agent.path("--config", options->config_file, "Its settings, in TOML", Presence::kRequired);
+  agent.path("--environment-file", options->environment_file,
+             "Write SPILLWAY_AGENT here, for the commands that reload and stop its service");
+  agent.on_run([options] { return run_agent(*options); });
 }
 
 }  // namespace spillway
