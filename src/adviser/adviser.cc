@@ -74,6 +74,7 @@ void Adviser::let_go(const Path& cgroup, Done done) {
       if (!container->second->is_released()) {
         drop(container);
       }
+      fence_.keep(cgroups());
     }
     return {};
   };

@@ -283,7 +283,11 @@ void Agent::attach(AttachRequest request, const Launcher::Done& done) {
 
 void Agent::detach(const DetachRequest& request, const Launcher::Done& done) {
   const Result<Path> cgroup = Cgroup::find(request.cgroup, request.cgroup_id);
-  return cgroup ? swap_containers_->let_go(*cgroup, done) : done(cgroup.error());
+  if (!cgroup) {
+    return done(cgroup.error());
+  }
+  const bool is_for_swap = !launcher_ || (swap_containers_ && adviser::load_either_record(*cgroup));
+  return is_for_swap ? swap_containers_->let_go(*cgroup, done) : launcher_->let_go(*cgroup, done);
 }
 
 void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
@@ -296,7 +300,7 @@ void Agent::obey(const Message& request, const ControlServer::Reply& reply) {
   if (const auto* container = std::get_if<AttachRequest>(&request)) {
     return attach(*container, answer_with<Attached>(reply));
   }
-  if (const auto* container = std::get_if<DetachRequest>(&request); container && swap_containers_) {
+  if (const auto* container = std::get_if<DetachRequest>(&request)) {
     return detach(*container, answer_with<Detached>(reply));
   }
   if (const auto* lend = std::get_if<LendRequest>(&request)) {

@@ -10,6 +10,7 @@
 #include "container/cgroups/cgroup.h"
 #include "container/cgroups/cgroup_walk.h"
 #include "container/cgroups/hierarchy.h"
+#include "oci/opt_out.h"
 
 namespace spillway {
 namespace {
@@ -125,7 +126,7 @@ void ContainerDiscovery::search_beneath(const Path& cgroup) {
 
 void ContainerDiscovery::consider(const Path& path) {
   const int watched = watch(path);
-  if (is_paged(path)) {
+  if (is_paged(path) || oci::has_opted_out(path)) {
     containers_[watched] = path;
     return;
   }

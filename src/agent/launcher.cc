@@ -10,6 +10,7 @@
 
 #include "adviser/record.h"
 #include "container/cgroups/cgroup.h"
+#include "oci/opt_out.h"
 #include "os/pidfd.h"
 #include "os/spawn.h"
 
@@ -119,7 +120,7 @@ void Launcher::launch_if_new(const AttachRequest& request) {
   const Path& cgroup = request.cgroup;
   std::erase_if(retry_at_, [now = loop_.now()](const auto& entry) { return entry.second <= now; });
   const Result<CgroupId> id = identify(cgroup);
-  if (!id || retry_at_.contains(*id) || adviser::has_record(cgroup)) {
+  if (!id || retry_at_.contains(*id) || adviser::has_record(cgroup) || oci::has_opted_out(cgroup)) {
     return;
   }
   if (const auto earlier = children_.find(*id); earlier != children_.end()) {
@@ -134,13 +135,26 @@ void Launcher::launch_if_new(const AttachRequest& request) {
   }
   const auto note_failure = [this, id = *id, cgroup](const Status& attached) {
     const auto child = children_.find(id);
-    if (!attached && (child == children_.end() || !child->second.successor) && identify(cgroup)) {
+    if (!attached && (child == children_.end() || !child->second.successor) && identify(cgroup) &&
+        !oci::has_opted_out(cgroup)) {
       spdlog::warn("{} has no pager, and is tried again in {} s: {}", cgroup.string(),
                    kRetryAttachAfter / 1s, attached.error().message);
       retry_at_[id] = loop_.now() + kRetryAttachAfter;
     }
   };
   start(*id, {request, note_failure});
+}
+
+void Launcher::let_go(const Path& cgroup, Done done) {
+  const Result<CgroupId> id = identify(cgroup);
+  const auto child = id ? children_.find(*id) : children_.end();
+  if (child == children_.end()) {
+    return done(Cgroup::is_claimed(cgroup)
+                    ? failure("this agent did not start the pager of {}", cgroup.string())
+                    : Status());
+  }
+  child->second.on_exit = std::move(done);
+  (void)send_signal(child->second.process, SIGTERM);
 }
 
 void Launcher::start(CgroupId id, Order order) {
@@ -197,7 +211,11 @@ void Launcher::reap(CgroupId id, pid_t pid) {
     hear(child);
   }
   std::optional<Order> successor = std::move(child.successor);
+  const Done on_exit = std::move(child.on_exit);
   children_.erase(id);
+  if (on_exit) {
+    on_exit({});
+  }
   if (successor) {
     start(id, *std::move(successor));
   }

@@ -30,6 +30,9 @@ class Launcher {
   void launch(const AttachRequest& request, Done done);
   // Does nothing if the cgroup has a pager of this agent's, or has just failed to get one.
   void launch_if_new(const AttachRequest& request);
+  // Stops the pager that this agent has started for the cgroup, if any. Of several callers that
+  // wait for the same pager, only the last is answered.
+  void let_go(const Path& cgroup, Done done);
 
  private:
   // Unlike its path, which a restarted container takes over.
@@ -48,6 +51,7 @@ class Launcher {
     std::unique_ptr<EventLoop::Watch> exit_watch;
     std::unique_ptr<EventLoop::Watch> output_watch;
     std::optional<Order> successor;
+    Done on_exit;
   };
 
   static Result<CgroupId> identify(const Path& cgroup);

@@ -4,6 +4,7 @@
 
 #include "adviser/admission.h"
 #include "agent/launcher.h"
+#include "oci/opt_out.h"
 #include "swap/folder.h"
 
 namespace spillway {
@@ -35,6 +36,9 @@ bool SwapContainers::is_released(const Path& cgroup) const {
 
 Result<adviser::Record> SwapContainers::draft(AttachRequest request, const Terms& terms) const {
   if (request.supervisor == Supervisor::kNone) {
+    if (oci::has_opted_out(request.cgroup)) {
+      return failure("it says spillway.enable=false");
+    }
     TRY(check_total(request, config_.total_multiple));
     request.total_multiple =
         request.resident == 0 && request.total == 0 ? config_.total_multiple : 0;
@@ -73,7 +77,8 @@ void SwapContainers::admit_if_new(const AttachRequest& request) {
     return;
   }
   admit(request, [this, cgroup](const Status& admitted) {
-    if (std::error_code gone; !admitted && std::filesystem::exists(cgroup, gone)) {
+    if (std::error_code gone;
+        !admitted && std::filesystem::exists(cgroup, gone) && !oci::has_opted_out(cgroup)) {
       spdlog::warn("{} has no swap, and is tried again in {} s: {}", cgroup.string(),
                    kRetryAttachAfter / 1s, admitted.error().message);
       retry_at_[cgroup] = clock_.now() + kRetryAttachAfter;

@@ -74,6 +74,10 @@ Result<Wishes> read_wishes(const Annotations& annotations) {
   return wishes;
 }
 
+bool is_of_a_pod(const Annotations& annotations) {
+  return !cri_annotation(annotations, "container-type").empty();
+}
+
 PodContainer read_pod_container(const Annotations& annotations) {
   if (cri_annotation(annotations, "container-type") != "container") {
     return {};

@@ -24,6 +24,9 @@ struct Wishes {
 // is an error, since ignoring it would leave a container without the cap that it was meant to have.
 Result<Wishes> read_wishes(const Annotations& annotations);
 
+// Its sandbox counts too.
+bool is_of_a_pod(const Annotations& annotations);
+
 // From the annotations that containerd adds. Empty for a pod's sandbox, and outside Kubernetes.
 PodContainer read_pod_container(const Annotations& annotations);
 

@@ -33,18 +33,19 @@ Result<State> parse(std::string_view text) {
 
 }  // namespace
 
-Result<std::optional<AttachRequest>> read_state(std::string_view json) {
+Result<NewContainer> read_state(std::string_view json) {
   TRY_ASSIGN(const State state, parse(json));
   TRY_ASSIGN(Wishes wishes, read_wishes(state.annotations));
   if (!wishes.enabled.value_or(false)) {
-    return std::nullopt;
+    return NewContainer{.process = state.process,
+                        .opts_out = wishes.enabled.has_value() && !is_of_a_pod(state.annotations)};
   }
   AttachRequest& request = wishes.request;
   TRY_ASSIGN(request.cgroup, Cgroup::path_of(state.process));
   if (wishes.enabled_by_pod) {
     TRY_ASSIGN(const Cgroup cgroup, Cgroup::open(request.cgroup));
     if (const std::optional<uint64_t> limit = cgroup.limit(); !limit || *limit < request.resident) {
-      return std::nullopt;
+      return NewContainer{.process = state.process};
     }
   }
   request.process = state.process;
@@ -53,7 +54,7 @@ Result<std::optional<AttachRequest>> read_state(std::string_view json) {
   } else {
     request.bundle = state.bundle;
   }
-  return request;
+  return NewContainer{.process = state.process, .request = request};
 }
 
 }  // namespace spillway::oci

@@ -2,13 +2,15 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from swap.scene import play
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure,
-                   reason="bug 972: attach_under pages a container that says spillway.enable=false")
 def test_opting_out():
+    """Bug 972."""
     play("opting_out")
+
+
+def test_opting_out_holds_from_the_start_and_under_the_next_agent():
+    play("opting_out_at_once")
