@@ -17,6 +17,10 @@ fail() {
   exit 1
 } >&2
 
+# Or `set -e` would end a scene without a word.
+set -E
+trap '((BASH_SUBSHELL > 0)) || fail "$BASH_COMMAND, in ${FUNCNAME[*]:-}: $(cat /tmp/log 2>/dev/null)"' ERR
+
 bug_shows() {
   echo "THE BUG SHOWS: $*"
   exit 3
