@@ -1,6 +1,6 @@
 # Bug 960: A reload of systemd takes the limit and the total from every job of `spillway run`
 
-Status: open. Found by: an independent check of the operator's tools.
+Status: fixed. Found by: an independent check of the operator's tools.
 
 **How it shows.** `spillway run --memory 64M --total 100M` is called from a scope or a service without `Delegate=`, as a login session is. After
 `systemctl daemon-reload`, which every upgrade runs, its cgroup has no `memory.*` file. It holds 272 MiB resident, and nothing is logged. Under swap
@@ -10,7 +10,12 @@ then held 80 MiB while charged 53. Even before a reload, such a service's `ExecR
 **Cause.** `Delegation::begin` writes `+memory` to the `cgroup.subtree_control` of a unit that systemd has not delegated. systemd resets that file at
 a reload, which destroys the job's memory cgroup. `Cgroup::removed` takes the `ENODEV` for the job's end.
 
-**A possible fix,** not tried. Under systemd, have `run` ask for a scope with `Delegate=yes` unless its unit has that (`trusted.delegate`), or refuse
-with that advice. If the controller goes all the same, say so, and do not take the job for ended.
+**Fix.** The kernel refuses to take a controller from a cgroup's children while one of them passes it on. So `Delegation::inside` adds an empty child that does, `spillway-pin`.
+systemd puts up with the refusal. A job that goes [beside its caller's cgroup](bug-970-callers-are-paged.md) has such a parent anyway.
 
-**Test.** `tests/package/test_daemon_reload.py`, an expected failure.
+**Not chosen.** A scope of its own would take the job out of its unit's limits and sandbox. A drop-in with `Delegate=` takes effect only at a reload, and systemd also resets the file at other times.
+
+**Cost.** One more empty cgroup while a job runs. A job that 0.1.0 started has no pin, so the upgrade's own reload still takes its limit.
+The failing `ExecReload=` is now [bug 1040](bug-1040-exec-reload-fails.md).
+
+**Test.** `tests/package/test_daemon_reload.py`, on both engines.

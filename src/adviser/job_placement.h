@@ -9,4 +9,8 @@ namespace spillway::adviser {
 // inside a cgroup that has other processes, unless those are paged already.
 Result<Delegation> place_job(const Path& own_cgroup);
 
+// For the agent. Fails if place_job() had no way out of such a cgroup, as at the top of a cgroup
+// namespace.
+Status check_placement(const Path& job);
+
 }  // namespace spillway::adviser

@@ -36,3 +36,22 @@ callers_limits_hold_beside_other_processes() {
   eventually grep --quiet "its total is" /tmp/log
   eventually test ! -e "${job%/*}"
 }
+
+service_can_be_reloaded() {
+  start_host swap
+  start systemd-run --quiet --pipe --unit job --property ExecReload=/bin/true spillway run --memory 64M -- puppet
+  if ! systemctl reload job; then
+    [[ $(systemctl show --property ExecReload job) == *status=219* ]] || fail "the reload failed in another way"
+    bug_shows "systemd cannot start a command in the unit's cgroup"
+  fi
+  tell check
+}
+
+job_counts_towards_its_callers_unit() {
+  start_host swap
+  start systemd-run --quiet --scope --unit session sh -c 'spillway run --memory 128M -- puppet; true'
+  tell grow 100
+  local charged
+  charged=$(cat /sys/fs/cgroup/system.slice/session.scope/memory.current)
+  ((charged > 90 << 20)) || bug_shows "the unit is charged only $charged bytes"
+}

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
@@ -15,3 +16,13 @@ def test_a_job_keeps_its_sizes_through_a_reload_of_systemd(engine):
 
 def test_a_job_beside_its_callers_cgroup_has_its_sizes_and_the_callers_limits():
     check_scene("daemon_reload.sh", "callers_limits_hold_beside_other_processes")
+
+
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 1040: a cgroup that passes a controller down can take no process")
+def test_a_service_with_a_job_can_be_reloaded():
+    check_scene("daemon_reload.sh", "service_can_be_reloaded")
+
+
+@pytest.mark.xfail(raises=KnownFailure, reason="bug 1041: the job is beside a cgroup that has other processes")
+def test_a_job_counts_towards_its_callers_unit():
+    check_scene("daemon_reload.sh", "job_counts_towards_its_callers_unit")

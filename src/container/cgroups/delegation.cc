@@ -73,6 +73,10 @@ bool is_beside_its_callers(const Path& parent) {
 
 }  // namespace
 
+Path Delegation::leaf_of(const Path& parent) {
+  return parent / kLeaf;
+}
+
 Path Delegation::origin_of(const Path& own_cgroup) {
   return own_cgroup.filename() == kLeaf ? own_cgroup.parent_path() : own_cgroup;
 }

@@ -19,6 +19,8 @@ class Delegation {
   // Undoes either, if no job is left in `parent`.
   static void end_if_unused(const Path& parent);
 
+  // Where inside() moves the processes of `parent`.
+  static Path leaf_of(const Path& parent);
   // Where a process of this cgroup was before inside() moved it.
   static Path origin_of(const Path& own_cgroup);
   // `parent` itself, and if beside() made it, all that beside() has made next to it.
