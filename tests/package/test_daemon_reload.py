@@ -8,10 +8,10 @@ from package.under_systemd import check_scene
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.parametrize("engine", ["swap", "userfaultfd"])
-def test_a_job_keeps_its_sizes_through_a_reload_of_systemd(engine):
+@pytest.mark.parametrize("engine, kernel", [("swap", "6.12"), ("userfaultfd", "7.x")])
+def test_a_job_keeps_its_sizes_through_a_reload_of_systemd(engine, kernel):
     """Bug 960."""
-    check_scene("daemon_reload.sh", f"sizes_hold_after {engine} systemctl daemon-reload")
+    check_scene("daemon_reload.sh", f"sizes_hold_after {engine} systemctl daemon-reload", kernel)
 
 
 def test_a_job_beside_its_callers_cgroup_has_its_sizes_and_the_callers_limits():

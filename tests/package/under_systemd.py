@@ -26,12 +26,13 @@ def _furnish(root, script):
     (root / "root/scene.sh").write_text(script)
 
 
-def run_scene(script, command):
+def run_scene(script, command, kernel="6.12"):
     text = "".join((HERE / name).read_text() for name in ("under_systemd.sh", script)) + command
-    return run_in_debian(["jq"], lambda root: _furnish(root, text), "bash /root/scene.sh", seconds=270, memory="2G")
+    return run_in_debian(["jq"], lambda root: _furnish(root, text), "bash /root/scene.sh", seconds=270, memory="2G",
+                         kernel=kernel)
 
 
-def check_scene(script, command):
-    status = run_scene(script, command)
+def check_scene(script, command, kernel="6.12"):
+    status = run_scene(script, command, kernel)
     known_failure_if(status == BUG_SHOWS)
     assert status == 0
