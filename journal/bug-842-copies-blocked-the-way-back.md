@@ -1,6 +1,6 @@
 # Bug 842: one donor's pause stopped a 4+2 volume's writes for good
 
-Status: fixed for a volume that has its donors to itself. Found by: an independent check of the storage core.
+Status: partly fixed. Found by: an independent check of the storage core.
 
 **How it showed.** Six donors were half full, and one was paused for 15 s. With no local disk, writes then stopped at 575 MiB of 1,024. With one, pages stayed on it.
 
@@ -13,6 +13,10 @@ from page-outs until it has emptied enough stripes of copies for each of those d
 
 **Cost.** While too few donors have room for the code, one slab of each goes unused by that volume.
 
-**Left.** Another volume may take those last slabs. `device/test_recoding` shows that, as an expected failure. So may a repair after two losses, or after one with a code that has one spare.
+**If the last slabs go all the same,** to another volume or to a repair with no spare left, the volume makes them anew. It hands one copy from each full donor to one that has room,
+as in [bug 362](bug-362-no-repair-in-a-full-pool.md). `LastSlabs.AreMadeAnewIfAnotherVolumeHasTakenThem` fails without that.
+
+**Left.** That takes six free slabs in the whole pool. Where another volume leaves fewer, some pages stay as copies. `device/test_recoding` shows that, as an expected failure.
+To drop a third copy for a while would make the room, but two losses could then take pages.
 
 **Test.** `recoding_test.cc`, whose 48 cases all fail without the fix. The check's case held, once.

@@ -49,6 +49,6 @@ Checking before the return would spare a stale slab's memory. But a second resta
 
 ## What remains
 
-A slab that fails the check, as after a power cut, is not rewritten in place, and nor is one that is gone. With no room for a stripe anywhere, its stripe takes no writes.
+A slab that fails the check, as after a power cut, and one that is gone have since been [repaired in place](bug-362-no-repair-in-a-full-pool.md).
 
 **Tests.** `tests/unit/unparking_test.cc`, and `DirectDisk.SavesAgainAfterSavesWereAbandoned`.

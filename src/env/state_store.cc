@@ -28,4 +28,13 @@ Result<MappedFile> HeapStateStore::map(const std::string& name) {
   return MappedFile{file->second, *file->second};
 }
 
+Status HeapStateStore::rename(const std::string& from, const std::string& to) {
+  const auto file = files_.extract(from);
+  if (!file) {
+    return error_from_errno(ENOENT, from);
+  }
+  files_[to] = file.mapped();
+  return {};
+}
+
 }  // namespace spillway

@@ -29,6 +29,8 @@ class StateStore {
   // Creates the file, or replaces it.
   virtual Status write(const std::string& name, Bytes contents) = 0;
   virtual Result<MappedFile> map(const std::string& name) = 0;
+  // It replaces `to`. What has been mapped stays the same file.
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
 
   static constexpr size_t kWitnessSize = 64;
@@ -45,6 +47,7 @@ class HeapStateStore final : public StateStore {
   Result<std::vector<std::string>> list() const override;
   Status write(const std::string& name, Bytes contents) override;
   Result<MappedFile> map(const std::string& name) override;
+  Status rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override { files_.erase(name); }
   MappedFile witness() override { return witness_; }
 

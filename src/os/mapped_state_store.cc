@@ -52,8 +52,8 @@ Result<std::vector<std::string>> MappedStateStore::list() const {
 Status MappedStateStore::write(const std::string& name, Bytes contents) {
   const std::string_view text(reinterpret_cast<const char*>(contents.data()), contents.size());
   Status written = write_file(path_of(kDraftFile), text, 0600);
-  if (written && ::rename(path_of(kDraftFile).c_str(), path_of(name).c_str()) != 0) {
-    written = errno_failure("rename");
+  if (written) {
+    written = rename(kDraftFile, name);
   }
   if (!written) {
     remove(kDraftFile);
@@ -100,6 +100,13 @@ Result<uint64_t> MappedStateStore::next_inode() {
   remove(kDraftFile);
   TRY(write_file(path_of(kDraftFile), "", 0600));
   return inode_of(kDraftFile);
+}
+
+Status MappedStateStore::rename(const std::string& from, const std::string& to) {
+  if (::rename(path_of(from).c_str(), path_of(to).c_str()) != 0) {
+    return errno_failure("replace {}", (folder_ / to).string());
+  }
+  return {};
 }
 
 void MappedStateStore::remove(const std::string& name) {

@@ -22,6 +22,7 @@ class MappedStateStore final : public StateStore {
   Result<std::vector<std::string>> list() const override;
   Status write(const std::string& name, Bytes contents) override;
   Result<MappedFile> map(const std::string& name) override;
+  Status rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   MappedFile witness() override { return witness_; }
   MappedFile inner_witness() override { return inner_witness_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -7,6 +8,12 @@
 #include "volume/protection.h"
 
 namespace spillway {
+
+// The next larger number with as many bits set.
+inline uint64_t next_combination(uint64_t bits) {
+  const uint64_t carried = bits + (bits & -bits);
+  return carried | ((bits ^ carried) >> (std::countr_zero(bits) + 2));
+}
 
 // Reed-Solomon over one row of a stripe: `data` pages and then `spare` pages of parity.
 class ErasureCode {

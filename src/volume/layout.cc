@@ -42,6 +42,12 @@ std::optional<Directory::ReadRoute> read_route_to_disk(const Stripe& stripe, uin
   return Directory::ReadRoute{*place, member.slab()};
 }
 
+StripeDescription::Slab description_of(const Member& member) {
+  const DonorLink* link = member.link();
+  return {link != nullptr ? std::optional(link->address()) : std::nullopt, member.slab(),
+          member.size()};
+}
+
 }  // namespace
 
 Layout::Layout(Context& context)
@@ -162,10 +168,18 @@ Stripe* Layout::pick_for_page_out(Grade floor) {
   return best;
 }
 
-uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
+uint32_t Layout::packers_pages() const {
   const Protection shape = context_.options.protection;
-  const uint32_t kept =
-      (shape.is_coded() ? shape.data : 0) + (pledge_ != nullptr ? pledge_->live_pages() : 0);
+  return shape.is_coded() ? shape.data : 0;
+}
+
+uint64_t Layout::room_for_moves_from(const Stripe& source) const {
+  const uint64_t all = room(kAnyGrade);
+  return source.live_pages() <= all ? all : minus_or_zero(all, packers_pages());
+}
+
+uint64_t Layout::rows_to_spare(const Stripe& stripe) const {
+  const uint32_t kept = packers_pages() + (pledge_ != nullptr ? pledge_->live_pages() : 0);
   return minus_or_zero(room(kAnyGrade), kept) / stripe.shape().data;
 }
 
@@ -213,6 +227,14 @@ void Layout::set_source(Stripe* stripe, bool takes_writes) {
   }
 }
 
+void Layout::set_frozen(Stripe* stripe) {
+  for (Stripe* affected : {std::exchange(frozen_, stripe), stripe}) {
+    if (affected != nullptr) {
+      recount(*affected);
+    }
+  }
+}
+
 void Layout::free_if_empty(Stripe& stripe) {
   if (stripe.is_empty() && &stripe != source_) {
     free(stripe);
@@ -233,9 +255,7 @@ Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
   StripeDescription description{index, rows_, shape, grade};
   for (const auto& member : members) {
     description.rows = std::min<uint64_t>(description.rows, member->size() / page_size_);
-    const DonorLink* link = member->link();
-    description.members.push_back({link != nullptr ? std::optional(link->address()) : std::nullopt,
-                                   member->slab(), member->size()});
+    description.members.push_back(description_of(*member));
   }
   Result<StripeRecord> record = context_.state.add_stripe(description);
   if (!record) {
@@ -247,6 +267,29 @@ Stripe* Layout::add(Protection shape, Grade grade, Stripe::Members members) {
     unused_indexes_.pop_back();
   }
   return &insert(*std::move(record), std::move(members));
+}
+
+bool Layout::replace_members(Stripe& stripe, Newcomers& newcomers) {
+  StripeDescription description = stripe.record().description();
+  for (const auto& [i, newcomer] : newcomers) {
+    description.members[i] = description_of(*newcomer);
+  }
+  Result<StripeRecord> record = context_.state.rewrite_stripe(stripe.record(), description);
+  if (!record) {
+    spdlog::error("{}: a new slab cannot be recorded: {}", context_.options.name,
+                  record.error().message);
+    return false;
+  }
+  stripe.swap_members(newcomers, *record);
+  publish_cells(stripe);  // Before the old record goes.
+  publish(stripe);
+  return true;
+}
+
+void Layout::publish_cells(const Stripe& stripe) {
+  for (uint32_t column = 0; column < stripe.shape().data; ++column) {
+    directory_.set_column(place_of(stripe, {column, 0}), stripe.cells_of(column));
+  }
 }
 
 void Layout::restore(StripeRecord record, Stripe::Members members) {
@@ -278,10 +321,7 @@ Stripe& Layout::insert(StripeRecord record, Stripe::Members members) {
   const uint32_t index = record.description().index;
   stripes_.resize(std::max<size_t>(stripes_.size(), index + 1));
   stripes_[index] = std::make_unique<Stripe>(std::move(record), std::move(members));
-  for (uint32_t column = 0; column < stripes_[index]->shape().data; ++column) {
-    directory_.set_column(place_of(*stripes_[index], {column, 0}),
-                          stripes_[index]->cells_of(column));
-  }
+  publish_cells(*stripes_[index]);
   note_disks(*stripes_[index]);
   recount(*stripes_[index]);
   if (current_ != nullptr && current_->slow) {
@@ -331,8 +371,8 @@ void Layout::free_idle(uint64_t reserve) {
 }
 
 void Layout::recount(Stripe& stripe) {
-  const bool open =
-      (&stripe != source_ || source_takes_writes_) && stripe.grade() >= lowest_open_grade_;
+  const bool open = (&stripe != source_ || source_takes_writes_) && &stripe != frozen_ &&
+                    stripe.grade() >= lowest_open_grade_;
   set_offer(stripe, open && stripe.is_sound() ? stripe.free_pages() : 0);
 }
 
@@ -355,14 +395,8 @@ void Layout::note_disks(Stripe& stripe) {
 void Layout::free(Stripe& stripe) {
   CHECK(stripe.is_empty() && &stripe != source_);
   set_offer(stripe, 0);
-  if (current_ == &stripe) {
-    current_ = nullptr;
-  }
-  if (pledge_ == &stripe) {
-    pledge_ = nullptr;
-  }
-  if (newest_ == &stripe) {
-    newest_ = nullptr;
+  for (Stripe** special : {&current_, &newest_, &pledge_, &frozen_}) {
+    *special = *special == &stripe ? nullptr : *special;
   }
   context_.state.remove_stripe(stripe.index());  // Before its slabs go.
   unused_indexes_.push_back(stripe.index());

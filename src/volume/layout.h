@@ -34,7 +34,9 @@ class Layout {
 
   // Room in the stripes that take writes and are of grade `floor` or better, in pages.
   uint64_t room(Grade floor) const;
-  // The same for any grade, but without the scattered holes.
+  // For pages of this stripe. They get the RowPacker's row only if they all fit.
+  uint64_t room_for_moves_from(const Stripe& source) const;
+  // Room of any grade, but without the scattered holes.
   uint64_t dense_room() const;
   // And of that, what is not on donors with slow disks.
   uint64_t quick_room() const;
@@ -69,12 +71,17 @@ class Layout {
   // The one stripe that pages are being moved out of. It is not freed, even when empty.
   void set_source(Stripe* stripe, bool takes_writes);
   void free_if_empty(Stripe& stripe);
+  // The one stripe whose rows are being copied. It takes no writes. Null once it has been freed.
+  void set_frozen(Stripe* stripe);
+  Stripe* frozen() const { return frozen_; }
 
   bool can_add() const;
   // Stripes of small slabs have taken most of the places. The rest are left for local disk.
   bool is_short_of_stripes() const;
   // Null, and the members are freed, if the stripe cannot be recorded. The log says why.
   Stripe* add(Protection shape, Grade grade, Stripe::Members members);
+  // They must have every live row. Leaves the old members in their place, or else fails as above.
+  bool replace_members(Stripe& stripe, Newcomers& newcomers);
   // Takes up a stripe that an earlier process has left. They must come in the order of their
   // indexes, and then restore_pages(), before any other call.
   void restore(StripeRecord record, Stripe::Members members);
@@ -103,6 +110,7 @@ class Layout {
  private:
   Place place_of(const Stripe& stripe, Cell cell) const;
   Stripe& insert(StripeRecord record, Stripe::Members members);
+  void publish_cells(const Stripe& stripe);
   void vacate(std::optional<Place> place);
   // Tells the directory which members to read.
   void publish(const Stripe& stripe);
@@ -111,6 +119,7 @@ class Layout {
   void set_offer(Stripe& stripe, uint32_t pages);
   void note_disks(Stripe& stripe);
   uint64_t holes_being_filled() const;
+  uint32_t packers_pages() const;
   // How many rows of this stripe can be taken and still leave room for the pledge's pages, and for
   // the RowPacker to begin in.
   uint64_t rows_to_spare(const Stripe& stripe) const;
@@ -129,6 +138,7 @@ class Layout {
   std::array<uint64_t, 2> roomy_pages_{};  // By whether their stripes are slow.
   Stripe* current_ = nullptr;
   Stripe* newest_ = nullptr;
+  Stripe* frozen_ = nullptr;
   Stripe* pledge_ = nullptr;
   Stripe* source_ = nullptr;
   bool source_takes_writes_ = false;

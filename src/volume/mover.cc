@@ -266,8 +266,8 @@ void Mover::work(Instant now) {
       return;
     }
     const uint64_t room =
-        std::min(layout_.room(job.floor),
-                 job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX);
+        std::min({layout_.room(job.floor), layout_.room_for_moves_from(*job.stripe),
+                  job.reason == Reason::kSlowDonor ? layout_.quick_room() : UINT64_MAX});
     if (room <= pages_being_read_) {
       wait_for_room();
       return;
@@ -436,7 +436,7 @@ void Mover::Move::write(PageMask lost) {
   mover_->pages_being_read_ -= size_;
   mover_->page_outs_.submit_move(
       versions_, job_.floor, job_.replaces_slabs() ? Precedence::kRepair : Precedence::kOrdinary,
-      job_.reason == Reason::kRescue, *this);
+      job_.reason == Reason::kRescue ? PageOuts::Errand::kRescue : PageOuts::Errand::kMove, *this);
   mover_->context_.return_buffer(std::move(data_));
 }
 

@@ -43,12 +43,6 @@ bool is_up_to_disks(const Stripe& stripe, const Member& member) {
          !stripe.is_enough(stripe.members_where(is_in_memory));
 }
 
-// The next larger number with as many bits set.
-uint64_t next_combination(uint64_t bits) {
-  const uint64_t carried = bits + (bits & -bits);
-  return carried | ((bits ^ carried) >> (std::countr_zero(bits) + 2));
-}
-
 // The members behind a refusal whose grace has not run out. Asking starts it.
 MemberMask awaited(const Stripe& stripe) {
   return stripe.members_where([](const Member& member) {
@@ -214,7 +208,8 @@ void PageIns::plan(Batch& batch) {
     plan_page(batch, i);
   }
   for (const Request& request : std::span(requests_).first(request_count_)) {
-    const Asked asked{&batch, ++serial_, request.member_index, request.pages, request.sharers};
+    const Asked asked{&batch,        ++serial_,      request.member_index, request.member->slab(),
+                      request.pages, request.sharers};
     request.member->read(
         request.extents, batch.urgency, batch.tagging,
         [this, asked](Outcome outcome, Bytes data) { on_answer(asked, outcome, data); });
@@ -390,6 +385,11 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
         !layout_.pages().is_current(page.number, page.write_number)) {
       continue;
     }
+    Member& member =
+        layout_.find(layout_.pages().find(page.number)->place).stripe.member(asked.member_index);
+    if (member.slab() != asked.slab) {
+      continue;  // It has been replaced.
+    }
     if (outcome == Outcome::kOk) {
       take_copy(batch, i, asked.member_index, &payload[end - page_size]);
       continue;
@@ -400,8 +400,7 @@ void PageIns::on_answer(const Asked& asked, Outcome outcome, Bytes payload) {
       page.failed |= bit(asked.member_index);
       page.erred |= bit(asked.member_index);
     }
-    const Stripe& stripe = layout_.find(layout_.pages().find(page.number)->place).stripe;
-    blame(context_, stripe.member(asked.member_index), page.number);
+    blame(context_, member, page.number);
   }
   context_.wake();
 }

@@ -81,6 +81,7 @@ class PageIns {
     Batch* batch;
     uint64_t serial;
     unsigned member_index;
+    SlabId slab;
     PageMask pages;
     PageMask sharers;
   };

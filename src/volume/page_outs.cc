@@ -60,10 +60,11 @@ PageOuts::Batch* PageOuts::admit(size_t count, Completion& done) {
 }
 
 void PageOuts::submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
-                           bool is_rescue, Completion& done) {
+                           Errand errand, Completion& done) {
   Batch& batch = batches_.emplace_back(Batch{true, floor, take_spare()});
   batch.precedence = precedence;
-  batch.can_wait = !is_rescue;
+  batch.can_wait = errand != Errand::kRescue;
+  batch.is_packing = errand == Errand::kPacking;
   batch.wait_until = floor == kAnyGrade ? context_.now() + kMovePatience : Instant();
   for (const Version& version : pages) {
     seal_into(batch, version.page, version.data, version.write_number);
@@ -152,7 +153,12 @@ void PageOuts::dispatch() {
 
 Stripe* PageOuts::pick_for(const Batch& batch) {
   if (batch.is_move) {
-    return layout_.pick(batch.floor);
+    Stripe* const target = layout_.pick(batch.floor);
+    const auto entry = layout_.pages().find(batch.pages[*SetBits(batch.unsent)].number);
+    const bool may_go =
+        target == nullptr || batch.is_packing || !entry ||
+        layout_.room_for_moves_from(layout_.find(entry->place).stripe) >= target->shape().data;
+    return may_go ? target : nullptr;
   }
   const bool is_urgent = context_.hurry.sends_to_disk(context_.now());
   Stripe* const stripe = is_urgent ? urgent_.pick() : nullptr;

@@ -32,11 +32,12 @@ class PageOuts {
     uint64_t write_number;
     const std::byte* data;
   };
+  enum class Errand { kMove, kRescue, kPacking };
   // Rewrites pages to a stripe of grade `floor` or better. A page that has been overwritten or
   // discarded by then is left alone, and so are all for which there is no room. A rescue goes
   // round a late donor as soon as a page-out does, and other moves only after a second.
   void submit_move(std::span<const Version> pages, Grade floor, Precedence precedence,
-                   bool is_rescue, Completion& done);
+                   Errand errand, Completion& done);
 
   void abandon(Completion& done);
 
@@ -79,6 +80,7 @@ class PageOuts {
     PageMask unsent = 0;
     unsigned stalls = 0;
     bool can_wait = false;  // Neither a program nor a reclaim is waiting for it.
+    bool is_packing = false;
     Precedence precedence = Precedence::kOrdinary;
     Instant wait_until{};                    // For a move: how long it may wait for room.
     Instant hopeful_until{};                 // And for a late write, if it has nowhere else to go.

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "volume/recheck.h"
+#include "volume/vacancies.h"
 
 namespace spillway {
 namespace {
@@ -93,9 +94,9 @@ uint64_t Placer::bytes_on_disk() const {
 }
 
 // False if another volume has taken the room since this search began.
-bool Placer::claim_leases(const Plan& plan, Grade floor) const {
+bool Placer::claim_leases(const std::vector<Offer*>& donors, Grade floor) const {
   uint64_t more = 0;
-  for (const Offer* offer : plan.donors) {
+  for (const Offer* offer : donors) {
     more += offer->stage == Offer::Stage::kOpen ? offer->load.slab_size : 0;
   }
   const Budget::Share& share = context_.options.borrow_share;
@@ -219,7 +220,7 @@ void Placer::advance(Grade floor, bool only_quick) {
   if (plan && plan->grade >= floor && layout_.can_add()) {
     carry_out(*std::move(plan), floor);
   } else {
-    fail(floor);
+    do_without_a_stripe(floor);
   }
 }
 
@@ -280,18 +281,45 @@ bool Placer::reserve_disk(const Plan& plan) {
   return disk_ != nullptr;
 }
 
-void Placer::carry_out(Plan plan, Grade floor) {
-  if (!claim_leases(plan, floor)) {
-    return end_search();
+// True once all have granted their slabs. Otherwise it may have ended the search.
+bool Placer::lease_from(const std::vector<Offer*>& donors, Grade floor) {
+  if (!claim_leases(donors, floor)) {
+    end_search();
+    return false;
   }
   bool leased = true;
-  for (Offer* offer : plan.donors) {
+  for (Offer* offer : donors) {
     if (offer->stage == Offer::Stage::kOpen) {
       survey_->lease(*offer);
     }
     leased &= offer->stage == Offer::Stage::kLeased;
   }
-  if (!leased) {
+  return leased;
+}
+
+void Placer::do_without_a_stripe(Grade floor) {
+  const VacancySearch search(context_, layout_, *survey_, max_bytes_);
+  std::optional<Vacancies> vacancies;
+  if (!replacer_.is_busy()) {
+    vacancies = stuck_ ? search.for_repair() : std::nullopt;
+    vacancies = vacancies ? vacancies : search.for_recoding();
+  }
+  if (vacancies) {
+    if (!lease_from(vacancies->donors, floor)) {
+      return;
+    }
+    Newcomers newcomers;
+    auto offer = vacancies->donors.begin();
+    for (const unsigned i : SetBits(vacancies->members)) {
+      newcomers[i] = std::move((*offer++)->member);
+    }
+    replacer_.begin(*vacancies->stripe, std::move(newcomers));
+  }
+  fail(floor);
+}
+
+void Placer::carry_out(Plan plan, Grade floor) {
+  if (!lease_from(plan.donors, floor)) {
     return;
   }
   remember(plan.donors);

@@ -5,6 +5,7 @@
 
 #include "volume/disk_member.h"
 #include "volume/layout.h"
+#include "volume/member_replacer.h"
 #include "volume/plan.h"
 #include "volume/recoding.h"
 
@@ -13,8 +14,12 @@ namespace spillway {
 // Adds stripes to the layout, one at a time, for as long as somebody wants one.
 class Placer {
  public:
-  Placer(Context& context, DonorLinks& links, Layout& layout)
-      : context_(context), links_(links), layout_(layout), highest_limit_(links.leased_bytes()) {
+  Placer(Context& context, DonorLinks& links, Layout& layout, MemberReplacer& replacer)
+      : context_(context),
+        links_(links),
+        layout_(layout),
+        replacer_(replacer),
+        highest_limit_(links.leased_bytes()) {
     update_shares();
   }
 
@@ -50,7 +55,9 @@ class Placer {
   bool may_decide(Instant now);
   bool may_settle() const;
   uint64_t bytes_on_disk() const;
-  bool claim_leases(const Plan& plan, Grade floor) const;
+  bool claim_leases(const std::vector<Offer*>& donors, Grade floor) const;
+  bool lease_from(const std::vector<Offer*>& donors, Grade floor);
+  void do_without_a_stripe(Grade floor);
   bool reserve_disk(const Plan& plan);
   void carry_out(Plan plan, Grade floor);
   void remember(std::vector<Offer*>& donors);
@@ -61,6 +68,7 @@ class Placer {
   Context& context_;
   DonorLinks& links_;
   Layout& layout_;
+  MemberReplacer& replacer_;
   PlacementHistory history_;
   Recoding recoding_{layout_};
 

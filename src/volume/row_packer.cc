@@ -65,7 +65,8 @@ void RowPacker::complete(PageMask lost) {
   }
   size_t index = 0;
   std::erase_if(versions_, [&](const PageOuts::Version&) { return (lost & bit(index++)) != 0; });
-  page_outs_.submit_move(versions_, kAnyGrade, Precedence::kOrdinary, /*is_rescue=*/false, *this);
+  page_outs_.submit_move(versions_, kAnyGrade, Precedence::kOrdinary, PageOuts::Errand::kPacking,
+                         *this);
 }
 
 }  // namespace spillway

@@ -51,6 +51,13 @@ Stripe::Stripe(StripeRecord record, Members members)
   });
 }
 
+void Stripe::swap_members(Newcomers& newcomers, StripeRecord& record) {
+  for (auto& [i, newcomer] : newcomers) {
+    std::swap(members_[i], newcomer);
+  }
+  std::swap(record_, record);
+}
+
 void Stripe::record_damage() {
   const auto is_missing = [](const Member& one) {
     return one.was_missing || (one.link() != nullptr && one.standing == Standing::kGone);

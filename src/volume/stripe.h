@@ -24,6 +24,9 @@ enum class Grade : uint8_t {
 constexpr Grade kAnyGrade = Grade::kLocal;
 constexpr size_t kGrades = static_cast<size_t>(Grade::kWhole) + 1;
 
+// New slabs for a stripe, by the members that they are to replace.
+using Newcomers = std::map<unsigned, std::unique_ptr<Member>>;
+
 // The room for one page in a stripe.
 struct Cell {
   uint32_t column;
@@ -48,6 +51,9 @@ class Stripe {
   // It was made within the borrower's zone, when neither the others nor local disk had room.
   bool is_last_resort() const { return grade_ == kAnyGrade && shape_.spare > 0; }
   Member& member(unsigned i) const { return *members_[i]; }
+  const StripeRecord& record() const { return record_; }
+  // `record` names them, and has the same cells. Both arguments are left with the old ones.
+  void swap_members(Newcomers& newcomers, StripeRecord& record);
 
   // The members for which `test` holds.
   template <typename Test>
@@ -144,7 +150,7 @@ class Stripe {
   // For the Mover.
   Instant rest_until{};
   unsigned failed_passes = 0;
-  // For the StripeChecker.
+  // For the StripeChecker and the MemberReplacer.
   Instant check_after{};
 
  private:

@@ -30,11 +30,15 @@ void StripeChecker::step(bool may_begin) {
   if (stripe == nullptr) {
     return end();
   }
-  if (sample_ && (!sample_->has_every_copy() || !sample_->find_flaws(sealer_, code_).empty())) {
+  if (sample_ && !act_on_sample(*stripe)) {
     stripe->check_after = context_.now() + kRestAfterFailedCheck;
     return end();
   }
+  if (check_->stage == Stage::kMending) {
+    return context_.wake();
+  }
   if (uint32_t cursor = check_->cursor; stripe->next_live(cursor)) {
+    check_->cursor_before_sample = check_->cursor;
     sample_.emplace(context_, layout_, *stripe, check_->cursor, kMaxBatchPages);
     return;
   }
@@ -44,10 +48,28 @@ void StripeChecker::step(bool may_begin) {
   end();
 }
 
+bool StripeChecker::act_on_sample(Stripe& stripe) {
+  if (!sample_->has_every_copy()) {
+    return false;
+  }
+  if (check_->stage == Stage::kMending) {
+    check_->stage = Stage::kReadingAgain;
+    check_->cursor = check_->cursor_before_sample;
+    return true;
+  }
+  if (sample_->find_flaws(sealer_, code_).empty()) {
+    check_->stage = Stage::kReading;
+    return true;
+  }
+  return std::exchange(check_->stage, Stage::kMending) == Stage::kReading &&
+         sample_->mend(stripe, sealer_, code_);
+}
+
 void StripeChecker::begin() {
   const Instant now = context_.now();
   layout_.for_each_stripe([&](const Stripe& stripe) {
-    if (!check_ && now >= stripe.check_after && is_only_suspect(stripe)) {
+    if (!check_ && &stripe != layout_.frozen() && now >= stripe.check_after &&
+        is_only_suspect(stripe)) {
       check_ = Check{stripe.index(), stripe.member(0).slab(), now};
     }
   });
@@ -56,8 +78,9 @@ void StripeChecker::begin() {
 Stripe* StripeChecker::unchanged_stripe(const Check& check) const {
   Stripe* const stripe = layout_.stripe_at(check.stripe_index);
   const auto has_changed = [&](const Member& one) { return one.standing_since > check.began; };
-  const bool is_same = stripe != nullptr && stripe->member(0).slab() == check.first_slab &&
-                       is_only_suspect(*stripe) && stripe->members_where(has_changed) == 0;
+  const bool is_same = stripe != nullptr && stripe != layout_.frozen() &&
+                       stripe->member(0).slab() == check.first_slab && is_only_suspect(*stripe) &&
+                       stripe->members_where(has_changed) == 0;
   return is_same ? stripe : nullptr;
 }
 

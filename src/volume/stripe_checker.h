@@ -11,6 +11,7 @@ namespace spillway {
 //
 // It reads every live row of one such stripe from every member. The stripe takes no writes
 // meanwhile, so if all rows are right, and no member's standing has changed, the stripe is whole.
+// Rows that a stale member lacks are written there, and then read once more.
 class StripeChecker {
  public:
   StripeChecker(Context& context, Layout& layout, Sealer& sealer, ErasureCode& code)
@@ -20,16 +21,22 @@ class StripeChecker {
   void step(bool may_begin);
 
  private:
+  enum class Stage { kReading, kMending, kReadingAgain };
+
   struct Check {
     uint32_t stripe_index;
     SlabId first_slab;  // Tells the stripe from a later one with its index.
     Instant began;
     uint32_t cursor = 0;
+    uint32_t cursor_before_sample = 0;
+    Stage stage = Stage::kReading;
   };
 
   void begin();
   // Null if it is gone, or anything has happened to its members since the check began.
   Stripe* unchanged_stripe(const Check& check) const;
+  // False if the check has failed.
+  bool act_on_sample(Stripe& stripe);
   void end();
 
   Context& context_;

@@ -59,7 +59,7 @@ size_t StripeRecord::changing_size(size_t cell_count) {
 }
 
 Status StripeRecord::write(StateStore& store, const std::string& name,
-                           const StripeDescription& stripe) {
+                           const StripeDescription& stripe, const StripeRecord* like) {
   std::vector<std::byte> fixed(sizeof(StoredStripe) + stripe.members.size() * sizeof(StoredMember));
   const StoredStripe stored{stripe.index, stripe.rows, static_cast<uint16_t>(stripe.shape.data),
                             static_cast<uint16_t>(stripe.shape.spare),
@@ -68,6 +68,9 @@ Status StripeRecord::write(StateStore& store, const std::string& name,
   for (const auto& [donor, id, size] : stripe.members) {
     const StoredMember member{donor.value_or(Address()), donor.has_value(), id, size};
     next = std::ranges::copy(bytes_of(member), next).out;
+  }
+  if (like != nullptr) {
+    return StateFile::write(store, name, fixed, like->file_.changing());
   }
   std::vector<std::byte> changing(changing_size(stripe.cell_count()));
   std::ranges::copy(bytes_of(Totals{CheckedNumber()}), changing.begin());

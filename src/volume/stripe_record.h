@@ -47,8 +47,9 @@ using WitnessedCells = std::array<SetChecksum*, 2>;
 // after every instruction. Cells are numbered column after column.
 class StripeRecord {
  public:
-  // With no live cells.
-  static Status write(StateStore& store, const std::string& name, const StripeDescription& stripe);
+  // With the cells of `like`, or else with no live ones.
+  static Status write(StateStore& store, const std::string& name, const StripeDescription& stripe,
+                      const StripeRecord* like = nullptr);
   // Fails, and changes nothing, if any of it is damaged.
   static Result<StripeRecord> open(StateStore& store, const std::string& name);
   // Its part, when it was opened, in the checksum of all the volume's cells.

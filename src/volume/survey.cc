@@ -283,6 +283,12 @@ bool Survey::is_late(const Address& donor) const {
   });
 }
 
+bool Survey::has_ruled_out(const Address& donor) const {
+  return probed_.contains(donor) && std::ranges::none_of(offers_, [&](const auto& offer) {
+           return offer->link->address() == donor;
+         });
+}
+
 bool Survey::is_awaited(const Offer& offer) const {
   // A host that took long to answer a probe gets as long again for a lease.
   const Duration patience = std::max(kLeasePatience, offer.leasing_since - started_);

@@ -61,6 +61,8 @@ class Survey {
   bool awaits_last_donors() const;
   // Whether it has been asked, has yet to answer, and has not been given up.
   bool is_late(const Address& donor) const;
+  // Whether it has been asked, and has nothing to offer.
+  bool has_ruled_out(const Address& donor) const;
   // How many racks the cluster seems to have, up to the width of a stripe.
   size_t rack_count() const;
   Instant started() const { return started_; }

@@ -30,7 +30,8 @@ struct Parts {
         page_ins(context, layout, sealer, code),
         page_outs(context, layout, sealer, code),
         recalls(context, layout),
-        placer(context, links, layout),
+        replacer(context, layout, sealer, code),
+        placer(context, links, layout, replacer),
         mover(context, layout, page_ins, page_outs, placer),
         packer(context, layout, page_ins, page_outs),
         checker(context, layout, sealer, code),
@@ -44,6 +45,7 @@ struct Parts {
   PageIns page_ins;
   PageOuts page_outs;
   Recalls recalls;
+  MemberReplacer replacer;
   Placer placer;
   Mover mover;
   RowPacker packer;
@@ -258,6 +260,7 @@ class StripedVolume final : public Volume {
       parts.layout.review();
     }
     parts.recalls.step(changed);
+    parts.replacer.step();
     parts.page_ins.step(changed);
 
     const bool tidy = now >= next_housekeeping_;

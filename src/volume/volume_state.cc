@@ -7,6 +7,8 @@ namespace {
 
 constexpr const char* kRootFile = "volume";
 constexpr const char* kZonesFile = "zones";
+// It means nothing until it has been renamed.
+constexpr const char* kNextStripeFile = "next-stripe";
 constexpr std::string_view kStripeFilePrefix = "stripe-";
 constexpr std::string_view kDonorFilePrefix = "donor-";
 
@@ -198,6 +200,20 @@ Result<StripeRecord> VolumeState::add_stripe(const StripeDescription& stripe) {
   } else {
     remove_stripe(stripe.index);
   }
+  return record;
+}
+
+Result<StripeRecord> VolumeState::rewrite_stripe(const StripeRecord& old,
+                                                 const StripeDescription& stripe) {
+  TRY(StripeRecord::write(*store_, kNextStripeFile, stripe, &old));
+  TRY_ASSIGN(StripeRecord record, StripeRecord::open(*store_, kNextStripeFile));
+  MemberMask staying = 0;
+  for (unsigned i = 0; i < stripe.members.size(); ++i) {
+    staying |= stripe.members[i].id == old.description().members[i].id ? bit(i) : 0;
+  }
+  record.set_bad_members(old.damaged_members() & staying, old.missing_members() & staying);
+  TRY(store_->rename(kNextStripeFile, stripe_file(stripe.index)));
+  record.settle(witnessed_cells());
   return record;
 }
 

@@ -59,6 +59,8 @@ class VolumeState {
 
   // These fail only for want of memory or descriptors, or if the store has been deleted.
   Result<StripeRecord> add_stripe(const StripeDescription& stripe);
+  // With other members, and the same cells. The old record must not be changed afterwards.
+  Result<StripeRecord> rewrite_stripe(const StripeRecord& old, const StripeDescription& stripe);
   Status save_donor(const Address& address, const DonorRecord& donor);
   Status save_zones(const HostZones& zones);
 

@@ -29,6 +29,26 @@ TEST_P(Recoding, FollowsOneDonorsPauseInAPoolThatWasHalfEmpty) {
   EXPECT_TRUE(volume.read_all());
 }
 
+TEST(LastSlabs, AreMadeAnewIfAnotherVolumeHasTakenThem) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    TestCluster cluster({.donors = 6, .racks = 6, .slabs_each = 16, .seed = seed});
+    CheckedVolume volume(cluster, "4+2");
+    volume.machine().disk().limit = seed % 2 * kGiB;
+    ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8 * kStripePages)));
+    cluster.machine(0).pause();
+    cluster.world().run_for(30s);
+    CheckedVolume rival(cluster);
+    ASSERT_TRUE(rival.write(CheckedVolume::range(0, 2 * kTestSlabPages)));
+    cluster.machine(0).resume();
+    EXPECT_TRUE(
+        cluster.world().run_until([&] { return volume.stats().makeshift_bytes == 0; }, 1min))
+        << seed;
+    cluster.crash(1);
+    cluster.crash(2);
+    EXPECT_TRUE(volume.read_all());
+  }
+}
+
 TEST(LastSlabs, AreLentToARepairThatGivesThemBackHoweverMuchIsWritten) {
   TestCluster cluster({.donors = 6, .racks = 6, .slabs_each = 2});
   CheckedVolume volume(cluster, "4+2");

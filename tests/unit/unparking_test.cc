@@ -116,9 +116,16 @@ TEST_P(FullDisks, ATornSlabWithWrongBytesNeverCountsAsProtection) {
     ASSERT_TRUE(
         world.run_until([&] { return cluster.donor(donor).stats().read_bytes >= bytes; }, 10s));
     restart_with_flipped_bytes();
-    world.run_for(30s);
-    ASSERT_EQ(volume.stats().degraded_bytes, volume.stored_bytes());
-    restart_with_flipped_bytes();
+    ASSERT_TRUE(
+        volume.becomes_whole());  // So they have been mended, and the others can go at once.
+    for (size_t other = 0; other < shape.spare; ++other) {
+      cluster.machine(other).pause();
+    }
+    ASSERT_TRUE(volume.read_all());
+    ASSERT_EQ(volume.stats().pages_damaged, 0);
+    for (size_t other = 0; other < shape.spare; ++other) {
+      cluster.machine(other).resume();
+    }
     ASSERT_TRUE(volume.becomes_whole());
   }
 }

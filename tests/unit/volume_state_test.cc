@@ -57,6 +57,9 @@ class ExhaustibleStore final : public StateStore {
     return is_full ? error_from_errno(ENOSPC, name) : store_.write(name, contents);
   }
   Result<MappedFile> map(const std::string& name) override { return store_.map(name); }
+  Status rename(const std::string& from, const std::string& to) override {
+    return store_.rename(from, to);
+  }
   void remove(const std::string& name) override { store_.remove(name); }
 
   bool is_full = false;
@@ -318,10 +321,13 @@ TEST_F(LastingState, RemembersWhichCopiesAreDamaged) {
   CheckedVolume volume(cluster_, options_, &store_);
   ASSERT_TRUE(volume.write(CheckedVolume::range(0, 8)));
   volume.machine().disk().limit = 0;  // So that there is no room for a repair.
-  cluster_.machine(0).memory().slabs().front().front() ^= std::byte{1};
+  const auto first_byte = [this] { return &cluster_.machine(0).memory().slabs().front().front(); };
+  const std::byte right = *first_byte();
+  *first_byte() ^= std::byte{1};
   ASSERT_TRUE(volume.read_all());
   volume.revive();
-  EXPECT_FALSE(volume.becomes_whole(10s));
+  ASSERT_TRUE(cluster_.world().run_until([&] { return volume.stats().degraded_bytes == 0; }, 10s));
+  EXPECT_EQ(*first_byte(), right);
 }
 
 TEST_F(LastingState, NoWriteNumberOrEpochIsUsedByTwoProcesses) {

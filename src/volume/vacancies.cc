@@ -1,0 +1,110 @@
+#include "volume/vacancies.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/bits.h"
+
+namespace spillway {
+namespace {
+
+bool can_stand_in(const DonorLink& donor, unsigned vacancy,
+                  const std::vector<const DonorLink*>& holders, Protection shape) {
+  const Site& site = donor.site();
+  const Site& former = holders[vacancy]->site();
+  return std::ranges::all_of(holders, [&](const DonorLink* const& other) {
+    return other == nullptr || &other == &holders[vacancy] ||
+           (site.host != other->site().host &&
+            (site.rack == former.rack || site.rack != other->site().rack) &&
+            (site.zone == former.zone ||
+             !donor.shares_a_zone_with(*other, shape, Racks::Outside::kKnown)));
+  });
+}
+
+bool is_away(const Member& member) {
+  return member.link() != nullptr && (member.is_gone() || member.reach() >= Reach::kSilent);
+}
+
+}  // namespace
+
+std::optional<Vacancies> VacancySearch::for_repair() const {
+  const std::vector<Offer*> offers = survey_.usable();
+  std::optional<Vacancies> found;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    if (!found && !offers.empty()) {
+      found = match(stripe, stripe.members_where(is_away), offers);
+    }
+  });
+  return found;
+}
+
+std::optional<Vacancies> VacancySearch::for_recoding() const {
+  const Protection shape = context_.options.protection;
+  std::vector<Offer*> offers = survey_.usable();
+  uint64_t free_slabs = 0;
+  for (const Offer* offer : offers) {
+    free_slabs += offer->load.room / offer->load.slab_size;
+  }
+  if (!shape.is_coded() || offers.size() >= shape.width() || free_slabs < shape.width()) {
+    return std::nullopt;
+  }
+  std::set<const DonorLink*> full;
+  layout_.for_each_stripe([&](const Stripe& stripe) {
+    for (const unsigned i : SetBits(copies_on_full_donors(stripe))) {
+      full.insert(stripe.member(i).link());
+    }
+  });
+  if (offers.size() + full.size() < shape.width()) {
+    return std::nullopt;
+  }
+  std::erase_if(offers, std::mem_fn(&Offer::is_last_slab));
+  std::optional<Vacancies> found;
+  layout_.for_each_stripe([&](Stripe& stripe) {
+    for (const unsigned i : SetBits(found ? 0 : copies_on_full_donors(stripe))) {
+      found = found ? found : match(stripe, bit(i), offers);
+    }
+  });
+  return found;
+}
+
+MemberMask VacancySearch::copies_on_full_donors(const Stripe& stripe) const {
+  if (stripe.shape().is_coded() || !stripe.is_sound()) {
+    return 0;
+  }
+  return stripe.members_where([this](const Member& one) {
+    return one.link() != nullptr && survey_.has_ruled_out(one.link()->address());
+  });
+}
+
+std::optional<Vacancies> VacancySearch::match(Stripe& stripe, MemberMask members,
+                                              const std::vector<Offer*>& offers) const {
+  const MemberMask others = low_bits(stripe.shape().width()) & ~members;
+  const MemberMask answering =
+      stripe.members_where([](const Member& one) { return !one.is_gone() && one.can_ask(); });
+  if (members == 0 || (others & ~answering) != 0 || !stripe.is_enough(others) ||
+      stripe.live_pages() == 0 || stripe.unreadable_pages() != 0 ||
+      context_.now() < stripe.check_after) {
+    return std::nullopt;
+  }
+  Vacancies found{&stripe, members};
+  uint64_t max_bytes = max_bytes_;
+  std::vector<const DonorLink*> holders(stripe.shape().width());
+  for (unsigned i = 0; i < holders.size(); ++i) {
+    holders[i] = stripe.member(i).link();
+  }
+  for (const unsigned i : SetBits(found.members)) {
+    const auto offer = std::ranges::find_if(offers, [&](const Offer* one) {
+      return one->load.slab_size == stripe.member(i).size() && one->load.slab_size <= max_bytes &&
+             can_stand_in(*one->link, i, holders, stripe.shape());
+    });
+    if (offer == offers.end()) {
+      return std::nullopt;
+    }
+    found.donors.push_back(*offer);
+    holders[i] = (*offer)->link.get();
+    max_bytes -= (*offer)->load.slab_size;
+  }
+  return found;
+}
+
+}  // namespace spillway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "volume/layout.h"
+#include "volume/survey.h"
+
+namespace spillway {
+
+// Some members of one stripe, and a donor to take the place of each. They are sought when the pool
+// has no room for a whole stripe, and leave this one spread no worse than it was.
+struct Vacancies {
+  Stripe* stripe;
+  MemberMask members;
+  std::vector<Offer*> donors;  // In the order of the members.
+};
+
+class VacancySearch {
+ public:
+  // `max_bytes` is what the volume may still borrow.
+  VacancySearch(const Context& context, const Layout& layout, const Survey& survey,
+                uint64_t max_bytes)
+      : context_(context), layout_(layout), survey_(survey), max_bytes_(max_bytes) {}
+
+  // Members that are gone, or whose donors are away.
+  std::optional<Vacancies> for_repair() const;
+  // A copy on a full donor, which a coded stripe would need a slab of. See Recoding.
+  std::optional<Vacancies> for_recoding() const;
+
+ private:
+  std::optional<Vacancies> match(Stripe& stripe, MemberMask members,
+                                 const std::vector<Offer*>& offers) const;
+  MemberMask copies_on_full_donors(const Stripe& stripe) const;
+
+  const Context& context_;
+  const Layout& layout_;
+  const Survey& survey_;
+  uint64_t max_bytes_;
+};
+
+}  // namespace spillway
