@@ -24,10 +24,11 @@ void Sealer::Close::operator()(gcry_cipher_hd_t cipher) const {
 Seal Sealer::seal(PageNumber page, const std::byte* plain, std::byte* sealed) {
   if (last_write_number_ % kWritesPerBlock == 0) {
     CHECK(blocks_taken_ != nullptr);
-    for (CheckedNumber* witnessed : blocks_witnessed_) {
-      witnessed->increment();
+    const uint64_t block = blocks_taken_->increment();
+    for (CheckedNumber* record : records_) {
+      record->raise_to(block + 1);
     }
-    last_write_number_ = blocks_taken_->increment() * kWritesPerBlock;
+    last_write_number_ = block * kWritesPerBlock;
   }
   CHECK(last_write_number_ < kMaxWriteNumber);
   Seal seal{.write_number = ++last_write_number_};

@@ -34,16 +34,16 @@ class Sealer {
   static constexpr uint64_t kWritesPerGeneration = bit(36);
 
   // All the sealers with one key must count in the same `blocks_taken`. Without it, it only
-  // unseals. They count in `blocks_witnessed` first, so those are never the lower.
+  // unseals. Before they use a block they raise each of `records` to that count, in turn.
   Sealer(const SealKey& key, size_t page_size, CheckedNumber* blocks_taken = nullptr,
-         std::vector<CheckedNumber*> blocks_witnessed = {})
+         std::vector<CheckedNumber*> records = {})
       : key_(key),
         page_size_(page_size),
         blocks_taken_(blocks_taken),
-        blocks_witnessed_(std::move(blocks_witnessed)) {}
+        records_(std::move(records)) {}
 
   // Another sealer, for another thread, that never uses the same write number. Thread-safe.
-  Sealer sibling() const { return {key_, page_size_, blocks_taken_, blocks_witnessed_}; }
+  Sealer sibling() const { return {key_, page_size_, blocks_taken_, records_}; }
 
   Seal seal(PageNumber page, const std::byte* plain, std::byte* sealed);
   // The two may be the same. On failure `plain` holds garbage.
@@ -65,7 +65,7 @@ class Sealer {
   SealKey key_;
   size_t page_size_;
   CheckedNumber* blocks_taken_;
-  std::vector<CheckedNumber*> blocks_witnessed_;
+  std::vector<CheckedNumber*> records_;
   uint64_t last_write_number_ = 0;
   // By the generation's low bits. Made on first use, since most volumes never store a page.
   std::array<Cipher, 16> ciphers_;

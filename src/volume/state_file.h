@@ -64,6 +64,12 @@ class CheckedNumber {
   bool is_sound() const { return word_ == word_for(value()); }
   uint64_t value() const { return std::atomic_ref(word_).load() & kValueBits; }
   void set(uint64_t value) { store_in_order(word_, word_for(value)); }
+  void raise_to(uint64_t least) {
+    const std::atomic_ref word(word_);
+    uint64_t seen = word.load();
+    while ((seen & kValueBits) < least && !word.compare_exchange_weak(seen, word_for(least))) {
+    }
+  }
   // Returns the value from before.
   uint64_t increment() {
     const std::atomic_ref word(word_);

@@ -61,8 +61,9 @@ Result<VolumeState> VolumeState::open(const Environment& env, const VolumeOption
 Sealer VolumeState::new_sealer() const {
   return {constants_.seal_key,
           constants_.page_size,
-          &counters().write_blocks_taken,
-          {&witnesses_[0]->write_blocks_taken, &witnesses_[1]->write_blocks_taken}};
+          write_blocks_taken_.get(),
+          {&witnesses_[0]->write_blocks_taken, &witnesses_[1]->write_blocks_taken,
+           &counters().write_blocks_taken}};
 }
 
 void VolumeState::witness_epoch() {
@@ -90,19 +91,17 @@ Status VolumeState::agree_with_witnesses(uint64_t sum_of_cells) {
         "its files have been put back from an older copy, and would give stale pages. Delete the "
         "folder to begin an empty volume");
   }
-  const auto catch_up = [](CheckedNumber& number, const CheckedNumber& other) {
-    number.set(std::max(number.value(), other.value()));
-  };
   for (Witness* witness : witnesses_) {
     witness->cells.settle_on(sum_of_cells);
-    catch_up(filed.write_blocks_taken, witness->write_blocks_taken);
-    catch_up(filed.epoch, witness->epoch);
+    filed.write_blocks_taken.raise_to(witness->write_blocks_taken.value());
+    filed.epoch.raise_to(witness->epoch.value());
   }
   for (Witness* witness : witnesses_) {
-    catch_up(witness->write_blocks_taken, filed.write_blocks_taken);
-    catch_up(witness->epoch, filed.epoch);
+    witness->write_blocks_taken.raise_to(filed.write_blocks_taken.value());
+    witness->epoch.raise_to(filed.epoch.value());
     store_in_order(witness->is_set, 1);
   }
+  write_blocks_taken_ = std::make_unique<CheckedNumber>(filed.write_blocks_taken.value());
   return {};
 }
 

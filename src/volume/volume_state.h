@@ -101,6 +101,8 @@ class VolumeState {
   Changing* changing_ = nullptr;  // In the root file.
   std::array<MappedFile, 2> witness_memory_;
   std::array<Witness*, 2> witnesses_{};  // The one that is less easily left behind comes first.
+  // The count that this process goes by, which no write to its files can turn back.
+  std::unique_ptr<CheckedNumber> write_blocks_taken_;
   std::optional<Remains> remains_;
 };
 

@@ -330,6 +330,18 @@ TEST_F(LastingState, RemembersWhichCopiesAreDamaged) {
   EXPECT_EQ(*first_byte(), right);
 }
 
+TEST_F(LastingState, NoWriteNumberIsUsedAgainIfFilesArePutBackUnderARunningVolume) {
+  const VolumeState state = *VolumeState::open(with(store_), options_);
+  std::array<std::byte, kTestPageSize> page{};
+  const auto seal_one = [&] {
+    return uint64_t{state.new_sealer().seal(PageNumber{}, page.data(), page.data()).write_number};
+  };
+  const std::vector<std::byte> copy = files_of(store_).at("volume");
+  const uint64_t used = seal_one();
+  std::ranges::copy(copy, store_.map("volume")->bytes.begin());
+  EXPECT_GT(seal_one(), used);
+}
+
 TEST_F(LastingState, NoWriteNumberOrEpochIsUsedByTwoProcesses) {
   std::array<std::byte, kTestPageSize> page{};
   std::set<uint64_t> write_numbers;
