@@ -2,8 +2,8 @@
 
 Status: open. Found by: the fix of [bug 836](bug-836-lowering-the-limit-kills.md), whose remainder it is.
 
-**How it shows.** On cgroup v2, swap is full or stalled. The owner writes a limit under what is resident, as systemd's reload does if the container is past its limit. The kernel kills it.
+**How it shows.** On cgroup v2, the owner writes a limit under what is resident, and swap cannot take the difference. If the agent is away or late, and the container was not yet waiting, the kernel kills it.
 
-**Cause.** That write reclaims, and kills if it cannot. fanotify does not tell the guard what is about to be written, so to refuse it would also refuse the owner who comes to raise the limit.
+**Cause.** That write reclaims, and kills if it cannot, unless the adviser has raised `memory.max` again by then. The guard shields only a container that the adviser has seen wait, and only for a moment.
 
-**Test.** `limit_can_be_lowered_while_swap_is_full` in `tests/swap/open_bugs.sh`, an expected failure.
+**Test.** `limit_can_be_lowered_in_full_swap_without_an_agent` in `tests/swap/open_bugs.sh`, an expected failure.

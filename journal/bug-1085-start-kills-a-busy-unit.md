@@ -1,6 +1,6 @@
 # Bug 1085: A stop and a start kill a busy unit that has a `MemorySwapMax=`
 
-Status: open. Found by: an independent check of the operator's tools.
+Status: fixed. Found by: an independent check of the operator's tools.
 
 **How it shows.** A unit with 64M as both `MemoryMax=` and `MemorySwapMax=`, as Docker's have, works through 200 MiB. Soon after `systemctl stop spillway`
 and `systemctl start spillway`, the kernel kills it. That happened in 2 of 12 rounds.
@@ -8,6 +8,6 @@ and `systemctl start spillway`, the kernel kills it. That happened in 2 of 12 ro
 **Cause.** The fix of [bug 964](bug-964-raised-limit-outlasts-the-job.md) gives the unit its limit back by `systemctl set-property`, once it is paging again.
 So Spillway itself sets off [bug 1001](bug-1001-set-property-kills.md): systemd writes `memory.swap.max` too.
 
-**A possible fix,** not tried. Give the limit back only when the unit has ended, or set `MemorySwapMax=infinity` in the same call.
+**Fix.** That of bug 1001.
 
-**Test.** `tests/package/test_start_beside_busy_unit.py`, an expected failure. The agent races the kernel, so it can pass.
+**Test.** `tests/package/test_start_beside_busy_unit.py`.

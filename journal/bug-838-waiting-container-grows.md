@@ -14,6 +14,7 @@ Version 1's rule was not taken over. It keeps a sixteenth of the swap free, so a
 
 **Cost.** A runtime shows such a container as paused, and may refuse `exec`. It stays frozen while the agent is away. A pause that its owner adds in that time is undone by the next agent.
 
-**What is left.** Each thread can still take a huge page past the limit, so see [bug 1020](bug-1020-limit-written-while-no-page-can-leave.md).
+**The reload.** Freezing alone failed: each thread still takes a huge page past the limit, and systemd's write of that limit killed a job that was 1.5 MiB over.
+So [the guard](bug-836-lowering-the-limit-kills.md) makes a waiting container immune to the OOM killer during such a write. That needs `CAP_SYS_RESOURCE`, and leaves a report in the kernel's log.
 
-**Tests.** `waiting_container_keeps_to_its_limit` and `owners_pause_outlasts_the_wait` in `tests/swap/held_limits.sh`.
+**Tests.** `waiting_container_keeps_to_its_limit`, `limit_can_be_written_while_it_waits` and `owners_pause_outlasts_the_wait` in `tests/swap/held_limits.sh`.

@@ -185,8 +185,7 @@ bool AdvisedContainer::look(Instant now, bool swap_is_nearly_full) {
   if (is_time_to_start_aging(record_.stats) && !std::exchange(has_started_aging_, true)) {
     reclaimers_.run(cgroup_, mark_pages_unused);
   }
-  const bool may_page_out = !is_being_killed_ && !(is_out_of_swap_ && brake_.is_frozen());
-  reclaimers_.assign(cgroup_, may_page_out ? advice_.reclaimers : 0);
+  reclaimers_.assign(cgroup_, may_page_out() ? advice_.reclaimers : 0);
   const Duration rest = room_for_fallocate_ == 0 ? advice_.next_look : kBusyInterval;
   // On a common beat, so that quiet containers share one wake-up.
   next_look_ = now - now.time_since_epoch() % rest + rest;
@@ -208,6 +207,12 @@ void AdvisedContainer::observe(Instant now, bool swap_is_nearly_full) {
   seen_.now = now;
   seen_.charges = charges;
   seen_.swap_is_nearly_full = swap_is_nearly_full;
+}
+
+// Pages that have been written to swap leave only when reclaim meets them again.
+bool AdvisedContainer::may_page_out() const {
+  const bool has_written_pages = cgroup_->version() == 2 && seen_.usage.in_transit > kLoweringStep;
+  return !is_being_killed_ && (has_written_pages || !is_out_of_swap_ || !brake_.is_frozen());
 }
 
 void AdvisedContainer::stop_holding() {
@@ -383,7 +388,8 @@ void AdvisedContainer::choose_excess() {
 
 Status AdvisedContainer::apply_settings() {
   // A call that was under way when the container was frozen needs room to end.
-  const uint64_t quota = brake_.is_frozen() ? backstop_for(record_.swap_quota) : record_.swap_quota;
+  const bool needs_room = cgroup_->version() == 1 && brake_.is_frozen();
+  const uint64_t quota = needs_room ? backstop_for(record_.swap_quota) : record_.swap_quota;
   const SwapTerms terms{allowance(), record_.imposed, quota, host_.compressed_tier,
                         advice_.is_full};
   const uint64_t throttle = terms.allowance.throttle_from();

@@ -60,6 +60,7 @@ class AdvisedContainer {
 
   Allowance allowance() const;
   void observe(Instant now, bool swap_is_nearly_full);
+  bool may_page_out() const;
   void stop_holding();
   bool look_after_release(Instant now);
   bool check_on_owner();

@@ -12,6 +12,8 @@
 
 #include "adviser/homecoming.h"
 #include "adviser/settings.h"
+#include "container/cgroups/oom_shield.h"
+#include "container/openings.h"
 #include "os/pid_file.h"
 #include "os/pidfd.h"
 #include "os/swap_safety.h"
@@ -20,8 +22,9 @@
 namespace spillway::adviser {
 namespace {
 
-constexpr uint64_t kGuardedEvents = FAN_OPEN_PERM | FAN_MODIFY;
+constexpr uint64_t kGuardedEvents = FAN_OPEN_PERM | FAN_MODIFY | FAN_CLOSE_WRITE;
 constexpr Duration kPatienceWithAdviser = 500ms;
+constexpr Duration kPatienceWithWriter = 30s;
 constexpr Duration kWaitWhileHolding = 2ms;
 constexpr Duration kPruneInterval = 250ms;
 constexpr Duration kPatienceWithPredecessor = 5s;
@@ -49,6 +52,9 @@ class Guard {
     ino_t swap_limit_inode = inode_of(swap_limit);
     Instant hold_until{};
     std::vector<Fd> held;  // Openings of memory.swap.max.
+    std::unique_ptr<OomShield> shield;
+    Instant shield_until{};
+    std::set<pid_t> writers;  // Threads for whose write of memory.max the shield is up.
   };
 
   void take_messages();
@@ -56,6 +62,9 @@ class Guard {
   void prune();
   bool mark(const Ward& ward, unsigned action) const;
   void take(const fanotify_event_metadata& event);
+  static void open_swap(const Ward& ward);
+  static void prepare_for_limit(Ward& ward, pid_t opener);
+  void lower_shield(Ward& ward) const;
   bool awaits_adviser(const Ward& ward) const;
   void allow(const Fd& opened) const;
 
@@ -67,8 +76,8 @@ class Guard {
 };
 
 void Guard::take_turn() {
-  const bool holds =
-      std::ranges::any_of(wards_, [](const Ward& ward) { return !ward.held.empty(); });
+  const bool holds = std::ranges::any_of(
+      wards_, [](const Ward& ward) { return !ward.held.empty() || ward.shield; });
   std::array waits{pollfd{events_.get(), POLLIN}, pollfd{agent_.get(), POLLIN}};
   ::poll(waits.data(), waits.size(),
          static_cast<int>((holds ? kWaitWhileHolding : kPruneInterval) / 1ms));
@@ -78,6 +87,9 @@ void Guard::take_turn() {
   for (Ward& ward : wards_) {
     if (!ward.held.empty() && !awaits_adviser(ward)) {
       std::ranges::for_each(std::exchange(ward.held, {}), std::bind_front(&Guard::allow, this));
+    }
+    if (ward.shield) {
+      lower_shield(ward);
     }
   }
   if (waits[1].revents != 0) {
@@ -118,7 +130,8 @@ Status Guard::add(const Path& path) {
 void Guard::prune() {
   pruned_at_ = monotonic_now();
   wards_.remove_if([this](const Ward& ward) {
-    if (!ward.held.empty() || (has_record(ward.cgroup.folder()) && !ward.cgroup.removed())) {
+    if (!ward.held.empty() || ward.shield ||
+        (has_record(ward.cgroup.folder()) && !ward.cgroup.removed())) {
       return false;
     }
     mark(ward, FAN_MARK_REMOVE);
@@ -139,23 +152,57 @@ void Guard::take(const fanotify_event_metadata& event) {
   const auto ward = std::ranges::find_if(wards_, [&](const Ward& each) {
     return each.limit_inode == inode || each.swap_limit_inode == inode;
   });
-  const bool is_foreign =
-      ward != wards_.end() && event.pid != agent_pid_ && event.pid != ::getpid();
-  if (is_foreign && (event.mask & FAN_MODIFY) != 0) {
-    if (inode == ward->limit_inode) {
-      ward->hold_until = monotonic_now() + kPatienceWithAdviser;
-    } else if (const std::optional<Record> record = load_record(ward->cgroup.folder())) {
-      const std::string most = swap_max_for(total_limit(*record));
-      (void)!::pwrite(ward->swap_limit.get(), most.data(), most.size(), 0);
-    }
+  const bool is_ours =
+      event.pid == ::getpid() || (agent_ && ::tgkill(agent_pid_, event.pid, 0) == 0);
+  const bool is_opening = (event.mask & FAN_OPEN_PERM) != 0;
+  if (ward == wards_.end() || is_ours) {
+    return is_opening ? allow(file) : void();
   }
-  if ((event.mask & FAN_OPEN_PERM) == 0) {
+  if (inode == ward->limit_inode && is_opening) {
+    prepare_for_limit(*ward, event.pid);
+    allow(file);
+  } else if (inode == ward->limit_inode) {
+    ward->hold_until = monotonic_now() + kPatienceWithAdviser;
+    ward->writers.erase(event.pid);
+  } else if (is_opening) {
+    ward->held.push_back(std::move(file));
+  } else if ((event.mask & FAN_MODIFY) != 0) {
+    open_swap(*ward);
+  }
+}
+
+void Guard::open_swap(const Ward& ward) {
+  if (const std::optional<Record> record = load_record(ward.cgroup.folder())) {
+    const std::string most = swap_max_for(total_limit(*record));
+    (void)!::pwrite(ward.swap_limit.get(), most.data(), most.size(), 0);
+  }
+}
+
+// A lower limit may need more than the container's share of swap.
+void Guard::prepare_for_limit(Ward& ward, pid_t opener) {
+  const Record record = load_record(ward.cgroup.folder()).value_or(Record());
+  const bool may_be_stuck = record.stats.waiting != 0 || record.size_at_shortage != 0;
+  if ((!may_be_stuck && record.swap_quota == Cgroup::kUnlimited) || !opens_to_write(opener)) {
     return;
   }
-  if (is_foreign && inode == ward->swap_limit_inode && awaits_adviser(*ward)) {
-    ward->held.push_back(std::move(file));
-  } else {
-    allow(file);
+  open_swap(ward);
+  if (may_be_stuck) {
+    ward.shield ? ward.shield->extend()
+                : void(ward.shield = std::make_unique<OomShield>(ward.cgroup));
+    ward.writers.insert(opener);
+    ward.shield_until = monotonic_now() + kPatienceWithWriter;
+  }
+}
+
+void Guard::lower_shield(Ward& ward) const {
+  const Instant now = monotonic_now();
+  if (now < ward.shield_until && (!ward.writers.empty() || awaits_adviser(ward))) {
+    return;
+  }
+  ward.writers.clear();
+  ward.shield->lower(now);
+  if (ward.shield->is_gone(now)) {
+    ward.shield.reset();
   }
 }
 
@@ -187,8 +234,9 @@ void end_predecessor(const Path& pid_file) {
 }  // namespace
 
 Status run_guard(Fd agent, const Path& pid_file) {
-  Fd events(::fanotify_init(FAN_CLASS_CONTENT | FAN_UNLIMITED_QUEUE | FAN_CLOEXEC | FAN_NONBLOCK,
-                            O_RDONLY | O_CLOEXEC));
+  Fd events(::fanotify_init(
+      FAN_CLASS_CONTENT | FAN_REPORT_TID | FAN_UNLIMITED_QUEUE | FAN_CLOEXEC | FAN_NONBLOCK,
+      O_RDONLY | O_CLOEXEC));
   sigevent resumption{.sigev_signo = SIGCONT, .sigev_notify = SIGEV_SIGNAL};
   timer_t timer{};
   if (!events || ::timer_create(CLOCK_MONOTONIC, &resumption, &timer) < 0) {

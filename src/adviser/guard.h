@@ -7,6 +7,9 @@
 // container that is at its limit, and the kernel kills it at once. The guard keeps them apart: by
 // fanotify, it holds whoever opens one of the two files until a write to the other has been undone.
 //
+// The write of a limit also kills by itself, if it cannot reclaim enough. So a container that waits
+// is kept from the OOM killer until the adviser has raised that limit again.
+//
 // Readers pass through it too. So it is a process of its own, which waits for nothing, works while
 // the agent is paused or away, and resumes itself if it is stopped. Its death lets everybody
 // through. See journal/bug-836-lowering-the-limit-kills.md.

@@ -19,6 +19,8 @@ constexpr const char* kOomControl = "memory.oom_control";
 constexpr const char* kMemoryAndSwapLimit = "memory.memsw.limit_in_bytes";
 // On a cgroup inside a container, on version 2: the memory.swap.max that it had.
 constexpr const char* kInnerLimitAttribute = "trusted.spillway.opened";
+// Past its share of swap, so that a container which has used that up can still page.
+constexpr uint64_t kRoomToExchange = 8 * kMiB;
 
 std::string format_limit(int cgroup_version, uint64_t bytes) {
   if (bytes >= Cgroup::kUnlimited && cgroup_version == 2) {
@@ -88,9 +90,13 @@ Settings settings_for(int cgroup_version, const SwapTerms& terms) {
             {kOomControl, "1"},
             {kMemoryAndSwapLimit, limit(std::max(both, terms.limit_in_force))}};
   }
+  // Until memory.max has been raised, to refuse a page could kill.
+  const uint64_t share = terms.swap_quota + terms.swap_quota / 8 + kRoomToExchange;
+  const bool holds_share =
+      terms.limit_in_force > resident && share < backstop_for(terms.allowance.total);
   return {{kThrottleFile,
            limit(resident < Cgroup::kUnlimited ? terms.allowance.throttle_from() : resident)},
-          {kSwapMax, swap_max_for(terms.allowance.total)},
+          {kSwapMax, holds_share ? limit(share) : swap_max_for(terms.allowance.total)},
           {"memory.swap.high", limit(terms.swap_quota)},
           {"memory.zswap.max", limit(terms.compressed_tier ? tier_room(resident) : 0)}};
 }

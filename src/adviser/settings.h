@@ -21,7 +21,7 @@ Status check_surroundings(const Cgroup& cgroup);
 // its pod's. It is so high that a container whose pages cannot leave needs no agent to survive.
 uint64_t killing_limit_for(uint64_t limit, uint64_t total);
 
-// What cgroup v2's memory.swap.max is set to.
+// The most that cgroup v2's memory.swap.max is set to.
 std::string swap_max_for(uint64_t total);
 
 struct SwapTerms {

@@ -2,12 +2,10 @@
 
 import pytest
 
-from harness.checks import KnownFailure
 from package.under_systemd import check_scene
 
 pytestmark = [pytest.mark.guest, pytest.mark.long]
 
 
-@pytest.mark.xfail(raises=KnownFailure, reason="bug 1085: giving a limit back also closes the unit's swap")
 def test_a_busy_unit_survives_getting_its_limit_back():
     check_scene("start_beside_busy_unit.sh", "busy_unit_survives_stop_and_start 64M")

@@ -55,7 +55,7 @@ waiting_container_keeps_to_its_limit() {
 # Bug 848.
 container_keeps_to_its_two_limits() {
   start_crowd --borrow-limit 32M --disk-limit 16M
-  stays_under memory.swap.current 96
+  stays_under memory.swap.current 48
 }
 
 guard_comes_back_and_outlives_the_agent() {
@@ -116,4 +116,20 @@ total_can_be_lowered_to_the_resident_size() {
   echo 16M >"$cgroup/$limit_file"
   await "grep -q 'its total is 16.0 MiB' /var/tmp/cluster/host0/agent.log"
   ends_with 137
+}
+
+# Bug 838, as in a reload of systemd. The pause stands for an adviser that loses the race.
+limit_can_be_written_while_it_waits() {
+  hog_swap
+  start_run --memory 16M --total 96M
+  send "grow 40"
+  await 'is_paused && is_listed "waiting for swap"'
+  signal_agent STOP
+  echo 12M >"$cgroup/memory.max"
+  signal_agent CONT
+  grep -q -x "oom_kill 0" /proc/vmstat || fail "the kernel has killed it"
+  await 'grep -q -x 0 "/proc/$(pidof puppet)/oom_score_adj"'
+  rm /dev/shm/hog
+  perform check
+  ends_with 0
 }

@@ -35,11 +35,13 @@ frozen_job_can_be_killed_without_an_agent() {
   ends_with 137
 }
 
-limit_can_be_lowered_while_swap_is_full() {
+limit_can_be_lowered_in_full_swap_without_an_agent() {
   hog_swap
   start_run --memory 64M --total 128M
   perform "grow 56"
+  signal_agent STOP
   echo 16M >"$cgroup/memory.max" || say "it is refused, which is fine"
+  signal_agent CONT
   grep -q -x "oom_kill 0" /proc/vmstat || bug_shows "the kernel has killed it"
   ends_with 0
 }

@@ -6,7 +6,8 @@ from swap.guests import HERE, run_checks
 
 pytestmark = pytest.mark.guest
 
-IN_SMALL_SWAP = ("waiting_container_keeps_to_its_limit", "owners_pause_outlasts_the_wait")
+IN_SMALL_SWAP = ("waiting_container_keeps_to_its_limit", "owners_pause_outlasts_the_wait",
+                 "limit_can_be_written_while_it_waits")
 
 
 def long(kernel, scene):
@@ -24,6 +25,8 @@ def long(kernel, scene):
     long("6.12", "container_keeps_to_its_two_limits"),
     long("7.x", "container_keeps_to_its_two_limits"),
     long("6.1", "total_can_be_lowered_to_the_resident_size"),
+    long("6.12", "limit_can_be_written_while_it_waits"),
+    long("7.x", "limit_can_be_written_while_it_waits"),
     long("6.12", "owners_pause_outlasts_the_wait"),
     long("6.12", "holds_the_limit_through_one_large_fallocate")])
 def test_a_limit_holds(kernel, scene):

@@ -17,12 +17,12 @@ def bug(number, kernel, check):
 @pytest.mark.parametrize("kernel, check", [
     pytest.param("6.12", "renewal_holds_the_limit", id="renewal_holds_the_limit"),
     bug(461, "6.1", "limit_can_be_raised_far_past_the_total"),
-    bug(1020, "6.12", "limit_can_be_lowered_while_swap_is_full"),
+    bug(1020, "6.12", "limit_can_be_lowered_in_full_swap_without_an_agent"),
     bug(1021, "6.12", "reader_of_a_removed_cgroups_file_lives"),
     bug(463, "6.1", "frozen_job_can_be_killed_without_an_agent")])
 def test_an_open_bug(kernel, check):
     commands = "".join((HERE / name).read_text() for name in ("waiting.sh", "open_bugs.sh")) + check
-    size = '\nswap_size = "64M"' if check == "limit_can_be_lowered_while_swap_is_full" else ""
+    size = '\nswap_size = "64M"' if check == "limit_can_be_lowered_in_full_swap_without_an_agent" else ""
     status = run_checks("adviser.sh", commands, kernel, ["nbd"], cluster=["--set", 'engine = "swap"' + size])
     known_failure_if(status == BUG_SHOWS)
     assert status == 0

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "container/cgroups/oom_shield.h"
 #include "pager/limit/process_scanner.h"
-#include "pager/process/cgroups/oom_shield.h"
 
 namespace spillway::pager {
 

@@ -10,9 +10,9 @@
 #include <csignal>
 #include <functional>
 
+#include "container/cgroups/oom_shield.h"
 #include "container/procfs.h"
 #include "pager/accounting/memory_budget.h"
-#include "pager/process/cgroups/oom_shield.h"
 
 namespace spillway {
 namespace {

@@ -3,16 +3,14 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/fanotify.h>
-#include <sys/syscall.h>
 
 #include <csignal>
-#include <thread>
 
 #include "base/size.h"
 #include "container/cgroups/hierarchy.h"
+#include "container/openings.h"
 #include "container/procfs.h"
 #include "os/pidfd.h"
-#include "pager/process/memory/memory_view.h"
 #include "pager/process/watchdog/stand_in.h"
 
 namespace spillway {
@@ -23,35 +21,6 @@ constexpr Duration kKeepLoanAwayFor = 1s;
 constexpr Duration kPatienceWithStoppedPager = 3s;
 constexpr Duration kLongestHold = 30s;
 constexpr int kCheckEveryMilliseconds = 5;
-constexpr int kMostLooksAtAThread = 1000;
-
-// The event does not say. Cgroup::open() asks for both reading and writing, and is no writer.
-bool opens_to_write(pid_t thread) {
-  std::optional<SleepingCall> call;
-  for (int looks = 0; looks < kMostLooksAtAThread && !(call = sleeping_call(thread)); ++looks) {
-    std::this_thread::sleep_for(100us);
-  }
-  if (!call) {
-    return true;
-  }
-  uint64_t flags = O_RDONLY;
-  switch (call->number) {
-    case SYS_creat:
-      return true;
-    case SYS_open:
-      flags = call->arguments[1];
-      break;
-    case SYS_openat:
-      flags = call->arguments[2];
-      break;
-    case SYS_openat2:
-      (void)peek_memory(thread, call->arguments[2], std::as_writable_bytes(std::span(&flags, 1)));
-      break;
-    default:
-      break;
-  }
-  return (flags & (O_WRONLY | O_TRUNC)) != 0;
-}
 
 // What `docker pause` writes to. Nothing if that would freeze the watchdog too, which could then
 // not let anybody thaw it.

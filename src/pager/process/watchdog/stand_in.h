@@ -3,7 +3,7 @@
 #include <future>
 
 #include "container/cgroups/freezer.h"
-#include "pager/process/cgroups/oom_shield.h"
+#include "container/cgroups/oom_shield.h"
 #include "pager/process/cgroups/setting_changes.h"
 #include "pager/process/watchdog/pager_record.h"
 

@@ -1,4 +1,4 @@
-#include "pager/process/cgroups/oom_shield.h"
+#include "container/cgroups/oom_shield.h"
 
 #include <utility>
 
